@@ -40,6 +40,7 @@ are those of the day it was written, often from a busy machine.
 - [misuse-and-limits](misuse-and-limits.md): calls from other threads, values larger than a frame, and inputs that change.
 - [stripes](stripes.md): what a checkpoint costs on one core, and which ways of making it cheaper paid.
 - [slow-holders](slow-holders.md): backup writes round a slow or full disk, direct I/O, and what a checkpoint pins.
+- [one-store](one-store.md): one rule of retention and one scheduler of copies; why a restored checkpoint and the last round are not saved.
 - [backups](backups.md): copying the recorded checkpoint, and why the client writes the manifest.
 - [published-tables](published-tables.md): tables that outlive their jobs, and lookups with no index in memory.
 - [re-replication](re-replication.md): repairing and moving saved data with no job running; a controller with a full disk.

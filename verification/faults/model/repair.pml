@@ -1,5 +1,5 @@
 /*
- * Re-replication of one checkpoint file, and a drain (core.coordinator.checkpoint.Rereplication).
+ * Re-replication of one checkpoint file, and a drain (core.store.Repair).
  *
  * Two controllers each lead for a term, and neither learns that its term is over. Each may copy the
  * file to new holders, and may confirm the drain of worker 0. Tasks and directives reach the workers

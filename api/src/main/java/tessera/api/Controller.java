@@ -97,8 +97,8 @@ public interface Controller {
 
   /**
    * Says how many rounds the job will run in all, or at most, so that whoever watches it gets a
-   * progress bar and an estimate. It changes nothing else, and may be called again; 0 means that
-   * the number is not known.
+   * progress bar and an estimate. A job with an output may also skip the checkpoint after that
+   * round. It may be called again; 0 means that the number is not known.
    */
   default void expectRounds(long rounds) {}
 

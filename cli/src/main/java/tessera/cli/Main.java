@@ -15,6 +15,7 @@ import tessera.cli.command.CommandFailure;
 import tessera.cli.command.Exit;
 import tessera.client.RequestException;
 import tessera.net.cluster.Credentials;
+import tessera.protocol.Failure;
 import tessera.server.Warmup;
 
 /** The entry point of every command. It turns each failure into one message and an exit status. */
@@ -81,7 +82,7 @@ public final class Main {
           say(Exit.BAD_INPUT, message);
       case FileSystemException _ ->
           say(Exit.FAILURE, message + " (" + thrown.getClass().getSimpleName() + ")");
-      case RequestException _, IOException _ -> say(Exit.FAILURE, message);
+      case RequestException _, IOException _, Failure.Expected _ -> say(Exit.FAILURE, message);
       case UncheckedIOException _, CompletionException _ when thrown.getCause() != null ->
           explain(thrown.getCause());
       default -> {

@@ -46,8 +46,8 @@ public sealed interface Message {
   /**
    * The leader's reply to a heartbeat: everything that the worker should run, keep and copy.
    *
-   * @param horizon a job or a table's dataset whose id is below this and that is not listed has
-   *     been forgotten
+   * @param horizon a job or a dataset whose id is below this and that is not listed has been
+   *     forgotten
    */
   record Directive(
       String leader,
@@ -56,7 +56,7 @@ public sealed interface Message {
       int heartbeatTicks,
       HeartbeatRoute route,
       List<JobDirective> jobs,
-      List<Retention> tables,
+      List<Retention> datasets,
       List<ReplicaTask> replicaTasks,
       Processes.Requests executors)
       implements Message {
@@ -153,17 +153,9 @@ public sealed interface Message {
    *
    * @param epoch all before this one have ended
    * @param member whether the worker has, or may yet have, a part in the job
-   * @param deletableBefore files of checkpoints before this one may be deleted, except those in
-   *     {@code keep}
    * @param slowHosts machines whose replicas of input and output files are to be avoided
    */
-  record JobDirective(
-      long job,
-      long epoch,
-      boolean member,
-      long deletableBefore,
-      List<CheckpointFileName> keep,
-      List<String> slowHosts) {}
+  record JobDirective(long job, long epoch, boolean member, List<String> slowHosts) {}
 
   /**
    * What a worker must keep of one directory of checkpoint files.
@@ -190,10 +182,7 @@ public sealed interface Message {
       UNREADABLE,
       /** The worker could not do it, as on a full disk. */
       FAILED,
-      /**
-       * Of no task: the worker lacks a checkpoint file of a published table. The problem is its
-       * file's name.
-       */
+      /** Of no task: the worker lacks a file that it is to keep. The problem is its file's name. */
       MISSING
     }
   }

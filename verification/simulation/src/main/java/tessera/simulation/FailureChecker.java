@@ -65,7 +65,9 @@ final class FailureChecker {
       } else {
         resume(job);
       }
-    } else if (workload.serves() && saved.isOrEndedUnrecoverable(job.spec()) && failure.message().contains("cannot be restored")) {
+    } else if (workload.serves()
+        && saved.isOrEndedUnrecoverable(job.spec())
+        && failure.message().contains("cannot be restored")) {
       world.reach("a serving job stopped for want of its checkpoint");
       job.cancel();
     } else {

@@ -95,11 +95,7 @@ public final class CheckpointStore {
 
   /** Deletes, in the background, the files that the directive does not retain. */
   public void sweep(Message.Directive directive) {
-    List<Message.Retention> kept = new ArrayList<>(directive.tables());
-    directive
-        .jobs()
-        .forEach(
-            job -> kept.add(new Message.Retention(job.job(), job.deletableBefore(), job.keep())));
+    List<Message.Retention> kept = directive.datasets();
     boolean due = !kept.equals(swept) || ++directivesSinceSweep > DIRECTIVES_BETWEEN_SWEEPS;
     if (sweeping || !due) {
       return;

@@ -104,21 +104,16 @@ public record Manifest(
    *
    * @param segments where each segment of the source that was still in use now lies
    */
-  public record Relocation(
-      CheckpointFileName source, CheckpointFile checkpointFile, Map<Segment, Segment> segments) {
+  public record Relocation(CheckpointFile checkpointFile, Map<Segment, Segment> segments) {
     /** Concatenates the segments in a new file, of which each holder has a full copy. */
-    public static Relocation of(
-        CheckpointFileName source,
-        List<Segment> live,
-        CheckpointFileName name,
-        List<String> holders) {
+    public static Relocation of(List<Segment> live, CheckpointFileName name, List<String> holders) {
       Map<Segment, Segment> moved = new HashMap<>();
       long bytes = 0;
       for (Segment segment : live) {
         moved.put(segment, new Segment(name, bytes, segment.bytes, segment.crc));
         bytes += segment.bytes;
       }
-      return new Relocation(source, new CheckpointFile(name, holders, 0, bytes), moved);
+      return new Relocation(new CheckpointFile(name, holders, 0, bytes), moved);
     }
   }
 

@@ -21,10 +21,9 @@ import tessera.protocol.Wire;
 import tessera.protocol.spi.Scheduler;
 
 /**
- * A worker's part in {@link tessera.core.coordinator.checkpoint.Rereplication}: it copies
- * checkpoint files to its own disk, and checks those that it has. It also copies files into and out
- * of backups. It does one task of each kind at a time, and each holds a bounded part of one segment
- * in memory. Runs on the event loop.
+ * A worker's part in repairs: it copies checkpoint files to its own disk, and checks those that it
+ * has. It also copies files into and out of backups. It does one task of each kind at a time, and
+ * each holds a bounded part of one segment in memory. Runs on the event loop.
  */
 public final class Replicator {
   /** What the leader asks for. */
@@ -38,10 +37,18 @@ public final class Replicator {
   }
 
   /** Some segments of one checkpoint file, in order. */
-  public record Source(Manifest.CheckpointFile checkpointFile, List<Manifest.Segment> segments) {}
+  public record Source(Manifest.CheckpointFile checkpointFile, List<Manifest.Segment> segments) {
+    public long bytes() {
+      return segments.stream().mapToLong(Manifest.Segment::bytes).sum();
+    }
+  }
 
-  /** For a backup or a restore: makes one file of the sources' segments, laid end to end. */
-  public record Transfer(
+  /**
+   * Makes one file of the sources' segments, laid end to end.
+   *
+   * @param addresses of the sources' live holders, and of others that can relay a read
+   */
+  public record Copy(
       Place from,
       List<Source> sources,
       Place to,
@@ -50,21 +57,8 @@ public final class Replicator {
       int partBytes)
       implements Task {}
 
-  /**
-   * For re-replication.
-   *
-   * @param segments those of the file that are still in use, in order
-   * @param copyAs the name of the copy to make; empty to verify this worker's replica instead
-   * @param addresses of the file's live holders, and of others that can relay a read
-   */
-  public record Work(
-      long dataset,
-      Manifest.CheckpointFile checkpointFile,
-      List<Manifest.Segment> segments,
-      Optional<CheckpointFileName> copyAs,
-      Map<String, String> addresses,
-      int partBytes)
-      implements Task {}
+  /** Compares this worker's copy of a file with its checksums. */
+  public record Verify(long dataset, Source source) implements Task {}
 
   private final CheckpointStore store;
   private final String self;
@@ -95,7 +89,9 @@ public final class Replicator {
       if (task.id() > begunUpTo) {
         latestTask = Math.max(latestTask, task.id());
         Task work = Wire.decode(Task.class, task.work());
-        (work instanceof Transfer ? transfers : repairs).add(_ -> runIfWanted(task.id(), work));
+        boolean transfer =
+            work instanceof Copy copy && (copy.from.isShared() || copy.to.isShared());
+        (transfer ? transfers : repairs).add(_ -> runIfWanted(task.id(), work));
       }
     }
   }
@@ -117,15 +113,8 @@ public final class Replicator {
     try {
       Optional<String> problem =
           switch (task) {
-            case Transfer transfer -> copy(transfer);
-            case Work work when work.copyAs.isEmpty() -> check(work);
-            case Work work -> {
-              Place disks = new Place(work.dataset, "");
-              List<Source> source = List.of(new Source(work.checkpointFile, work.segments));
-              yield copy(
-                  new Transfer(
-                      disks, source, disks, work.copyAs.get(), work.addresses, work.partBytes));
-            }
+            case Copy copy -> copy(copy);
+            case Verify verify -> verify(verify);
           };
       return new ReplicaReport(
           id, problem.isEmpty() ? Outcome.DONE : Outcome.UNREADABLE, problem.orElse(""));
@@ -135,7 +124,7 @@ public final class Replicator {
   }
 
   /** Returns why a source cannot be read, and throws if the copy cannot be written. */
-  private Optional<String> copy(Transfer work) throws IOException {
+  private Optional<String> copy(Copy work) throws IOException {
     CheckpointDirectory from = store.directoryAt(work.from);
     CheckpointDirectory to = store.directoryAt(work.to);
     CheckpointReader reader =
@@ -184,9 +173,9 @@ public final class Replicator {
   }
 
   /** Returns what is wrong. A stripe has no checksum of its own, so only its length is checked. */
-  private Optional<String> check(Work work) {
+  private Optional<String> verify(Verify work) {
     CheckpointDirectory directory = store.onDisk(work.dataset);
-    Manifest.CheckpointFile checkpointFile = work.checkpointFile;
+    Manifest.CheckpointFile checkpointFile = work.source.checkpointFile;
     int stripe = checkpointFile.isStriped() ? checkpointFile.holders().indexOf(self) - 1 : -1;
     try (FileStore.Reader file =
         directory.files().open(directory.locationOf(checkpointFile.name()))) {
@@ -198,7 +187,7 @@ public final class Replicator {
         intact = bytes == 0 || file.read(bytes - 1, new byte[1], 0, 1) == 1;
       } else {
         byte[] buffer = new byte[Payload.CAPACITY];
-        for (Manifest.Segment segment : work.segments) {
+        for (Manifest.Segment segment : work.source.segments) {
           intact &= segment.isIntactIn(file, buffer);
         }
       }

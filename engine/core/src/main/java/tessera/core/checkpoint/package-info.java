@@ -15,8 +15,7 @@
  * each segment, which reads through {@code CheckpointReader}: from a disk, or by {@code
  * FetchClient} from another worker's {@link tessera.core.checkpoint.CheckpointStore}.
  *
- * <p><b>Repairing.</b> The leader's {@link tessera.core.coordinator.checkpoint.Rereplication} has
- * the workers' {@link tessera.core.checkpoint.Replicator}s check and copy checkpoint files, with no
- * job running.
+ * <p><b>Repairing.</b> The leader's {@link tessera.core.store.Store} has the workers' {@link
+ * tessera.core.checkpoint.Replicator}s check and copy checkpoint files, with no job running.
  */
 package tessera.core.checkpoint;

@@ -15,16 +15,15 @@ import tessera.core.checkpoint.CheckpointDirectory;
 import tessera.core.checkpoint.Manifest;
 import tessera.core.checkpoint.Replicator.Place;
 import tessera.core.coordinator.assignment.Assignment;
-import tessera.core.coordinator.checkpoint.CopyScheduler;
 import tessera.core.coordinator.job.JobRun;
 import tessera.core.coordinator.job.LeaderContext;
 import tessera.core.driver.program.History;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
+import tessera.core.store.Dataset;
+import tessera.core.store.Transfer;
 import tessera.core.task.Ticks;
 import tessera.protocol.JobSpec;
-import tessera.protocol.Member;
-import tessera.protocol.Message;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.protocol.TableInfo;
@@ -32,8 +31,8 @@ import tessera.protocol.Wire;
 import tessera.protocol.WireException;
 
 /**
- * The leader's side of backups and restores, which are both called transfers. Runs on the event
- * loop.
+ * The leader's side of backups and restores, each of which drives one {@link Transfer}. Runs on the
+ * event loop.
  *
  * <pre>
  * backup:   confirming leadership --> copying the recorded state out --> the client has the manifest
@@ -58,7 +57,7 @@ final class Backups {
   private final LeaderContext cluster;
   private final Jobs jobs;
   private final Submissions submissions;
-  private final Map<Long, Transfer> transfers = new LinkedHashMap<>();
+  private final Map<Long, Operation> transfers = new LinkedHashMap<>();
 
   Backups(LeaderContext cluster, Jobs jobs, Submissions submissions) {
     this.cluster = cluster;
@@ -85,7 +84,7 @@ final class Backups {
         return;
       }
     }
-    Transfer transfer = transfers.get(request.id());
+    Operation transfer = transfers.get(request.id());
     if (transfer == null) {
       client.accept(new Reply.UnknownTransfer());
       return;
@@ -99,8 +98,8 @@ final class Backups {
   }
 
   void tick() {
-    for (Map.Entry<Long, Transfer> each : List.copyOf(transfers.entrySet())) {
-      Transfer transfer = each.getValue();
+    for (Map.Entry<Long, Operation> each : List.copyOf(transfers.entrySet())) {
+      Operation transfer = each.getValue();
       if (!transfer.writing && cluster.clock().now() - transfer.polledTick > IDLE_TICKS) {
         transfer.release();
         transfers.remove(each.getKey());
@@ -110,20 +109,7 @@ final class Backups {
     }
   }
 
-  Stream<Message.ReplicaTask> tasksFor(Member worker) {
-    return open().flatMap(transfer -> transfer.copies.tasksFor(worker));
-  }
-
-  void received(Member worker, Message.ReplicaReport report) {
-    open().forEach(transfer -> transfer.copies.received(worker, report));
-  }
-
-  /** Whether a restore has chosen its workers and is not yet listed, so that drains must wait. */
-  boolean isRecordingRestore() {
-    return open().anyMatch(transfer -> transfer instanceof Import && transfer.writing);
-  }
-
-  private Stream<Transfer> open() {
+  private Stream<Operation> open() {
     return transfers.values().stream().filter(transfer -> transfer.outcome.isEmpty());
   }
 
@@ -131,13 +117,9 @@ final class Backups {
     return new Place(dataset, CheckpointDirectory.sharedLocation(spec).orElse(""));
   }
 
-  private abstract class Transfer {
-    final CopyScheduler copies =
-        new CopyScheduler(
-            cluster.failureDetector(),
-            cluster.health(),
-            cluster.term()::nextStamp,
-            Math.max(64, cluster.shuffleSettings().inFlightBytes()));
+  private abstract class Operation {
+    final Transfer copies = new Transfer(cluster.store());
+    Runnable unpin = () -> {};
     Optional<Reply> outcome = Optional.empty();
     long polledTick;
 
@@ -148,7 +130,10 @@ final class Backups {
     abstract void advance();
 
     /** Lets workers remove the files that were kept for it. May be repeated. */
-    abstract void release();
+    void release() {
+      copies.stop();
+      unpin.run();
+    }
 
     boolean isCopying() {
       return outcome.isEmpty() && !writing;
@@ -170,10 +155,9 @@ final class Backups {
     }
   }
 
-  private final class Export extends Transfer {
+  private final class Export extends Operation {
     private final Request.BackUp request;
     private Optional<Backup> state = Optional.empty();
-    private Runnable unpin = () -> {};
 
     Export(Request.BackUp request) {
       this.request = request;
@@ -194,9 +178,7 @@ final class Backups {
       } else if (job.isPresent()) {
         takeJob(job.get());
       } else if (table.isPresent()) {
-        long version = table.get().version();
-        Backup backup = cluster.catalog().backupOf(version);
-        unpin = cluster.catalog().pin(version);
+        Backup backup = cluster.catalog().backupOf(table.get().version());
         start(backup, new Place(backup.data().orElseThrow().id(), ""));
       } else {
         String what =
@@ -214,7 +196,7 @@ final class Backups {
 
     private void takeJob(JobRun job) {
       JobMetadata metadata = job.metadata();
-      Optional<Manifest> checkpoint = job.checkpoints().recorded();
+      Optional<Manifest> checkpoint = job.dataset().recorded();
       if (checkpoint.filter(each -> History.decode(each.history()).hasParts()).isPresent()) {
         finish(Reply.badInput(job.name() + " has begun its output, which a backup cannot hold"));
         return;
@@ -224,7 +206,7 @@ final class Backups {
           metadata.owners.get().map(owners -> owners.owners().length).orElse(spec.partitions());
       Map<String, Long> fixedTables =
           metadata.pins.get().map(JobMetadata.Pins::fixed).orElse(Map.of());
-      unpin = job.checkpoints().pinRecorded();
+
       Backup.Job subject =
           new Backup.Job(spec.withPartitions(partitions), metadata.inputs.get(), fixedTables);
       start(new Backup(subject, checkpoint), placeOf(metadata.id, spec));
@@ -233,11 +215,10 @@ final class Backups {
     /** A table's shard is one file, so only a job's files are merged. */
     private void start(Backup backup, Place source) {
       state = Optional.of(backup);
+      Manifest data = backup.data().orElse(Manifest.EMPTY);
+      unpin = cluster.store().dataset(source.dataset()).pin(data);
       copies.copy(
-          backup.data().orElse(Manifest.EMPTY),
-          source,
-          new Place(0, request.location()),
-          backup.subject() instanceof Backup.Job);
+          data, source, new Place(0, request.location()), backup.subject() instanceof Backup.Job);
     }
 
     @Override
@@ -253,29 +234,23 @@ final class Backups {
         takeLatestState();
       }
     }
-
-    @Override
-    void release() {
-      unpin.run();
-      unpin = () -> {};
-    }
   }
 
-  private final class Import extends Transfer {
+  private final class Import extends Operation {
     private final Request.Restore request;
     private final Backup backup;
 
-    /** It becomes the job's id, or the table's dataset. */
-    private final long dataset;
+    /** Its id becomes that of a restored job. */
+    private final Dataset dataset;
 
     Import(Request.Restore request) {
       this.request = request;
       backup = Wire.decode(Backup.class, request.backup());
-      dataset = cluster.catalog().stage();
+      dataset = cluster.store().create();
       Place destination =
           backup.subject() instanceof Backup.Job job
-              ? placeOf(dataset, job.spec())
-              : new Place(dataset, "");
+              ? placeOf(dataset.id(), job.spec())
+              : new Place(dataset.id(), "");
       copies.copy(
           backup.data().orElse(Manifest.EMPTY),
           new Place(0, request.location()),
@@ -290,8 +265,7 @@ final class Backups {
             case Backup.Job job -> checkJob(job);
             case Backup.Table _ -> checkTable();
           };
-      // A dead worker's copies must not be counted, even between two ticks.
-      copies.tick();
+
       if (early.isPresent()) {
         finish(early.get());
       } else if (copies.unreadableSource().isPresent()) {
@@ -304,7 +278,7 @@ final class Backups {
           case Backup.Job job ->
               copies.result(cluster.term().nextStamp()).ifPresent(saved -> recordJob(job, saved));
           case Backup.Table table ->
-              copies.result(dataset).ifPresent(saved -> recordTable(table, saved));
+              copies.result(dataset.id()).ifPresent(saved -> recordTable(table, saved));
         }
       }
     }
@@ -366,9 +340,11 @@ final class Backups {
       JobMetadata.Owners owners =
           Assignment.first(cluster.health().eligible(), job.spec().partitions());
       writing = true;
+      // Drains must wait from now, although the job is not yet listed.
+      unpin = dataset.pin(checkpoint);
       submissions.restore(
           job.spec(),
-          dataset,
+          dataset.id(),
           (metadata, changes) -> {
             if (backup.data().isPresent()) {
               metadata.owners.set(owners, changes);
@@ -378,6 +354,7 @@ final class Backups {
           },
           reply -> {
             writing = false;
+            unpin.run();
             if (!(reply instanceof Reply.Busy)) {
               finish(reply);
             }
@@ -406,7 +383,8 @@ final class Backups {
 
     @Override
     void release() {
-      cluster.catalog().abandon(dataset);
+      super.release();
+      dataset.abandon();
     }
   }
 }

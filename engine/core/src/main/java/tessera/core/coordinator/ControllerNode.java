@@ -26,6 +26,7 @@ import tessera.core.shuffle.ShuffleSettings;
 import tessera.core.spi.Environment;
 import tessera.core.spi.Launcher;
 import tessera.core.spi.MetadataStore;
+import tessera.core.store.Store;
 import tessera.core.task.TickClock;
 import tessera.core.task.Ticks;
 import tessera.protocol.Failure;
@@ -103,6 +104,9 @@ public final class ControllerNode {
     LOG.info("leading in term {}", metadata.term());
     Term term = new Term(metadata, settings.incarnation() + ++termsLed);
     HealthLedger health = new HealthLedger(failureDetector);
+    // Tests make the part size small, so that small segments are copied in parts too.
+    int partBytes = Math.max(64, shuffleSettings.inFlightBytes());
+    Store store = new Store(clock, failureDetector, health, term::nextStamp, partBytes);
     LeaderContext cluster =
         new LeaderContext(
             environment,
@@ -115,7 +119,8 @@ public final class ControllerNode {
             new MemberRanks(),
             term,
             new StorageCleanup(environment, term),
-            new Catalog(term, failureDetector, health),
+            store,
+            new Catalog(term, clock, failureDetector, store),
             shuffleSettings);
     leader = new Leader(cluster, controllers, forwarder);
   }

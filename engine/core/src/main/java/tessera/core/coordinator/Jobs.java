@@ -13,11 +13,9 @@ import tessera.core.metadata.JobMetadata;
 final class Jobs {
   private final LeaderContext cluster;
   private final Map<String, JobRun> byName = new LinkedHashMap<>();
-  private long horizon;
 
   Jobs(LeaderContext cluster) {
     this.cluster = cluster;
-    horizon = cluster.term().nextStamp();
   }
 
   void inherit() {
@@ -33,12 +31,13 @@ final class Jobs {
   JobRun add(JobMetadata metadata, String cause) {
     JobRun job = new JobRun(cluster, metadata, cause);
     byName.put(job.name(), job);
-    horizon = Math.max(horizon, metadata.id + 1);
+
     return job;
   }
 
   void forget(JobRun job) {
     byName.remove(job.name());
+    job.dataset().drop();
   }
 
   Collection<JobRun> all() {
@@ -55,10 +54,5 @@ final class Jobs {
 
   Optional<JobRun> withId(long id) {
     return all().stream().filter(job -> job.metadata().id == id).findFirst();
-  }
-
-  /** Every job with a lower id is listed, or has been forgotten. */
-  long horizon() {
-    return horizon;
   }
 }

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.core.coordinator.job.JobRun;
@@ -84,6 +83,7 @@ final class Leader {
     cluster
         .catalog()
         .tick(version -> jobs.all().stream().anyMatch(job -> job.metadata().hasPinned(version)));
+    cluster.store().tick();
     drains.tick();
     backups.tick();
     if (cluster.clock().now() % REVIEW_TICKS == 0) {
@@ -117,9 +117,7 @@ final class Leader {
     }
     passOnFailures(heartbeat);
     for (Message.ReplicaReport report : heartbeat.replicaReports()) {
-      jobs.all().forEach(job -> job.received(heartbeat.worker(), report));
-      cluster.catalog().received(heartbeat.worker(), report);
-      backups.received(heartbeat.worker(), report);
+      cluster.store().received(heartbeat.worker(), report);
     }
     // On a large cluster the jobs wait for their tick: each look costs a pass over the workers.
     if (cluster.failureDetector().names().size() <= cluster.shuffleSettings().mostHeardDirectly()) {
@@ -133,18 +131,12 @@ final class Leader {
     return new Message.Directive(
         cluster.environment().network().address(),
         cluster.term().version(),
-        Math.max(jobs.horizon(), cluster.catalog().horizon()),
+        cluster.store().horizon(),
         cluster.failureDetector().heartbeatTicks(),
         relaySelection.routeFor(heartbeat),
         jobs.all().stream().flatMap(job -> job.directiveFor(heartbeat.worker()).stream()).toList(),
-        cluster.catalog().retentionFor(heartbeat.worker()),
-        Stream.of(
-                jobs.all().stream()
-                    .flatMap(job -> job.rereplication().tasksFor(heartbeat.worker()).stream()),
-                cluster.catalog().tasksFor(heartbeat.worker()),
-                backups.tasksFor(heartbeat.worker()))
-            .flatMap(tasks -> tasks)
-            .toList(),
+        cluster.store().retentionOn(heartbeat.worker()),
+        cluster.store().tasksFor(heartbeat.worker()),
         new Processes.Requests(
             requestedStamp,
             requested,

@@ -56,7 +56,11 @@ final class Requests {
     leadershipCheck = new LeadershipCheck(cluster.term());
     tables =
         new TableRequests(
-            cluster.catalog(), cluster.term(), cluster.environment().scheduler(), forwarder);
+            cluster.catalog(),
+            cluster.store(),
+            cluster.term(),
+            cluster.environment().scheduler(),
+            forwarder);
     revocations = new Revocations(cluster.term(), cluster.environment().network());
   }
 
@@ -151,11 +155,10 @@ final class Requests {
 
   private Optional<String> whoNeeds(Member worker) {
     return jobs.all().stream()
-        .filter(job -> job.needs(worker))
+        .filter(job -> job.hasMember(worker))
         .map(JobRun::name)
         .findFirst()
-        .or(() -> cluster.catalog().tableThatNeeds(worker).map(name -> "the table " + name))
-        .or(() -> Optional.of("a restore").filter(_ -> backups.isRecordingRestore()));
+        .or(() -> cluster.store().whoNeeds(worker));
   }
 
   private Optional<String> exclusionOf(Member worker) {

@@ -66,7 +66,7 @@ final class Submissions {
   }
 
   void submit(JobSpec spec, Consumer<Reply> client) {
-    submit(spec, cluster.term()::nextStamp, (_, _) -> {}, client);
+    submit(spec, () -> cluster.store().create().id(), (_, _) -> {}, client);
   }
 
   /**

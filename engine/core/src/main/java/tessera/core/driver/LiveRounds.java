@@ -46,8 +46,9 @@ public final class LiveRounds implements Rounds {
    * A round's event fields, and its replies to outside calls.
    *
    * @param hasRows whether executors now hold rows to publish, which a checkpoint would leave out
+   * @param last whether the program has run the rounds that it expects, and has an output to write
    */
-  public record Results(List<Field> details, List<Reply> replies, boolean hasRows) {}
+  public record Results(List<Field> details, List<Reply> replies, boolean hasRows, boolean last) {}
 
   private final DriverEpoch.Handles handles;
   private final Declarations job;
@@ -64,7 +65,7 @@ public final class LiveRounds implements Rounds {
   /** The kernels that sent no message when they last ran. */
   private final Set<Integer> quietKernels = new HashSet<>();
 
-  private Results latest = new Results(List.of(), List.of(), false);
+  private Results latest = new Results(List.of(), List.of(), false, false);
   private long partSuffixes;
   private long expectedRounds;
 
@@ -119,7 +120,8 @@ public final class LiveRounds implements Rounds {
         new Results(
             EventFields.ofRound(job, command, expectedRounds, nanos, step, report),
             replies,
-            latest.hasRows || wroteRows);
+            latest.hasRows || wroteRows,
+            expectedRounds > 0 && command.round() == expectedRounds && !staging.isEmpty());
     return report.outcome();
   }
 

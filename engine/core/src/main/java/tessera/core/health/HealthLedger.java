@@ -25,6 +25,7 @@ public final class HealthLedger {
 
   private final FailureDetector failureDetector;
   private final Map<String, Exclusion> byName = new HashMap<>();
+  private final Map<Member, Backoff> copyFailures = new HashMap<>();
 
   public HealthLedger(FailureDetector failureDetector) {
     this.failureDetector = failureDetector;
@@ -59,7 +60,17 @@ public final class HealthLedger {
 
   /** Whether new copies of saved files should go elsewhere, if they can. */
   public boolean shouldStorageAvoid(Member worker) {
-    return reason(worker).isPresent();
+    Backoff failures = copyFailures.get(worker);
+    return reason(worker).isPresent()
+        || (failures != null && failures.isActive(failureDetector.now()));
+  }
+
+  /** The worker could not write a copy of a saved file to its disk, or took too long. */
+  public void copyFailed(Member worker) {
+    copyFailures.keySet().removeIf(each -> !failureDetector.isAlive(each));
+    copyFailures
+        .computeIfAbsent(worker, _ -> new Backoff())
+        .failed(failureDetector.now(), FIRST_SUSPENSION_TICKS);
   }
 
   /** How often a worker has been suspended lately. */

@@ -148,7 +148,11 @@ public final class SavedMeansDurable extends Invariant implements Observer {
         manifest.checkpointFiles().stream().map(file -> locate(job, spec, file)).toList();
     Saved before = byJob.put(spec.name(), new Saved(job, spec, manifest, checkpointFiles));
     int due = Math.min(COPIES, workers);
+    List<SavedCheckpointFile> untouched = List.of();
     if (before != null && before.manifest.id() == manifest.id()) {
+      // A repair answers for the files that it makes. The others were checked when they were
+      // recorded.
+      untouched = before.checkpointFiles;
       checkRelocation(before, manifest);
       checkRelocatedCopies(leader, before, manifest);
       // The least for any checkpoint file, however few workers are left.
@@ -157,6 +161,7 @@ public final class SavedMeansDurable extends Invariant implements Observer {
     for (SavedCheckpointFile checkpointFile : checkpointFiles) {
       List<Place> places = checkpointFile.places();
       if (spec.checkpoints().isEmpty()
+          && !untouched.contains(checkpointFile)
           && (Set.copyOf(places).size() < places.size()
               || checkpointFile.lossesThatDestroyIt(_ -> true) < due)) {
         broken(

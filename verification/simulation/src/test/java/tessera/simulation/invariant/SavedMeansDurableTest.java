@@ -8,12 +8,12 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tessera.testkit.cluster.Submission;
 import tessera.jobs.ledger.Ledger;
 import tessera.simulation.fault.Damage;
 import tessera.simulation.workload.LedgerWorkload;
 import tessera.testkit.cluster.Cluster;
 import tessera.testkit.cluster.SingleJobRun;
+import tessera.testkit.cluster.Submission;
 import tessera.testkit.world.Machine;
 
 class SavedMeansDurableTest {

@@ -5,22 +5,20 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import tessera.api.Row;
 import tessera.core.backup.Backup;
 import tessera.core.checkpoint.Manifest;
 import tessera.core.health.FailureDetector;
-import tessera.core.health.HealthLedger;
 import tessera.core.metadata.Term;
+import tessera.core.published.ShardLocation;
 import tessera.core.published.WriteStep;
+import tessera.core.store.Dataset;
+import tessera.core.store.Store;
+import tessera.core.task.TickClock;
 import tessera.core.task.Ticks;
-import tessera.protocol.CheckpointFileName;
-import tessera.protocol.Member;
-import tessera.protocol.Message;
 import tessera.protocol.TableInfo;
 import tessera.protocol.Wire;
 
@@ -37,10 +35,6 @@ import tessera.protocol.Wire;
  * <p>A staged version is not recorded, so a new leader removes it. A version's files never change,
  * which is why a reader that names its version can never see a mixture. Readers see a change of
  * state only once it is durable.
- *
- * <p>Workers remove the directory of any dataset that is below the {@link #horizon} and that their
- * directive does not list. Dataset ids are stamps, so that is safe however late a directive
- * arrives.
  */
 public final class Catalog {
   private static final String NAMES = "table-names";
@@ -64,23 +58,20 @@ public final class Catalog {
 
   private final Term term;
   private final FailureDetector failureDetector;
-  private final HealthLedger health;
+  private final TickClock clock;
+  private final Store store;
   private final Map<Long, TableVersion> versions = new TreeMap<>();
-  private final Set<Long> staged = new TreeSet<>();
-
-  /** The versions that backups are copying, once for each backup. */
-  private final List<Long> backedUp = new ArrayList<>();
 
   /** What the metadata store has, and what it will have once the writes under way are done. */
   private Names recorded = new Names(Map.of(), 0);
 
   private Names intended = recorded;
-  private long horizon;
 
-  public Catalog(Term term, FailureDetector failureDetector, HealthLedger health) {
+  public Catalog(Term term, TickClock clock, FailureDetector failureDetector, Store store) {
     this.term = term;
+    this.clock = clock;
     this.failureDetector = failureDetector;
-    this.health = health;
+    this.store = store;
   }
 
   /** Takes over the tables of earlier leaders. */
@@ -90,22 +81,15 @@ public final class Catalog {
       recorded = Wire.decode(Names.class, names);
       intended = recorded;
     }
-    TableVersion.inherited(term, failureDetector, health)
-        .forEach(each -> versions.put(each.id(), each));
+    TableVersion.recordedIn(term).forEach(this::open);
   }
 
-  /** Returns the dataset in which a job is to write a version. Workers keep it from now on. */
-  public long stage() {
-    long dataset = term.nextStamp();
-    staged.add(dataset);
-    return dataset;
-  }
-
-  /** Lets workers remove a dataset, if it is still staged. */
-  public void abandon(long dataset) {
-    if (staged.remove(dataset)) {
-      raiseHorizon();
-    }
+  private TableVersion open(TableVersion.Contents contents, Manifest manifest) {
+    Dataset dataset = store.dataset(manifest.id());
+    TableVersion version = new TableVersion(contents, dataset, term, clock.now());
+    dataset.adopt(version, Optional.of(manifest));
+    versions.put(version.id(), version);
+    return version;
   }
 
   /**
@@ -172,12 +156,7 @@ public final class Catalog {
       Manifest manifest,
       Term.Changes changes,
       List<Runnable> afterWrite) {
-    TableVersion version =
-        new TableVersion(
-            new TableVersion.Contents(info, files), manifest, term, failureDetector, health);
-    version.record(changes);
-    versions.put(info.version(), version);
-    staged.remove(manifest.id());
+    open(new TableVersion.Contents(info, files), manifest).record(changes);
     Map<String, Long> latest = new TreeMap<>(intended.latest);
     latest.put(info.name(), info.version());
     afterWrite.add(rename(new Names(latest, info.version()), changes));
@@ -222,10 +201,12 @@ public final class Catalog {
         new Backup.Table(version.info(), version.files()), Optional.of(version.manifest()));
   }
 
-  /** Keeps a version, even once it is replaced or dropped, until the returned action is run. */
-  public Runnable pin(long id) {
-    backedUp.add(id);
-    return () -> backedUp.remove(Long.valueOf(id));
+  ShardLocation locate(TableVersion version, int shard) {
+    return version.locate(shard, failureDetector);
+  }
+
+  void markUsed(TableVersion version) {
+    version.usedTick = clock.now();
   }
 
   Optional<TableVersion> latestVersion(String name) {
@@ -248,72 +229,21 @@ public final class Catalog {
     return version(id).map(TableVersion::info);
   }
 
-  private Stream<TableVersion> all() {
-    return versions.values().stream();
-  }
-
   /** {@code pinned} says whether a job needs a version. */
   public void tick(LongPredicate pinned) {
+    long now = clock.now();
     for (TableVersion version : List.copyOf(versions.values())) {
       long id = version.id();
       String name = version.info().name();
       if (Stream.of(recorded, intended).anyMatch(names -> names.latest.getOrDefault(name, 0L) == id)
           || id > recorded.lastVersion) {
-        version.markLatest();
+        version.latestTick = now;
+        version.usedTick = now;
       } else if (!version.isRemoved()
-          && (version.idleTicks() > IDLE_TICKS || version.retiredTicks() > MAX_RETIRED_TICKS)
-          && !pinned.test(id)
-          && !backedUp.contains(id)) {
-        Term.Changes changes = new Term.Changes();
-        version.remove(changes);
-        term.write(changes, () -> versions.remove(id));
-        raiseHorizon();
+          && (now - version.usedTick > IDLE_TICKS || now - version.latestTick > MAX_RETIRED_TICKS)
+          && !pinned.test(id)) {
+        version.remove(() -> versions.remove(id));
       }
-      version.rereplication().tick();
     }
-  }
-
-  /**
-   * Every job and dataset below this is listed or gone. Writes end in order, so a job that was
-   * given a lower id has been listed by the time this write ends.
-   */
-  private void raiseHorizon() {
-    long stamp = term.nextStamp();
-    term.write(new Term.Changes(), () -> horizon = stamp);
-  }
-
-  public long horizon() {
-    return horizon;
-  }
-
-  /** What a worker must keep. */
-  public List<Message.Retention> retentionFor(Member worker) {
-    return Stream.concat(
-            staged.stream().map(dataset -> new Message.Retention(dataset, 0, List.of())),
-            all().map(version -> version.retentionFor(worker)))
-        .toList();
-  }
-
-  public Stream<Message.ReplicaTask> tasksFor(Member worker) {
-    return all().flatMap(version -> version.rereplication().tasksFor(worker).stream());
-  }
-
-  public void received(Member worker, Message.ReplicaReport report) {
-    if (report.outcome() == Message.ReplicaReport.Outcome.MISSING) {
-      CheckpointFileName.parse(report.problem())
-          .ifPresent(checkpointFile -> reportBadCopy(worker.address(), checkpointFile));
-    } else {
-      all().forEach(version -> version.rereplication().received(worker, report));
-    }
-  }
-
-  /** The holder will check its copy, which is then repaired if it is indeed missing or damaged. */
-  void reportBadCopy(String address, CheckpointFileName checkpointFile) {
-    all().forEach(version -> version.reportBadCopy(address, checkpointFile));
-  }
-
-  /** The name of a table that has a copy on the worker. */
-  public Optional<String> tableThatNeeds(Member worker) {
-    return all().filter(each -> each.needs(worker)).map(each -> each.info().name()).findFirst();
   }
 }

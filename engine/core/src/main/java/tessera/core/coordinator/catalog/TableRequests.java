@@ -10,6 +10,7 @@ import tessera.core.published.LookupBatch;
 import tessera.core.published.ReplicaClient;
 import tessera.core.published.ShardLocation;
 import tessera.core.rpc.Forwarder;
+import tessera.core.store.Store;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.protocol.TableInfo;
@@ -34,10 +35,11 @@ public final class TableRequests {
   private List<Runnable> unconfirmed = new ArrayList<>();
   private boolean confirming;
 
-  public TableRequests(Catalog catalog, Term term, Scheduler scheduler, Forwarder forwarder) {
+  public TableRequests(
+      Catalog catalog, Store store, Term term, Scheduler scheduler, Forwarder forwarder) {
     this.catalog = catalog;
     this.term = term;
-    replicas = new ReplicaClient(scheduler, forwarder, catalog::reportBadCopy);
+    replicas = new ReplicaClient(scheduler, forwarder, store::suspect);
   }
 
   /** The caller confirms its leadership before it passes on any reply but rows and files. */
@@ -61,7 +63,8 @@ public final class TableRequests {
       case Request.ReadTableFiles(long id) ->
           withVersion(id, client, version -> client.accept(new Reply.Files(version.files())));
       case Request.LocateShard(long id, int shard) ->
-          withVersion(id, client, version -> client.accept(located(version.locate(shard))));
+          withVersion(
+              id, client, version -> client.accept(located(catalog.locate(version, shard))));
       case Request.ReadReplica _ -> client.accept(Reply.badInput("only workers hold copies"));
     }
   }
@@ -101,16 +104,16 @@ public final class TableRequests {
     }
     replicas.lookUp(
         batch,
-        version::locate,
+        shard -> catalog.locate(version, shard),
         reply -> {
           var _ = leading.thenRun(() -> passOn(version, reply, client));
         });
   }
 
   /** Only reads that succeed keep a retired version, so a client that is stuck on one moves on. */
-  private static void passOn(TableVersion version, Reply reply, Consumer<Reply> client) {
+  private void passOn(TableVersion version, Reply reply, Consumer<Reply> client) {
     if (reply instanceof Reply.Rows) {
-      version.markUsed();
+      catalog.markUsed(version);
     }
     client.accept(reply);
   }
@@ -141,7 +144,7 @@ public final class TableRequests {
       client.accept(Reply.badInput("the columns of this version are " + version.info().columns()));
     } else {
       replicas.readRows(
-          version.locate(read.shard()),
+          catalog.locate(version, read.shard()),
           read.segment() == Request.ReadSegment.TOP
               ? shards.get(read.shard()).topSegment()
               : read.segment(),

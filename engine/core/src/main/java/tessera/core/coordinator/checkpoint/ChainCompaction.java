@@ -65,11 +65,6 @@ public final class ChainCompaction {
     this.paceBytes = paceBytes;
   }
 
-  /** Whether any inherited checkpoint file is left. */
-  public boolean unfinished(Manifest base) {
-    return base.checkpointFiles().stream().anyMatch(this::inherited);
-  }
-
   /** What each worker is to write again in the checkpoint that follows this one. */
   public Map<Integer, List<SegmentRewrite>> choose(Manifest base) {
     Map<CheckpointFileName, List<Use>> uses = uses(base);

@@ -1,20 +1,10 @@
 package tessera.core.coordinator.checkpoint;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import tessera.core.checkpoint.CheckpointDirectory;
 import tessera.core.checkpoint.Manifest;
-import tessera.core.task.Scope;
-import tessera.protocol.CheckpointFileName;
+import tessera.core.store.Dataset;
 import tessera.protocol.EpochMessage;
 import tessera.protocol.EpochMessage.CheckpointFileReport;
 import tessera.protocol.JobSpec;
@@ -40,7 +30,7 @@ import tessera.protocol.Wire;
  *       program's history. One fenced write puts it in the metadata store. That write is the commit
  *       point.
  *   <li>{@link #committed}: only now are clients told. The next directives let workers delete older
- *       files, except those that {@link #neededFrom} lists.
+ *       files, by the rule of the job's {@link Dataset}.
  * </ol>
  *
  * <p>Recording can outlast an epoch, because a write cannot be withdrawn. No epoch starts
@@ -63,85 +53,70 @@ public final class CheckpointState {
    */
   private static final int FACTOR_AFTER_RECOVERY = 2;
 
+  /** The last round is saved only if the work since the last checkpoint took this many of them. */
+  private static final int LAST_ROUND_FACTOR = 10;
+
   private record Begun(long id, long round, byte[] history) {}
 
   private final int every;
-  private Optional<Manifest> recorded;
+  private final Dataset dataset;
 
-  /** In the order of their writes. A relocation's may overlap a checkpoint's. */
-  private final Deque<Manifest> recording = new ArrayDeque<>();
-
-  /** What the present epoch is reading, which a relocation must not take away. */
+  /** What the present epoch is reading. It is pinned, so that a repair does not take it away. */
   private Optional<Manifest> restoring = Optional.empty();
 
-  /** What backups are copying, by a token for each. */
-  private final Map<Object, Manifest> pinned = new LinkedHashMap<>();
-
+  private Runnable unpinRestoring = () -> {};
   private Optional<Begun> saving = Optional.empty();
+  private boolean recording;
   private Manifest base = Manifest.EMPTY;
-
-  /** The files that each holder must keep. A cache, computed lazily so as not to delay a commit. */
-  private @Nullable Map<String, List<CheckpointFileName>> needed;
-
-  private long deletableBefore;
   private long begunNanos;
   private long lastTookNanos;
   private int factor = USUAL_FACTOR;
 
-  public CheckpointState(int every, Optional<Manifest> recorded) {
+  public CheckpointState(int every, Dataset dataset) {
     this.every = every;
-    this.recorded = recorded;
-    deletableBefore = recorded.map(manifest -> manifest.id() + 1).orElse(0L);
+    this.dataset = dataset;
   }
 
   /**
    * The last committed checkpoint. {@code JobMetadata.checkpoint} is ahead of it during a write.
    */
   public Optional<Manifest> recorded() {
-    return recorded;
+    return dataset.recorded();
   }
 
-  /** Keeps the files of the recorded checkpoint until the returned action is run. */
-  public Runnable pinRecorded() {
-    Object token = new Object();
-    recorded.ifPresent(manifest -> pinned.put(token, manifest));
-    return () -> {
-      pinned.remove(token);
-      needed = null;
-    };
-  }
-
+  /** Whether a manifest is being written, for a checkpoint or for a repair. */
   public boolean isRecording() {
-    return !recording.isEmpty();
+    return dataset.isRecording();
   }
 
   public boolean isIdle() {
-    return saving.isEmpty() && recording.isEmpty();
+    return saving.isEmpty() && !recording;
   }
 
-  /** Abandons the checkpoint in flight: nothing from before {@code stamp} will now be recorded. */
-  public void epochEnded(long stamp) {
+  /** Abandons the checkpoint in flight, unless it is being recorded. */
+  public void epochEnded() {
     saving = Optional.empty();
     base = Manifest.EMPTY;
-    deletableBefore = stamp;
+    dataset.endWrite();
     endRestore();
   }
 
   /** An epoch begins, which will restore the recorded checkpoint. */
   public void beginRestore() {
-    restoring = recorded;
+    restoring = recorded();
+    unpinRestoring = dataset.pin(restoring.orElse(Manifest.EMPTY));
   }
 
   /**
    * Whether checkpoint files have been relocated since the present epoch was told where they are.
    */
   public boolean isRestoreOutdated() {
-    return restoring.isPresent() && (isRecording() || !restoring.equals(recorded));
+    return restoring.isPresent() && (isRecording() || !restoring.equals(recorded()));
   }
 
   private void endRestore() {
     restoring = Optional.empty();
-    needed = null;
+    unpinRestoring.run();
   }
 
   /** What the next checkpoint builds on. */
@@ -158,6 +133,14 @@ public final class CheckpointState {
   }
 
   /**
+   * Whether a checkpoint after the last round would be worth its cost. It would only compete with
+   * the output, and is used only if a fault comes during that.
+   */
+  public boolean isWorthSavingLastRound(long nowNanos) {
+    return recorded().isEmpty() || nowNanos - begunNanos > LAST_ROUND_FACTOR * lastTookNanos;
+  }
+
+  /**
    * Whether the job's interval calls for a checkpoint at a barrier that has just been reached.
    *
    * @param numbered whether the barrier ended a round, rather than a pass that has no number
@@ -170,9 +153,12 @@ public final class CheckpointState {
     return nowNanos - begunNanos >= interval;
   }
 
-  public void begin(long id, long round, byte[] history, long nowNanos) {
+  /** Returns the checkpoint's id. */
+  public long begin(long round, byte[] history, long nowNanos) {
+    long id = dataset.beginWrite();
     saving = Optional.of(new Begun(id, round, history));
     begunNanos = nowNanos;
+    return id;
   }
 
   /** Every copy is durable: returns the manifest to record. */
@@ -184,82 +170,31 @@ public final class CheckpointState {
             .map(each -> Wire.decode(CheckpointFileReport.class, each))
             .toList();
     base = base.next(cut.id, cut.round, cut.history, reports);
-    recording.add(base);
-    needed = null;
+    recording = true;
+    dataset.record(base);
+    dataset.endWrite();
     return base;
   }
 
   /** The manifest is in the metadata store. Returns the time since the barrier. */
   public long committed(long nowNanos) {
-    recorded = Optional.of(recording.remove());
-    deletableBefore = Math.max(deletableBefore, recorded.orElseThrow().id() + 1);
+    recording = false;
+    dataset.committed();
     lastTookNanos = nowNanos - begunNanos;
     factor = Math.min(2 * factor, USUAL_FACTOR);
-    needed = null;
     return lastTookNanos;
   }
 
-  /** Re-replication has copied some files. Returns the manifest to record. */
+  /** Repair has copied some files. Returns the manifest to record. */
   public Manifest relocate(List<Manifest.Relocation> relocations) {
-    Manifest latest = recording.isEmpty() ? recorded.orElseThrow() : recording.getLast();
-    recording.add(latest.relocated(relocations));
+    Manifest relocated = dataset.latest().orElseThrow().relocated(relocations);
+    dataset.record(relocated);
     base = base.relocated(relocations);
-    needed = null;
-    return recording.getLast();
-  }
-
-  /** The metadata store has that manifest. */
-  public void relocationCommitted() {
-    recorded = Optional.of(recording.remove());
-    needed = null;
-  }
-
-  /**
-   * Lets workers delete unlisted files older than the stamp, except those of the checkpoint in
-   * flight.
-   */
-  public void allowDeletingBefore(long stamp) {
-    deletableBefore = Math.max(deletableBefore, saving.map(Begun::id).orElse(stamp));
+    return relocated;
   }
 
   /** The metadata store no longer has a checkpoint. */
   public void erased() {
-    recorded = Optional.empty();
-    needed = null;
-  }
-
-  /** Files of checkpoints before this one may be deleted, unless {@link #neededFrom} lists them. */
-  public long deletableBefore() {
-    return deletableBefore;
-  }
-
-  /** The checkpoint files that a worker must keep. */
-  public List<CheckpointFileName> neededFrom(String holder) {
-    if (needed == null) {
-      needed = checkpointFilesByHolder();
-    }
-    return needed.getOrDefault(holder, List.of());
-  }
-
-  /** Work for a task that removes what is no longer needed from shared storage. */
-  public Scope.Body sweepOf(CheckpointDirectory shared) {
-    long before = deletableBefore;
-    List<CheckpointFileName> keep = neededFrom(Manifest.CheckpointFile.SHARED);
-    return () -> shared.sweep(before, keep);
-  }
-
-  private Map<String, List<CheckpointFileName>> checkpointFilesByHolder() {
-    Map<String, List<CheckpointFileName>> byHolder = new HashMap<>();
-    Stream.of(recorded.stream(), recording.stream(), restoring.stream(), pinned.values().stream())
-        .flatMap(manifests -> manifests)
-        .flatMap(manifest -> manifest.checkpointFiles().stream())
-        .distinct()
-        .forEach(
-            checkpointFile -> {
-              for (String holder : checkpointFile.places()) {
-                byHolder.computeIfAbsent(holder, _ -> new ArrayList<>()).add(checkpointFile.name());
-              }
-            });
-    return byHolder;
+    dataset.erased();
   }
 }

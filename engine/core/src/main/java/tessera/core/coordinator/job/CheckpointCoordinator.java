@@ -3,13 +3,13 @@ package tessera.core.coordinator.job;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.core.checkpoint.CheckpointDirectory;
 import tessera.core.checkpoint.Manifest;
+import tessera.core.checkpoint.RestorePlan;
 import tessera.core.coordinator.checkpoint.ChainCompaction;
 import tessera.core.coordinator.checkpoint.CheckpointState;
 import tessera.core.driver.ConsistentCut;
@@ -17,10 +17,12 @@ import tessera.core.driver.EventFields;
 import tessera.core.driver.program.Calls;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
+import tessera.core.store.Dataset;
 import tessera.core.task.Scope;
 import tessera.protocol.EpochMessage;
 import tessera.protocol.Event.Field;
 import tessera.protocol.Member;
+import tessera.protocol.Message;
 
 /**
  * Drives one job's {@link CheckpointState}: decides when to checkpoint, and writes the manifest to
@@ -36,10 +38,10 @@ final class CheckpointCoordinator {
   private final CheckpointState checkpoints;
   private final Runnable onRecorded;
   private final Scope sweeps;
-  private final ResavePolicy resavePolicy;
+  private final Dataset dataset;
 
-  /** The workers of the latest restored epoch, and the choice of segments for them to rewrite. */
-  private record Participants(List<Member> members, Barrier barrier, ChainCompaction compaction) {}
+  /** The latest restored epoch, and the choice of segments for its workers to rewrite. */
+  private record Participants(Barrier barrier, ChainCompaction compaction) {}
 
   private Optional<Participants> participants = Optional.empty();
 
@@ -55,9 +57,6 @@ final class CheckpointCoordinator {
   /** Whether this epoch takes no more checkpoints. */
   private boolean suspended;
 
-  /** When the restored checkpoint is to be saved again, unless another has begun by then. */
-  private OptionalLong resaveNanos = OptionalLong.empty();
-
   private boolean sweeping;
 
   CheckpointCoordinator(
@@ -66,8 +65,8 @@ final class CheckpointCoordinator {
     this.metadata = metadata;
     this.calls = calls;
     this.onRecorded = onRecorded;
-    resavePolicy = new ResavePolicy(metadata.job().serves());
-    checkpoints = new CheckpointState(metadata.spec().checkpointEvery(), metadata.checkpoint.get());
+    dataset = cluster.store().dataset(metadata.id);
+    checkpoints = new CheckpointState(metadata.spec().checkpointEvery(), dataset);
     sweeps =
         new Scope(
             cluster.environment().scheduler(),
@@ -84,37 +83,28 @@ final class CheckpointCoordinator {
   }
 
   /**
-   * The tables are as the recorded checkpoint has them, or empty.
-   *
-   * @param damaged whether the restore met a bad copy
+   * The tables are as the recorded checkpoint has them, or empty. It is not saved again: the copies
+   * that went with lost workers, and the bad ones that the restore met, are repaired meanwhile.
    */
-  void restored(
-      List<Member> members, Barrier barrier, ChainCompaction compaction, boolean damaged) {
-    participants = Optional.of(new Participants(members, barrier, compaction));
+  void restored(Barrier barrier, ChainCompaction compaction, List<RestorePlan.BadCopy> bad) {
+    participants = Optional.of(new Participants(barrier, compaction));
     Optional<Manifest> from = metadata.checkpoint.get();
     checkpoints.resumed(from, now());
     currentCut = from.map(ConsistentCut::of).orElse(ConsistentCut.START);
-    resavePolicy.roundsBegin(currentCut.round(), now());
     unsaved = false;
     wanted = false;
-    resaveNanos = OptionalLong.empty();
-    // Some replicas may have been lost with their workers, so the members save the checkpoint
-    // again.
-    if (from.isPresent() && metadata.spec().savesOnWorkers()) {
-      boolean urgent =
-          damaged
-              || cluster.failureDetector().workers().stream().anyMatch(cluster.health()::isDrained);
-      resaveNanos =
-          OptionalLong.of(now() + (urgent ? 0 : resavePolicy.delayNanos(from.get(), members)));
-      continueCompaction();
-    }
+    bad.forEach(copy -> dataset.reportBadCopy(copy.holder(), copy.checkpointFile()));
+    dataset.repairNow();
     maybeBegin(false);
   }
 
-  void reached(ConsistentCut cut, boolean numbered) {
+  /** {@code last} says whether the program expects only its output to follow. */
+  void reached(ConsistentCut cut, boolean numbered, boolean last) {
     currentCut = cut;
     unsaved = true;
-    maybeBegin(checkpoints.isDue(cut.round(), numbered, now()));
+    maybeBegin(
+        checkpoints.isDue(cut.round(), numbered, now())
+            && (!last || checkpoints.isWorthSavingLastRound(now())));
   }
 
   /**
@@ -139,22 +129,6 @@ final class CheckpointCoordinator {
     maybeBegin(false);
   }
 
-  /**
-   * Saves a restored checkpoint again when that is due, and then keeps taking checkpoints until all
-   * files of earlier epochs have been rewritten.
-   */
-  void continueCompaction() {
-    boolean due =
-        resaveNanos.isPresent()
-            ? now() >= resaveNanos.getAsLong()
-            : checkpoints.isIdle()
-                && participants.orElseThrow().compaction.unfinished(checkpoints.base());
-    if (due) {
-      unsaved = true;
-      requestCheckpoint();
-    }
-  }
-
   /** Whether the tables equal the recorded checkpoint, so that ending the epoch loses no work. */
   boolean isAllSaved() {
     return currentCut != null && !unsaved && checkpoints.isIdle();
@@ -174,7 +148,7 @@ final class CheckpointCoordinator {
             .filter(_ -> !durable.reports().isEmpty())
             .map(owners -> owners.members().get(durable.lastWriter()).name())
             .map(EventFields::slowest);
-    resavePolicy.filesDurable(manifest, participants.orElseThrow().members, now());
+
     Runnable answerClients = calls.takeReplies();
     Term.Changes changes = new Term.Changes();
     metadata.checkpoint.set(manifest, changes);
@@ -191,8 +165,8 @@ final class CheckpointCoordinator {
             });
   }
 
-  void epochEnded(long stamp) {
-    checkpoints.epochEnded(stamp);
+  void epochEnded() {
+    checkpoints.epochEnded();
     calls.rewind();
     suspended = false;
     currentCut = null;
@@ -207,9 +181,7 @@ final class CheckpointCoordinator {
         .write(
             changes,
             () -> {
-              checkpoints.relocationCommitted();
-              checkpoints.allowDeletingBefore(cluster.term().nextStamp());
-              maybeBegin(false);
+              dataset.committed();
               onRecorded.run();
             });
   }
@@ -223,10 +195,9 @@ final class CheckpointCoordinator {
         && unsaved
         && checkpoints.isIdle()
         && (due || wanted || calls.needsCheckpoint())) {
-      long id = cluster.term().nextStamp();
-      checkpoints.begin(id, currentCut.round(), currentCut.history().encode(), now());
+      long id = checkpoints.begin(currentCut.round(), currentCut.history().encode(), now());
       calls.cut();
-      resaveNanos = OptionalLong.empty();
+
       Participants epoch = participants.orElseThrow();
       epoch.barrier.save(id, epoch.compaction.choose(checkpoints.base()));
       unsaved = false;
@@ -269,12 +240,12 @@ final class CheckpointCoordinator {
         CheckpointDirectory.shared(cluster.environment().files(), metadata.spec());
     if (shared.isPresent() && !sweeping) {
       sweeping = true;
-      Scope.Body sweep = checkpoints.sweepOf(shared.get());
+      Message.Retention retention = dataset.retentionOn(Manifest.CheckpointFile.SHARED);
       sweeps.start(
           "sweep",
           () -> {
             try {
-              sweep.run();
+              shared.get().sweep(retention.deletableBefore(), retention.keep());
             } finally {
               sweeps.post(() -> sweeping = false);
             }

@@ -315,10 +315,7 @@ final class Epoch {
       if (result.isWhole()) {
         rebalancing.restored();
         checkpointCoordinator.restored(
-            plan.members(),
-            barrier,
-            new ChainCompaction(plan, stamp, metadata.job().serves()),
-            !result.bad().isEmpty());
+            barrier, new ChainCompaction(plan, stamp, metadata.job().serves()), result.bad());
       }
       outcome.restored(result, barrier.takeSlowest());
     }
@@ -353,7 +350,7 @@ final class Epoch {
       if (results.hasRows()) {
         checkpointCoordinator.suspend();
       } else {
-        checkpointCoordinator.reached(cut, numbered);
+        checkpointCoordinator.reached(cut, numbered, results.last());
       }
     }
 

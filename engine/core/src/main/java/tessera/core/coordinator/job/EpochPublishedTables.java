@@ -11,6 +11,7 @@ import tessera.core.driver.DriverMessage;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.published.WriteStep;
+import tessera.core.store.Dataset;
 import tessera.protocol.EpochMessage;
 import tessera.protocol.TableInfo;
 import tessera.protocol.Wire;
@@ -22,7 +23,7 @@ final class EpochPublishedTables {
   private final LeaderContext cluster;
   private final JobMetadata metadata;
   private final Set<String> followed = new TreeSet<>();
-  private Optional<Long> staged = Optional.empty();
+  private Optional<Dataset> staged = Optional.empty();
   private Optional<Catalog.StagedVersion> stagedVersion = Optional.empty();
 
   EpochPublishedTables(LeaderContext cluster, JobMetadata metadata) {
@@ -72,8 +73,8 @@ final class EpochPublishedTables {
    * Has the executors write the table's files. Nobody can read them until the job publishes them.
    */
   void write(DriverMessage.WriteTable table, Barrier barrier, Consumer<EpochMessage.Report> done) {
-    long dataset = cluster.catalog().stage();
-    staged = Optional.of(dataset);
+    staged = Optional.of(cluster.store().create());
+    long dataset = staged.get().id();
     byte[] command =
         Wire.encode(WriteStep.Command.class, new WriteStep.Command(dataset, table.columns()));
     barrier.run(
@@ -105,6 +106,6 @@ final class EpochPublishedTables {
   }
 
   void close() {
-    staged.ifPresent(cluster.catalog()::abandon);
+    staged.ifPresent(Dataset::abandon);
   }
 }

@@ -355,6 +355,6 @@ final class EpochSupervisor implements Epoch.Outcome {
   /** Nothing that an epoch has begun so far will be recorded. */
   private void invalidateEpoch() {
     endedBefore = cluster.term().nextStamp();
-    checkpointCoordinator.epochEnded(endedBefore);
+    checkpointCoordinator.epochEnded();
   }
 }

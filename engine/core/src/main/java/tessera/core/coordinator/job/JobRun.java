@@ -1,6 +1,5 @@
 package tessera.core.coordinator.job;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -10,15 +9,12 @@ import org.slf4j.LoggerFactory;
 import tessera.core.checkpoint.Manifest;
 import tessera.core.checkpoint.ReplicaSet;
 import tessera.core.coordinator.catalog.Catalog;
-import tessera.core.coordinator.checkpoint.CheckpointState;
-import tessera.core.coordinator.checkpoint.Rereplication;
 import tessera.core.driver.program.Calls;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.output.Lease;
 import tessera.core.output.Publication;
-import tessera.core.task.Ticks;
-import tessera.protocol.CheckpointFileName;
+import tessera.core.store.Dataset;
 import tessera.protocol.Failure;
 import tessera.protocol.JobState;
 import tessera.protocol.Member;
@@ -44,17 +40,13 @@ import tessera.protocol.spi.Network.Connection;
 public final class JobRun {
   private static final Logger LOG = LoggerFactory.getLogger(JobRun.class);
 
-  /** Workers repeat their reports of missing files more often than this. */
-  private static final int REPAIR_TICKS = 10 * Ticks.PER_SECOND;
-
   private final LeaderContext cluster;
   private final JobMetadata metadata;
   private final Calls calls = new Calls();
   private final EpochSupervisor supervisor;
   private final Optional<Lease> lease;
-  private final Rereplication rereplication;
+  private final Dataset dataset;
   private @Nullable JobCompletion completion;
-  private long repairUntilTick;
 
   /** The job's ending, but only once the metadata store is known to have it. */
   private Optional<JobMetadata.Ending> ended;
@@ -64,13 +56,10 @@ public final class JobRun {
     this.cluster = cluster;
     this.metadata = metadata;
     ended = metadata.ending.get();
+    dataset = cluster.store().dataset(metadata.id);
+    dataset.adopt(new CheckpointOwner(), metadata.checkpoint.get());
     supervisor = new EpochSupervisor(cluster, metadata, calls, cause, new SupervisorOutcome());
-    rereplication =
-        new Rereplication(
-            new SavedData(),
-            cluster.failureDetector(),
-            cluster.health(),
-            cluster.term()::nextStamp);
+    dropFilesIfOver();
     boolean staging =
         ended.isEmpty()
             && !metadata.job().output().isEmpty()
@@ -87,28 +76,9 @@ public final class JobRun {
         supervisor::failed);
   }
 
-  /** Keeps the job's checkpoint replicated in every state from which the job may run again. */
-  public Rereplication rereplication() {
-    return rereplication;
-  }
-
-  /** Takes a worker's report on a checkpoint file, which may be another job's. */
-  public void received(Member worker, Message.ReplicaReport report) {
-    if (report.outcome() != Message.ReplicaReport.Outcome.MISSING) {
-      rereplication.received(worker, report);
-      return;
-    }
-    CheckpointFileName.parse(report.problem())
-        .filter(supervisor.checkpoints().neededFrom(worker.name())::contains)
-        .ifPresent(
-            missing -> {
-              repairUntilTick = cluster.clock().now() + REPAIR_TICKS;
-              rereplication.checkAgain(worker, missing);
-            });
-  }
-
-  public CheckpointState checkpoints() {
-    return supervisor.checkpoints();
+  /** The job's checkpoint files. They are repaired in every state from which it may run again. */
+  public Dataset dataset() {
+    return dataset;
   }
 
   /** Whether it takes outside updates, or has failed and would if it were resumed. */
@@ -152,7 +122,6 @@ public final class JobRun {
 
   public void tick() {
     supervisor.tick();
-    rereplication.tick();
   }
 
   public void received(Connection from, Message.Envelope envelope) {
@@ -219,11 +188,8 @@ public final class JobRun {
     calls.refuseAll(new Reply.NotLeader());
   }
 
-  /** Whether the job still has partitions or checkpoint copies on a worker. */
-  public boolean needs(Member worker) {
-    boolean member = supervisor.epoch().filter(epoch -> epoch.has(worker)).isPresent();
-    return member
-        || (mayRunAgain() && !supervisor.checkpoints().neededFrom(worker.name()).isEmpty());
+  public boolean hasMember(Member worker) {
+    return supervisor.epoch().filter(epoch -> epoch.has(worker)).isPresent();
   }
 
   public int partitionsOf(Member worker) {
@@ -238,17 +204,9 @@ public final class JobRun {
     // Between epochs every worker keeps what it has loaded, since the next one may want it.
     boolean member =
         supervisor.epoch().map(epoch -> epoch.has(worker)).orElse(!supervisor.isOver());
-    CheckpointState checkpoints = supervisor.checkpoints();
-    List<CheckpointFileName> keep = new ArrayList<>(checkpoints.neededFrom(worker.name()));
-    keep.addAll(rereplication.unfinishedOn(worker));
     return Optional.of(
         new Message.JobDirective(
-            metadata.id,
-            supervisor.endedBefore(),
-            member,
-            checkpoints.deletableBefore(),
-            keep,
-            supervisor.slowHosts()));
+            metadata.id, supervisor.endedBefore(), member, supervisor.slowHosts()));
   }
 
   public Status.Job status() {
@@ -280,7 +238,7 @@ public final class JobRun {
         metadata.spec().code(),
         state(),
         supervisor.round(),
-        supervisor.checkpoints().recorded().map(Manifest::round).orElse(0L),
+        dataset.recorded().map(Manifest::round).orElse(0L),
         failure().map(Failure::message).orElse(detail),
         metadata.events.elapsedNanos() / 1_000_000,
         step,
@@ -290,6 +248,12 @@ public final class JobRun {
 
   private boolean mayRunAgain() {
     return ended.isEmpty() || state() == JobState.FAILED;
+  }
+
+  private void dropFilesIfOver() {
+    if (!mayRunAgain()) {
+      dataset.drop();
+    }
   }
 
   private JobCompletion beginCompletion() {
@@ -303,6 +267,7 @@ public final class JobRun {
             () -> {
               completion = null;
               ended = metadata.ending.get();
+              dropFilesIfOver();
             });
     return completion;
   }
@@ -311,27 +276,17 @@ public final class JobRun {
     return new Reply.Refused(new Failure(Failure.Kind.ERROR, name() + " is not running", ""));
   }
 
-  private final class SavedData implements Rereplication.Dataset {
+  private final class CheckpointOwner implements Dataset.Owner {
     @Override
-    public long id() {
-      return metadata.id;
+    public String name() {
+      return JobRun.this.name();
     }
 
-    /**
-     * A batch job's epoch saves everything again by itself, and needs help only if files vanish
-     * while it runs. A job that is being resumed gets a new run, which must find the metadata store
-     * as it is.
-     */
+    /** A job that is being resumed gets a new run, which must find the metadata store as it is. */
     @Override
-    public Optional<Manifest> manifest() {
+    public boolean mayRepair() {
       boolean resuming = ended.isPresent() && metadata.ending.get().isEmpty();
-      boolean savesItself =
-          supervisor.epoch().isPresent()
-              && !metadata.job().serves()
-              && cluster.clock().now() >= repairUntilTick;
-      return resuming || savesItself || !metadata.spec().savesOnWorkers()
-          ? Optional.empty()
-          : metadata.checkpoint.get();
+      return !resuming && metadata.checkpoint.get().isPresent();
     }
 
     @Override
@@ -345,20 +300,9 @@ public final class JobRun {
       return Math.max(Readiness.leastWorkers(metadata), Math.min(ReplicaSet.COPIES, members));
     }
 
-    /** Tests make this small, so that small segments are copied in parts too. */
-    @Override
-    public int partBytes() {
-      return Math.max(64, cluster.shuffleSettings().inFlightBytes());
-    }
-
     @Override
     public void relocate(List<Manifest.Relocation> relocations) {
       supervisor.checkpointCoordinator().relocate(relocations);
-    }
-
-    @Override
-    public void discardAbandoned() {
-      supervisor.checkpoints().allowDeletingBefore(cluster.term().nextStamp());
     }
   }
 

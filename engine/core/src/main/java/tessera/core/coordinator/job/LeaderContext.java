@@ -10,6 +10,7 @@ import tessera.core.process.ProcessPool;
 import tessera.core.rpc.Peers;
 import tessera.core.shuffle.ShuffleSettings;
 import tessera.core.spi.Environment;
+import tessera.core.store.Store;
 import tessera.core.task.TickClock;
 
 /** What all of a leader's jobs share. */
@@ -24,5 +25,6 @@ public record LeaderContext(
     MemberRanks ranks,
     Term term,
     StorageCleanup storageCleanup,
+    Store store,
     Catalog catalog,
     ShuffleSettings shuffleSettings) {}

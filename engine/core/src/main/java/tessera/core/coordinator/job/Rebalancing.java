@@ -136,8 +136,9 @@ final class Rebalancing {
       move = reasonToMove(cluster.health().eligible()).orElse(null);
     }
     if (move == null) {
-      checkpointCoordinator.continueCompaction();
-    } else if (isDrainBlockedByAFailingDisk(now() - move.sinceTick)) {
+      return;
+    }
+    if (isDrainBlockedByAFailingDisk(now() - move.sinceTick)) {
       outcome.rebalance(move.cause);
     } else if (heldRound != null
         && now() - move.sinceTick > MOVE_PATIENCE_TICKS

@@ -27,7 +27,7 @@ class ChainCompactionTest {
     }
     ChainCompaction compaction = epoch(true);
     int checkpoints = 0;
-    for (; compaction.unfinished(manifest); checkpoints++) {
+    for (; !compaction.choose(manifest).isEmpty(); checkpoints++) {
       assertThat(manifest.survivableDiskLosses(Set.copyOf(HERE))).hasValue(checkpoints < 2 ? 1 : 2);
       save(HERE, compaction.choose(manifest).get(0), 0, 0);
     }

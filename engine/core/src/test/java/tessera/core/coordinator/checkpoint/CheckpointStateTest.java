@@ -5,18 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import tessera.core.checkpoint.Manifest;
+import tessera.core.health.FailureDetector;
+import tessera.core.health.HealthLedger;
+import tessera.core.store.Store;
+import tessera.core.task.TickClock;
 import tessera.protocol.EpochMessage;
 import tessera.protocol.JobSpec;
 
 /** The automatic interval, for a job whose rounds and checkpoints each take a second. */
 class CheckpointStateTest {
-  private final CheckpointState checkpoints =
-      new CheckpointState(JobSpec.AUTOMATIC, Optional.empty());
   private long seconds;
   private long ids;
+  private final FailureDetector detector = new FailureDetector();
+  private final Store store =
+      new Store(new TickClock(), detector, new HealthLedger(detector), () -> ++ids, 64);
+  private final CheckpointState checkpoints =
+      new CheckpointState(JobSpec.AUTOMATIC, store.create());
 
   @Test
   void anUndisturbedJobSavesEarlyOnceAndThenSeldom() {
@@ -36,17 +42,15 @@ class CheckpointStateTest {
   @Test
   void theIntervalGrowsBackOnceTheFaultsAreOver() {
     runFor(3);
-    assertThat(runFor(80)).containsExactly(6L, 14L, 30L, 55L, 80L);
+    assertThat(runFor(80)).containsExactly(4L, 8L, 16L, 32L, 57L, 82L);
   }
 
-  /** One epoch, which first copies again what it restored. Returns the later rounds it saved. */
+  /** One epoch. Returns the rounds that it saved. */
   private List<Long> runFor(int rounds) {
-    checkpoints.epochEnded(++ids);
+    checkpoints.epochEnded();
     checkpoints.resumed(checkpoints.recorded(), SECONDS.toNanos(seconds));
     long first = savedRound();
-    if (first > 0) {
-      save(first);
-    }
+
     List<Long> saved = new ArrayList<>();
     for (long round = first + 1; round <= first + rounds; round++) {
       if (checkpoints.isDue(round, true, SECONDS.toNanos(++seconds))) {
@@ -58,8 +62,8 @@ class CheckpointStateTest {
   }
 
   private void save(long round) {
-    checkpoints.begin(++ids, round, new byte[0], SECONDS.toNanos(seconds));
-    checkpoints.filesDurable(new EpochMessage.FilesDurable(ids, List.of()));
+    long id = checkpoints.begin(round, new byte[0], SECONDS.toNanos(seconds));
+    checkpoints.filesDurable(new EpochMessage.FilesDurable(id, List.of()));
     checkpoints.committed(SECONDS.toNanos(seconds + 1));
   }
 

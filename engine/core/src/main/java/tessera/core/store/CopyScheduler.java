@@ -1,0 +1,334 @@
+package tessera.core.store;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.api.Partitioner;
+import tessera.core.checkpoint.Manifest;
+import tessera.core.checkpoint.Manifest.CheckpointFile;
+import tessera.core.checkpoint.Manifest.Segment;
+import tessera.core.checkpoint.ReplicaSet;
+import tessera.core.checkpoint.Replicator;
+import tessera.core.checkpoint.Replicator.Place;
+import tessera.core.checkpoint.Replicator.Source;
+import tessera.core.health.FailureDetector;
+import tessera.core.health.HealthLedger;
+import tessera.core.task.TickClock;
+import tessera.core.task.Ticks;
+import tessera.protocol.CheckpointFileName;
+import tessera.protocol.Member;
+import tessera.protocol.Message.ReplicaReport;
+import tessera.protocol.Message.ReplicaReport.Outcome;
+import tessera.protocol.Message.ReplicaTask;
+import tessera.protocol.Wire;
+
+/**
+ * Has the workers' {@link Replicator}s copy and verify files, for {@link Repair} and {@link
+ * Transfer}. As in HDFS, tasks go out with the replies to heartbeats, and results come back with
+ * heartbeats. Runs on the event loop. Each {@link Copy} goes through these states:
+ *
+ * <pre>
+ * waiting --enough targets are free--> copying --every target has synced--> durable
+ *    ^--a target fails, takes too long, dies or is drained, or more are now possible--'
+ * </pre>
+ *
+ * <p>Every attempt writes a file with a <em>new name</em>, on all its targets. So a worker that was
+ * given up cannot truncate a finished file, and a late order to delete old names cannot remove one.
+ */
+final class CopyScheduler {
+  private static final Logger LOG = LoggerFactory.getLogger(CopyScheduler.class);
+
+  /** A worker has this long to finish some task, and a tick more for each 100 kB of its tasks. */
+  private static final int TASK_TICKS = 60 * Ticks.PER_SECOND;
+
+  private static final int BYTES_PER_TICK = 100_000;
+
+  /** A worker runs one task of each kind at a time, so repairs never wait for a backup's store. */
+  private enum Kind {
+    REPAIR(16, 10 * Ticks.PER_SECOND),
+    TRANSFER(4, 2 * Ticks.PER_SECOND);
+
+    final int tasksPerWorker;
+    final int retryTicks;
+
+    Kind(int tasksPerWorker, int retryTicks) {
+      this.tasksPerWorker = tasksPerWorker;
+      this.retryTicks = retryTicks;
+    }
+  }
+
+  private record Task(ReplicaTask message, long bytes, Consumer<ReplicaReport> done) {}
+
+  private record QueueKey(Member worker, Kind kind) {}
+
+  private static final class Queue {
+    final Map<Long, Task> tasks = new TreeMap<>();
+    long progressTick;
+
+    long bytes() {
+      return tasks.values().stream().mapToLong(Task::bytes).sum();
+    }
+  }
+
+  final int partBytes;
+
+  private final TickClock clock;
+  private final FailureDetector failureDetector;
+  private final HealthLedger health;
+  private final Store store;
+  private final Map<QueueKey, Queue> queues = new LinkedHashMap<>();
+
+  CopyScheduler(Store store, int partBytes) {
+    this.store = store;
+    clock = store.clock;
+    failureDetector = store.failureDetector;
+    health = store.health;
+    this.partBytes = partBytes;
+  }
+
+  List<ReplicaTask> tasksFor(Member worker) {
+    return Stream.of(Kind.values())
+        .flatMap(kind -> queueOf(worker, kind).tasks.values().stream())
+        .map(Task::message)
+        .toList();
+  }
+
+  /** Takes a result. Those of withdrawn tasks, and repeats, are ignored. */
+  void received(Member worker, ReplicaReport report) {
+    for (Kind kind : Kind.values()) {
+      Queue queue = queueOf(worker, kind);
+      Task task = queue.tasks.remove(report.task());
+      if (task != null) {
+        queue.progressTick = clock.now();
+        task.done.accept(report);
+      }
+    }
+  }
+
+  /** Fails the tasks of workers that hang. */
+  void tick() {
+    queues.keySet().removeIf(key -> !failureDetector.isAlive(key.worker));
+    for (QueueKey key : List.copyOf(queues.keySet())) {
+      Queue queue = queueOf(key.worker, key.kind);
+      if (clock.now() - queue.progressTick > TASK_TICKS + queue.bytes() / BYTES_PER_TICK) {
+        for (long task : List.copyOf(queue.tasks.keySet())) {
+          received(key.worker, new ReplicaReport(task, Outcome.FAILED, "it took too long"));
+        }
+      }
+    }
+  }
+
+  /** Has a holder compare its copy with the checksums. Returns false if it is too busy. */
+  boolean verify(Member holder, long dataset, Source source, Consumer<ReplicaReport> done) {
+    if (isBusy(holder, Kind.REPAIR)) {
+      return false;
+    }
+    submit(holder, Kind.REPAIR, new Replicator.Verify(dataset, source), source.bytes(), done);
+    return true;
+  }
+
+  /** Returns what withdraws the task. */
+  private Runnable submit(
+      Member worker, Kind kind, Replicator.Task work, long bytes, Consumer<ReplicaReport> done) {
+    Queue queue = queueOf(worker, kind);
+    if (queue.tasks.isEmpty()) {
+      queue.progressTick = clock.now();
+    }
+    long id = store.nextStamp();
+    ReplicaTask message = new ReplicaTask(id, Wire.encode(Replicator.Task.class, work));
+    queue.tasks.put(id, new Task(message, bytes, done));
+    return () -> queue.tasks.remove(id);
+  }
+
+  private boolean isBusy(Member worker, Kind kind) {
+    return queueOf(worker, kind).tasks.size() >= kind.tasksPerWorker;
+  }
+
+  private Queue queueOf(Member worker, Kind kind) {
+    return queues.computeIfAbsent(new QueueKey(worker, kind), _ -> new Queue());
+  }
+
+  /** A file to be made of the sources' segments, laid end to end. */
+  final class Copy {
+    private final Place from;
+    private final List<Source> sources;
+    private final Place to;
+    private final Kind kind;
+    private final long bytes;
+
+    /** Runs when a target has answered, and when an attempt has been abandoned. */
+    private final Consumer<Copy> onChange;
+
+    /** They may have no path to the sources, so others are tried first. */
+    private final Set<Member> failedTargets = new HashSet<>();
+
+    private final List<Runnable> withdrawals = new ArrayList<>();
+    private List<Member> targets = List.of();
+    private CheckpointFileName name = new CheckpointFileName(0, 0);
+    private int durableCopies;
+    private long notBeforeTick;
+    private int failedReads;
+    private String problem = "";
+
+    Copy(Place from, List<Source> sources, Place to, Consumer<Copy> onChange) {
+      this.from = from;
+      this.sources = sources;
+      this.to = to;
+      this.onChange = onChange;
+      kind = from.isShared() || to.isShared() ? Kind.TRANSFER : Kind.REPAIR;
+      bytes = sources.stream().mapToLong(Source::bytes).sum();
+    }
+
+    /**
+     * Abandons an attempt that is no longer good, and begins one if none is under way.
+     *
+     * @param isEnough whether so many copies will do, if the wanted number cannot be had
+     */
+    void advance(List<Member> candidates, int wanted, IntPredicate isEnough) {
+      boolean needsItsTargets = !to.isShared() || !isDurable();
+      if (!isWaiting()
+          && needsItsTargets
+          && !(isEnough.test(targets.size()) && targets.stream().allMatch(this::isUsable))) {
+        abandon();
+      }
+      if (!isWaiting() || clock.now() < notBeforeTick) {
+        return;
+      }
+      List<Member> choice =
+          candidates.stream()
+              .filter(each -> !failedTargets.contains(each) && !health.shouldStorageAvoid(each))
+              .toList();
+      if (!isEnough.test(Math.min(wanted, choice.size()))) {
+        failedTargets.clear();
+        choice = candidates;
+      }
+      List<Member> chosen = ReplicaSet.acrossRacks(bestFirst(choice), ReplicaSet::rack, wanted);
+      if (isEnough.test(chosen.size()) && chosen.stream().noneMatch(each -> isBusy(each, kind))) {
+        begin(chosen);
+      }
+    }
+
+    void abandon() {
+      if (!isWaiting()) {
+        withdrawals.forEach(Runnable::run);
+        withdrawals.clear();
+        targets = List.of();
+        durableCopies = 0;
+        onChange.accept(this);
+      }
+    }
+
+    boolean isWaiting() {
+      return targets.isEmpty();
+    }
+
+    boolean isDurable() {
+      return !isWaiting() && durableCopies == targets.size();
+    }
+
+    List<Member> targets() {
+      return targets;
+    }
+
+    /** Of the present attempt. */
+    CheckpointFileName name() {
+      return name;
+    }
+
+    List<Segment> segments() {
+      return sources.stream().flatMap(source -> source.segments().stream()).toList();
+    }
+
+    long bytes() {
+      return bytes;
+    }
+
+    /** The file counts in part while only some of its copies are made. */
+    long copiedBytes() {
+      return bytes * durableCopies / Math.max(1, targets.size());
+    }
+
+    /** How many attempts could not read a source, since the last one that could. */
+    int failedReads() {
+      return failedReads;
+    }
+
+    /** The latest failure, unless a target has succeeded since; or empty. */
+    String problem() {
+      return problem;
+    }
+
+    Manifest.Relocation relocation() {
+      List<String> holders = targets.stream().map(Member::name).toList();
+      return Manifest.Relocation.of(segments(), name, to.isShared() ? List.of() : holders);
+    }
+
+    private boolean isUsable(Member target) {
+      return failureDetector.isAlive(target) && !health.isDrained(target);
+    }
+
+    /**
+     * Holders of a full copy come first, since they read their own disks. Replicated files that
+     * shared their holders get the same new ones, so that few sets of three disks can destroy
+     * anything. Other files are large, and go to the workers that have least to do.
+     */
+    private List<Member> bestFirst(List<Member> candidates) {
+      CheckpointFile file = sources.getFirst().checkpointFile();
+      List<String> full = file.isStriped() ? file.holders().subList(0, 1) : file.holders();
+      long group = full.stream().mapToLong(String::hashCode).sum();
+      boolean byGroup = kind == Kind.REPAIR && !file.isStriped();
+      return candidates.stream()
+          .sorted(
+              Comparator.comparing((Member each) -> !full.contains(each.name()))
+                  .thenComparingLong(each -> byGroup ? 0 : queueOf(each, kind).bytes())
+                  .thenComparingLong(each -> Partitioner.mix(group + each.name().hashCode())))
+          .toList();
+    }
+
+    private void begin(List<Member> chosen) {
+      targets = chosen;
+      name = new CheckpointFileName(store.nextStamp(), 0);
+      Set<String> involved = new HashSet<>(targets.stream().map(Member::name).toList());
+      sources.forEach(source -> involved.addAll(source.checkpointFile().holders()));
+      Map<String, String> addresses = new TreeMap<>();
+      failureDetector.workers().stream()
+          .filter(worker -> involved.contains(worker.name()))
+          .forEach(worker -> addresses.put(worker.name(), worker.address()));
+      Replicator.Task work = new Replicator.Copy(from, sources, to, name, addresses, partBytes);
+      for (Member target : targets) {
+        withdrawals.add(submit(target, kind, work, bytes, report -> answered(target, report)));
+      }
+    }
+
+    private void answered(Member target, ReplicaReport report) {
+      if (report.outcome() == Outcome.DONE) {
+        durableCopies++;
+        failedReads = 0;
+        problem = "";
+        onChange.accept(this);
+        return;
+      }
+      problem = target.name() + " cannot copy a file: " + report.problem();
+      LOG.warn(problem);
+      if (report.outcome() == Outcome.UNREADABLE) {
+        failedReads++;
+      } else if (kind == Kind.REPAIR) {
+        // A transfer's failure may be that of the shared storage.
+        health.copyFailed(target);
+      }
+      failedTargets.add(target);
+      notBeforeTick = clock.now() + kind.retryTicks;
+      abandon();
+    }
+  }
+}

@@ -1,0 +1,236 @@
+package tessera.core.store;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tessera.core.checkpoint.Manifest;
+import tessera.protocol.CheckpointFileName;
+import tessera.protocol.Member;
+import tessera.protocol.Message;
+
+/**
+ * One directory of saved files on the workers, and the rule for deleting them. Runs on the event
+ * loop.
+ *
+ * <pre>
+ * staged --adopt--> owned --drop--> dropped --no pin is left--> removed
+ *    `--------------abandon------------^
+ * </pre>
+ *
+ * <p>A staged dataset keeps every file. It is not recorded, so a new leader removes it. An owned
+ * one is repaired, and keeps:
+ *
+ * <ul>
+ *   <li>the files of the recorded manifest, of those that are being recorded, and of pinned ones;
+ *   <li>the copies that {@link Repair} is making;
+ *   <li>all files from the stamp of a write that is under way.
+ * </ul>
+ *
+ * <p>Workers are told this as "of the names before stamp S, keep only these". That is safe however
+ * late it is applied, because a later manifest names only kept files and newer ones. {@code
+ * checkpoint.pml} and {@code repair.pml} in {@code verification/faults/model} check this.
+ */
+public final class Dataset {
+  /** A job, or a version of a published table. It writes the manifest to the metadata store. */
+  public interface Owner {
+    /** For messages. */
+    String name();
+
+    /** False while its manifest must not be written again, as when it is being erased. */
+    boolean mayRepair();
+
+    /** The workers of a job's epoch, if it has one. Copies then go only to these. */
+    default Optional<List<Member>> writers() {
+      return Optional.empty();
+    }
+
+    /** A file is never moved to fewer disks than this. */
+    int leastCopies();
+
+    /** Has the dataset {@link #record} a manifest with these files in place of their sources. */
+    void relocate(List<Manifest.Relocation> relocations);
+  }
+
+  final Repair repair;
+
+  private final Store store;
+  private final long id;
+  private Optional<Owner> owner = Optional.empty();
+  private boolean dropped;
+  private Optional<Manifest> recorded = Optional.empty();
+
+  /** In the order of their writes. */
+  private final Deque<Manifest> recording = new ArrayDeque<>();
+
+  private final Map<Object, Manifest> pinned = new LinkedHashMap<>();
+  private OptionalLong writingFrom = OptionalLong.empty();
+  private long deletableBefore;
+
+  /** The files that are kept, by holder and the other way round. */
+  private record Index(
+      Map<String, List<CheckpointFileName>> files, Map<CheckpointFileName, List<String>> holders) {}
+
+  /** A cache, computed lazily so as not to delay a commit. */
+  private @Nullable Index index;
+
+  Dataset(Store store, long id) {
+    this.store = store;
+    this.id = id;
+    repair = new Repair(store, this);
+  }
+
+  public long id() {
+    return id;
+  }
+
+  /** Gives the dataset an owner, whose manifest the metadata store has or is about to have. */
+  public void adopt(Owner next, Optional<Manifest> manifest) {
+    owner = Optional.of(next);
+    recorded = manifest;
+    releaseUnneeded();
+  }
+
+  /** Drops the dataset, unless it has been adopted. */
+  public void abandon() {
+    dropped |= owner.isEmpty();
+  }
+
+  /** The metadata store no longer names the dataset. Only pinned files are still kept. */
+  public void drop() {
+    dropped = true;
+    erased();
+  }
+
+  /** The metadata store no longer has a manifest. */
+  public void erased() {
+    recorded = Optional.empty();
+    releaseUnneeded();
+  }
+
+  /** The manifest that the metadata store is known to have. */
+  public Optional<Manifest> recorded() {
+    return recorded;
+  }
+
+  /** The manifest that it will have once the writes under way are done. */
+  public Optional<Manifest> latest() {
+    return recording.isEmpty() ? recorded : Optional.of(recording.getLast());
+  }
+
+  public boolean isRecording() {
+    return !recording.isEmpty();
+  }
+
+  /** Returns a stamp with which workers are to name new files. Those are kept until the end. */
+  public long beginWrite() {
+    writingFrom = OptionalLong.of(store.nextStamp());
+    return writingFrom.getAsLong();
+  }
+
+  /** The new files that no manifest names by now will never be used. */
+  public void endWrite() {
+    writingFrom = OptionalLong.empty();
+    releaseUnneeded();
+  }
+
+  /** The owner is writing this manifest to the metadata store. Its files must be durable. */
+  public void record(Manifest manifest) {
+    recording.add(manifest);
+    index = null;
+  }
+
+  /** The oldest such write is durable. */
+  public void committed() {
+    recorded = Optional.of(recording.remove());
+    releaseUnneeded();
+  }
+
+  /** Keeps files that are being kept now, until the returned action is run. */
+  public Runnable pin(Manifest manifest) {
+    Object token = new Object();
+    pinned.put(token, manifest);
+    index = null;
+    return () -> {
+      pinned.remove(token);
+      index = null;
+    };
+  }
+
+  /** Repairs files without waiting any longer for their absent holders. */
+  public void repairNow() {
+    repair.stopWaiting();
+  }
+
+  /** A reader has found that this copy or stripe is missing, or fails its checksum. */
+  public void reportBadCopy(String holder, CheckpointFileName file) {
+    repair.markBad(holder, file);
+  }
+
+  /** The fewest good copies that any recorded file has on live workers, as far as is known. */
+  public int fewestSoundCopies() {
+    return repair.fewestSoundCopies(recorded.orElseThrow());
+  }
+
+  /** The workers that hold a file which is being kept. */
+  public List<String> holdersOf(CheckpointFileName file) {
+    return index().holders.getOrDefault(file, List.of());
+  }
+
+  /** What a holder must keep. Shared storage is one holder. */
+  public Message.Retention retentionOn(String holder) {
+    List<CheckpointFileName> keep = new ArrayList<>(neededFrom(holder));
+    keep.addAll(repair.unfinishedOn(holder));
+    return new Message.Retention(id, deletableBefore, keep);
+  }
+
+  /** Empty unless the files are to be repaired now. */
+  Optional<Owner> ownerForRepair() {
+    return owner.filter(each -> !dropped && each.mayRepair() && latest().isPresent());
+  }
+
+  /** Only a restore pins a staged dataset, and only a backup a dropped one. */
+  String user() {
+    return dropped ? "a backup" : owner.map(Owner::name).orElse("a restore");
+  }
+
+  boolean isUnused() {
+    return dropped && pinned.isEmpty();
+  }
+
+  void releaseUnneeded() {
+    deletableBefore = writingFrom.orElseGet(store::nextStamp);
+    index = null;
+  }
+
+  List<CheckpointFileName> neededFrom(String holder) {
+    return index().files.getOrDefault(holder, List.of());
+  }
+
+  private Index index() {
+    if (index == null) {
+      index = new Index(new HashMap<>(), new HashMap<>());
+      List<Manifest> kept =
+          Stream.of(recorded.stream(), recording.stream(), pinned.values().stream())
+              .flatMap(manifests -> manifests)
+              .toList();
+      for (Manifest manifest : kept) {
+        for (Manifest.CheckpointFile file : manifest.checkpointFiles()) {
+          if (index.holders.put(file.name(), file.holders()) == null) {
+            for (String holder : file.places()) {
+              index.files.computeIfAbsent(holder, _ -> new ArrayList<>()).add(file.name());
+            }
+          }
+        }
+      }
+    }
+    return index;
+  }
+}

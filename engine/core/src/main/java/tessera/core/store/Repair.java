@@ -1,0 +1,300 @@
+package tessera.core.store;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.core.checkpoint.Manifest;
+import tessera.core.checkpoint.Manifest.CheckpointFile;
+import tessera.core.checkpoint.Manifest.Segment;
+import tessera.core.checkpoint.ReplicaSet;
+import tessera.core.checkpoint.Replicator.Place;
+import tessera.core.checkpoint.Replicator.Source;
+import tessera.core.health.FailureDetector;
+import tessera.core.health.HealthLedger;
+import tessera.core.store.CopyScheduler.Copy;
+import tessera.core.task.TickClock;
+import tessera.core.task.Ticks;
+import tessera.protocol.CheckpointFileName;
+import tessera.protocol.Member;
+import tessera.protocol.Message.ReplicaReport;
+
+/**
+ * The re-replication protocol. It keeps the files of one dataset fully replicated, and moves them
+ * off workers that are being drained. It runs no job code, and goes on whether or not a job does.
+ * Runs on the event loop. Each file goes through these states:
+ *
+ * <pre>
+ * sound --a holder is absent, damaged or drained--> degraded --waiting cannot help--> copying
+ *   ^--------------------the owner records the new file in its place--------------------'
+ * </pre>
+ *
+ * <p>A file is copied without its dead segments. The old file is deleted only once the recorded
+ * manifest no longer names it. {@code verification/faults/model/repair.pml} checks this.
+ *
+ * <p>A worker that restarts may have an empty, old or corrupt disk, so each process is asked to
+ * verify its copies, and again every day. A copy that a reader or its holder has missed is verified
+ * at once.
+ */
+final class Repair {
+  private static final Logger LOG = LoggerFactory.getLogger(Repair.class);
+
+  private record Replica(Member holder, CheckpointFileName file) {}
+
+  private enum Condition {
+    SUSPECTED,
+    VERIFYING,
+    INTACT,
+    BAD
+  }
+
+  private final Store store;
+  private final TickClock clock;
+  private final FailureDetector failureDetector;
+  private final HealthLedger health;
+  private final Dataset dataset;
+  private final Map<Replica, Condition> conditions = new HashMap<>();
+
+  /** By the name of their source. */
+  private final Map<CheckpointFileName, Copy> copies = new LinkedHashMap<>();
+
+  /** For each degraded file, when to stop waiting for its absent holders. */
+  private Map<CheckpointFileName, Long> dueTicks = new HashMap<>();
+
+  private long lastWrittenTick;
+  private boolean waitsForHolders = true;
+  private boolean changed;
+
+  Repair(Store store, Dataset dataset) {
+    this.store = store;
+    this.dataset = dataset;
+    clock = store.clock;
+    failureDetector = store.failureDetector;
+    health = store.health;
+    lastWrittenTick = clock.now();
+  }
+
+  /** The copies that a worker must keep, although no manifest names them yet. */
+  List<CheckpointFileName> unfinishedOn(String holder) {
+    return copies.values().stream()
+        .filter(copy -> copy.targets().stream().anyMatch(each -> each.name().equals(holder)))
+        .map(Copy::name)
+        .toList();
+  }
+
+  int fewestSoundCopies(Manifest manifest) {
+    Map<String, Member> live = liveWorkers();
+    return manifest.checkpointFiles().stream()
+        .mapToInt(file -> soundCopies(file, live))
+        .min()
+        .orElse(0);
+  }
+
+  void suspect(Member holder, CheckpointFileName file) {
+    conditions.merge(
+        new Replica(holder, file),
+        Condition.SUSPECTED,
+        (known, suspected) -> known == Condition.INTACT ? suspected : known);
+  }
+
+  void markBad(String holder, CheckpointFileName file) {
+    Optional.ofNullable(liveWorkers().get(holder))
+        .ifPresent(member -> conditions.put(new Replica(member, file), Condition.BAD));
+  }
+
+  void forgetIntactCopies() {
+    conditions.values().removeIf(condition -> condition == Condition.INTACT);
+  }
+
+  /** Applies to the files that are degraded now. */
+  void stopWaiting() {
+    waitsForHolders = false;
+    changed = true;
+  }
+
+  void tick() {
+    Optional<Dataset.Owner> owner = dataset.ownerForRepair();
+    if (owner.isEmpty() || owner.get().writers().isPresent()) {
+      lastWrittenTick = clock.now();
+    }
+    if (owner.isEmpty()) {
+      copies.values().forEach(Copy::abandon);
+      copies.clear();
+    } else if (changed || clock.now() % Ticks.PER_SECOND == 0) {
+      changed = false;
+      new Review(owner.get(), dataset.latest().orElseThrow()).run();
+    }
+    waitsForHolders = true;
+  }
+
+  private Map<String, Member> liveWorkers() {
+    return failureDetector.workers().stream()
+        .collect(Collectors.toMap(Member::name, worker -> worker));
+  }
+
+  private int soundCopies(CheckpointFile file, Map<String, Member> live) {
+    return file.copiesAmong(
+        holdersAmong(file, live).stream()
+            .filter(holder -> !health.isDrained(holder))
+            .filter(holder -> conditions.get(new Replica(holder, file.name())) != Condition.BAD)
+            .map(Member::name)
+            .collect(Collectors.toSet()));
+  }
+
+  private static List<Member> holdersAmong(CheckpointFile file, Map<String, Member> live) {
+    return file.holders().stream().filter(live::containsKey).map(live::get).toList();
+  }
+
+  /** One pass over the manifest, with the workers as they are at that instant. */
+  private final class Review {
+    private final Dataset.Owner owner;
+    private final Manifest manifest;
+    private final Map<String, Member> live = liveWorkers();
+    private final List<Member> candidates;
+    private final int possibleCopies;
+    private Map<CheckpointFileName, List<Segment>> segments = Map.of();
+
+    Review(Dataset.Owner owner, Manifest manifest) {
+      this.owner = owner;
+      this.manifest = manifest;
+      candidates =
+          owner.writers().orElseGet(failureDetector::workers).stream()
+              .filter(worker -> failureDetector.isAlive(worker) && !health.isDrained(worker))
+              .toList();
+      possibleCopies = Math.min(ReplicaSet.COPIES, candidates.size());
+    }
+
+    void run() {
+      List<CheckpointFile> due = dueFiles();
+      Set<CheckpointFileName> dueNames = namesOf(due);
+      for (CheckpointFileName source : List.copyOf(copies.keySet())) {
+        if (!dueNames.contains(source)) {
+          Objects.requireNonNull(copies.remove(source)).abandon();
+        }
+      }
+      Set<CheckpointFileName> current = namesOf(manifest.checkpointFiles());
+      conditions
+          .keySet()
+          .removeIf(each -> !current.contains(each.file) || !failureDetector.isAlive(each.holder));
+      List<Manifest.Relocation> finished = new ArrayList<>();
+      due.forEach(file -> advanceCopy(file).ifPresent(finished::add));
+      if (finished.isEmpty()) {
+        manifest.checkpointFiles().forEach(this::verify);
+      } else {
+        LOG.info("re-replicated {} files of {}", finished.size(), owner.name());
+        owner.relocate(finished);
+        changed = true;
+      }
+    }
+
+    /** The files to copy, first those that have fewest copies. */
+    private List<CheckpointFile> dueFiles() {
+      long now = clock.now();
+      Map<CheckpointFileName, Long> degraded = new HashMap<>();
+      List<CheckpointFile> due = new ArrayList<>();
+      for (CheckpointFile file : manifest.checkpointFiles()) {
+        boolean drained = holdersAmong(file, live).stream().anyMatch(health::isDrained);
+        if (drained || (!file.holders().isEmpty() && soundCopies(file, live) < possibleCopies)) {
+          boolean mayReturn =
+              waitsForHolders && !drained && !live.keySet().containsAll(file.holders());
+          long dueTick =
+              mayReturn ? dueTicks.getOrDefault(file.name(), now + Store.GRACE_TICKS) : now;
+          degraded.put(file.name(), dueTick);
+          Copy copy = copies.get(file.name());
+          boolean begun = copy != null && !copy.isWaiting();
+          if (begun || (now >= dueTick && file.copiesAmong(live.keySet()) > 0)) {
+            due.add(file);
+          }
+        }
+      }
+      dueTicks = degraded;
+      due.sort(Comparator.comparingInt(file -> soundCopies(file, live)));
+      return due;
+    }
+
+    /** Returns the file's replacement, once that is durable. */
+    private Optional<Manifest.Relocation> advanceCopy(CheckpointFile file) {
+      Copy copy = copies.computeIfAbsent(file.name(), _ -> newCopy(file));
+      int sound = soundCopies(file, live);
+      copy.advance(
+          candidates,
+          possibleCopies,
+          count -> count >= owner.leastCopies() && (count >= possibleCopies || count > sound));
+      if (!copy.isDurable()) {
+        return Optional.empty();
+      }
+      copies.remove(file.name());
+      copy.targets()
+          .forEach(each -> conditions.put(new Replica(each, copy.name()), Condition.INTACT));
+      return Optional.of(copy.relocation());
+    }
+
+    private Copy newCopy(CheckpointFile file) {
+      Place disks = new Place(dataset.id(), "");
+      return store.scheduler
+      .new Copy(disks, List.of(sourceOf(file)), disks, Repair.this::copyChanged);
+    }
+
+    /** What a running job has just written is not read again. */
+    private void verify(CheckpointFile file) {
+      boolean atRest = clock.now() - lastWrittenTick >= Store.GRACE_TICKS;
+      for (Member holder : holdersAmong(file, live)) {
+        Replica replica = new Replica(holder, file.name());
+        Condition known = conditions.get(replica);
+        boolean due =
+            known == null
+                ? atRest || store.mayHaveRestartedSince(holder, file.name())
+                : known == Condition.SUSPECTED;
+        if (due
+            && store.scheduler.verify(
+                holder, dataset.id(), sourceOf(file), report -> verified(replica, report))) {
+          conditions.put(replica, Condition.VERIFYING);
+        }
+      }
+    }
+
+    private Source sourceOf(CheckpointFile file) {
+      if (segments.isEmpty()) {
+        segments = manifest.segmentsByCheckpointFile();
+      }
+      return new Source(file, segments.getOrDefault(file.name(), List.of()));
+    }
+
+    private static Set<CheckpointFileName> namesOf(List<CheckpointFile> files) {
+      return files.stream().map(CheckpointFile::name).collect(Collectors.toSet());
+    }
+  }
+
+  private void copyChanged(Copy copy) {
+    changed = true;
+    if (copy.isWaiting()) {
+      dataset.releaseUnneeded();
+    }
+  }
+
+  private void verified(Replica replica, ReplicaReport report) {
+    changed = true;
+    Condition found =
+        switch (report.outcome()) {
+          case DONE -> Condition.INTACT;
+          case UNREADABLE, MISSING -> Condition.BAD;
+          case FAILED -> Condition.SUSPECTED;
+        };
+    conditions.replace(replica, Condition.VERIFYING, found);
+    if (found != Condition.INTACT) {
+      LOG.warn(
+          "{} cannot read the file {}: {}",
+          replica.holder.name(),
+          replica.file.fileName(),
+          report.problem());
+    }
+  }
+}

@@ -1,0 +1,159 @@
+package tessera.core.store;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import tessera.core.health.FailureDetector;
+import tessera.core.health.HealthLedger;
+import tessera.core.task.TickClock;
+import tessera.core.task.Ticks;
+import tessera.protocol.CheckpointFileName;
+import tessera.protocol.Member;
+import tessera.protocol.Message;
+import tessera.protocol.Message.ReplicaReport;
+
+/**
+ * All saved files, as one leader knows them: the {@link Dataset} of each job, of each version of a
+ * published table, and of each restore. Runs on the event loop.
+ *
+ * <p>A worker removes the directory of any dataset whose id is below the {@link #horizon} and that
+ * its directive does not list. Ids are stamps, and a dataset is listed from the moment when it gets
+ * its id, so that is safe however late a directive arrives.
+ */
+public final class Store {
+  /** Long enough for a worker to restart, or to find a new leader. */
+  static final int GRACE_TICKS = 10 * Ticks.PER_SECOND;
+
+  private static final int SCRUB_TICKS = 24 * 3600 * Ticks.PER_SECOND;
+
+  final TickClock clock;
+  final FailureDetector failureDetector;
+  final HealthLedger health;
+  final CopyScheduler scheduler;
+
+  private final LongSupplier stamps;
+  private final Map<Long, Dataset> datasets = new TreeMap<>();
+
+  /** For each live process, a stamp from when it was first seen, or from the last daily scrub. */
+  private final Map<Member, Long> firstSeen = new HashMap<>();
+
+  private final long begunTick;
+  private long joinedOrLeftTick;
+  private long horizon;
+
+  /**
+   * Makes an empty store. The caller adds the recorded datasets before it sends any directive.
+   *
+   * @param stamps each greater than all before it, those of earlier leaders included
+   * @param partBytes how much of a segment a worker may hold in memory. A longer one is read twice
+   */
+  public Store(
+      TickClock clock,
+      FailureDetector failureDetector,
+      HealthLedger health,
+      LongSupplier stamps,
+      int partBytes) {
+    this.clock = clock;
+    this.failureDetector = failureDetector;
+    this.health = health;
+    this.stamps = stamps;
+    scheduler = new CopyScheduler(this, partBytes);
+    horizon = stamps.getAsLong();
+    begunTick = clock.now();
+    joinedOrLeftTick = begunTick;
+  }
+
+  /** A new staged dataset. */
+  public Dataset create() {
+    return dataset(nextStamp());
+  }
+
+  /** The dataset with an id that this leader has created, or has read from the metadata store. */
+  public Dataset dataset(long id) {
+    return datasets.computeIfAbsent(id, _ -> new Dataset(this, id));
+  }
+
+  public void tick() {
+    long now = clock.now();
+    boolean changed = firstSeen.keySet().removeIf(worker -> !failureDetector.isAlive(worker));
+    for (Member worker : failureDetector.workers()) {
+      if (!firstSeen.containsKey(worker)) {
+        firstSeen.put(worker, nextStamp());
+        changed = true;
+      }
+    }
+    joinedOrLeftTick = changed ? now : joinedOrLeftTick;
+    if (now % SCRUB_TICKS == 0) {
+      firstSeen.replaceAll((_, _) -> nextStamp());
+      datasets.values().forEach(dataset -> dataset.repair.forgetIntactCopies());
+    }
+    if (datasets.values().removeIf(Dataset::isUnused)) {
+      horizon = nextStamp();
+    }
+    scheduler.tick();
+    List.copyOf(datasets.values()).forEach(dataset -> dataset.repair.tick());
+  }
+
+  public long horizon() {
+    return horizon;
+  }
+
+  /** What a worker must keep. */
+  public List<Message.Retention> retentionOn(Member worker) {
+    return datasets.values().stream().map(each -> each.retentionOn(worker.name())).toList();
+  }
+
+  /** What a worker is still to copy or verify. */
+  public List<Message.ReplicaTask> tasksFor(Member worker) {
+    return scheduler.tasksFor(worker);
+  }
+
+  public void received(Member worker, ReplicaReport report) {
+    if (report.outcome() == ReplicaReport.Outcome.MISSING) {
+      CheckpointFileName.parse(report.problem()).ifPresent(file -> suspect(worker.address(), file));
+    } else {
+      scheduler.received(worker, report);
+    }
+  }
+
+  /** Has a holder verify its copy, which is then repaired if it is indeed missing or damaged. */
+  public void suspect(String address, CheckpointFileName file) {
+    for (Member holder : failureDetector.workers()) {
+      if (holder.address().equals(address)) {
+        datasets.values().stream()
+            .filter(dataset -> dataset.neededFrom(holder.name()).contains(file))
+            .forEach(dataset -> dataset.repair.suspect(holder, file));
+      }
+    }
+  }
+
+  /** In words, the user of some dataset that needs a file on the worker. */
+  public Optional<String> whoNeeds(Member worker) {
+    return datasets.values().stream()
+        .filter(dataset -> !dataset.neededFrom(worker.name()).isEmpty())
+        .map(Dataset::user)
+        .findFirst();
+  }
+
+  long nextStamp() {
+    return stamps.getAsLong();
+  }
+
+  /** Whether the same workers have been alive for so long that no others are to be expected. */
+  boolean isMembershipStable() {
+    return clock.now() - joinedOrLeftTick >= GRACE_TICKS
+        && firstSeen.size() == failureDetector.workers().size();
+  }
+
+  /**
+   * Whether the holder may have restarted since the file was written. A new leader cannot tell, and
+   * first lets the jobs recover.
+   */
+  boolean mayHaveRestartedSince(Member holder, CheckpointFileName file) {
+    return clock.now() - begunTick >= GRACE_TICKS
+        && file.checkpoint() < firstSeen.getOrDefault(holder, 0L);
+  }
+}

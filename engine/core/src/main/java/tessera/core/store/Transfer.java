@@ -1,0 +1,140 @@
+package tessera.core.store;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import tessera.core.checkpoint.Manifest;
+import tessera.core.checkpoint.Manifest.CheckpointFile;
+import tessera.core.checkpoint.Manifest.Segment;
+import tessera.core.checkpoint.ReplicaSet;
+import tessera.core.checkpoint.Replicator.Place;
+import tessera.core.checkpoint.Replicator.Source;
+import tessera.core.store.CopyScheduler.Copy;
+import tessera.protocol.CheckpointFileName;
+import tessera.protocol.Member;
+
+/**
+ * Copies the segments of a manifest into a backup or out of one, for as long as its user keeps
+ * calling {@link #tick}. Runs on the event loop.
+ *
+ * <p>A file in shared storage is written by one worker, and a file on workers' disks by three. A
+ * smaller cluster makes fewer copies, but only once no worker has joined or left for a while: a new
+ * leader may not yet have heard from most of them.
+ */
+public final class Transfer {
+  /** A task is repeated in every answer to a heartbeat, so it must stay small. */
+  private static final int SEGMENTS_PER_FILE = 1024;
+
+  private static final int READ_ATTEMPTS = 3;
+
+  /** Bounds the work of one tick: so many files may be found waiting for a busy worker. */
+  private static final int LOOK_AHEAD = 128;
+
+  private final Store store;
+  private final List<Copy> copies = new ArrayList<>();
+  private Manifest manifest = Manifest.EMPTY;
+  private boolean toDisks;
+  private String problem = "";
+
+  public Transfer(Store store) {
+    this.store = store;
+  }
+
+  /**
+   * Sets what is to be copied. If that changes, the segments that have been copied are kept.
+   *
+   * @param merge whether small files are to be merged into files of about the part size
+   */
+  public void copy(Manifest next, Place from, Place to, boolean merge) {
+    stop();
+    manifest = next;
+    toDisks = !to.isShared();
+    Set<Segment> copied =
+        copies.stream().flatMap(copy -> copy.segments().stream()).collect(Collectors.toSet());
+    Map<CheckpointFileName, List<Segment>> live = manifest.segmentsByCheckpointFile();
+    List<CheckpointFile> byWriter = new ArrayList<>(manifest.checkpointFiles());
+    byWriter.sort(Comparator.comparing(file -> file.places().getFirst()));
+    List<List<Source>> groups = new ArrayList<>();
+    for (CheckpointFile file : byWriter) {
+      List<Segment> segments = new ArrayList<>(live.getOrDefault(file.name(), List.of()));
+      segments.removeAll(copied);
+      if (!segments.isEmpty()) {
+        if (groups.isEmpty() || !merge || isFull(groups.getLast())) {
+          groups.add(new ArrayList<>());
+        }
+        groups.getLast().add(new Source(file, segments));
+      }
+    }
+    for (List<Source> sources : groups) {
+      copies.add(store.scheduler.new Copy(from, sources, to, copy -> problem = copy.problem()));
+    }
+  }
+
+  /** Withdraws the tasks of all files that are not finished. */
+  public void stop() {
+    copies.stream().filter(copy -> !copy.isDurable()).forEach(Copy::abandon);
+    copies.removeIf(Copy::isWaiting);
+  }
+
+  public void tick() {
+    List<Member> candidates = candidates();
+    int wanted = Math.clamp(candidates.size(), 1, toDisks ? ReplicaSet.COPIES : 1);
+    int waiting = 0;
+    for (int at = 0; at < copies.size() && waiting < LOOK_AHEAD; at++) {
+      copies.get(at).advance(candidates, wanted, count -> count >= wanted);
+      waiting += copies.get(at).isWaiting() ? 1 : 0;
+    }
+  }
+
+  /** What is wrong, if several attempts in a row could not read one file. */
+  public Optional<String> unreadableSource() {
+    return copies.stream()
+        .filter(copy -> copy.failedReads() >= READ_ATTEMPTS)
+        .map(Copy::problem)
+        .findFirst();
+  }
+
+  /** The latest failure, unless a task has succeeded since; or empty. */
+  public String problem() {
+    return candidates().isEmpty() ? "no worker is available" : problem;
+  }
+
+  public long totalBytes() {
+    return copies.stream().mapToLong(Copy::bytes).sum();
+  }
+
+  public long copiedBytes() {
+    return copies.stream().mapToLong(Copy::copiedBytes).sum();
+  }
+
+  /** The manifest with every segment in its new place, once all of them are durable. */
+  public Optional<Manifest> result(long id) {
+    // A dead worker's copies must not be counted, even between two ticks.
+    tick();
+    boolean mayGetMoreCopies =
+        toDisks && candidates().size() < ReplicaSet.COPIES && !store.isMembershipStable();
+    if (copies.stream().anyMatch(copy -> mayGetMoreCopies || !copy.isDurable())) {
+      return Optional.empty();
+    }
+    // The old files are left out: a backup's names are another cluster's, and may equal ours.
+    Manifest chains =
+        new Manifest(
+            id, manifest.round(), manifest.history(), List.of(), manifest.chains(), totalBytes());
+    return Optional.of(chains.relocated(copies.stream().map(Copy::relocation).toList()));
+  }
+
+  private boolean isFull(List<Source> file) {
+    return file.stream().mapToLong(Source::bytes).sum() >= store.scheduler.partBytes
+        || file.stream().mapToInt(source -> source.segments().size()).sum() >= SEGMENTS_PER_FILE;
+  }
+
+  private List<Member> candidates() {
+    return store.failureDetector.workers().stream()
+        .filter(each -> !store.health.isDrained(each))
+        .toList();
+  }
+}

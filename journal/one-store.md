@@ -1,0 +1,37 @@
+# One store for saved files
+
+Date: 2027-01-05. Status: standing.
+
+## The problem
+
+Checkpoints, published tables and backups are the same thing on disk: immutable files, each on a few workers, named by a manifest.
+The leader nevertheless had two rules for deleting them (`CheckpointState`, `TableVersion`), two horizons, two kinds of pin, and two schedulers of
+copies with the same constants (`Rereplication`, `CopyScheduler`), each with its own memory of bad machines. A job also had a second way to get lost copies back: it saved its
+restored checkpoint again, at a time that `ResavePolicy` chose.
+
+The copies had drifted apart. A restore asked for as many copies as the leader knew workers, so a leader that had just started, and had heard from one worker of five,
+reported a table or a job as restored with one copy. `RestoreCopiesTest` shows that.
+
+## What we chose
+
+- **`Dataset`** is the one rule of retention. It keeps the files of the recorded manifest, of those being recorded and of pinned ones, the copies being made, and all files from
+  the stamp of a write under way. A restore in an epoch and a backup are both pins. A dataset is listed from the moment when it gets its id, so the horizon needs no write to the metadata store.
+- **`CopyScheduler`** makes every copy. An attempt is all or nothing, under a new name. Restores used to replace a single failed target and keep the name.
+  That saved a little copying after a fault, but it was a second protocol, and the Spin model covers only the first.
+- **The store keeps no suspicion of machines.** It reports a failed write to the health ledger, and asks that whom to avoid. Each file remembers only which targets failed to copy it.
+- **A restore makes fewer than three copies only if no worker has joined or left for 10 s.** A new leader cannot tell a small cluster from one whose workers have not found it yet.
+  The price is a wait of up to 10 s on a cluster of one or two workers that has just started.
+- **A restored checkpoint is not saved again.** Once the restore is done, the files that lost a copy or a stripe are repaired at once. After one death that is the files of one group of
+  about six workers, where saving again wrote those of all. Striped files go to the least busy workers, so that no worker gets several. A checkpoint that is taken anyway still rewrites inherited files.
+- **The checkpoint after the last round is skipped** if the job has an output, has said how many rounds it expects, has an earlier checkpoint, and has worked since that one for less than
+  ten times as long as it took. So a death during the output costs at most ten checkpoints' time more than before, and every other run saves one.
+
+## Options that we did not take
+
+- *Skip the last checkpoint always.* With `--checkpoint-every 30` and 30 rounds, a death during the output would repeat the whole job.
+- *Wait for the program's next step, to see whether it is the output.* That needs no hint from the program, but delays every checkpoint, and a pass is not always the last step.
+
+## What failed
+
+Seed 6000000044 broke `SavedMeansDurable` in the first version. A job had saved on one worker, and others then joined. Repair recorded some of its files on more disks while one file
+still had its single copy, and the checker held that file against the repair. Saving again at once used to hide this. The checker now applies its least number of copies to the files that a repair makes.

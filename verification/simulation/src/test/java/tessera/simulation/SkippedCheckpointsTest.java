@@ -1,0 +1,112 @@
+package tessera.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.testkit.world.EventQueue.SECOND;
+
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.Job;
+import tessera.api.LongTable;
+import tessera.api.Merge;
+import tessera.api.Output;
+import tessera.api.Partitioner;
+import tessera.protocol.JobSpec;
+import tessera.simulation.fault.Damage;
+import tessera.simulation.invariant.SavedMeansDurable;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.ClusterShape;
+import tessera.testkit.cluster.SingleJobRun;
+import tessera.testkit.cluster.Submission;
+import tessera.testkit.world.Latencies;
+import tessera.testkit.world.SeededRandom;
+import tessera.testkit.world.World;
+
+/** The checkpoints that a batch job does not take: after a restore, and after its last round. */
+class SkippedCheckpointsTest {
+  private static final long PATIENCE = 120 * SECOND;
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, 18})
+  void restoredCheckpointGetsItsCopiesBackWithoutBeingSavedAgain(int workers) {
+    try (World world = new World(new SeededRandom(1), Latencies.USUAL)) {
+      Cluster cluster = new Cluster(world, ClusterShape.plain(workers));
+      SavedMeansDurable saved = new SavedMeansDurable(cluster, new Damage());
+      Submission job = submit(cluster, job(world, 1, 0, Integer.MAX_VALUE), 1);
+      assertThat(world.eventQueue().runUntil(() -> !savedRounds(job).isEmpty(), PATIENCE)).isTrue();
+
+      cluster.workers().get(3).cutPower();
+      cluster.workers().get(3).disk().erase();
+      assertThat(saved.fewestCopies("job")).isEqualTo(2);
+
+      assertThat(world.eventQueue().poll(() -> saved.fewestCopies("job") == 3, PATIENCE)).isTrue();
+      assertThat(job.events()).anyMatch(event -> event.kind().equals("recovery"));
+      assertThat(savedRounds(job)).containsExactly(1L);
+    }
+  }
+
+  @ParameterizedTest(name = "{0} rounds, saved every {1}: the last is saved: {2}")
+  @CsvSource({"6, 3, false", "3, 3, true", "400, 200, true"})
+  void lastRoundIsSavedOnlyIfMuchWorkIsAtRisk(int rounds, int every, boolean saved) {
+    try (World world = new World(new SeededRandom(1), Latencies.USUAL)) {
+      Cluster cluster = new Cluster(world, ClusterShape.plain(3));
+      Submission job = submit(cluster, job(world, rounds, rounds, 2000), every);
+
+      assertThat(world.eventQueue().runUntil(() -> job.state().stopped(), PATIENCE)).isTrue();
+
+      assertThat(savedRounds(job)).contains((long) every);
+      assertThat(savedRounds(job).contains((long) rounds)).isEqualTo(saved);
+    }
+  }
+
+  /** Runs some rounds, and then computes for a while before it writes its output. */
+  private static Job job(World world, int rounds, int expectedRounds, int laterWork) {
+    return (tables, _) -> {
+      LongTable counts = tables.longs("counts", Partitioner.hash(), Merge.sum());
+      Output output = tables.output();
+      var add =
+          tables.kernel("add", partition -> partition.of(counts).update(partition.index(), 1));
+      var write = tables.kernel("write", partition -> partition.of(output).add(1).endLine());
+      return controller -> {
+        controller.expectRounds(expectedRounds);
+        for (int round = 0; round < rounds; round++) {
+          controller.round(add);
+        }
+        for (int step = 0; step < laterWork; step++) {
+          world.compute();
+        }
+        controller.pass(write);
+      };
+    };
+  }
+
+  private static Submission submit(Cluster cluster, Job code, int every) {
+    cluster.offer("job", () -> code);
+    int workers = cluster.workers().size();
+    List<String> options = List.of("--output", SingleJobRun.OUTPUT);
+    Submission job =
+        new Submission(
+            cluster,
+            new JobSpec(
+                "job",
+                1,
+                "job",
+                new byte[0],
+                options,
+                World.SHARED,
+                workers,
+                every,
+                "",
+                4 * workers));
+    job.submit();
+    return job;
+  }
+
+  private static List<Long> savedRounds(Submission job) {
+    return job.events().stream()
+        .filter(event -> event.kind().equals("checkpoint"))
+        .map(event -> Long.parseLong(event.get("round").orElseThrow()))
+        .toList();
+  }
+}
