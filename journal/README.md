@@ -19,6 +19,7 @@ are those of the day it was written, often from a busy machine.
 - [graph-loading](graph-loading.md): parse first and cut afterwards, and what is loaded again after a death.
 - [uneven-machines](uneven-machines.md): sharing work by speed, reading where the data lies, and moves that do not pay.
 - [text-ids](text-ids.md): an exact, distributed dictionary in front of the loader, and what it keeps so that a death is cheap.
+- [text-ids-on-disk](text-ids-on-disk.md): numbering URLs by an external sort, against fingerprints and a directory; names in saved graphs.
 - [pagerank-bottlenecks](pagerank-bottlenecks.md): PageRank's bottlenecks in the order found, and those that are left.
 - [edge-layout](edge-layout.md): 16-bit slots, rows grouped by length and propagation blocking; loading in little memory.
 - [relays](relays.md): combining at the relay without a cost to recovery, and choosing between one hop and two.

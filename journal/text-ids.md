@@ -1,5 +1,7 @@
 # URLs as ids
 
+Status: replaced by [text-ids-on-disk](text-ids-on-disk.md).
+
 ## The problem
 
 A crawler writes pairs of URLs, and Tessera took only numbers. Hashing the URLs loses the site, and with it the locality

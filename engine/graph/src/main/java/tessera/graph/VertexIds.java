@@ -1,15 +1,15 @@
 package tessera.graph;
 
 import java.util.OptionalLong;
-import tessera.api.BadInputException;
 import tessera.api.DoubleTable;
 import tessera.api.Output;
 import tessera.api.PublishedInput;
 
 /**
  * Converts between a graph's ids as its files spell them and the numbers that kernels work with.
- * With {@code --ids text} those numbers count the vertices from 0, in an order that is the same on
- * any cluster. Made by {@link Graph.View#ids}, and valid only while that kernel runs.
+ * With {@code --ids text} those numbers count up from 0, in an order that depends only on the ids.
+ * They have gaps only where changes have dropped vertices from a saved graph. Made by {@link
+ * Graph.View#ids}, and valid only while that kernel runs.
  */
 public interface VertexIds {
   /** Adds a field with a vertex's id, as it came in. Cheapest in the order of the ids. */
@@ -17,6 +17,14 @@ public interface VertexIds {
 
   /** A vertex's id as it came in, for a message. */
   String format(long vertex);
+
+  /**
+   * Something to hash a vertex by that depends only on its id as it came in. The number of a text
+   * id also depends on what other ids the input has. Cheapest in the order of the ids.
+   */
+  default long hash(long vertex) {
+    return vertex;
+  }
 
   /**
    * The number for an id that a user typed, or nothing if no vertex can have that id. Use {@link
@@ -29,10 +37,7 @@ public interface VertexIds {
    * results. The share has nothing to do with the vertices that the partition owns. A text id that
    * the graph lacks is visited as -1, which is no vertex.
    */
-  default void forEachValue(PublishedInput.View table, DoubleTable.Visitor visitor) {
-    throw new BadInputException(
-        "a published table cannot be read when the list of vertices gives them names");
-  }
+  void forEachValue(PublishedInput.View table, DoubleTable.Visitor visitor);
 
   /** Whether the ids came from signed columns, so that a user expects negative ones to be least. */
   default boolean areSigned() {

@@ -62,15 +62,16 @@ public final class HarmonicCentrality implements Job {
     Kernel<Codec.Nothing> seed =
         tables.kernel(
             "seed",
-            partition ->
-                partition
-                    .of(graph)
-                    .forEachVertex(
-                        vertex -> {
-                          for (int word = 0; word < words.size(); word++) {
-                            vertex.update(words.get(word), counters.wordOf(vertex.id(), word));
-                          }
-                        }));
+            partition -> {
+              Graph.View own = partition.of(graph);
+              own.forEachVertex(
+                  vertex -> {
+                    long hash = own.ids().hash(vertex.id());
+                    for (int word = 0; word < words.size(); word++) {
+                      vertex.update(words.get(word), counters.wordOf(hash, word));
+                    }
+                  });
+            });
     Kernel<Step> grow =
         tables.kernel(
             "grow",

@@ -1,10 +1,12 @@
 package tessera.graph.dictionary;
 
 import java.io.IOException;
-import java.util.Arrays;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.BenchmarkMode;
 import org.openjdk.jmh.annotations.Fork;
@@ -29,14 +31,14 @@ import tessera.formats.generate.GeneratedEdges;
 @State(Scope.Thread)
 public class DictionaryLoops {
   static final int NAMES = 4_000_000;
+  private static final int RUNS = 4000;
 
   private final ByteString text = new ByteString();
   private final int[] starts = new int[NAMES];
   private final int[] ends = new int[NAMES];
   private final int[] indexes = new int[NAMES];
-  private final SortKeys sortKeys = new SortKeys();
-  private NameInterner distinct = new NameInterner();
-  private Splitters splitters = new Splitters(List.of());
+  private final List<FrontCoder> runs = Stream.generate(FrontCoder::new).limit(RUNS).toList();
+  private NameInterner distinct = new NameInterner(1);
   private int count;
 
   @Setup
@@ -55,11 +57,14 @@ public class DictionaryLoops {
           }
         });
     distinct = lookUpAll();
-    List<Splitters.Sample> samples =
-        IntStream.range(0, NAMES / 500)
-            .mapToObj(i -> Splitters.Sample.of(key(500 * i), 1))
-            .toList();
-    splitters = new Splitters(Splitters.chooseBounds(samples, 1024));
+    distinct.convert(new SortKeys());
+    int[] sorted = NameSorter.sort(distinct);
+    Random random = new Random(1);
+    for (int address : sorted) {
+      byte[] page = distinct.page(address);
+      int start = NameInterner.start(address);
+      runs.get(random.nextInt(RUNS)).add(page, start, start + NameInterner.length(page, start));
+    }
   }
 
   @Benchmark
@@ -67,32 +72,29 @@ public class DictionaryLoops {
     return lookUpAll().size();
   }
 
+  /** There is a distinct name for every 13, here and in {@link #merge}. */
   @Benchmark
-  public int route() {
-    int sum = 0;
-    for (int name = 0; name < NAMES; name++) {
-      sum += splitters.shardOf(key(name));
-    }
-    return sum;
+  public int[] sort() {
+    return NameSorter.sort(distinct);
   }
 
-  /** There is a distinct name for every 13. */
   @Benchmark
-  public int sortAndCompress() {
-    return Arrays.hashCode(Shard.build(distinct, indexes).blocks().getLast());
+  public int merge() throws IOException {
+    List<KeyCursor> inputs = new ArrayList<>();
+    for (FrontCoder run : runs) {
+      ByteBuffer block = ByteBuffer.wrap(run.array(), 0, run.length());
+      inputs.add(new KeyCursor(() -> block, false));
+    }
+    int bytes = 0;
+    for (KeyMerge merge = new KeyMerge(inputs, new ByteString()); merge.hasKey(); merge.advance()) {
+      bytes += merge.key().length();
+    }
+    return bytes;
   }
 
   private NameInterner lookUpAll() {
-    NameInterner table = new NameInterner();
-    NameBatch batch = new NameBatch(1);
-    for (int from = 0; from < NAMES; from += NameBatch.CAPACITY) {
-      batch.fill(text.array(), starts, ends, from, from + NameBatch.CAPACITY);
-      table.addAll(text.array(), batch, indexes, from);
-    }
+    NameInterner table = new NameInterner(1);
+    table.addAll(text.array(), starts, ends, NAMES, indexes);
     return table;
-  }
-
-  private ByteString key(int name) {
-    return sortKeys.toKey(text.array(), starts[name], ends[name]);
   }
 }

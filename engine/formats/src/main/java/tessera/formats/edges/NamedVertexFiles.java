@@ -75,33 +75,35 @@ public final class NamedVertexFiles {
     return layout;
   }
 
-  /** Hands over the names in a split of {@link Layout#vertices}. */
-  public void readNames(Split split, Sink sink) throws IOException {
+  /** Hands over the names in a split of {@link Layout#vertices}, and returns its checksum. */
+  public int readNames(Split split, Sink sink) throws IOException {
     LineFields fields = new LineFields(Columns.LINKS, new SeenIds());
-    records.read(
-        split,
-        new RecordSink() {
-          @Override
-          public Selection select(Schema schema) {
-            return new Selection(List.of(0, 1), 2, 2, Integer.MAX_VALUE, "\"number name\"");
-          }
-
-          @Override
-          public void accept(RecordBatch batch) {
-            RecordBatch.Column ids = batch.column(0);
-            RecordBatch.Column names = batch.column(1);
-            for (int i = 0; i < batch.count(); i++) {
-              long id = fields.idIn(batch.bytes(), ids.starts[i], ids.ends[i]);
-              if (fields.fault() != LineFields.Fault.NONE
-                  || names.missing[i]
-                  || names.ends[i] - names.starts[i] > TextEdges.LONGEST_ID_BYTES) {
-                batch.reject(i, 0, "a number and a name of at most 16 KiB");
-              } else {
-                sink.accept(id, batch.bytes(), names.starts[i], names.ends[i]);
+    return records
+        .read(
+            split,
+            new RecordSink() {
+              @Override
+              public Selection select(Schema schema) {
+                return new Selection(List.of(0, 1), 2, 2, Integer.MAX_VALUE, "\"number name\"");
               }
-            }
-          }
-        });
+
+              @Override
+              public void accept(RecordBatch batch) {
+                RecordBatch.Column ids = batch.column(0);
+                RecordBatch.Column names = batch.column(1);
+                for (int i = 0; i < batch.count(); i++) {
+                  long id = fields.idIn(batch.bytes(), ids.starts[i], ids.ends[i]);
+                  if (fields.fault() != LineFields.Fault.NONE
+                      || names.missing[i]
+                      || names.ends[i] - names.starts[i] > TextEdges.LONGEST_ID_BYTES) {
+                    batch.reject(i, 0, "a number and a name of at most 16 KiB");
+                  } else {
+                    sink.accept(id, batch.bytes(), names.starts[i], names.ends[i]);
+                  }
+                }
+              }
+            })
+        .checksum();
   }
 
   private static List<String> matching(List<Entry> children, Pattern name) {

@@ -3,20 +3,17 @@ package tessera.graph.dictionary;
 import java.util.Arrays;
 import tessera.protocol.encoding.Bytes;
 
-/**
- * A reusable string of bytes, which is also the state of a front coder: each entry of a front-coded
- * sequence is the length of the prefix that it shares with the one before, the length of the rest,
- * and the rest. A length takes one byte below 128, and otherwise two.
- */
+/** A reusable string of bytes. */
 final class ByteString {
-  /** The most bytes that an entry takes beyond those of its string. */
-  static final int MAX_ENTRY_OVERHEAD = 4;
-
   /** Readable bytes after the string, so that it can be read a word at a time. */
   static final int PADDING = 16;
 
+  private static final long FIRST_MASK = 0x9e3779b97f4a7c15L;
+  private static final long SECOND_MASK = 0xd1b54a32d192ed03L;
+
   private byte[] bytes = new byte[96];
   private int length;
+  private int shared;
 
   static ByteString of(byte[] contents) {
     ByteString string = new ByteString();
@@ -73,38 +70,52 @@ final class ByteString {
     return Arrays.compareUnsigned(bytes, 0, length, other.bytes, 0, other.length);
   }
 
-  /** Writes the entry for the next string, becomes that string, and returns the entry's end. */
-  int writeNext(byte[] next, int start, int end, byte[] out, int position) {
-    int mismatch = Arrays.mismatch(bytes, 0, length, next, start, end);
-    int shared = mismatch < 0 ? length : mismatch;
-    int rest = end - start - shared;
-    int at = writeLength(rest, out, writeLength(shared, out, position));
-    System.arraycopy(next, start + shared, out, at, rest);
-    System.arraycopy(next, start + shared, resize(end - start), shared, rest);
-    return at + rest;
-  }
-
-  /** Becomes the string of the next entry, and returns the entry's end. */
+  /** Becomes the key of the next entry of a {@link FrontCoder}, and returns the entry's end. */
   int readNext(byte[] in, int position) {
     int at = position;
-    int shared = in[at++];
-    if (shared < 0) {
-      shared = (shared & 0x7f) << 8 | (in[at++] & 0xff);
+    int kept = in[at++];
+    if (kept < 0) {
+      kept = (kept & 0x7f) << 8 | (in[at++] & 0xff);
     }
     int rest = in[at++];
     if (rest < 0) {
       rest = (rest & 0x7f) << 8 | (in[at++] & 0xff);
     }
-    System.arraycopy(in, at, resize(shared + rest), shared, rest);
+    // The first key of a block is whole, whatever it shares.
+    shared = kept > 0 ? kept : Arrays.mismatch(bytes, 0, length, in, at, at + rest);
+    System.arraycopy(in, at, resize(kept + rest), kept, rest);
     return at + rest;
   }
 
-  private static int writeLength(int value, byte[] out, int position) {
-    int at = position;
-    if (value > Byte.MAX_VALUE) {
-      out[at++] = (byte) (value >>> 8 | 0x80);
+  /** After {@link #readNext} gave another key: the length of its common prefix with the last. */
+  int shared() {
+    return shared;
+  }
+
+  /** A hash that is the same on any cluster. */
+  static long hash(byte[] bytes, int start, int end) {
+    return hash(bytes, start, end, FIRST_MASK, SECOND_MASK);
+  }
+
+  /** Hashes a padded string, sixteen bytes for each multiplication, in the manner of wyhash. */
+  static long hash(byte[] bytes, int start, int end, long firstSeed, long secondSeed) {
+    long state = secondSeed + end - start;
+    int at = start;
+    for (; end - at > 16; at += 16) {
+      state =
+          foldedProduct(Bytes.getLong(bytes, at) ^ firstSeed, Bytes.getLong(bytes, at + 8) ^ state);
     }
-    out[at] = (byte) value;
-    return at + 1;
+    long first = Bytes.getLong(bytes, at) & lowBytes(Math.min(end - at, 8));
+    long second = Bytes.getLong(bytes, at + 8) & lowBytes(Math.max(end - at - 8, 0));
+    return foldedProduct(first ^ firstSeed, second ^ state) * FIRST_MASK;
+  }
+
+  /** A mask for 0 to 8 bytes. Two shifts, because Java takes a shift by 64 for one by 0. */
+  private static long lowBytes(int count) {
+    return ~(-1L << 4 * count << 4 * count);
+  }
+
+  private static long foldedProduct(long one, long other) {
+    return one * other ^ Math.unsignedMultiplyHigh(one, other);
   }
 }

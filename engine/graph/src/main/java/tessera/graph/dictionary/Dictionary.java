@@ -1,93 +1,208 @@
 package tessera.graph.dictionary;
 
-import java.nio.ByteBuffer;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import tessera.core.step.TaskThread;
+import tessera.core.table.dense.DenseKeys;
 import tessera.protocol.Wire;
+import tessera.protocol.encoding.Bytes;
 
-/**
- * The loaded dictionary as one worker sees it during an epoch: the shards that it holds, and whom
- * to ask about the others.
- */
+/** Looks up ids and names in the shards, wherever those are, in batches. For one thread. */
 final class Dictionary {
-  /** The id of a name that the graph does not have. */
-  static final long NO_ID = -1;
+  /** Even with the longest names, a request or an answer is 16 MiB. */
+  static final int KEYS_PER_REQUEST = 1024;
 
-  /** A remote read. */
-  sealed interface Query {
-    /** Is answered with {@link Names}. */
-    record NamesOf(long[] ids) implements Query {}
+  /** Names in the order of their ids, which ascend as unsigned numbers. */
+  static final class Names {
+    static final Names NONE = new Names(new long[0]);
 
-    /** Is answered with a {@code long[]}. */
-    record IdsOf(List<byte[]> keys) implements Query {}
+    final long[] ids;
+    private final int[] starts;
+    private byte[] bytes;
+    private int count;
+
+    private Names(long[] ids) {
+      this.ids = ids;
+      starts = new int[ids.length + 1];
+      bytes = new byte[ByteString.PADDING + 80 * ids.length];
+    }
+
+    /** The index of an id, or -1. */
+    int indexOf(long id) {
+      for (int low = 0, high = count - 1; low <= high; ) {
+        int middle = (low + high) >>> 1;
+        int order = Long.compareUnsigned(ids[middle], id);
+        if (order == 0) {
+          return middle;
+        }
+        low = order < 0 ? middle + 1 : low;
+        high = order < 0 ? high : middle - 1;
+      }
+      return -1;
+    }
+
+    /** Holds the names, with {@link ByteString#PADDING} bytes after the last. */
+    byte[] bytes() {
+      return bytes;
+    }
+
+    int start(int index) {
+      return starts[index];
+    }
+
+    int end(int index) {
+      return starts[index + 1];
+    }
+
+    String text(int index) {
+      return new String(bytes, start(index), end(index) - start(index), UTF_8);
+    }
+
+    private void add(byte[] name, int start, int end) {
+      int at = starts[count];
+      if (at + end - start + ByteString.PADDING > bytes.length) {
+        bytes = Arrays.copyOf(bytes, 2 * (at + end - start + ByteString.PADDING));
+      }
+      System.arraycopy(name, start, bytes, at, end - start);
+      starts[++count] = at + end - start;
+    }
   }
 
-  record Names(List<byte[]> names) {}
+  /** An id that the dictionary has no name for. */
+  static final class NoSuchId extends IllegalArgumentException {
+    private static final long serialVersionUID = 1;
+
+    final long id;
+
+    NoSuchId(long id) {
+      super(Long.toUnsignedString(id) + " is not a vertex");
+      this.id = id;
+    }
+  }
 
   private final ShardLayout layout;
-  private final Splitters splitters;
-  private final int[] servers;
-  private final Map<Integer, Shard> shards;
+  private final boolean numbered;
+  private final TaskThread thread;
+  private final UnaryOperator<byte[]> envelope;
+  private final SortKeys sortKeys = new SortKeys();
 
-  Dictionary(ShardLayout layout, int[] servers, Map<Integer, Shard> shards) {
+  /**
+   * @param numbered whether the keys are those of {@link ChunkWriter#addNumbered}
+   * @param envelope prepares a request for {@link TaskThread#ask}
+   */
+  Dictionary(
+      ShardLayout layout, boolean numbered, TaskThread thread, UnaryOperator<byte[]> envelope) {
     this.layout = layout;
-    this.servers = servers;
-    this.shards = shards;
-    splitters = new Splitters(layout.bounds());
+    this.numbered = numbered;
+    this.thread = thread;
+    this.envelope = envelope;
+  }
+
+  /** The distinct ids, in unsigned order. */
+  static long[] ascending(long[] ids) {
+    return Arrays.stream(ids)
+        .map(id -> id ^ Long.MIN_VALUE)
+        .sorted()
+        .distinct()
+        .map(id -> id ^ Long.MIN_VALUE)
+        .toArray();
+  }
+
+  /** Up to {@code count} of a partition's vertices, from an index on. */
+  static long[] idsIn(DenseKeys vertices, int from, int count) {
+    long[] ids = new long[Math.min(count, vertices.count() - from)];
+    Arrays.setAll(ids, i -> vertices.id(from + i));
+    return ids;
   }
 
   ShardLayout layout() {
     return layout;
   }
 
-  int shardOf(ByteString key) {
-    return splitters.shardOf(key);
+  boolean isNumbered() {
+    return numbered;
   }
 
-  boolean holds(int shard) {
-    return shards.containsKey(shard);
-  }
-
-  Shard shard(int shard) {
-    return Objects.requireNonNull(shards.get(shard), "a shard that another worker holds");
-  }
-
-  /** The worker that answers remote reads of a shard. */
-  int serverOf(int shard) {
-    return servers[shard];
-  }
-
-  byte[] answer(ByteBuffer question) {
-    byte[] bytes = new byte[question.remaining()];
-    question.get(bytes);
-    return answer(Wire.decode(Query.class, bytes));
-  }
-
-  /** Answers from this worker's shards. */
-  byte[] answer(Query query) {
-    Shard.Cursor cursor = new Shard.Cursor();
-    return switch (query) {
-      case Query.NamesOf(long[] ids) -> {
-        SortKeys sortKeys = new SortKeys();
-        List<byte[]> names = new ArrayList<>();
-        for (long id : ids) {
-          int shard = layout.shardOf(id);
-          int rank = (int) (id - layout.firstIds()[shard]);
-          names.add(sortKeys.toName(cursor.keyAt(shard(shard), rank)).toArray());
-        }
-        yield Wire.encode(Names.class, new Names(names));
+  /** Asks for the names of distinct ids, ascending and unsigned. The result waits for them. */
+  Supplier<Names> namesOf(long[] ids) {
+    List<Asked> asked = new ArrayList<>();
+    for (int from = 0, to; from < ids.length; from = to) {
+      int shard = layout.shardOf(ids[from]);
+      to = Math.min(ids.length, from + KEYS_PER_REQUEST);
+      while (shard + 1 < layout.shards()
+          && Long.compareUnsigned(ids[to - 1], layout.firstIds()[shard + 1]) >= 0) {
+        to--;
       }
-      case Query.IdsOf(List<byte[]> keys) ->
-          Wire.encode(long[].class, keys.stream().mapToLong(key -> idOf(key, cursor)).toArray());
+      Request request = new Request.KeysOf(shard, Arrays.copyOfRange(ids, from, to));
+      asked.add(new Asked(shard, to, ask(shard, request)));
+    }
+    return () -> {
+      Names names = new Names(ids);
+      asked.forEach(each -> decode(thread.await(each.answer), each.end, names));
+      return names;
     };
   }
 
-  private long idOf(byte[] bytes, Shard.Cursor cursor) {
-    ByteString key = ByteString.of(bytes);
-    int shard = shardOf(key);
-    int rank = cursor.rankOf(shard(shard), key);
-    return rank == Shard.ABSENT ? NO_ID : layout.firstIds()[shard] + rank;
+  /** The id of each key, or {@link Shard#ABSENT}. */
+  long[] idsOf(List<byte[]> keys) {
+    List<Integer> order =
+        IntStream.range(0, keys.size())
+            .boxed()
+            .sorted(Comparator.comparing(keys::get, Arrays::compareUnsigned))
+            .toList();
+    List<Asked> asked = new ArrayList<>();
+    for (int from = 0, to = 0; from < order.size(); from = to) {
+      int shard = layout.shardOf(keys.get(order.get(from)));
+      KeyRange range = layout.range(shard);
+      List<byte[]> some = new ArrayList<>();
+      for (; to < Math.min(order.size(), from + KEYS_PER_REQUEST); to++) {
+        byte[] key = keys.get(order.get(to));
+        if (!range.endsAbove(key, key.length)) {
+          break;
+        }
+        some.add(key);
+      }
+      asked.add(new Asked(shard, to, ask(shard, new Request.PositionsOf(shard, some))));
+    }
+    long[] ids = new long[keys.size()];
+    int next = 0;
+    for (Asked each : asked) {
+      for (long position : Wire.decode(long[].class, thread.await(each.answer))) {
+        ids[order.get(next++)] =
+            position == Shard.ABSENT ? Shard.ABSENT : layout.firstIds()[each.shard] + position;
+      }
+    }
+    return ids;
+  }
+
+  CompletableFuture<byte[]> ask(int shard, Request request) {
+    return thread.ask(layout.workers()[shard], envelope.apply(Wire.encode(Request.class, request)));
+  }
+
+  /** A request for the items before index {@code end} that earlier requests did not cover. */
+  private record Asked(int shard, int end, CompletableFuture<byte[]> answer) {}
+
+  private void decode(byte[] answer, int end, Names names) {
+    ByteString key = new ByteString();
+    for (int at = 0; names.count < end; ) {
+      long id = names.ids[names.count];
+      if (at == answer.length) {
+        throw new NoSuchId(id);
+      }
+      at = key.readNext(answer, at);
+      if (numbered && Long.reverseBytes(Bytes.getLong(key.array(), 0)) != id) {
+        throw new NoSuchId(id);
+      }
+      ByteString name = numbered ? key : sortKeys.toName(key);
+      names.add(name.array(), numbered ? Long.BYTES : 0, name.length());
+    }
   }
 }

@@ -1,275 +1,256 @@
 package tessera.graph.dictionary;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tessera.core.input.Scan;
 import tessera.core.step.Steps;
-import tessera.formats.edges.ReadSummary;
-import tessera.protocol.Placement;
+import tessera.graph.dictionary.Splitters.Placed;
+import tessera.graph.dictionary.Splitters.Sample;
 import tessera.protocol.Wire;
 
 /**
- * The driver's side of the dictionary, for one epoch.
+ * Numbers a graph's names in the order of their {@linkplain SortKeys keys}, by a distributed
+ * external sort. This is the driver's side; {@link DictionaryWorker} is the other.
  *
  * <pre>
- * the first load:   Scan, Collect (build), Resolve,             the edges' loader, Replicate
- * a later epoch:    Survey, Collect (look up), Resolve,         the edges' loader, Replicate
- * a shard is lost:  Survey, Scan, Collect (build), Resolve,     the edges' loader, Replicate
+ * Survey    workers report the chunks and shards that they hold from earlier epochs
+ * Read      the splits that nobody holds become chunks: sorted names, and rows of their positions
+ * Sample    the ranges of keys that no shard covers are cut into new shards
+ * Merge     a new shard's worker merges all chunks' names in its range, and those of a saved graph;
+ *           an old shard's worker looks up those of the new chunks
+ * Resolve   the shards' sizes give their first ids, and each new chunk fetches the ids of its names
+ *           (the graph's loader then takes the chunks' rows with those ids)
+ * Serve     does nothing but answer, since a request may reach a worker in the step before its own
+ * Label     workers fetch the names of their hot vertices
+ * Release   what only loading needs is freed
  * </pre>
  *
- * <ul>
- *   <li>{@link DictionaryCommand.Scan}: workers read until one has finished or filled its budget,
- *       and send samples, from which the shards' bounds are chosen.
- *   <li>{@link DictionaryCommand.Collect}: they read the rest, and send the names to the shards'
- *       workers, who sort them. The shards' sizes then give each its first id.
- *   <li>{@link DictionaryCommand.Resolve}: each name's rank goes back to its reader, who keeps its
- *       splits as numeric edges for the rest of the job. The edges' loader reads those in place of
- *       files.
- *   <li>{@link DictionaryCommand.Replicate}: shards are copied to the owners of their vertices, and
- *       so that each is on two hosts.
- * </ul>
- *
- * <p>When a worker is lost, its shards are still elsewhere, and only the splits that it had read
- * are read again, by all the others. If every copy of some shard is lost, all of the input is read
- * again. That gives the same ids, so the edges and the checkpoint that workers hold stay valid.
+ * <p>Every epoch runs the same steps. In the first, workers hold nothing. After a death they read
+ * only the dead worker's splits, and share the merging of its shards, so nothing is replicated. An
+ * id is a name's position among all names, whoever read it and however the shards were cut.
  */
 final class DictionaryLoader {
-  /**
-   * What the first load found, and what later ones are checked against.
-   *
-   * @param fingerprint of the splits and their files' versions
-   * @param edgeSplits how many splits hold edges; the rest list vertices
-   * @param records how many each split holds
-   * @param checksums of each split's bytes
-   */
-  record Recorded(
-      long splitBytes,
-      long fingerprint,
-      long vertices,
-      int edgeSplits,
-      long[] records,
-      int[] checksums) {}
+  private static final int SAMPLES_PER_THREAD = 1 << 10;
 
-  /** Sorting a shard of about this size stays in the processor's caches. */
-  private static final int NAMES_PER_SHARD = 1 << 16;
-
-  /**
-   * Unless there are more workers. Readers have a buffer for each, and small requests cost more.
-   */
-  private static final int MAX_SHARDS = 1 << 12;
-
-  private static final int MAX_SHARDS_PER_THREAD = 16;
-  private static final int SAMPLES_PER_WORKER = 512;
-  private static final int MIN_SAMPLES = 1 << 13;
-
-  /** With the longest keys, the samples are 32 MiB, half of what a message can hold. */
+  /** With the longest samples, they are 32 MiB, which one message can hold. */
   private static final int MAX_SAMPLES = 1 << 17;
 
-  private static final int NOBODY = -1;
+  sealed interface Command {
+    /** Workers drop what they hold if it is from another load, or if this is the first. */
+    record Survey(long loadId, boolean first) implements Command {}
 
-  private final TextInput input;
-  private final Steps steps;
-  private final Placement placement;
-  private final List<List<Integer>> shardHolders = new ArrayList<>();
-  private ShardLayout layout = ShardLayout.of(List.of(), new long[0]);
-  private int[] splitHolders = new int[0];
-  private ReadSummary summary = ReadSummary.EMPTY;
+    record Read(long hashSeed, boolean numbered) implements Command {}
 
-  DictionaryLoader(TextInput input, Steps steps) {
-    this.input = input;
-    this.steps = steps;
-    placement = steps.placement();
+    record Sample(List<KeyRange> ranges, int count, boolean numbered) implements Command {}
+
+    /** Each worker is also told its {@link Assigned}. The location is the input's. */
+    record Merge(List<Run> runs, String location, boolean numbered) implements Command {}
+
+    record Resolve(ShardLayout layout, int shifts, long savedNumbers) implements Command {}
+
+    record Serve() implements Command {}
+
+    /** With {@code check}, workers also make sure that each of their vertices has a name. */
+    record Label(boolean check, String location) implements Command {}
+
+    record Release() implements Command {}
   }
 
-  /** The first load. */
-  Recorded load() throws IOException {
-    TextInput.Listing listing = input.list(placement, 0);
-    List<TextSplit.Contents> read = build(listing);
-    summary =
-        read.stream().map(TextSplit.Contents::summary).reduce(ReadSummary.EMPTY, ReadSummary::with);
-    summary.check(input.graph().files());
-    summary.notes(input.graph().files(), input.graph().weighted()).forEach(steps::note);
-    resolve();
-    return new Recorded(
-        listing.splitBytes(),
-        listing.fingerprint(),
-        layout.vertices(),
-        (int) listing.splits().stream().filter(split -> !split.verticesOnly()).count(),
-        read.stream().mapToLong(TextSplit.Contents::records).toArray(),
-        read.stream().mapToInt(split -> split.summary().checksum()).toArray());
-  }
+  /** What the first load found. The ids follow from the input, and the shards may change. */
+  record Recorded(Scan.Fingerprint splits, long keys, long badRecords) {}
 
-  /** Makes sure that some worker holds each shard, and some worker each split. */
-  Recorded reload(Recorded recorded) throws IOException {
-    boolean hasAllShards = survey(recorded.records.length);
-    if (hasAllShards && Arrays.stream(splitHolders).noneMatch(holder -> holder == NOBODY)) {
-      return recorded;
+  /** The names of a chunk, given by its index on its worker. */
+  record Run(int worker, int chunk, boolean resolved) {}
+
+  /** The chunks that a worker wrote in one step. Together they hold exactly these splits. */
+  record Batch(int[] splits, List<Run> runs, long keys) {}
+
+  /** A worker's shards, by their index in the layout, and the saved names that each overlaps. */
+  record Assigned(Map<Integer, KeyRange> shards, Map<Integer, List<SavedNames.Block>> saved) {}
+
+  record Merged(int shard, long keys, int shifts) {}
+
+  /** Each step fills the lists that concern it. */
+  record Report(
+      List<Batch> batches, List<Placed> shards, List<Sample> samples, List<Merged> merged) {
+    static Report empty() {
+      return new Report(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     }
-    TextInput.Listing listing = input.list(placement, recorded.splitBytes);
-    if (listing.fingerprint() != recorded.fingerprint) {
-      throw input.changed();
-    }
-    for (TextSplit.Contents split : hasAllShards ? readLostSplits(listing) : build(listing)) {
-      if (split.records() != recorded.records[split.index()]
-          || split.summary().checksum() != recorded.checksums[split.index()]) {
-        throw input.changed();
+
+    static byte[] combine(byte[] one, byte[] other) {
+      Report both = empty();
+      for (byte[] encoded : List.of(one, other)) {
+        Report part = Wire.decode(Report.class, encoded);
+        both.batches.addAll(part.batches);
+        both.shards.addAll(part.shards);
+        both.samples.addAll(part.samples);
+        both.merged.addAll(part.merged);
       }
+      return Wire.encode(Report.class, both);
     }
-    if (layout.vertices() != recorded.vertices) {
-      throw input.changed();
+  }
+
+  private final Steps steps;
+  private final String location;
+  private final boolean numbered;
+  private final List<SavedNames.Block> saved;
+  private final List<Batch> batches = new ArrayList<>();
+  private final List<Placed> shards = new ArrayList<>();
+
+  /**
+   * @param location the input's
+   * @param numbered whether the input is a list of numbered names, as in Common Crawl's graphs
+   * @param saved the names of the saved graph at that location, if it is one, in order
+   */
+  DictionaryLoader(Steps steps, String location, boolean numbered, List<SavedNames.Block> saved) {
+    this.steps = steps;
+    this.location = location;
+    this.numbered = numbered;
+    this.saved = saved;
+  }
+
+  /** The steps up to Resolve, in the first load. */
+  Recorded load(Scan.Source source) throws IOException {
+    Scan scan = Scan.list(source, steps.placement());
+    long loadId = scan.fingerprint().files();
+    survey(loadId, true);
+    read(scan, unread(scan.splits().size()), loadId);
+    return new Recorded(scan.fingerprint(), number(), scan.badRecords().count());
+  }
+
+  /** The same in a later epoch. */
+  Recorded reload(Scan.Source source, Recorded recorded) throws IOException {
+    survey(recorded.splits.files(), false);
+    int[] lost = unread(recorded.splits.checksums().length);
+    if (lost.length > 0) {
+      read(Scan.listAgain(source, recorded.splits, location), lost, recorded.splits.files());
     }
-    resolve();
+    if (number() != recorded.keys) {
+      throw Scan.changed(location);
+    }
     return recorded;
   }
 
-  /** After {@link #load}: what reading found, such as bad records. */
-  ReadSummary summary() {
-    return summary;
+  /** The steps after the graph's loader. See {@link Command.Label}. */
+  void finish(boolean check) {
+    run(new Command.Serve(), Map.of());
+    run(new Command.Label(check, location), Map.of());
+    run(new Command.Release(), Map.of());
   }
 
-  /** For each split, the worker that holds it as numbers. */
-  int[] splitHolders() {
-    return splitHolders;
-  }
-
-  /**
-   * Places the shards, once the vertices have owners.
-   *
-   * @param lastIds the last id of each range of ids, ascending and unsigned
-   * @param partitionOf gives an id's partition
-   */
-  void replicate(long[] lastIds, LongToIntFunction partitionOf) {
-    List<Set<Integer>> owners = new ArrayList<>();
-    int range = 0;
-    for (int shard = 0; shard < layout.shards(); shard++) {
-      Set<Integer> workers = new TreeSet<>();
-      long end = layout.firstIds()[shard + 1];
-      for (long id = layout.firstIds()[shard]; Long.compareUnsigned(id, end) < 0; ) {
-        while (Long.compareUnsigned(lastIds[range], id) < 0) {
-          range++;
-        }
-        workers.add(placement.ownerOf(partitionOf.applyAsInt(id)));
-        id = Long.compareUnsigned(lastIds[range], end) < 0 ? lastIds[range] + 1 : end;
+  /** Learns what workers hold. A worker that was away may hold what has been replaced since. */
+  private void survey(long loadId, boolean first) {
+    Report held = run(new Command.Survey(loadId, first), Map.of());
+    BitSet covered = new BitSet();
+    Comparator<Batch> largestFirst = Comparator.comparingInt(batch -> -batch.splits.length);
+    for (Batch batch :
+        held.batches.stream().sorted(largestFirst.thenComparingLong(Batch::keys)).toList()) {
+      if (Arrays.stream(batch.splits).noneMatch(covered::get)) {
+        Arrays.stream(batch.splits).forEach(covered::set);
+        batches.add(batch);
       }
-      owners.add(workers);
     }
-    Replicas replicas = new Replicas(shardHolders, owners, placement);
+    for (Placed shard : inOrder(held.shards.stream())) {
+      byte[] lower = shard.range().lower();
+      if (shards.isEmpty() || !shards.getLast().range().endsAbove(lower, lower.length)) {
+        shards.add(shard);
+      }
+    }
+  }
+
+  /** Those of so many splits that no worker holds. */
+  private int[] unread(int splits) {
+    BitSet held = new BitSet();
+    batches.forEach(batch -> Arrays.stream(batch.splits).forEach(held::set));
+    return IntStream.range(0, splits).filter(split -> !held.get(split)).toArray();
+  }
+
+  private void read(Scan scan, int[] splits, long hashSeed) {
+    byte[] command = Wire.encode(Command.class, new Command.Read(hashSeed, numbered));
+    Scan.Result result = scan.read(steps, command, splits);
+    result.workers().forEach(batch -> batches.add(Wire.decode(Batch.class, batch)));
+  }
+
+  /** Gives every name that has been read or saved its id, and returns how many there are. */
+  private long number() {
+    List<Placed> all = inOrder(Stream.concat(shards.stream(), cutMissingShards().stream()));
+    Map<Integer, Assigned> assigned = new TreeMap<>();
+    for (int worker = 0; worker < steps.placement().workers(); worker++) {
+      assigned.put(worker, new Assigned(new TreeMap<>(), new TreeMap<>()));
+    }
+    for (int shard = 0; shard < all.size(); shard++) {
+      Assigned its = Objects.requireNonNull(assigned.get(all.get(shard).worker()));
+      its.shards.put(shard, all.get(shard).range());
+      its.saved.put(shard, SavedNames.overlapping(saved, all.get(shard).range()));
+    }
     Map<Integer, byte[]> own = new TreeMap<>();
-    for (int worker = 0; worker < placement.workers(); worker++) {
-      own.put(worker, Wire.encode(Replicas.Instructions.class, replicas.instructionsFor(worker)));
+    assigned.forEach((worker, its) -> own.put(worker, Wire.encode(Assigned.class, its)));
+    List<Run> runs = batches.stream().flatMap(batch -> batch.runs.stream()).toList();
+    List<Merged> merged = run(new Command.Merge(runs, location, numbered), own).merged;
+
+    long[] sizes = new long[all.size()];
+    merged.forEach(each -> sizes[each.shard] = each.keys);
+    long[] firstIds = new long[all.size()];
+    for (int shard = 1; shard < all.size(); shard++) {
+      byte[] number = Arrays.copyOf(all.get(shard).range().lower(), Long.BYTES);
+      firstIds[shard] =
+          numbered ? ByteBuffer.wrap(number).getLong() : firstIds[shard - 1] + sizes[shard - 1];
     }
-    run(new DictionaryCommand.Replicate(layout, replicas.servers()), own);
+    ShardLayout layout =
+        new ShardLayout(
+            all.stream().map(shard -> shard.range().lower()).toList(),
+            all.stream().mapToInt(Placed::worker).toArray(),
+            firstIds);
+    int shifts = Math.toIntExact(merged.stream().mapToLong(Merged::shifts).sum());
+    long savedNumbers = saved.isEmpty() ? 0 : saved.getLast().lastNumber() + 1;
+    run(new Command.Resolve(layout, shifts, savedNumbers), Map.of());
+    return Arrays.stream(sizes).sum();
   }
 
-  private List<TextSplit.Contents> build(TextInput.Listing listing) {
-    splitHolders = new int[listing.splits().size()];
-    int workers = placement.workers();
-    int samplesEach =
-        Math.clamp((long) SAMPLES_PER_WORKER * workers, MIN_SAMPLES, MAX_SAMPLES) / workers;
-    DictionaryCommand scan = new DictionaryCommand.Scan(listing.fingerprint(), samplesEach);
-    List<Splitters.Sample> samples =
-        Reports.decode(ScanStep.Report.class, run(scan, input.assign(listing.splits(), placement)))
-            .stream()
-            .flatMap(report -> report.samples().stream())
-            .toList();
-
-    List<byte[]> bounds = Splitters.chooseBounds(samples, shardsFor(samples));
-    int[] builders = spreadOverWorkers(bounds.size());
-    DictionaryCommand collect =
-        new DictionaryCommand.Collect(listing.fingerprint(), bounds, builders, true);
-    List<CollectStep.Report> reports =
-        Reports.decode(CollectStep.Report.class, run(collect, Map.of()));
-
-    long[] sizes = new long[bounds.size()];
-    reports.forEach(report -> report.shardSizes().forEach((shard, size) -> sizes[shard] = size));
-    layout = ShardLayout.of(bounds, sizes);
-    shardHolders.clear();
-    Arrays.stream(builders).forEach(builder -> shardHolders.add(List.of(builder)));
-    return splitsIn(reports);
-  }
-
-  private List<TextSplit.Contents> readLostSplits(TextInput.Listing listing) {
-    List<TextSplit> lost =
-        listing.splits().stream().filter(split -> splitHolders[split.index()] == NOBODY).toList();
-    int[] holders = shardHolders.stream().mapToInt(List::getFirst).toArray();
-    DictionaryCommand collect =
-        new DictionaryCommand.Collect(listing.fingerprint(), layout.bounds(), holders, false);
-    return splitsIn(
-        Reports.decode(CollectStep.Report.class, run(collect, input.assign(lost, placement))));
-  }
-
-  private void resolve() {
-    run(new DictionaryCommand.Resolve(layout), Map.of());
-  }
-
-  /** Learns who holds what, and returns whether some layout still has all of its shards. */
-  private boolean survey(int splits) {
-    ShardInventoryStep.Report held =
-        Wire.decode(ShardInventoryStep.Report.class, run(new DictionaryCommand.Survey(), Map.of()));
-    List<ShardInventoryStep.Inventory> inventories =
-        held.inventories().stream()
-            .sorted(Comparator.comparingInt(ShardInventoryStep.Inventory::worker))
-            .toList();
-    splitHolders = new int[splits];
-    Arrays.fill(splitHolders, NOBODY);
-    inventories.forEach(
-        each -> each.splits().forEach(split -> splitHolders[split] = each.worker()));
-
-    for (ShardLayout candidate : held.layouts().values()) {
-      layout = candidate;
-      long fingerprint = layout.fingerprint();
-      shardHolders.clear();
-      IntStream.range(0, layout.shards()).forEach(_ -> shardHolders.add(new ArrayList<>()));
-      for (ShardInventoryStep.Inventory each : inventories) {
-        if (each.layout() == fingerprint) {
-          each.shards().forEach(shard -> shardHolders.get(shard).add(each.worker()));
-        }
+  private List<Placed> cutMissingShards() {
+    List<KeyRange> missing = new ArrayList<>();
+    byte[] lower = KeyRange.UNBOUNDED;
+    for (Placed shard : shards) {
+      if (!Arrays.equals(lower, shard.range().lower())) {
+        missing.add(new KeyRange(lower, shard.range().lower()));
       }
-      if (shardHolders.stream().noneMatch(List::isEmpty)) {
-        return true;
-      }
+      lower = shard.range().upper();
     }
-    return false;
-  }
-
-  private int shardsFor(List<Splitters.Sample> samples) {
-    long names = samples.stream().mapToLong(Splitters.Sample::weight).sum();
-    long threads = placement.machines().stream().mapToLong(Placement.Machine::threads).sum();
-    int workers = placement.workers();
-    long shards =
-        Math.min(MAX_SHARDS, Math.min(MAX_SHARDS_PER_THREAD * threads, names / NAMES_PER_SHARD));
-    return workers * (int) Math.max(1, shards / workers);
-  }
-
-  /** Runs of consecutive shards, in proportion to the workers' partitions. */
-  private int[] spreadOverWorkers(int shards) {
-    int[] owners = Arrays.stream(placement.owners()).sorted().toArray();
-    return IntStream.range(0, shards)
-        .map(shard -> owners[(int) ((2L * shard + 1) * owners.length / (2L * shards))])
-        .toArray();
-  }
-
-  /** Notes who has read each split, which may be a thief, and returns what was in them. */
-  private List<TextSplit.Contents> splitsIn(List<CollectStep.Report> reports) {
-    for (CollectStep.Report report : reports) {
-      report.splits().forEach(split -> splitHolders[split.index()] = report.worker());
+    if (shards.isEmpty() || lower.length > 0) {
+      missing.add(new KeyRange(lower, KeyRange.UNBOUNDED));
     }
-
-    return reports.stream()
-        .flatMap(report -> report.splits().stream())
-        .sorted(Comparator.comparingInt(TextSplit.Contents::index))
-        .toList();
+    int workers = steps.placement().workers();
+    int threads = steps.placement().machines().stream().mapToInt(each -> each.threads()).sum();
+    int count = Math.min(SAMPLES_PER_THREAD * threads, MAX_SAMPLES) / workers;
+    List<Sample> samples =
+        new ArrayList<>(run(new Command.Sample(missing, count, numbered), Map.of()).samples);
+    saved.stream()
+        .filter(block -> missing.stream().anyMatch(range -> range.contains(block.firstKey())))
+        .forEach(block -> samples.add(new Sample(block.firstKey(), block.keys())));
+    long[] keysRead = new long[workers];
+    for (Batch batch : batches) {
+      batch.runs.stream().limit(1).forEach(run -> keysRead[run.worker] += batch.keys);
+    }
+    return Splitters.cut(missing, samples, keysRead, steps.placement());
   }
 
-  private byte[] run(DictionaryCommand command, Map<Integer, byte[]> own) {
-    return steps.run(Wire.encode(DictionaryCommand.class, command), own);
+  private static List<Placed> inOrder(Stream<Placed> shards) {
+    Comparator<Placed> byLower =
+        Comparator.comparing(shard -> shard.range().lower(), Arrays::compareUnsigned);
+    return shards.sorted(byLower.thenComparingInt(Placed::worker)).toList();
+  }
+
+  private Report run(Command command, Map<Integer, byte[]> own) {
+    return Wire.decode(Report.class, steps.run(Wire.encode(Command.class, command), own));
   }
 }

@@ -1,122 +1,423 @@
 package tessera.graph.dictionary;
 
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongUnaryOperator;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import tessera.core.input.LocalFile;
+import tessera.core.input.LocalFiles;
+import tessera.core.input.ScanStep;
+import tessera.core.spi.FileStore;
 import tessera.core.step.Step;
-import tessera.graph.source.SplitQueue;
+import tessera.core.step.TaskThread;
+import tessera.core.step.TaskThreads;
+import tessera.graph.dictionary.DictionaryLoader.Assigned;
+import tessera.graph.dictionary.DictionaryLoader.Batch;
+import tessera.graph.dictionary.DictionaryLoader.Command;
+import tessera.graph.dictionary.DictionaryLoader.Merged;
+import tessera.graph.dictionary.DictionaryLoader.Report;
+import tessera.graph.dictionary.DictionaryLoader.Run;
+import tessera.graph.rows.RowStore;
+import tessera.protocol.Activity;
 import tessera.protocol.Placement;
 import tessera.protocol.Wire;
 
 /**
- * A worker's side of the dictionary: makes the step for each command, and keeps what they leave.
+ * A worker's side of the steps that {@link DictionaryLoader} lists. Its chunks and shards stay on
+ * its disk for the whole job, and a step that is aborted adds none that is incomplete.
  */
 final class DictionaryWorker {
-  private final TextInput input;
+  /** Larger chunks find few more repeats, and miss the processor's caches more often. */
+  private static final long MAX_CHUNK_BYTES = 384 << 20;
 
-  /** The splits that this worker has read, as numbers. Only whole ones are ever here. */
-  private final Map<Integer, EncodedEdges> splits = new ConcurrentHashMap<>();
+  /** The threads' chunks, or the pieces that they merge, take this share of the heap together. */
+  private static final int HEAP_SHARES = 5;
 
-  /** Whole shards, all of {@link #layout}. */
-  private volatile Map<Integer, Shard> shards = new ConcurrentHashMap<>();
+  private static final int MAX_SAMPLE_BYTES = 256;
 
+  /** What the dictionary needs of the graph's table. */
+  interface Graph {
+    boolean weighted();
+
+    /** Reads a split of edges, or if {@code numbered}, of a list of numbered names. */
+    ScanStep.Outcome read(
+        ScanStep.Task task, boolean numbered, ChunkWriter writer, TaskThread thread)
+        throws IOException;
+
+    /** See {@link Command.Label}. */
+    void label(Dictionary dictionary, int[] checkedPartitions, String location);
+  }
+
+  /** The chunks of one {@link Batch}: those from {@code from} up to {@code to}. */
+  private record Held(int[] splits, int from, int to) {}
+
+  private final Graph graph;
+  private final FileStore store;
+  private final LocalFiles files;
+
+  // What outlives an epoch.
+  private long loadId;
+  private final List<Chunk> chunks = new CopyOnWriteArrayList<>();
+  private final List<Held> batches = new ArrayList<>();
+  private final List<Shard> shards = new CopyOnWriteArrayList<>();
+
+  // What this epoch's steps have settled.
+  private final Map<Integer, Shard> shardsInLayout = new ConcurrentSkipListMap<>();
+  private final Map<Integer, Map<Integer, AscendingList>> positions = new ConcurrentSkipListMap<>();
+  private final List<LocalFile> unfinished = new CopyOnWriteArrayList<>();
+  private final Map<Integer, Chunk> ownRuns = new TreeMap<>();
+  private volatile boolean numbered;
   private volatile @Nullable ShardLayout layout;
-  private volatile @Nullable Dictionary dictionary;
+  private volatile LongUnaryOperator renumbering = LongUnaryOperator.identity();
 
-  /** The last step, if the very next one is to continue its work. */
-  private volatile @Nullable Step unfinished;
-
-  DictionaryWorker(TextInput input) {
-    this.input = input;
+  DictionaryWorker(Graph graph, FileStore store, LocalFiles files) {
+    this.graph = graph;
+    this.store = store;
+    this.files = files;
   }
 
   Step step(Placement placement, int worker, byte[] common, byte[] own) {
-    Step previous = unfinished;
-    unfinished = null;
     Placement.Machine machine = placement.machines().get(worker);
-    switch (Wire.decode(DictionaryCommand.class, common)) {
-      case DictionaryCommand.Scan scan -> {
-        splits.clear();
-        adopt(null);
-        return keep(
-            new ScanStep(
-                encoding(worker, own, machine, scan.hashSeed()),
-                scan.samples(),
-                placement.workers()));
+    long budget = Math.min(MAX_CHUNK_BYTES, machine.heapBytes() / HEAP_SHARES / machine.threads());
+    return switch (Wire.decode(Command.class, common)) {
+      case Command.Survey survey -> work((_, report) -> survey(survey, worker, report));
+      case Command.Read read -> new Read(read, worker, own, budget);
+      case Command.Sample sample -> answering((_, report) -> sample(sample, worker, report));
+      case Command.Merge merge ->
+          answering(
+              (threads, report) ->
+                  merge(merge, Wire.decode(Assigned.class, own), worker, budget, threads, report));
+      case Command.Resolve resolve -> answering((threads, _) -> resolve(resolve, threads));
+      case Command.Release _ -> work((_, _) -> release());
+      case Command.Serve _ -> answering((_, _) -> {});
+      case Command.Label label -> {
+        int[] checked = label.check() ? placement.partitionsOf(worker) : new int[0];
+        yield answering(
+            (threads, _) ->
+                threads.forEach(
+                    1,
+                    (thread, _) ->
+                        graph.label(
+                            dictionary(thread, request -> request), checked, label.location())));
       }
-      case DictionaryCommand.Collect collect -> {
-        EncodingPass encoding =
-            previous instanceof ScanStep scan
-                ? scan.encoding()
-                : encoding(worker, own, machine, collect.hashSeed());
-        // New shards are not surveyed until they have a layout.
-        Map<Integer, Shard> target = collect.build() ? new ConcurrentHashMap<>() : shards;
-        return keep(new CollectStep(collect, encoding, worker, target));
+    };
+  }
+
+  /** Once resolved: gives the rows of this worker's chunks, with their ids, to the loader. */
+  Step translate(RowStore rows) {
+    List<Chunk> own = List.copyOf(ownRuns.values());
+    return work(
+        (threads, _) ->
+            threads.forEach(
+                own.size(),
+                (thread, item) -> {
+                  RowStore.Writer writer = rows.writer(own.get(item).precedence, thread);
+                  own.get(item).translate(writer, rows.weighted(), thread);
+                  writer.finish();
+                }));
+  }
+
+  /** Once resolved: maps a saved graph's numbers to ids. */
+  LongUnaryOperator renumbering() {
+    return renumbering;
+  }
+
+  /** Once resolved: see {@link Dictionary#Dictionary}. */
+  Dictionary dictionary(TaskThread thread, UnaryOperator<byte[]> envelope) {
+    return new Dictionary(Objects.requireNonNull(layout), numbered, thread, envelope);
+  }
+
+  /** Answers an encoded {@link Request}. Called on several threads at once. */
+  byte[] answer(byte[] request) {
+    return switch (Wire.decode(Request.class, request)) {
+      case Request.Keys keys ->
+          chunks.get(keys.chunk()).names.read(keys.range(), keys.fromBlock(), keys.wantedBytes());
+      case Request.Positions(int shard, int run) ->
+          Objects.requireNonNull(positions.getOrDefault(shard, Map.of()).get(run)).encoded();
+      case Request.Shifts(int shard) ->
+          Wire.encode(Renumbering.Encoded.class, shard(shard).shifts().encoded());
+      case Request.KeysOf(int shard, long[] ids) -> {
+        long first = Objects.requireNonNull(layout).firstIds()[shard];
+        yield shard(shard)
+            .keysAt(
+                numbered
+                    ? shard(shard).positionsOfNumbers(ids)
+                    : Arrays.stream(ids).map(id -> id - first).toArray());
       }
-      case DictionaryCommand.Resolve resolve -> {
-        CollectStep collected = (CollectStep) Objects.requireNonNull(previous);
-        adopt(resolve.layout());
-        shards.putAll(collected.builtShards());
-        return new ResolveStep(collected, resolve.layout(), splits);
+      case Request.PositionsOf(int shard, List<byte[]> keys) ->
+          Wire.encode(long[].class, shard(shard).positionsOf(keys));
+    };
+  }
+
+  private Shard shard(int index) {
+    return Objects.requireNonNull(shardsInLayout.get(index));
+  }
+
+  private void survey(Command.Survey survey, int worker, Report report) {
+    release();
+    if (survey.first() || survey.loadId() != loadId) {
+      chunks.forEach(Chunk::delete);
+      chunks.clear();
+      batches.clear();
+      shards.forEach(shard -> shard.file().close());
+      shards.clear();
+    }
+    loadId = survey.loadId();
+    shardsInLayout.clear();
+    batches.forEach(held -> report.batches().add(describe(held, worker)));
+    shards.forEach(shard -> report.shards().add(new Splitters.Placed(shard.range(), worker)));
+  }
+
+  private Batch describe(Held held, int worker) {
+    return new Batch(
+        held.splits,
+        IntStream.range(held.from, held.to)
+            .mapToObj(chunk -> new Run(worker, chunk, chunks.get(chunk).isResolved()))
+            .toList(),
+        chunks.subList(held.from, held.to).stream().mapToLong(chunk -> chunk.names.size()).sum());
+  }
+
+  /** Takes about so many of the chunks' keys in some ranges, at random distances. */
+  private void sample(Command.Sample command, int worker, Report report) {
+    record Stretch(KeyRun run, long from, long to) {}
+    List<Stretch> stretches = new ArrayList<>();
+    for (Chunk chunk : chunks) {
+      for (KeyRange range : command.ranges()) {
+        long from = chunk.names.new Reader().rankOf(ByteString.of(range.lower()));
+        long to =
+            range.upper().length == 0
+                ? chunk.names.size()
+                : chunk.names.new Reader().rankOf(ByteString.of(range.upper()));
+        stretches.add(new Stretch(chunk.names, from, to));
       }
-      case DictionaryCommand.Survey _ -> {
-        return new ShardInventoryStep(survey(worker));
+    }
+    long keys = stretches.stream().mapToLong(each -> each.to - each.from).sum();
+    long stride = keys / command.count() + 1;
+    // All names of one number must be in one shard.
+    int maxBytes = command.numbered() ? Long.BYTES : MAX_SAMPLE_BYTES;
+    SplittableRandom random = new SplittableRandom(worker);
+    long skipped = random.nextLong(stride);
+    for (Stretch stretch : stretches) {
+      KeyRun.Reader reader = stretch.run.new Reader();
+      long position = stretch.from + skipped;
+      for (; position < stretch.to; position += 1 + random.nextLong(2 * stride - 1)) {
+        ByteString key = reader.keyAt(position);
+        byte[] sample = Arrays.copyOf(key.array(), Math.min(key.length(), maxBytes));
+        report.samples().add(new Splitters.Sample(sample, stride));
       }
-      case DictionaryCommand.Replicate replicate -> {
-        adopt(replicate.layout());
-        dictionary = new Dictionary(replicate.layout(), replicate.servers(), shards);
-        return new ReplicateStep(Wire.decode(Replicas.Instructions.class, own), shards);
-      }
+      skipped = position - stretch.to;
     }
   }
 
-  /** The dictionary of the current epoch. */
-  Dictionary dictionary() {
-    return Objects.requireNonNull(dictionary, "the dictionary has not been loaded");
-  }
-
-  EncodedEdges split(int index) {
-    return Objects.requireNonNull(splits.get(index), "a split that another worker has read");
-  }
-
-  /** Callable from any thread. */
-  long bytes() {
-    return splits.values().stream().mapToLong(EncodedEdges::bytes).sum()
-        + shards.values().stream().mapToLong(Shard::bytes).sum();
-  }
-
-  private Step keep(Step step) {
-    unfinished = step;
-    return step;
-  }
-
-  private EncodingPass encoding(int worker, byte[] own, Placement.Machine machine, long hashSeed) {
-    return new EncodingPass(
-        input, new SplitQueue(worker, own, machine.threads()), machine, hashSeed);
-  }
-
-  /** Drops the shards if they were cut for another layout. */
-  private void adopt(@Nullable ShardLayout next) {
-    ShardLayout current = layout;
-    if (current == null || next == null || current.fingerprint() != next.fingerprint()) {
-      shards = new ConcurrentHashMap<>();
-      dictionary = null;
+  private void merge(
+      Command.Merge command,
+      Assigned assigned,
+      int worker,
+      long budget,
+      TaskThreads threads,
+      Report report)
+      throws IOException {
+    numbered = command.numbered();
+    for (int run = 0; run < command.runs().size(); run++) {
+      if (command.runs().get(run).worker() == worker) {
+        ownRuns.put(run, chunks.get(command.runs().get(run).chunk()));
+      }
     }
-    layout = next;
+    List<Map.Entry<Integer, KeyRange>> own = List.copyOf(assigned.shards().entrySet());
+    Merged[] merged = new Merged[own.size()];
+    threads.forEach(
+        own.size(),
+        (thread, item) -> {
+          int index = own.get(item).getKey();
+          KeyRange range = own.get(item).getValue();
+          Shard shard =
+              shards.stream().filter(each -> each.range().sameAs(range)).findAny().orElse(null);
+          ShardMerge merge =
+              new ShardMerge(range, command.runs(), shard == null, newFile(), budget, thread);
+          long size;
+          if (shard == null) {
+            List<SavedNames.Block> saved = assigned.saved().getOrDefault(index, List.of());
+            shard =
+                merge.build(
+                    SavedNames.open(store, command.location(), saved),
+                    numbered ? command.location() : null,
+                    newFile());
+            unfinished.remove(shard.file());
+            shards.add(shard);
+            size = shard.keys().size();
+          } else {
+            size = merge.lookUp(shard);
+          }
+          shardsInLayout.put(index, shard);
+          positions.put(index, merge.positions());
+          merged[item] = new Merged(index, size, shard.shifts().count());
+        });
+    report.merged().addAll(List.of(merged));
   }
 
-  private ShardInventoryStep.Report survey(int worker) {
-    ShardLayout current = layout;
-    long fingerprint = current == null ? 0 : current.fingerprint();
-    return new ShardInventoryStep.Report(
-        current == null ? Map.of() : Map.of(fingerprint, current),
-        List.of(
-            new ShardInventoryStep.Inventory(worker, fingerprint, sorted(shards), sorted(splits))));
+  private void resolve(Command.Resolve command, TaskThreads threads) throws IOException {
+    ShardLayout shardLayout = command.layout();
+    layout = shardLayout;
+    List<Map.Entry<Integer, Chunk>> unresolved =
+        ownRuns.entrySet().stream().filter(run -> !run.getValue().isResolved()).toList();
+    threads.forEach(
+        unresolved.size(),
+        (thread, item) -> {
+          Dictionary dictionary = dictionary(thread, request -> request);
+          int run = unresolved.get(item).getKey();
+          List<CompletableFuture<byte[]>> answers =
+              IntStream.range(0, shardLayout.shards())
+                  .mapToObj(shard -> dictionary.ask(shard, new Request.Positions(shard, run)))
+                  .toList();
+          Chunk chunk = unresolved.get(item).getValue();
+          long[] ids = new long[Math.toIntExact(chunk.names.size())];
+          for (int shard = 0, at = 0; shard < answers.size(); shard++) {
+            byte[] answer = thread.await(answers.get(shard));
+            at = AscendingList.decode(answer, shardLayout.firstIds()[shard], ids, at);
+          }
+          chunk.resolve(ids);
+        });
+    if (command.savedNumbers() > 0) {
+      threads.forEach(1, (thread, _) -> renumbering = fetchRenumbering(command, thread));
+    }
   }
 
-  private static List<Integer> sorted(Map<Integer, ?> held) {
-    return held.keySet().stream().sorted().toList();
+  private Renumbering fetchRenumbering(Command.Resolve command, TaskThread thread) {
+    Dictionary dictionary = dictionary(thread, request -> request);
+    List<CompletableFuture<byte[]>> answers =
+        IntStream.range(0, command.layout().shards())
+            .mapToObj(shard -> dictionary.ask(shard, new Request.Shifts(shard)))
+            .toList();
+    Renumbering map = new Renumbering(command.shifts(), command.savedNumbers());
+    for (int shard = 0; shard < answers.size(); shard++) {
+      map.add(
+          Wire.decode(Renumbering.Encoded.class, thread.await(answers.get(shard))),
+          command.layout().firstIds()[shard]);
+    }
+    map.finish();
+    return map;
+  }
+
+  private void release() {
+    unfinished.forEach(LocalFile::close);
+    unfinished.clear();
+    positions.clear();
+    ownRuns.clear();
+    renumbering = LongUnaryOperator.identity();
+  }
+
+  /** A file that is deleted when the load ends or the next begins, unless it is kept before. */
+  private LocalFile newFile() {
+    LocalFile file = files.create();
+    unfinished.add(file);
+    return file;
+  }
+
+  private interface Body {
+    void run(TaskThreads threads, Report report) throws IOException;
+  }
+
+  /** A step that a scan may follow, and that must therefore not answer that scan's requests. */
+  private static Step work(Body body) {
+    return new Work(body, _ -> new byte[0]);
+  }
+
+  private Step answering(Body body) {
+    return new Work(body, this::answer);
+  }
+
+  /** A step that sends no messages. */
+  private static final class Work implements Step {
+    private final Body body;
+    private final UnaryOperator<byte[]> answers;
+    private final Report report = Report.empty();
+
+    Work(Body body, UnaryOperator<byte[]> answers) {
+      this.body = body;
+      this.answers = answers;
+    }
+
+    @Override
+    public void send(TaskThreads threads) throws IOException {
+      body.run(threads, report);
+    }
+
+    @Override
+    public byte[] answer(byte[] request) {
+      return answers.apply(request);
+    }
+
+    @Override
+    public byte[] finish(TaskThreads threads) {
+      return Wire.encode(Report.class, report);
+    }
+
+    @Override
+    public byte[] combine(byte[] one, byte[] other) {
+      return Report.combine(one, other);
+    }
+
+    @Override
+    public Optional<Activity> activity() {
+      return Optional.of(Activity.of("numbering the text ids"));
+    }
+  }
+
+  private final class Read extends ScanStep {
+    private final Command.Read command;
+    private final int worker;
+    private final long budget;
+    private final Map<Integer, ChunkWriter> writers = new ConcurrentSkipListMap<>();
+    private final Set<Integer> splits = new ConcurrentSkipListSet<>();
+
+    Read(Command.Read command, int worker, byte[] own, long budget) {
+      super(worker, own);
+      this.command = command;
+      this.worker = worker;
+      this.budget = budget;
+    }
+
+    @Override
+    protected Outcome read(Task task, TaskThread thread) throws IOException {
+      ChunkWriter writer =
+          writers.computeIfAbsent(
+              thread.index(),
+              _ ->
+                  new ChunkWriter(
+                      newFile(), budget, graph.weighted(), command.numbered(), command.hashSeed()));
+      splits.add(task.index());
+      return graph.read(task, command.numbered(), writer, thread);
+    }
+
+    @Override
+    protected void flush(TaskThreads threads) throws IOException {
+      List<ChunkWriter> all = List.copyOf(writers.values());
+      threads.forEach(all.size(), (_, item) -> all.get(item).endChunk());
+    }
+
+    @Override
+    protected byte[] complete(TaskThreads threads) {
+      int from = chunks.size();
+      writers.values().forEach(writer -> chunks.addAll(writer.chunks()));
+      writers.clear();
+      unfinished.clear();
+      batches.add(
+          new Held(splits.stream().mapToInt(split -> split).toArray(), from, chunks.size()));
+      return Wire.encode(Batch.class, describe(batches.getLast(), worker));
+    }
   }
 }

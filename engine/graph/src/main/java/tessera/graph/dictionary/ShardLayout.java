@@ -1,56 +1,43 @@
 package tessera.graph.dictionary;
 
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
-import tessera.api.Partitioner;
 
 /**
- * Which keys and which ids each shard has. Two loads of one input give every name the same id, but
- * may cut the shards differently.
+ * The shards of one epoch, in order.
  *
- * @param bounds each shard's least possible key
- * @param firstIds each shard's first id, and then the number of vertices
+ * @param lowerBounds each shard's least possible key; the first is empty
+ * @param workers each shard's worker
+ * @param firstIds each shard's least possible id, ascending as unsigned numbers
  */
-record ShardLayout(List<byte[]> bounds, long[] firstIds) {
-  static ShardLayout of(List<byte[]> bounds, long[] sizes) {
-    long[] firstIds = new long[sizes.length + 1];
-    for (int shard = 0; shard < sizes.length; shard++) {
-      firstIds[shard + 1] = firstIds[shard] + sizes[shard];
-    }
-    return new ShardLayout(bounds, firstIds);
-  }
-
+record ShardLayout(List<byte[]> lowerBounds, int[] workers, long[] firstIds) {
   int shards() {
-    return bounds.size();
+    return workers.length;
   }
 
-  long vertices() {
-    return firstIds[shards()];
+  KeyRange range(int shard) {
+    return new KeyRange(
+        lowerBounds.get(shard),
+        shard + 1 < shards() ? lowerBounds.get(shard + 1) : KeyRange.UNBOUNDED);
   }
 
-  long size(int shard) {
-    return firstIds[shard + 1] - firstIds[shard];
+  int shardOf(byte[] key) {
+    int found = Collections.binarySearch(lowerBounds, key, Arrays::compareUnsigned);
+    return found >= 0 ? found : -found - 2;
   }
 
-  /** The shard of an id below {@link #vertices}. */
+  /** An empty shard has the same first id as the next, so this is the last that could hold it. */
   int shardOf(long id) {
     int low = 0;
     for (int high = shards() - 1; low < high; ) {
       int middle = (low + high + 1) >>> 1;
-      if (firstIds[middle] <= id) {
+      if (Long.compareUnsigned(firstIds[middle], id) <= 0) {
         low = middle;
       } else {
         high = middle - 1;
       }
     }
     return low;
-  }
-
-  /** Equal for layouts whose shards have the same contents. */
-  long fingerprint() {
-    long fingerprint = shards();
-    for (long firstId : firstIds) {
-      fingerprint = Partitioner.mix(fingerprint) + firstId;
-    }
-    return fingerprint;
   }
 }

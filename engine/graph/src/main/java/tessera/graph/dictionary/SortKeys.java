@@ -15,7 +15,7 @@ import tessera.protocol.encoding.Bytes;
  */
 final class SortKeys {
   /** How much longer than its name a key can be. */
-  private static final int MAX_GROWTH = 2;
+  static final int MAX_GROWTH = 2;
 
   private static final byte[][] SCHEMES = {{}, ascii("http://"), ascii("https://")};
   private static final byte END_OF_HOST = '/';

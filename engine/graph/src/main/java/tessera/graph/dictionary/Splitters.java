@@ -2,88 +2,82 @@ package tessera.graph.dictionary;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import tessera.protocol.Placement;
 
-/** Range partitioning of keys, as in sample sort: shard i has those from its bound to the next. */
+/** Cuts ranges of keys into shards, one for each thread of the cluster, as in a sample sort. */
 final class Splitters {
-  /** Sampled keys are cut to this length. Keys that agree in so many bytes share a shard. */
-  private static final int MAX_SAMPLE_BYTES = 256;
+  /** Fewer are not worth the requests that another shard makes. */
+  private static final int MIN_KEYS_PER_SHARD = 1 << 10;
 
-  /** A sampled key that stands for {@code weight} keys. */
-  record Sample(byte[] key, long weight) {
-    static Sample of(ByteString key, long weight) {
-      return new Sample(
-          Arrays.copyOf(key.array(), Math.min(key.length(), MAX_SAMPLE_BYTES)), weight);
+  /** A worker that read more is probably faster, but is trusted to be so only by this factor. */
+  private static final double MAX_SPEED_RATIO = 1.5;
+
+  /** The beginning of a key, and how many keys it stands for. */
+  record Sample(byte[] key, long weight) {}
+
+  /** A shard, and the worker that holds it or is to build it. */
+  record Placed(KeyRange range, int worker) {}
+
+  private Splitters() {}
+
+  /**
+   * @param ranges ascending. A sample counts towards the first that ends above it
+   * @param keysRead by each worker
+   */
+  static List<Placed> cut(
+      List<KeyRange> ranges, List<Sample> samples, long[] keysRead, Placement placement) {
+    List<Sample> sorted =
+        samples.stream()
+            .sorted(Comparator.comparing(Sample::key, Arrays::compareUnsigned))
+            .toList();
+    long keys = sorted.stream().mapToLong(Sample::weight).sum();
+    List<Builder> builders = builders(keysRead, placement, keys / MIN_KEYS_PER_SHARD + 1);
+    double keysPerSpeed = keys / builders.stream().mapToDouble(Builder::speed).sum();
+
+    List<Placed> shards = new ArrayList<>();
+    int builder = 0;
+    double room = keysPerSpeed * builders.getFirst().speed;
+    int next = 0;
+    for (KeyRange range : ranges) {
+      byte[] lower = range.lower();
+      for (; next < sorted.size(); next++) {
+        Sample sample = sorted.get(next);
+        if (!range.endsAbove(sample.key, sample.key.length)) {
+          break;
+        }
+        if (room < sample.weight / 2.0
+            && builder + 1 < builders.size()
+            && Arrays.compareUnsigned(sample.key, lower) > 0) {
+          shards.add(new Placed(new KeyRange(lower, sample.key), builders.get(builder).worker));
+          lower = sample.key;
+          room += keysPerSpeed * builders.get(++builder).speed;
+        }
+        room -= sample.weight;
+      }
+      shards.add(new Placed(new KeyRange(lower, range.upper()), builders.get(builder).worker));
     }
+    return shards;
   }
 
-  private final List<byte[]> bounds;
+  private record Builder(int worker, double speed) {}
 
-  /** The first 63 bits of each bound, so that the difference of two does not overflow. */
-  private final long[] prefixes;
-
-  /** For each shard, the last whose prefix is smaller, or else the first. */
-  private final int[] lastWithSmallerPrefix;
-
-  /** Takes each shard's lower bound, ascending. The first is empty. */
-  Splitters(List<byte[]> bounds) {
-    this.bounds = List.copyOf(bounds);
-    prefixes = bounds.stream().map(ByteString::of).mapToLong(Splitters::prefixOf).toArray();
-    lastWithSmallerPrefix = new int[prefixes.length];
-    for (int shard = 1; shard < prefixes.length; shard++) {
-      lastWithSmallerPrefix[shard] =
-          prefixes[shard - 1] < prefixes[shard] ? shard - 1 : lastWithSmallerPrefix[shard - 1];
-    }
-  }
-
-  /** The lower bounds of up to {@code shards} shards of about equal weight. */
-  static List<byte[]> chooseBounds(List<Sample> samples, int shards) {
-    List<Sample> sorted = new ArrayList<>(samples);
-    sorted.sort((one, other) -> Arrays.compareUnsigned(one.key, other.key));
-    double weightEach = sorted.stream().mapToDouble(Sample::weight).sum() / shards;
-    List<byte[]> bounds = new ArrayList<>();
-    bounds.add(new byte[0]);
-    double weightBefore = 0;
-    for (int i = 1; i < sorted.size() && bounds.size() < shards; i++) {
-      weightBefore += sorted.get(i - 1).weight;
-      int mismatch = Arrays.mismatch(sorted.get(i - 1).key, sorted.get(i).key);
-      if (mismatch >= 0 && weightBefore >= weightEach * bounds.size()) {
-        bounds.add(Arrays.copyOf(sorted.get(i).key, mismatch + 1));
+  /** One for each thread, or so many of them, evenly spaced. */
+  private static List<Builder> builders(long[] keysRead, Placement placement, long limit) {
+    int threads = placement.machines().stream().mapToInt(Placement.Machine::threads).sum();
+    double mean = 1 + (double) Arrays.stream(keysRead).sum() / threads;
+    List<Builder> builders = new ArrayList<>();
+    long used = Math.min(limit, threads);
+    int seen = 0;
+    for (int worker = 0; worker < placement.workers(); worker++) {
+      int own = placement.machines().get(worker).threads();
+      double speed =
+          Math.clamp(keysRead[worker] / mean / own, 1 / MAX_SPEED_RATIO, MAX_SPEED_RATIO);
+      for (seen += own; (long) builders.size() * threads < seen * used; ) {
+        builders.add(new Builder(worker, speed));
       }
     }
-    return bounds;
-  }
-
-  int shards() {
-    return prefixes.length;
-  }
-
-  int shardOf(ByteString key) {
-    long prefix = prefixOf(key);
-    int high = 0;
-    for (int left = prefixes.length; left > 1; left -= left >>> 1) {
-      // Without a branch, which shuffled keys would mispredict half of the time.
-      int half = left >>> 1;
-      high += half & (int) ~((prefix - prefixes[high + half]) >> 63);
-    }
-    int low = prefixes[high] < prefix ? high : lastWithSmallerPrefix[high];
-    while (low < high) {
-      int middle = (low + high + 1) >>> 1;
-      if (isAtMost(middle, key)) {
-        low = middle;
-      } else {
-        high = middle - 1;
-      }
-    }
-    return low;
-  }
-
-  private boolean isAtMost(int shard, ByteString key) {
-    byte[] bound = bounds.get(shard);
-    return Arrays.compareUnsigned(bound, 0, bound.length, key.array(), 0, key.length()) <= 0;
-  }
-
-  private static long prefixOf(ByteString key) {
-    return ByteString.prefix(key.array(), 0, key.length()) >>> 1;
+    return builders;
   }
 }

@@ -3,103 +3,98 @@ package tessera.graph.dictionary;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import tessera.api.BadInputException;
 import tessera.api.DoubleTable;
 import tessera.api.Output;
 import tessera.api.PublishedInput;
 import tessera.core.input.Split;
-import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.view.KernelRun;
+import tessera.core.table.dense.DenseKeys;
 import tessera.formats.edges.EdgeReader;
-import tessera.graph.Graph;
 import tessera.graph.VertexIds;
-import tessera.graph.dictionary.Dictionary.Query;
-import tessera.protocol.Wire;
+import tessera.graph.dictionary.Dictionary.Names;
 
-/** A graph's text ids, as one run of a kernel uses them. */
+/**
+ * A graph's names, as one run of a kernel uses them. Those of the partition's own vertices are
+ * fetched a page at a time, with read-ahead.
+ */
 public final class TextIds implements VertexIds {
-  /** Even with the longest names, the answer is 16 MiB. */
-  private static final int NAMES_PER_QUERY = 1024;
-
-  private static final int KEY_BYTES_PER_BATCH = 2 << 20;
+  private static final int PAGE = Dictionary.KEYS_PER_REQUEST;
+  private static final int PAGES_AHEAD = 16;
+  private static final int KEY_BYTES_PER_BATCH = 8 << 20;
 
   private final Dictionary dictionary;
-  private final Graph graph;
+  private final DenseKeys own;
   private final KernelRun run;
   private final SortKeys sortKeys = new SortKeys();
-  private final Shard.Cursor cursor = new Shard.Cursor();
-  private Map<Long, byte[]> prefetched = new HashMap<>();
+  private final Deque<Supplier<Names>> ahead = new ArrayDeque<>();
+  private Names prefetched = Names.NONE;
+  private Names page = Names.NONE;
+  private int pageNumber = -1;
+  private int nextInPage;
 
-  /** The shard that was read last, and its first id. */
-  private Shard shard = new Shard(new byte[0][]);
+  /** Where {@link #find} found a name. */
+  private Names found = Names.NONE;
 
-  private long firstId;
-
-  TextIds(Dictionary dictionary, Graph graph, KernelRun run) {
+  TextIds(Dictionary dictionary, DenseKeys own, KernelRun run) {
     this.dictionary = dictionary;
-    this.graph = graph;
+    this.own = own;
     this.run = run;
   }
 
   @Override
   public Output.Lines write(Output.Lines lines, long vertex) {
-    run.checkRunning();
-    byte[] known = prefetched.isEmpty() ? null : prefetched.get(vertex);
-    if (known == null && moveTo(vertex)) {
-      ByteString name = sortKeys.toName(cursor.keyAt(shard, (int) (vertex - firstId)));
-      return lines.add(name.array(), 0, name.length());
-    }
-    byte[] name = known != null ? known : nameOf(vertex);
-    return lines.add(name, 0, name.length);
+    int index = find(vertex);
+    return lines.add(found.bytes(), found.start(index), found.end(index) - found.start(index));
   }
 
   @Override
   public String format(long vertex) {
-    return vertex == Dictionary.NO_ID ? "(not in the graph)" : new String(nameOf(vertex), UTF_8);
+    if (vertex == Shard.ABSENT && !dictionary.isNumbered()) {
+      return "(not in the graph)";
+    }
+    int index = find(vertex);
+    return found.text(index);
+  }
+
+  @Override
+  public long hash(long vertex) {
+    if (dictionary.isNumbered()) {
+      return vertex;
+    }
+    int index = find(vertex);
+    return ByteString.hash(found.bytes(), found.start(index), found.end(index));
   }
 
   @Override
   public OptionalLong parse(String id) {
-    long vertex = idsOf(List.of(sortKeys.toKey(ByteString.of(id.getBytes(UTF_8))).toArray()))[0];
-    return vertex == Dictionary.NO_ID ? OptionalLong.empty() : OptionalLong.of(vertex);
+    run.checkRunning();
+    if (!dictionary.isNumbered()) {
+      long vertex = dictionary.idsOf(List.of(keyOf(id.getBytes(UTF_8))))[0];
+      return vertex == Shard.ABSENT ? OptionalLong.empty() : OptionalLong.of(vertex);
+    }
+    // A list of vertices is in the order of their numbers, so a name is sought among this
+    // partition's.
+    return id.matches("[0-9]{1,19}")
+        ? OptionalLong.of(Long.parseUnsignedLong(id))
+        : IntStream.range(0, own.count())
+            .mapToLong(own::id)
+            .filter(vertex -> format(vertex).equals(id))
+            .findFirst();
   }
 
   @Override
   public void prefetch(long[] vertices, int count) {
-    Map<Long, byte[]> names = new HashMap<>();
-    Map<Integer, List<Long>> wanted = new TreeMap<>();
-    for (long vertex : Arrays.stream(vertices, 0, count).sorted().distinct().toArray()) {
-      byte[] known = prefetched.get(vertex);
-      if (known != null) {
-        names.put(vertex, known);
-      } else {
-        wanted.computeIfAbsent(shardOf(vertex), _ -> new ArrayList<>()).add(vertex);
-      }
-    }
-    record Asked(long[] ids, CompletableFuture<byte[]> answer) {}
-    List<Asked> asked = new ArrayList<>();
-    wanted.forEach(
-        (number, all) -> {
-          for (int from = 0; from < all.size(); from += NAMES_PER_QUERY) {
-            List<Long> some = all.subList(from, Math.min(all.size(), from + NAMES_PER_QUERY));
-            long[] ids = some.stream().mapToLong(Long::longValue).toArray();
-            asked.add(new Asked(ids, ask(number, new Query.NamesOf(ids))));
-          }
-        });
-    for (Asked each : asked) {
-      List<byte[]> answer = await(each.answer, Dictionary.Names.class).names();
-      for (int i = 0; i < each.ids.length; i++) {
-        names.put(each.ids[i], answer.get(i));
-      }
-    }
-    prefetched = names;
+    run.checkRunning();
+    prefetched = dictionary.namesOf(Dictionary.ascending(Arrays.copyOf(vertices, count))).get();
   }
 
   /** Visits the {@code id value} records of a split, with -1 for an id that the graph lacks. */
@@ -123,72 +118,48 @@ public final class TextIds implements VertexIds {
   @Override
   public void forEachValue(PublishedInput.View table, DoubleTable.Visitor visitor) {
     ValueBatch batch = new ValueBatch(visitor);
-    table.forEach(
-        row ->
-            batch.add(sortKeys.toKey(ByteString.of(row.getBytes(0))).toArray(), row.getDouble(1)));
+    table.forEach(row -> batch.add(keyOf(row.getBytes(0)), row.getDouble(1)));
     batch.flush();
   }
 
-  /** Makes a vertex's shard the current one, if this worker holds it. */
-  private boolean moveTo(long vertex) {
-    if (vertex >= firstId && vertex - firstId < shard.size()) {
-      return true;
-    }
-    int number = shardOf(vertex);
-    if (dictionary.holds(number)) {
-      shard = dictionary.shard(number);
-      firstId = dictionary.layout().firstIds()[number];
-    }
-    return dictionary.holds(number);
+  private byte[] keyOf(byte[] name) {
+    return sortKeys.toKey(ByteString.of(name)).toArray();
   }
 
-  private byte[] nameOf(long vertex) {
-    Query query = new Query.NamesOf(new long[] {vertex});
-    return await(ask(shardOf(vertex), query), Dictionary.Names.class).names().getFirst();
-  }
-
-  private long[] idsOf(List<byte[]> keys) {
-    Map<Integer, List<Integer>> positionsByShard = new TreeMap<>();
-    for (int i = 0; i < keys.size(); i++) {
-      int number = dictionary.shardOf(ByteString.of(keys.get(i)));
-      positionsByShard.computeIfAbsent(number, _ -> new ArrayList<>()).add(i);
-    }
-    record Asked(List<Integer> positions, CompletableFuture<byte[]> answer) {}
-    List<Asked> asked = new ArrayList<>();
-    positionsByShard.forEach(
-        (number, positions) -> {
-          Query query = new Query.IdsOf(positions.stream().map(keys::get).toList());
-          asked.add(new Asked(positions, ask(number, query)));
-        });
-    long[] ids = new long[keys.size()];
-    for (Asked each : asked) {
-      long[] answer = await(each.answer, long[].class);
-      for (int i = 0; i < answer.length; i++) {
-        ids[each.positions.get(i)] = answer[i];
-      }
-    }
-    return ids;
-  }
-
-  private int shardOf(long vertex) {
-    if (vertex < 0 || vertex >= dictionary.layout().vertices()) {
-      throw new IllegalArgumentException(vertex + " is not a vertex of " + graph.name());
-    }
-    return dictionary.layout().shardOf(vertex);
-  }
-
-  private CompletableFuture<byte[]> ask(int number, Query query) {
+  /** Sets {@link #found}, and returns the index of the vertex's name there. */
+  private int find(long vertex) {
     run.checkRunning();
-    if (dictionary.holds(number)) {
-      return CompletableFuture.completedFuture(dictionary.answer(query));
+    if (nextInPage < page.ids.length && page.ids[nextInPage] == vertex) {
+      found = page;
+      return nextInPage++;
     }
-    byte[] bytes = Wire.encode(Query.class, query);
-    byte[] question = KernelInput.request(graph, bytes.length).put(bytes).array();
-    return run.thread().ask(dictionary.serverOf(number), question);
+    int index = prefetched.indexOf(vertex);
+    int ownIndex = index >= 0 ? -1 : own.indexOf(vertex);
+    if (ownIndex < 0) {
+      found = index >= 0 ? prefetched : dictionary.namesOf(new long[] {vertex}).get();
+      return Math.max(index, 0);
+    }
+    turnTo(ownIndex / PAGE);
+    found = page;
+    nextInPage = ownIndex % PAGE + 1;
+    return nextInPage - 1;
   }
 
-  private <T> T await(CompletableFuture<byte[]> answer, Class<T> type) {
-    return Wire.decode(type, run.thread().await(answer));
+  private void turnTo(int number) {
+    if (number == pageNumber) {
+      return;
+    }
+    // Read-ahead begins with the second page in a row, so that a single lookup fetches one.
+    boolean inOrder = number == pageNumber + 1 && number > 0;
+    if (!inOrder) {
+      ahead.clear();
+    }
+    int end = Math.min(Math.ceilDiv(own.count(), PAGE), number + (inOrder ? PAGES_AHEAD : 1));
+    for (int next = number + ahead.size(); next < end; next++) {
+      ahead.add(dictionary.namesOf(Dictionary.idsIn(own, next * PAGE, PAGE)));
+    }
+    page = ahead.remove().get();
+    pageNumber = number;
   }
 
   /** Records whose keys are looked up together. */
@@ -199,6 +170,10 @@ public final class TextIds implements VertexIds {
     private int keyBytes;
 
     ValueBatch(DoubleTable.Visitor visitor) {
+      if (dictionary.isNumbered()) {
+        throw new BadInputException(
+            "earlier results cannot be read when the list of vertices gives them names");
+      }
       this.visitor = visitor;
     }
 
@@ -212,7 +187,7 @@ public final class TextIds implements VertexIds {
     }
 
     void flush() {
-      long[] ids = idsOf(keys);
+      long[] ids = dictionary.idsOf(keys);
       for (int i = 0; i < ids.length; i++) {
         visitor.visit(ids[i], values.get(i));
       }

@@ -1,10 +1,10 @@
 /**
- * The dictionary behind {@code --ids text}: it numbers a graph's names from 0, in front of the
- * numeric loader, and gives the names back for output.
+ * Names for vertices: URLs and other text as ids, and the lists of numbered names in Common Crawl's
+ * web graphs. The <em>dictionary</em> holds all names in sorted order, range-partitioned into
+ * <em>shards</em> on the workers' disks, and a text id's number is its position there.
  *
- * <p>A <em>name</em> is an id as the input spells it. Its <em>key</em> is the same bytes with a
- * URL's host reversed ({@code SortKeys}), and its <em>id</em> is the position of that key among all
- * keys, so ids depend on nothing but the set of names. Keys are range-partitioned into
- * <em>shards</em>. {@code DictionaryLoader} describes the protocol, and is the place to start.
+ * <p>{@link tessera.graph.dictionary.NamedGraphTable} puts it in front of the graph's one loader.
+ * {@code DictionaryLoader} has the steps that build it, and {@link
+ * tessera.graph.dictionary.TextIds} is how kernels read it.
  */
 package tessera.graph.dictionary;

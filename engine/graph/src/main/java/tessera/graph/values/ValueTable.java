@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import tessera.api.BadInputException;
 import tessera.core.input.OwnedSplits;
 import tessera.core.input.OwnedSplits.Layout;
 import tessera.core.input.Scan;
@@ -18,7 +17,6 @@ import tessera.formats.edges.EdgeReader;
 import tessera.formats.edges.ReadSummary;
 import tessera.graph.VertexValues;
 import tessera.graph.dictionary.TextIds;
-import tessera.graph.names.NamedIds;
 import tessera.protocol.Failure;
 import tessera.protocol.Placement;
 
@@ -40,11 +38,6 @@ public final class ValueTable implements KernelInput {
 
   private VertexValues.View view(int partition, TaskThread thread) {
     return (graphIds, visitor) -> {
-      if (graphIds instanceof NamedIds) {
-        throw new BadInputException(
-            values.location()
-                + ": earlier results cannot be read when the list of vertices gives them names");
-      }
       for (OwnedSplits.Held<Split> held : splits.of(partition)) {
         Split split = held.split();
         try {

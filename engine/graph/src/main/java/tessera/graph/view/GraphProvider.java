@@ -16,13 +16,11 @@ import tessera.graph.Graph;
 import tessera.graph.GraphInput;
 import tessera.graph.VertexValues;
 import tessera.graph.dictionary.NameSample;
-import tessera.graph.dictionary.TextGraphTable;
+import tessera.graph.dictionary.NamedGraphTable;
 import tessera.graph.estimate.GraphEstimate;
 import tessera.graph.estimate.GraphSample;
 import tessera.graph.layout.BlockSizes;
-import tessera.graph.load.FileRows;
 import tessera.graph.load.RowSource;
-import tessera.graph.names.NamedGraphTable;
 import tessera.graph.values.ValueTable;
 
 /** Implements {@link Graph} and {@link VertexValues}. */
@@ -35,7 +33,6 @@ public final class GraphProvider implements InputProvider {
       case Graph graph -> {
         // Workers would otherwise be idle while the driver lists the input.
         environment.files().prepare(graph.input().files().locations().getFirst());
-        EdgeReader reader = Storage.links(environment.files(), graph.input().edgeOptions());
         Function<RowSource, GraphTable> numeric =
             edges ->
                 new GraphTable(
@@ -44,11 +41,7 @@ public final class GraphProvider implements InputProvider {
                     BlockSizes.DEFAULT,
                     localFiles,
                     environment.scheduler()::releaseMemory);
-        KernelInput unnamed =
-            graph.input().ids() == GraphInput.Ids.TEXT
-                ? new TextGraphTable(graph, reader, numeric)
-                : numeric.apply(new FileRows(graph.input(), reader));
-        yield Optional.of(new NamedGraphTable(graph, environment.files(), unnamed, numeric));
+        yield Optional.of(new NamedGraphTable(graph, environment.files(), localFiles, numeric));
       }
       case VertexValues values -> Optional.of(new ValueTable(values, source));
       default -> Optional.empty();
@@ -61,13 +54,8 @@ public final class GraphProvider implements InputProvider {
       return Optional.empty();
     }
     GraphInput input = NamedGraphTable.edgesOf(graph.input(), files);
-    EdgeReader reader = Storage.links(files, input.edgeOptions());
-    if (input.ids() == GraphInput.Ids.NUMBERS) {
-      return Optional.of(new GraphEstimate(input, GraphSample.take(reader, input)));
-    }
-    NameSample names = new NameSample(reader);
-    GraphSample sample = GraphSample.take(names, input);
-    return Optional.of(
-        names.addTo(new GraphEstimate(input, sample), sample.edges(), input.weighted()));
+    EdgeReader links = Storage.links(files, input.edgeOptions());
+    EdgeReader numbers = input.ids() == GraphInput.Ids.NUMBERS ? links : new NameSample(links);
+    return Optional.of(new GraphEstimate(input, GraphSample.take(numbers, input)));
   }
 }

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -13,39 +16,61 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.BadInputException;
-import tessera.api.FileInput;
+import tessera.core.input.BadRecords;
+import tessera.core.input.LocalFiles;
+import tessera.core.input.ScanStep;
 import tessera.core.input.Split;
 import tessera.core.step.Aborted;
-import tessera.formats.edges.EdgeReader;
-import tessera.formats.edges.ReadSummary;
+import tessera.core.step.TaskThread;
+import tessera.formats.Storage;
 import tessera.formats.edges.TextEdges;
-import tessera.graph.GraphInput;
+import tessera.graph.dictionary.DictionaryLoader.Recorded;
+import tessera.graph.rows.RowBatch;
+import tessera.graph.rows.RowBlocks;
+import tessera.graph.rows.RowLimits;
+import tessera.graph.rows.RowStore;
+import tessera.graph.rows.StoredBlock;
 import tessera.graph.view.FakeSteps;
-import tessera.protocol.Wire;
 
 /** The dictionary's protocol, on workers that take turns on one thread. */
 class DictionaryLoaderTest {
   private static final int SPLITS = 30;
-  private static final GraphInput GRAPH =
-      new GraphInput("edges", Optional.empty(), false, false, GraphInput.Use.SEND_ALONG);
 
   private record Edge(String source, String target) {}
 
+  @TempDir Path directory;
+  private LocalFiles files;
   private final Random random = new Random(1);
   private final List<Edge> edges = new ArrayList<>();
-  private final EdgeReader source = new ListedText();
-  private final List<DictionaryWorker> workers = new ArrayList<>();
+  private final List<Worker> workers = new ArrayList<>();
+  private final Map<Long, String> savedNames = new TreeMap<>();
+  private List<SavedNames.Block> saved = List.of();
+  private List<String> expectedNames = List.of();
   private long heapBytes = 1L << 32;
   private long itemsLeft = Long.MAX_VALUE;
   private boolean stealing;
   private long edgesRead;
-  private int[] splitHolders = new int[0];
+
+  @BeforeEach
+  void openFiles() {
+    files = new LocalFiles(Storage.localDisk(directory));
+  }
+
+  @AfterEach
+  void closeFiles() {
+    files.close();
+  }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 7})
@@ -54,27 +79,26 @@ class DictionaryLoaderTest {
     for (int edge = 0; edge < 9000; edge++) {
       edges.add(new Edge(names.get(random.nextInt(3000)), names.get(random.nextInt(3000))));
     }
+    heapBytes = count == 2 ? 1 << 20 : heapBytes;
     addWorkers(count);
     epoch(Optional.empty());
-    assertEdgesAndNamesAreRight();
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void namesThatExceedTheBudgetAreStreamedAndStillSpreadEvenly(boolean shuffled)
-      throws IOException {
-    addCrawl(90_000);
+  void namesThatExceedTheHeapGoThroughTheDiskAndSpreadEvenly(boolean shuffled) throws IOException {
+    addCrawl(150_000);
     if (shuffled) {
       Collections.shuffle(edges, random);
     }
-    heapBytes = shuffled ? 3 << 19 : 5 << 17;
+    heapBytes = 1 << 20;
     addWorkers(3);
     epoch(Optional.empty());
-    assertThat(edgesRead).as("some splits were begun twice").isGreaterThan(edges.size());
-    assertEdgesAndNamesAreRight();
-    ShardLayout layout = workers.getFirst().dictionary().layout();
-    assertThat(IntStream.range(0, 3).mapToLong(layout::size).max().orElseThrow())
-        .isLessThan(layout.vertices() / 2);
+    ShardLayout layout = workers.getFirst().layout;
+    long[] held = new long[3];
+    LongStream.range(0, expectedNames.size())
+        .forEach(id -> held[layout.workers()[layout.shardOf(id)]]++);
+    assertThat(LongStream.of(held).max().orElseThrow()).isLessThan(expectedNames.size() / 2);
   }
 
   @Test
@@ -83,42 +107,41 @@ class DictionaryLoaderTest {
     heapBytes = 5 << 17;
     stealing = true;
     addWorkers(3);
-    DictionaryLoader.Recorded recorded = epoch(Optional.empty());
-    assertThat(IntStream.of(splitHolders).filter(holder -> holder == 0).count())
-        .isGreaterThan(SPLITS / 2);
-    assertEdgesAndNamesAreRight();
+    Recorded recorded = epoch(Optional.empty());
+    assertThat(workers.getFirst().splitsRead).hasSizeGreaterThan(SPLITS / 2);
 
     workers.removeFirst();
     epoch(Optional.of(recorded));
-    assertEdgesAndNamesAreRight();
   }
 
   @Test
   void afterEachDeathOnlyTheDeadWorkersSplitsAreReadAgain() throws IOException {
-    addCrawl(6000);
+    addCrawl(30_000);
+    heapBytes = 1 << 19;
     addWorkers(6);
-    DictionaryLoader.Recorded recorded = epoch(Optional.empty());
+    Recorded recorded = epoch(Optional.empty());
     while (workers.size() > 1) {
-      int victim = random.nextInt(workers.size());
-      long lostSplits = IntStream.of(splitHolders).filter(holder -> holder == victim).count();
-      workers.remove(victim);
+      long lostSplits = workers.remove(random.nextInt(workers.size())).splitsRead.size();
       edgesRead = 0;
       epoch(Optional.of(recorded));
       assertThat(edgesRead).isEqualTo(lostSplits * edges.size() / SPLITS);
-      assertEdgesAndNamesAreRight();
     }
   }
 
-  @Test
-  void anyLossesReturnsAndAbortedEpochsLeaveTheSameIds() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anyLossesReturnsAndAbortedEpochsLeaveTheSameIds(boolean withSavedNames) throws IOException {
     addCrawl(1500);
+    if (withSavedNames) {
+      save(1500);
+    }
     addWorkers(5);
-    DictionaryLoader.Recorded recorded = epoch(Optional.empty());
-    List<DictionaryWorker> away = new ArrayList<>();
+    Recorded recorded = epoch(Optional.empty());
+    List<Worker> away = new ArrayList<>();
     int wholeLoads = 0;
-    for (int epoch = 0; epoch < 300; epoch++) {
+    for (int epoch = 0; epoch < (withSavedNames ? 100 : 300); epoch++) {
       away.addAll(workers);
-      away.add(new DictionaryWorker(new TextInput(GRAPH, source)));
+      away.add(new Worker());
       Collections.shuffle(away, random);
       away.subList(Math.min(7, away.size()), away.size()).clear();
       workers.clear();
@@ -129,7 +152,6 @@ class DictionaryLoaderTest {
       edgesRead = 0;
       try {
         epoch(Optional.of(recorded));
-        assertEdgesAndNamesAreRight();
         wholeLoads += edgesRead == edges.size() ? 1 : 0;
       } catch (Aborted _) {
         // The next epoch starts from whatever this one left.
@@ -142,22 +164,25 @@ class DictionaryLoaderTest {
   void aNameThatChangedAfterTheLoadIsRefused() throws IOException {
     addCrawl(600);
     addWorkers(3);
-    DictionaryLoader.Recorded recorded = epoch(Optional.empty());
-    workers.remove(splitHolders[0]);
+    Recorded recorded = epoch(Optional.empty());
+    workers.removeIf(worker -> worker.splitsRead.contains(0));
     edges.set(0, new Edge("another", edges.getFirst().target));
     assertThatThrownBy(() -> epoch(Optional.of(recorded)))
         .isInstanceOf(BadInputException.class)
-        .hasMessageContaining("changed since the job loaded it");
+        .hasMessageContaining("changed after the job started");
   }
 
   @Test
-  void namesThatCannotFitAreRefusedBeforeTheHeapIsFull() {
-    IntStream.range(0, 30_000).forEach(i -> edges.add(new Edge("a".repeat(99) + i, "b")));
-    heapBytes = 1 << 20;
+  void damagedSavedNamesAreRefused() throws IOException {
+    addCrawl(600);
+    save(100);
+    byte[] bytes = Files.readAllBytes(directory.resolve("names-0"));
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(directory.resolve("names-0"), bytes);
     addWorkers(2);
     assertThatThrownBy(() -> epoch(Optional.empty()))
         .isInstanceOf(BadInputException.class)
-        .hasMessageContaining("add workers");
+        .hasMessageContaining("names-0: is damaged");
   }
 
   /** Sorted by source, with ten edges a page and ten pages a site. */
@@ -170,108 +195,168 @@ class DictionaryLoaderTest {
   }
 
   private static String url(int page) {
-    return "https://www.site%05d.com/%d".formatted(page / 10, page);
+    return "https://www.site" + page / 10 + ".com/" + page;
+  }
+
+  /** Saves the names of most of so many pages, with gaps in their numbers, in several files. */
+  private void save(int pages) throws IOException {
+    List<String> names =
+        inOrder(
+            IntStream.range(0, pages)
+                .filter(_ -> random.nextInt(5) > 0)
+                .mapToObj(page -> url(page)));
+    saved = new ArrayList<>();
+    long number = 0;
+    for (int from = 0; from < names.size(); from += 200) {
+      try (OutputStream out = Files.newOutputStream(directory.resolve("names-" + from))) {
+        SavedNames.Writer writer = new SavedNames.Writer("names-" + from, out);
+        for (String name : names.subList(from, Math.min(names.size(), from + 200))) {
+          number += random.nextInt(20) == 0 ? 1 + random.nextInt(600) : 1;
+          savedNames.put(number, name);
+          writer.add(number, Names.bytes(name).array(), 0, name.length());
+        }
+        saved.addAll(writer.finish());
+      }
+    }
+  }
+
+  private static List<String> inOrder(Stream<String> names) {
+    Map<String, String> keys = new HashMap<>();
+    names.forEach(name -> keys.computeIfAbsent(name, Names::keyOf));
+    return keys.keySet().stream().sorted(Comparator.comparing(keys::get)).toList();
   }
 
   private void addWorkers(int count) {
-    Stream.generate(() -> new DictionaryWorker(new TextInput(GRAPH, source)))
-        .limit(count)
-        .forEach(workers::add);
+    Stream.generate(Worker::new).limit(count).forEach(workers::add);
   }
 
-  private FakeSteps steps() {
+  private FakeSteps steps(List<FakeSteps.Participant> participants) {
     FakeSteps steps =
-        FakeSteps.among(
-            workers.stream().<FakeSteps.Participant>map(worker -> worker::step).toList(),
-            IntStream.range(0, workers.size()).toArray(),
-            random);
+        FakeSteps.among(participants, IntStream.range(0, workers.size()).toArray(), random);
     steps.heapBytes = heapBytes;
-    steps.itemsLeft = itemsLeft;
     steps.stealing = stealing;
     return steps;
   }
 
-  /** Each worker owns an equal range of the ids. */
-  private DictionaryLoader.Recorded epoch(Optional<DictionaryLoader.Recorded> earlier)
-      throws IOException {
-    DictionaryLoader loader = new DictionaryLoader(new TextInput(GRAPH, source), steps());
-    DictionaryLoader.Recorded recorded =
-        earlier.isEmpty() ? loader.load() : loader.reload(earlier.get());
-    long each = Math.ceilDiv(recorded.vertices(), workers.size());
-    loader.replicate(
-        IntStream.rangeClosed(1, workers.size()).mapToLong(n -> n * each - 1).toArray(),
-        id -> (int) (id / each));
-    splitHolders = loader.splitHolders();
+  /** Loads the dictionary, and checks every edge, name and saved number. */
+  private Recorded epoch(Optional<Recorded> earlier) throws IOException {
+    FakeSteps steps =
+        steps(workers.stream().<FakeSteps.Participant>map(each -> each.dictionary::step).toList());
+    steps.itemsLeft = itemsLeft;
+    DictionaryLoader loader = new DictionaryLoader(steps, directory.toString(), false, saved);
+    Recorded recorded =
+        earlier.isEmpty() ? loader.load(this::split) : loader.reload(this::split, earlier.get());
+
+    if (earlier.isEmpty()) {
+      Stream<String> read = edges.stream().flatMap(edge -> Stream.of(edge.source, edge.target));
+      expectedNames = inOrder(Stream.concat(read, savedNames.values().stream()));
+    }
+    assertThat(count(translatedEdges())).isEqualTo(count(edges));
+    savedNames.forEach(
+        (number, name) -> {
+          long id = workers.getLast().dictionary.renumbering().applyAsLong(number);
+          assertThat(expectedNames.get((int) id)).isEqualTo(name);
+        });
+    loader.finish(false);
     return recorded;
   }
 
-  private void assertEdgesAndNamesAreRight() {
-    Map<String, String> keys = new HashMap<>();
-    edges.stream()
-        .flatMap(edge -> Stream.of(edge.source, edge.target))
-        .forEach(name -> keys.computeIfAbsent(name, Names::keyOf));
-    List<String> names = keys.keySet().stream().sorted(Comparator.comparing(keys::get)).toList();
-
-    List<Edge> numbered = new ArrayList<>();
-    for (int split = 0; split < SPLITS; split++) {
-      workers
-          .get(splitHolders[split])
-          .split(split)
-          .forEachBatch(
-              (sources, targets, _, count) -> {
-                for (int i = 0; i < count; i++) {
-                  numbered.add(new Edge(names.get((int) sources[i]), names.get((int) targets[i])));
-                }
-              });
+  private List<Edge> translatedEdges() {
+    List<Edge> found = new ArrayList<>();
+    try (RowStore store = new RowStore(files, new RowLimits(1 << 16), false, false, null)) {
+      steps(
+              workers.stream()
+                  .<FakeSteps.Participant>map(
+                      each -> (_, _, _, _) -> each.dictionary.translate(store))
+                  .toList())
+          .run(new byte[0], Map.of());
+      RowBatch batch = new RowBatch(false);
+      for (StoredBlock block : store.blocks()) {
+        block.read(new RowBlocks(), batch);
+        for (int row = 0; row < batch.rows; row++) {
+          for (int edge = batch.starts[row]; edge < batch.starts[row + 1]; edge++) {
+            found.add(
+                new Edge(
+                    expectedNames.get((int) batch.sources[row]),
+                    expectedNames.get((int) batch.targets[edge])));
+          }
+        }
+      }
     }
-    assertThat(numbered).isEqualTo(edges);
-
-    int each = Math.ceilDiv(names.size(), workers.size());
-    for (int id = 0; id < names.size(); id++) {
-      byte[] answer =
-          workers.get(id / each).dictionary().answer(new Dictionary.Query.NamesOf(new long[] {id}));
-      assertThat(Wire.decode(Dictionary.Names.class, answer).names().getFirst())
-          .isEqualTo(names.get(id).getBytes(ISO_8859_1));
-    }
+    return found;
   }
 
-  private final class ListedText implements EdgeReader {
+  private static Map<Edge, Integer> count(List<Edge> all) {
+    Map<Edge, Integer> counts = new HashMap<>();
+    all.forEach(edge -> counts.merge(edge, 1, Integer::sum));
+    return counts;
+  }
+
+  private List<List<Split>> split(long splitBytes) {
+    long each = edges.size() / SPLITS;
+    return List.of(
+        IntStream.range(0, SPLITS)
+            .mapToObj(i -> new Split("edges", i * each, (i + 1) * each, 62 * each, "1", List.of()))
+            .toList());
+  }
+
+  private final class Worker implements DictionaryWorker.Graph {
     private static final int BATCH = 100;
 
+    final DictionaryWorker dictionary = new DictionaryWorker(this, Storage.files(), files);
+    final List<Integer> splitsRead = new ArrayList<>();
+    ShardLayout layout = new ShardLayout(List.of(), new int[0], new long[0]);
+
     @Override
-    public List<Split> split(FileInput input, long targetBytes) {
-      long each = edges.size() / SPLITS;
-      return IntStream.range(0, SPLITS)
-          .mapToObj(i -> new Split("edges", i * each, (i + 1) * each, 62 * each, "1", List.of()))
-          .toList();
+    public boolean weighted() {
+      return false;
     }
 
     @Override
-    public ReadSummary readText(Split split, Columns columns, TextSink sink) {
+    public ScanStep.Outcome read(
+        ScanStep.Task task, boolean numbered, ChunkWriter writer, TaskThread thread) {
+      splitsRead.add(task.index());
+      List<Edge> own = edges.subList((int) task.split().start(), (int) task.split().end());
       TextEdges batch = new TextEdges();
-      for (int first = (int) split.start(); first < split.end(); first += BATCH) {
-        int count = (int) Math.min(BATCH, split.end() - first);
+      for (int first = 0; first < own.size(); first += BATCH) {
+        int count = Math.min(BATCH, own.size() - first);
         StringBuilder text = new StringBuilder();
         for (int i = 0; i < count; i++) {
           batch.sourceStarts()[i] = text.length();
-          batch.sourceEnds()[i] = text.append(edges.get(first + i).source).length();
+          batch.sourceEnds()[i] = text.append(own.get(first + i).source).length();
           batch.targetStarts()[i] = text.length();
-          batch.targetEnds()[i] = text.append(edges.get(first + i).target).length();
+          batch.targetEnds()[i] = text.append(own.get(first + i).target).length();
         }
         edgesRead += count;
-        batch.handTo(sink, text.append("./".repeat(32)).toString().getBytes(ISO_8859_1), count);
+        byte[] bytes = text.append("./".repeat(32)).toString().getBytes(ISO_8859_1);
+        batch.handTo(read -> writer.add(read, 0), bytes, count);
       }
-      return ReadSummary.EMPTY;
+      return new ScanStep.Outcome(own.hashCode(), BadRecords.NONE, new byte[0]);
     }
 
+    /** The first worker looks up every id and every name. */
     @Override
-    public ReadSummary read(Split split, Columns columns, Sink sink) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public long estimateLinks(List<Split> splits) {
-      return edges.size();
+    public void label(Dictionary names, int[] checkedPartitions, String location) {
+      if (this != workers.getFirst()) {
+        return;
+      }
+      layout = names.layout();
+      long[] ids = LongStream.range(0, expectedNames.size()).toArray();
+      Dictionary.Names found = names.namesOf(ids).get();
+      assertThat(
+              IntStream.range(0, ids.length)
+                  .mapToObj(
+                      id ->
+                          new String(
+                              found.bytes(),
+                              found.start(id),
+                              found.end(id) - found.start(id),
+                              ISO_8859_1))
+                  .toList())
+          .isEqualTo(expectedNames);
+      List<byte[]> keys =
+          expectedNames.stream().map(name -> Names.keyOf(name).getBytes(ISO_8859_1)).toList();
+      assertThat(names.idsOf(keys)).isEqualTo(ids);
     }
   }
 }

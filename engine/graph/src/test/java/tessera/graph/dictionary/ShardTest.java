@@ -5,13 +5,16 @@ import static tessera.graph.dictionary.Names.bytes;
 import static tessera.graph.dictionary.Names.keyOf;
 import static tessera.graph.dictionary.Names.text;
 
-import java.util.ArrayList;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.core.input.LocalFile;
+import tessera.core.input.LocalFiles;
+import tessera.formats.Storage;
 
 /** The data structures that one shard of the dictionary is made with. */
 class ShardTest {
@@ -37,93 +40,50 @@ class ShardTest {
         .isSortedAccordingTo(Comparator.comparing(Names::keyOf));
   }
 
+  /** Among so many names, some pairs have equal hashes of 32 bits. */
   @Test
   void namesWithEqualHashesStayApart() {
-    List<String> names = Names.awkward(600, random);
-    NameInterner table = new NameInterner();
+    NameInterner table = new NameInterner(7);
     for (int pass = 0; pass < 2; pass++) {
-      for (int index = 0; index < names.size(); index++) {
-        assertThat(add(table, names.get(index), true)).isEqualTo(index);
+      int wrong = 0;
+      for (int index = 0; index < 400_000; index++) {
+        wrong += add(table, "page" + (1_000_000 + index)) == index ? 0 : 1;
       }
+      assertThat(wrong).isZero();
     }
   }
 
   @Test
-  void aShardFindsExactlyItsKeysByRankAndByKey() {
+  void aShardFindsExactlyItsKeysByPositionAndByKey(@TempDir Path directory) {
     List<String> names = Names.awkward(40_000, random);
-    List<String> present = names.subList(0, 30_000);
-    NameInterner table = new NameInterner();
-    add(table, "forgotten", false);
-    table.clear();
-    present.forEach(name -> add(table, name, false));
-    int[] ranks = new int[table.size()];
-    Shard shard = Shard.build(table, ranks);
-
-    List<String> sorted = present.stream().sorted().toList();
-    Shard.Cursor cursor = new Shard.Cursor();
-    for (int rank = 0; rank < sorted.size(); rank++) {
-      assertThat(text(cursor.keyAt(shard, rank))).isEqualTo(sorted.get(rank));
-    }
-    for (int index = 0; index < names.size(); index++) {
-      int rank = cursor.rankOf(shard, bytes(names.get(index)));
-      assertThat(rank).isEqualTo(index < ranks.length ? ranks[index] : Shard.ABSENT);
-      if (index < ranks.length) {
-        assertThat(text(cursor.keyAt(shard, rank))).isEqualTo(names.get(index));
+    List<String> present = names.subList(1, 30_000).stream().sorted().toList();
+    try (LocalFiles files = new LocalFiles(Storage.localDisk(directory))) {
+      LocalFile file = files.create();
+      KeyRun run = new KeyRun(file, 1000);
+      present.forEach(key -> run.add(bytes(key).array(), 0, key.length()));
+      run.finish();
+      KeyRun.Reader reader = run.new Reader();
+      for (int position : random.ints(5000, 0, present.size()).toArray()) {
+        assertThat(text(reader.keyAt(position))).isEqualTo(present.get(position));
+      }
+      KeyRange all = new KeyRange(KeyRange.UNBOUNDED, KeyRange.UNBOUNDED);
+      Shard shard = new Shard(all, run, new Renumbering.Part(file), file);
+      for (int share : new int[] {1, 500}) {
+        List<String> sought =
+            names.stream().filter(_ -> random.nextInt(share) == 0).sorted().toList();
+        assertThat(shard.positionsOf(sought.stream().map(key -> bytes(key).toArray()).toList()))
+            .isEqualTo(
+                sought.stream()
+                    .mapToLong(
+                        key -> Math.max(Shard.ABSENT, Collections.binarySearch(present, key)))
+                    .toArray());
       }
     }
   }
 
-  @Test
-  void splittersSendEachKeyToTheShardWhoseRangeHoldsIt() {
-    List<String> keys = Names.awkward(20_000, random);
-    List<byte[]> bounds =
-        Splitters.chooseBounds(
-            keys.stream()
-                .limit(3000)
-                .map(key -> new Splitters.Sample(bytes(key).toArray(), 1))
-                .toList(),
-            200);
-    List<String> expected = bounds.stream().map(bound -> text(ByteString.of(bound))).toList();
-    assertThat(expected).hasSize(200).isSorted().doesNotHaveDuplicates();
-    Splitters splitters = new Splitters(bounds);
-    for (String key : keys) {
-      int found = Collections.binarySearch(expected, key);
-      assertThat(splitters.shardOf(bytes(key))).isEqualTo(found >= 0 ? found : -found - 2);
-    }
-  }
-
-  @Test
-  void anEdgeBufferReturnsItsEdgesInOrder() {
-    record Edge(long source, long target, double weight) {}
-    List<Edge> edges =
-        IntStream.range(0, 50_000)
-            .mapToObj(
-                i ->
-                    new Edge(anyId(), anyId(), i % 3 == 0 ? random.nextDouble() : (double) (i % 2)))
-            .toList();
-    EncodedEdges buffer = new EncodedEdges();
-    edges.forEach(edge -> buffer.add(edge.source, edge.target, edge.weight));
-    List<Edge> read = new ArrayList<>();
-    buffer.forEachBatch(
-        (sources, targets, weights, count) ->
-            IntStream.range(0, count)
-                .forEach(i -> read.add(new Edge(sources[i], targets[i], weights[i]))));
-    assertThat(read).isEqualTo(edges);
-  }
-
-  private long anyId() {
-    return random.nextLong(1L << random.nextInt(56));
-  }
-
-  private static int add(NameInterner table, String name, boolean collide) {
-    ByteString bytes = bytes(name);
-    NameBatch batch = new NameBatch(7);
-    batch.add(bytes.array(), 0, bytes.length());
-    if (collide) {
-      batch.hashes[0] = 0;
-    }
+  private static int add(NameInterner table, String name) {
     int[] index = new int[1];
-    table.addAll(bytes.array(), batch, index, 0);
+    table.addAll(bytes(name).array(), new int[1], new int[] {name.length()}, 1, index);
     return index[0];
   }
 }

@@ -12,6 +12,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import tessera.core.input.ScanStep;
 import tessera.core.step.Aborted;
 import tessera.core.step.Step;
 import tessera.core.step.Steps;
@@ -147,7 +148,9 @@ public final class FakeSteps implements Steps {
     @Override
     public CompletableFuture<byte[]> ask(int other, byte[] request) {
       return CompletableFuture.completedFuture(
-          stealing ? steps.get(other).answer(request) : new byte[0]);
+          stealing || !(steps.get(other) instanceof ScanStep)
+              ? steps.get(other).answer(request)
+              : new byte[0]);
     }
 
     @Override

@@ -1,0 +1,70 @@
+package tessera.graph.dictionary;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tessera.core.input.LocalFile;
+import tessera.core.step.TaskThread;
+import tessera.graph.rows.RowBatch;
+import tessera.graph.rows.RowBlocks;
+import tessera.graph.rows.RowSink;
+
+/**
+ * As much of the input as one thread could hold in memory, now on its worker's disk: the distinct
+ * names in sorted order, and the rows, in which a name's position stands for it.
+ */
+final class Chunk {
+  final int precedence;
+  final KeyRun names;
+
+  private final List<LocalFile.Block<byte[]>> rows;
+  private final LocalFile file;
+  private volatile @Nullable AscendingList ids;
+
+  Chunk(int precedence, KeyRun names, List<LocalFile.Block<byte[]>> rows, LocalFile file) {
+    this.precedence = precedence;
+    this.names = names;
+    this.rows = rows;
+    this.file = file;
+  }
+
+  /** Whether the ids of its names are known. */
+  boolean isResolved() {
+    return ids != null;
+  }
+
+  void resolve(long[] idOfName) {
+    AscendingList list = new AscendingList(file);
+    Arrays.stream(idOfName).forEach(list::add);
+    list.finish();
+    ids = list;
+  }
+
+  /** Hands over the rows of a resolved chunk with their ids, in the order of their sources. */
+  void translate(RowSink sink, boolean weighted, TaskThread thread) {
+    long[] idOfName = new long[Math.toIntExact(names.size())];
+    AscendingList.decode(Objects.requireNonNull(ids).encoded(), 0, idOfName, 0);
+    RowBlocks coding = new RowBlocks();
+    RowBatch batch = new RowBatch(weighted);
+    byte[] buffer = new byte[0];
+    for (LocalFile.Block<byte[]> block : rows) {
+      thread.checkAborted();
+      buffer = block.read(buffer);
+      coding.decode(buffer, 0, batch);
+      replace(batch.sources, batch.rows, idOfName);
+      replace(batch.targets, batch.edges(), idOfName);
+      sink.addRows(batch);
+    }
+  }
+
+  void delete() {
+    file.close();
+  }
+
+  private static void replace(long[] positions, int count, long[] ids) {
+    for (int i = 0; i < count; i++) {
+      positions[i] = ids[(int) positions[i]];
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package tessera.graph.dictionary;
+
+import java.util.ArrayList;
+import java.util.List;
+import tessera.core.input.LocalFile;
+import tessera.formats.edges.TextEdges;
+import tessera.protocol.encoding.Bytes;
+
+/**
+ * Turns what one thread reads into {@link Chunk}s. A chunk stores each distinct name once. In a
+ * crawl that is grouped by site, most targets are thus resolved here, and never sent anywhere.
+ */
+final class ChunkWriter {
+  private static final int BLOCK_BYTES = 16 << 10;
+
+  private final LocalFile file;
+  private final long budgetBytes;
+  private final boolean numbered;
+  private final NameInterner names;
+  private final ChunkRows rows;
+  private final List<Chunk> written = new ArrayList<>();
+  private final ByteString numberedKey = new ByteString();
+  private int precedence;
+
+  // For one batch of edges: the names to look up, their indexes, and which edges begin a row.
+  private final int[] starts = new int[2 * TextEdges.CAPACITY];
+  private final int[] ends = new int[2 * TextEdges.CAPACITY];
+  private final int[] indexes = new int[2 * TextEdges.CAPACITY];
+  private final boolean[] beginsRow = new boolean[TextEdges.CAPACITY];
+
+  /**
+   * @param numbered whether it will be given {@linkplain #addNumbered numbered names}, not edges
+   */
+  ChunkWriter(LocalFile file, long budgetBytes, boolean weighted, boolean numbered, long seed) {
+    this.file = file;
+    this.budgetBytes = budgetBytes;
+    this.numbered = numbered;
+    names = new NameInterner(seed);
+    rows = new ChunkRows(weighted);
+  }
+
+  void add(TextEdges edges, int edgePrecedence) {
+    if (edgePrecedence != precedence) {
+      endChunk();
+      precedence = edgePrecedence;
+    }
+    names.addAll(edges.bytes(), starts, ends, listNames(edges), indexes);
+    double[] weights = edges.weights();
+    for (int i = 0, name = 0; i < edges.count(); i++) {
+      if (beginsRow[i]) {
+        rows.addSource(indexes[name++]);
+      }
+      if (edges.hasTarget(i)) {
+        rows.addTarget(indexes[name++], weights[i]);
+      }
+    }
+    endChunkIfFull();
+  }
+
+  /** Adds a key that is a vertex's number, most significant byte first, and then its name. */
+  void addNumbered(long vertex, byte[] name, int start, int end) {
+    byte[] key = numberedKey.resize(Long.BYTES + end - start);
+    Bytes.putLong(key, 0, Long.reverseBytes(vertex));
+    System.arraycopy(name, start, key, Long.BYTES, end - start);
+    ends[0] = numberedKey.length();
+    names.addAll(key, starts, ends, 1, indexes);
+    endChunkIfFull();
+  }
+
+  void endChunk() {
+    if (names.size() == 0) {
+      return;
+    }
+    if (!numbered) {
+      names.convert(new SortKeys());
+    }
+    int[] sorted = NameSorter.sort(names);
+    int[] ranks = new int[sorted.length];
+    KeyRun run = new KeyRun(file, BLOCK_BYTES);
+    for (int rank = 0; rank < sorted.length; rank++) {
+      byte[] page = names.page(sorted[rank]);
+      int start = NameInterner.start(sorted[rank]);
+      ranks[NameInterner.index(page, start)] = rank;
+      run.add(page, start, start + NameInterner.length(page, start));
+    }
+    run.finish();
+    written.add(new Chunk(precedence, run, rows.write(ranks, file), file));
+    names.clear();
+  }
+
+  /** Those that have ended. */
+  List<Chunk> chunks() {
+    return written;
+  }
+
+  /** Lists each edge's target, after its source unless that is the last edge's too. */
+  private int listNames(TextEdges edges) {
+    byte[] bytes = edges.bytes();
+    int[] sourceStarts = edges.sourceStarts();
+    int[] sourceEnds = edges.sourceEnds();
+    int count = 0;
+    for (int i = 0; i < edges.count(); i++) {
+      int length = sourceEnds[i] - sourceStarts[i];
+      beginsRow[i] =
+          i == 0
+              || !(edges.repeatsSource(i)
+                  || (length == sourceEnds[i - 1] - sourceStarts[i - 1]
+                      && ByteString.equal(
+                          bytes, sourceStarts[i], bytes, sourceStarts[i - 1], length)));
+      if (beginsRow[i]) {
+        starts[count] = sourceStarts[i];
+        ends[count++] = sourceEnds[i];
+      }
+      if (edges.hasTarget(i)) {
+        starts[count] = edges.targetStarts()[i];
+        ends[count++] = edges.targetEnds()[i];
+      }
+    }
+    return count;
+  }
+
+  private void endChunkIfFull() {
+    if (names.bytes() + rows.bytes() >= budgetBytes) {
+      endChunk();
+    }
+  }
+}

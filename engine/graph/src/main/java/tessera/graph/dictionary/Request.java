@@ -1,0 +1,21 @@
+package tessera.graph.dictionary;
+
+import java.util.List;
+
+/** What one worker asks of another. A shard is given by its index in the epoch's layout. */
+sealed interface Request {
+  /** While merging: see {@link KeyRun#read}. */
+  record Keys(int chunk, KeyRange range, int fromBlock, int wantedBytes) implements Request {}
+
+  /** After merging: the positions in a shard of a chunk's keys, as an {@link AscendingList}. */
+  record Positions(int shard, int run) implements Request {}
+
+  /** After merging: a shard's {@link Renumbering.Encoded}. */
+  record Shifts(int shard) implements Request {}
+
+  /** The keys of ascending ids, front-coded. */
+  record KeysOf(int shard, long[] ids) implements Request {}
+
+  /** The positions in a shard of ascending keys. */
+  record PositionsOf(int shard, List<byte[]> keys) implements Request {}
+}

@@ -1,2 +1,0 @@
-/** Where the loader gets its edges from. */
-package tessera.graph.source;
