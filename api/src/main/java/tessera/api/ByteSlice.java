@@ -2,6 +2,7 @@ package tessera.api;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
+import tessera.api.encoding.Varints;
 
 /**
  * A range of an array, which can be pointed at another range. A table encodes a key as soon as it
@@ -12,7 +13,7 @@ public final class ByteSlice {
   public static final Codec<ByteSlice> CODEC =
       Codec.of(
           (slice, out) -> {
-            Encoding.writeLength(slice.length, out);
+            Varints.write(slice.length, out);
             out.write(slice.array, slice.offset, slice.length);
           },
           in -> {

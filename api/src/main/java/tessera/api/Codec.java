@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import tessera.api.encoding.Varints;
 
 /** Turns values into bytes and back. Equal values must give equal bytes. */
 public interface Codec<T> {
@@ -87,14 +88,14 @@ public interface Codec<T> {
   static <T> Codec<List<T>> listOf(Codec<T> element) {
     return of(
         (list, out) -> {
-          Encoding.writeLength(list.size(), out);
+          Varints.write(list.size(), out);
           for (T value : list) {
             element.write(value, out);
           }
         },
         in -> {
           List<T> list = new ArrayList<>();
-          for (int left = Encoding.readLength(in); left > 0; left--) {
+          for (int left = Varints.readLength(in); left > 0; left--) {
             list.add(element.read(in));
           }
           return list;

@@ -39,29 +39,13 @@ final class Encoding {
     }
   }
 
-  static void writeLength(int length, DataOutput out) throws IOException {
-    Varints.write(length, out);
-  }
-
-  static int readLength(DataInput in) throws IOException {
-    long length = 0;
-    for (int shift = 0; shift < 35; shift += 7) {
-      byte next = in.readByte();
-      length |= (next & 0x7fL) << shift;
-      if (next >= 0 && length <= Integer.MAX_VALUE) {
-        return (int) length;
-      }
-    }
-    throw new IOException("malformed length");
-  }
-
   static void writeBytes(byte[] bytes, DataOutput out) throws IOException {
-    writeLength(bytes.length, out);
+    Varints.write(bytes.length, out);
     out.write(bytes);
   }
 
   static byte[] readBytes(DataInput in) throws IOException {
-    int length = readLength(in);
+    int length = Varints.readLength(in);
     if (in instanceof ByteSource source) {
       int at = source.take(length);
       return Arrays.copyOfRange(source.array(), at, at + length);
@@ -83,7 +67,7 @@ final class Encoding {
 
   static String readString(DataInput in) throws IOException {
     if (in instanceof ByteSource source) {
-      int length = readLength(in);
+      int length = Varints.readLength(in);
       return new String(source.array(), source.take(length), length, StandardCharsets.UTF_8);
     }
     return new String(readBytes(in), StandardCharsets.UTF_8);

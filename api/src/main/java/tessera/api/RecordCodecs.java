@@ -71,17 +71,17 @@ final class RecordCodecs extends RecordSerializer<DataOutput, DataInput> {
 
   @Override
   protected void writeCount(int count, DataOutput out) throws IOException {
-    Encoding.writeLength(count, out);
+    Varints.write(count, out);
   }
 
   @Override
   protected int readSize(DataInput in) throws IOException {
-    return Encoding.readLength(in);
+    return Varints.readLength(in);
   }
 
   @Override
   protected int readIndex(DataInput in) throws IOException {
-    return Encoding.readLength(in);
+    return Varints.readLength(in);
   }
 
   /** Zigzag, then seven bits a byte: numbers near zero take one byte. */
@@ -90,14 +90,6 @@ final class RecordCodecs extends RecordSerializer<DataOutput, DataInput> {
   }
 
   private static long readVarint(DataInput in) throws IOException {
-    long bits = 0;
-    for (int shift = 0; shift < Long.SIZE; shift += 7) {
-      byte next = in.readByte();
-      bits |= (next & 0x7fL) << shift;
-      if (next >= 0) {
-        return Varints.unzigzag(bits);
-      }
-    }
-    throw new IOException("malformed number");
+    return Varints.unzigzag(Varints.read(in));
   }
 }

@@ -23,8 +23,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.BadInputException;
+import tessera.api.Row;
 import tessera.core.spi.ColumnFormat;
-import tessera.core.spi.ColumnFormat.ColumnType;
 import tessera.formats.Storage;
 import tessera.jobs.bfs.BreadthFirstSearch;
 import tessera.jobs.cdlp.LabelPropagation;
@@ -58,7 +58,7 @@ class InputFormatsTest {
     JobResult result =
         tester
             .partitions(partitions)
-            .file("edges", parquet(ColumnType.SIGNED, ends))
+            .file("edges", parquet(Row.Type.INT64, ends))
             .file("more", Long.MIN_VALUE + "\n")
             .run(Components::new, "--input=edges", "--columns=0,1", "--vertices=more");
     assertThat(result.byKey()).isEqualTo(expected);
@@ -66,7 +66,7 @@ class InputFormatsTest {
 
   @Test
   void optionsAndEarlierResultsTakeSignedIds(JobTester tester) throws IOException {
-    tester.crashRuns(0).file("edges", parquet(ColumnType.INT32, -5, 3, 3, -7));
+    tester.crashRuns(0).file("edges", parquet(Row.Type.INT32, -5, 3, 3, -7));
     assertThat(tester.run(Paths::new, "--input=edges", "--columns=0,1", "--source", "-5").lines())
         .containsExactlyInAnyOrder("-5 0.0", "3 1.0", "-7 2.0");
     tester.file("start", "-5 0.5\n3 0.125\n-7 0.375\n");
@@ -83,7 +83,7 @@ class InputFormatsTest {
 
   @Test
   void graphalyticsJobsTakeSignedIds(JobTester tester) throws IOException {
-    tester.crashRuns(0).file("edges", parquet(ColumnType.SIGNED, -5, 3, 3, 7, 7, -5));
+    tester.crashRuns(0).file("edges", parquet(Row.Type.INT64, -5, 3, 3, 7, 7, -5));
     assertThat(
             tester
                 .run(LabelPropagation::new, "--input=edges", "--columns=0,1", "--iterations=1")
@@ -100,8 +100,8 @@ class InputFormatsTest {
 
   @Test
   void idsThatNoOneTypeHoldsAreRefused(JobTester tester) throws IOException {
-    tester.file("edges/signed", parquet(ColumnType.SIGNED, -1, 2));
-    tester.file("edges/unsigned", parquet(ColumnType.UNSIGNED, -1, 2));
+    tester.file("edges/signed", parquet(Row.Type.INT64, -1, 2));
+    tester.file("edges/unsigned", parquet(Row.Type.UINT64, -1, 2));
     assertThatThrownBy(() -> tester.run(Components::new, "--input=edges", "--columns=0,1"))
         .isInstanceOf(BadInputException.class)
         .hasMessageContainingAll("signed has negative ids", "unsigned has ids of 2^63");
@@ -170,7 +170,7 @@ class InputFormatsTest {
   }
 
   /** Two columns, given row by row. */
-  private static byte[] parquet(ColumnType type, long... ids) throws IOException {
+  private static byte[] parquet(Row.Type type, long... ids) throws IOException {
     ByteArrayOutputStream file = new ByteArrayOutputStream();
     ColumnFormat.Encoder rows = Storage.output().parquet().begin(file, List.of(type, type));
     for (int i = 0; i < ids.length; i += 2) {

@@ -31,6 +31,32 @@ public final class ByteSink extends OutputStream implements DataOutput {
     length = newLength;
   }
 
+  public void clear() {
+    length = 0;
+  }
+
+  public byte[] toArray() {
+    return Arrays.copyOf(bytes, length);
+  }
+
+  /** Writes the bits as an unsigned {@linkplain Varints varint}. */
+  public void writeVarint(long bits) {
+    long rest = bits;
+    for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
+      write((int) rest | 0x80);
+    }
+    write((int) rest);
+  }
+
+  public void writeWithLength(byte[] more, int offset, int count) {
+    writeVarint(count);
+    write(more, offset, count);
+  }
+
+  public void writeLittleEndianLong(long value) {
+    writeLong(Long.reverseBytes(value));
+  }
+
   /** Drops everything, and takes a new array. */
   public void reallocate(int capacity) {
     bytes = new byte[capacity];

@@ -1,7 +1,9 @@
 package tessera.api.encoding;
 
+import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 
 /** Variable-length integers, as in Protocol Buffers: seven bits a byte, the lowest first. */
@@ -37,15 +39,37 @@ public final class Varints {
     out.put((byte) rest);
   }
 
-  /** Reads a number from bytes that are trusted, such as those of a checksummed block. */
+  public static long read(DataInput in) throws IOException {
+    long bits = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      byte next = in.readByte();
+      bits |= (next & 0x7fL) << shift;
+      if (next >= 0) {
+        return bits;
+      }
+    }
+    throw new IOException("malformed number");
+  }
+
+  /** Throws {@link BufferUnderflowException} unless a whole number of at most 64 bits follows. */
   public static long read(ByteBuffer in) {
     long bits = 0;
-    for (int shift = 0; ; shift += 7) {
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
       byte next = in.get();
       bits |= (next & 0x7fL) << shift;
       if (next >= 0) {
         return bits;
       }
     }
+    throw new BufferUnderflowException();
+  }
+
+  /** Reads a number that must fit in an {@code int} and not be negative. */
+  public static int readLength(DataInput in) throws IOException {
+    long length = read(in);
+    if (length < 0 || length > Integer.MAX_VALUE) {
+      throw new IOException("malformed length");
+    }
+    return (int) length;
   }
 }

@@ -3,6 +3,7 @@ package tessera.bench;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -64,7 +65,12 @@ public class OutputLines {
     FileStore store = stub(FileStore.class, (_, _, _) -> new Discarding());
     Parts parts =
         new Parts(
-            store, Output.Format.TEXT, format.compression, Storage.output(), new WrittenParts());
+            store,
+            Output.Format.TEXT,
+            format.compression,
+            Storage.output(),
+            Storage.localDisk(Path.of(System.getProperty("java.io.tmpdir"))),
+            new WrittenParts());
     try (ComparedPart part = parts.of(ORDER, kernelRun())) {
       for (int i = 0; i < LINES; i++) {
         part.addUnsigned(FIRST_ID + i).add(ranks[i]).endLine();

@@ -2,7 +2,6 @@ package tessera.formats;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Path;
 import tessera.api.Output;
 import tessera.core.spi.ColumnFormat;
@@ -13,7 +12,6 @@ import tessera.formats.compression.Compression;
 import tessera.formats.edges.EdgeFiles;
 import tessera.formats.edges.EdgeOptions;
 import tessera.formats.edges.EdgeReader;
-import tessera.formats.local.TemporaryFiles;
 import tessera.formats.local.UnlinkedFiles;
 import tessera.formats.optional.OptionalLibraries;
 
@@ -43,7 +41,7 @@ public final class Storage {
     return new EdgeFiles(files, options);
   }
 
-  /** Formats and temporary files for results. A library is loaded when its first file begins. */
+  /** Formats for results. A library is loaded when its first file begins. */
   public static OutputServices output() {
     return new OutputServices() {
       @Override
@@ -57,11 +55,6 @@ public final class Storage {
       public OutputStream compress(Output.Compression compression, OutputStream file)
           throws IOException {
         return Compression.valueOf(compression.name()).compress(file, Compression.Effort.FASTEST);
-      }
-
-      @Override
-      public SeekableByteChannel temporaryFile() throws IOException {
-        return TemporaryFiles.open();
       }
     };
   }

@@ -29,7 +29,7 @@ public final class Wire {
   public static <T> byte[] encode(Class<T> type, T value) {
     ByteSink out = new ByteSink(64);
     write(type, value, out);
-    return Arrays.copyOf(out.array(), out.length());
+    return out.toArray();
   }
 
   /** Decodes all of the bytes, or throws {@link WireException}. */
@@ -152,15 +152,7 @@ public final class Wire {
     }
 
     long number() {
-      long bits = 0;
-      for (int shift = 0; shift < Long.SIZE; shift += 7) {
-        byte next = in.get();
-        bits |= (next & 0x7fL) << shift;
-        if (next >= 0) {
-          return Varints.unzigzag(bits);
-        }
-      }
-      throw new WireException("a number runs past 64 bits");
+      return Varints.unzigzag(Varints.read(in));
     }
 
     /** A number from 0 to just under the limit. */

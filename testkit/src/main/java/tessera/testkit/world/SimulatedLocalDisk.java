@@ -38,6 +38,11 @@ public final class SimulatedLocalDisk implements LocalDisk {
   }
 
   @Override
+  public String location() {
+    return "the state directory";
+  }
+
+  @Override
   public File create() {
     Content content = new Content(false);
     open.add(content);

@@ -32,10 +32,10 @@ public final class LocalFile implements AutoCloseable {
   public static final class DiskException extends UncheckedIOException {
     private static final long serialVersionUID = 1;
 
-    DiskException(String action, IOException cause) {
+    DiskException(LocalDisk disk, String action, IOException cause) {
       super(
-          "cannot %s a temporary file in a worker's state directory: %s"
-              .formatted(action, cause.getMessage()),
+          "cannot %s a temporary file in %s: %s"
+              .formatted(action, disk.location(), cause.getMessage()),
           cause);
     }
   }

@@ -93,7 +93,7 @@ public final class LocalFiles implements AutoCloseable {
   }
 
   LocalFile.DiskException failed(String action, IOException cause) {
-    LocalFile.DiskException thrown = new LocalFile.DiskException(action, cause);
+    LocalFile.DiskException thrown = new LocalFile.DiskException(disk, action, cause);
     failure = thrown;
     return thrown;
   }

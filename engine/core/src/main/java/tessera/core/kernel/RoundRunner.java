@@ -50,6 +50,7 @@ public final class RoundRunner implements TableState {
             job.outputFormat(),
             job.outputCompression(),
             environment.output(),
+            environment.disk(),
             written),
         published);
   }

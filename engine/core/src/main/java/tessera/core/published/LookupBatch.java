@@ -4,13 +4,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import tessera.api.encoding.ByteSink;
 import tessera.core.table.primitive.LongList;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.protocol.TableInfo;
 import tessera.protocol.WireException;
 import tessera.protocol.rows.ByteInput;
-import tessera.protocol.rows.ByteOutput;
 import tessera.protocol.rows.TableLayout;
 
 /** The encoded keys of one lookup, split by shard. */
@@ -63,12 +63,12 @@ public final class LookupBatch {
   ReplicaRead.Keys readOf(int shard, ShardLocation location) {
     TableInfo.Shard shape = table.shards().get(shard);
     LongList own = Objects.requireNonNull(members.get(shard));
-    ByteOutput probes = new ByteOutput();
+    ByteSink probes = new ByteSink(64);
     for (int i = 0; i < own.size(); i++) {
       long position = TableLayout.within(hashes[(int) (own.get(i) >>> 32)], table.shards().size());
-      probes.writeLong(
+      probes.writeLittleEndianLong(
           location.segments().get(TableLayout.partOf(position, shape.segments())).offset());
-      probes.writeLength(
+      probes.writeVarint(
           TableLayout.partOf(TableLayout.within(position, shape.segments()), shape.blocks()));
       ByteInput key = new ByteInput(keys, (int) own.get(i), keys.length);
       int length = key.readLength();
@@ -87,7 +87,7 @@ public final class LookupBatch {
       }
       byShard[each.getKey()] = new ByteInput(values);
     }
-    ByteOutput all = new ByteOutput();
+    ByteSink all = new ByteSink(64);
     for (int shard : shardOfKey) {
       ByteInput in = byShard[shard];
       int start = in.position();

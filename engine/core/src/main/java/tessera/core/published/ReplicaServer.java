@@ -3,6 +3,7 @@ package tessera.core.published;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import tessera.api.encoding.ByteSink;
 import tessera.core.checkpoint.CheckpointStore;
 import tessera.core.spi.FileStore;
 import tessera.core.task.Scope;
@@ -12,7 +13,6 @@ import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.protocol.Wire;
 import tessera.protocol.rows.ByteInput;
-import tessera.protocol.rows.ByteOutput;
 import tessera.protocol.spi.Scheduler;
 
 /**
@@ -76,7 +76,7 @@ public final class ReplicaServer {
   }
 
   static byte[] lookUp(FileStore.Reader file, ByteInput probes) throws IOException {
-    ByteOutput values = new ByteOutput();
+    ByteSink values = new ByteSink(64);
     while (probes.hasRemaining()) {
       byte[] block = SegmentFormat.readBlock(file, probes.readLong(), probes.readLength());
       int keyAt = probes.skip(probes.readLength());
@@ -85,18 +85,18 @@ public final class ReplicaServer {
     return values.toArray();
   }
 
-  private static void appendValue(byte[] block, byte[] key, int from, int to, ByteOutput values) {
+  private static void appendValue(byte[] block, byte[] key, int from, int to, ByteSink values) {
     for (ByteInput in = new ByteInput(block); in.hasRemaining(); ) {
       int keyAt = in.skip(in.readLength());
       boolean found = Arrays.equals(block, keyAt, in.position(), key, from, to);
       int length = in.readLength();
       int valueAt = in.skip(length);
       if (found) {
-        values.writeLength(length + 1);
+        values.writeVarint(length + 1);
         values.write(block, valueAt, length);
         return;
       }
     }
-    values.writeLength(0);
+    values.writeVarint(0);
   }
 }

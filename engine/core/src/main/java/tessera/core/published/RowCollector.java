@@ -1,19 +1,20 @@
 package tessera.core.published;
 
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import tessera.api.BadInputException;
 import tessera.api.Output;
 import tessera.api.Row;
+import tessera.api.encoding.ByteSink;
 import tessera.core.checkpoint.CheckpointParticipant;
+import tessera.core.input.LocalFile;
+import tessera.core.input.LocalFiles;
 import tessera.core.shuffle.EpochContext;
-import tessera.core.spi.OutputServices;
+import tessera.core.spi.LocalDisk;
 import tessera.core.step.Step;
 import tessera.core.step.TaskThread;
 import tessera.protocol.Wire;
-import tessera.protocol.rows.ByteOutput;
 
 /**
  * The rows that one executor's kernels have written in one epoch. They are not part of checkpoints,
@@ -39,15 +40,16 @@ public final class RowCollector {
   }
 
   private final EpochContext context;
-  private final OutputServices services;
-  private final SpillStore store;
-  private final List<SpillStore.Chunk> chunks = new ArrayList<>();
+  private final LocalFiles files;
+  private final LocalFile collected;
+  private final List<LocalFile.Block<byte[]>> chunks = new ArrayList<>();
   private Schema schema = new Schema(List.of());
 
-  public RowCollector(EpochContext context, OutputServices services) {
+  public RowCollector(EpochContext context, LocalDisk disk) {
     this.context = context;
-    this.services = services;
-    store = newStore();
+    files = new LocalFiles(disk);
+    var _ = context.scope().ended().thenRun(files::close);
+    collected = newFile();
   }
 
   static BadInputException refusal(String why) {
@@ -61,9 +63,9 @@ public final class RowCollector {
     return new RowEncoder(this, file.orElse(null), checkThread, thread);
   }
 
-  synchronized void add(List<Row.Type> columns, ByteOutput rows) throws IOException {
+  synchronized void add(List<Row.Type> columns, ByteSink rows) {
     schema = schema.merge(new Schema(List.copyOf(columns)));
-    chunks.add(store.add(rows.array(), rows.length()));
+    chunks.add(collected.append(rows.array(), 0, rows.length()));
   }
 
   /** The step that finds the {@link Schema} of all executors' rows. */
@@ -84,17 +86,14 @@ public final class RowCollector {
         context,
         checkpoints,
         Wire.decode(WriteStep.Command.class, command),
-        store,
+        collected,
         List.copyOf(chunks),
-        this::newStore);
+        this::newFile);
   }
 
-  /** A store that is closed with the epoch, if not before. */
-  private SpillStore newStore() {
+  /** A file that is closed with the epoch, if not before. */
+  private LocalFile newFile() {
     long heapBytes = context.plan().executors().get(context.self()).heapBytes();
-    SpillStore made =
-        new SpillStore(services, Math.min(MAX_MEMORY_BYTES, heapBytes / HEAP_FRACTION));
-    var _ = context.scope().ended().thenRun(made::close);
-    return made;
+    return files.create(Math.min(MAX_MEMORY_BYTES, heapBytes / HEAP_FRACTION));
   }
 }

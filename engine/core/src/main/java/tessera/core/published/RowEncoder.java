@@ -2,8 +2,6 @@ package tessera.core.published;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -11,9 +9,10 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
 import tessera.api.Output;
 import tessera.api.Row.Type;
+import tessera.api.encoding.ByteSink;
+import tessera.core.input.LocalFile;
 import tessera.core.step.TaskThread;
 import tessera.protocol.Failure;
-import tessera.protocol.rows.ByteOutput;
 import tessera.protocol.rows.EncodedRow;
 
 /**
@@ -29,9 +28,9 @@ public final class RowEncoder implements Output.Lines {
   private final Runnable checkThread;
   private final TaskThread thread;
   private final List<Type> columns = new ArrayList<>();
-  private final ByteOutput key = new ByteOutput();
-  private final ByteOutput value = new ByteOutput();
-  private final ByteOutput chunk = new ByteOutput();
+  private final ByteSink key = new ByteSink(64);
+  private final ByteSink value = new ByteSink(64);
+  private final ByteSink chunk = new ByteSink(64);
   private int fields;
   private long rows;
   private @Nullable RuntimeException failure;
@@ -49,7 +48,7 @@ public final class RowEncoder implements Output.Lines {
 
   @Override
   public Output.Lines add(long number) {
-    field(Type.INT64).writeLong(number);
+    field(Type.INT64).writeLittleEndianLong(number);
     if (file != null) {
       file.add(number);
     }
@@ -58,7 +57,7 @@ public final class RowEncoder implements Output.Lines {
 
   @Override
   public Output.Lines addUnsigned(long number) {
-    field(Type.UINT64).writeLong(number);
+    field(Type.UINT64).writeLittleEndianLong(number);
     if (file != null) {
       file.addUnsigned(number);
     }
@@ -67,7 +66,7 @@ public final class RowEncoder implements Output.Lines {
 
   @Override
   public Output.Lines addInt32(int number) {
-    field(Type.INT32).writeLong(number);
+    field(Type.INT32).writeLittleEndianLong(number);
     if (file != null) {
       file.addInt32(number);
     }
@@ -76,7 +75,7 @@ public final class RowEncoder implements Output.Lines {
 
   @Override
   public Output.Lines addUnsignedInt32(int number) {
-    field(Type.UINT32).writeLong(Integer.toUnsignedLong(number));
+    field(Type.UINT32).writeLittleEndianLong(Integer.toUnsignedLong(number));
     if (file != null) {
       file.addUnsignedInt32(number);
     }
@@ -85,7 +84,7 @@ public final class RowEncoder implements Output.Lines {
 
   @Override
   public Output.Lines add(double number) {
-    field(Type.DOUBLE).writeLong(Double.doubleToLongBits(number));
+    field(Type.DOUBLE).writeLittleEndianLong(Double.doubleToLongBits(number));
     if (file != null) {
       file.add(number);
     }
@@ -101,9 +100,9 @@ public final class RowEncoder implements Output.Lines {
   @Override
   public Output.Lines add(byte[] utf8, int offset, int length) {
     Objects.checkFromIndexSize(offset, length, utf8.length);
-    ByteOutput out = field(Type.TEXT);
+    ByteSink out = field(Type.TEXT);
     if (fields > 1) {
-      out.writeLength(length);
+      out.writeVarint(length);
     }
     out.write(utf8, offset, length);
     if (file != null) {
@@ -157,7 +156,7 @@ public final class RowEncoder implements Output.Lines {
   }
 
   /** Returns where the next field goes. */
-  private ByteOutput field(Type type) {
+  private ByteSink field(Type type) {
     checkThread.run();
     if (rows == 0) {
       columns.add(type);
@@ -171,9 +170,9 @@ public final class RowEncoder implements Output.Lines {
     try {
       collector.add(columns, chunk);
       chunk.clear();
-    } catch (IOException e) {
+    } catch (LocalFile.DiskException e) {
       // Placed, so that it counts as a fault of storage and not as a bug in the kernel.
-      throw remember(new Failure.At("keeping rows to publish", new UncheckedIOException(e)));
+      throw remember(new Failure.At("keeping rows to publish", e));
     } catch (BadInputException e) {
       throw remember(e);
     }

@@ -4,11 +4,11 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
+import tessera.api.encoding.ByteSink;
 import tessera.core.checkpoint.Manifest;
 import tessera.core.spi.FileStore;
 import tessera.protocol.encoding.Bytes;
 import tessera.protocol.rows.ByteInput;
-import tessera.protocol.rows.ByteOutput;
 import tessera.protocol.rows.EncodedRow;
 
 /**
@@ -34,7 +34,7 @@ final class SegmentFormat {
   /** Encodes rows that are in the order of their blocks, given how many each block has. */
   static byte[] encode(List<EncodedRow> rows, int[] rowsByBlock) {
     int indexBytes = rowsByBlock.length * ENTRY_BYTES + Integer.BYTES;
-    ByteOutput out = new ByteOutput();
+    ByteSink out = new ByteSink(64);
     out.write(new byte[indexBytes], 0, indexBytes);
     int next = 0;
     for (int block = 0; block < rowsByBlock.length; block++) {

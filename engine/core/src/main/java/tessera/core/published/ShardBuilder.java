@@ -4,13 +4,16 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tessera.api.Row;
+import tessera.api.encoding.ByteSink;
+import tessera.core.input.LocalFile;
 import tessera.core.step.TaskThreads;
 import tessera.protocol.TableInfo;
 import tessera.protocol.rows.ByteInput;
-import tessera.protocol.rows.ByteOutput;
 import tessera.protocol.rows.EncodedRow;
 import tessera.protocol.rows.TableLayout;
 import tessera.protocol.rows.TopRows;
@@ -29,15 +32,15 @@ final class ShardBuilder {
 
   /** The encoded segments in order, and then that of the greatest rows. */
   record Built(
-      SpillStore store,
-      List<SpillStore.Chunk> segments,
+      LocalFile store,
+      List<LocalFile.Block<byte[]>> segments,
       TableInfo.Shard shard,
       int maxValueBytes) {}
 
   /** Guarded by its own lock while rows arrive. */
   private static final class Bucket {
-    final ByteOutput tail = new ByteOutput();
-    final List<SpillStore.Chunk> chunks = new ArrayList<>();
+    final ByteSink tail = new ByteSink(0);
+    final List<LocalFile.Block<byte[]>> chunks = new ArrayList<>();
     long rows;
     long bytes;
     int maxRowBytes = 1;
@@ -47,11 +50,11 @@ final class ShardBuilder {
   private final List<Row.Type> columns;
   private final int shards;
   private final int segmentBytes;
-  private final SpillStore unsorted;
-  private final SpillStore sorted;
+  private final LocalFile unsorted;
+  private final LocalFile sorted;
   private final List<Bucket> buckets = Stream.generate(Bucket::new).limit(BUCKETS).toList();
 
-  ShardBuilder(List<Row.Type> columns, int shards, int segmentBytes, Supplier<SpillStore> stores) {
+  ShardBuilder(List<Row.Type> columns, int shards, int segmentBytes, Supplier<LocalFile> stores) {
     this.columns = columns;
     this.shards = shards;
     this.segmentBytes = segmentBytes;
@@ -60,7 +63,7 @@ final class ShardBuilder {
   }
 
   /** Takes rows of this shard. Called on several threads at once. */
-  void add(ByteInput rows) throws IOException {
+  void add(ByteInput rows) {
     while (rows.hasRemaining()) {
       EncodedRow row = new EncodedRow(columns, rows);
       Bucket bucket = buckets.get(TableLayout.partOf(positionOf(row), BUCKETS));
@@ -71,7 +74,7 @@ final class ShardBuilder {
         bucket.maxRowBytes = Math.max(bucket.maxRowBytes, row.encodedBytes());
         bucket.maxValueBytes = Math.max(bucket.maxValueBytes, row.valueBytes());
         if (bucket.tail.length() >= BUCKET_CHUNK_BYTES) {
-          bucket.chunks.add(unsorted.add(bucket.tail.array(), bucket.tail.length()));
+          bucket.chunks.add(unsorted.append(bucket.tail.array(), 0, bucket.tail.length()));
           bucket.tail.clear();
         }
       }
@@ -90,13 +93,13 @@ final class ShardBuilder {
     int maxRowBytes = buckets.stream().mapToInt(bucket -> bucket.maxRowBytes).max().orElseThrow();
     int topCount = Math.clamp(segmentBytes / maxRowBytes, 1, TOP_ROWS);
     TopRows top = new TopRows(topCount);
-    SpillStore.Chunk[] chunks = new SpillStore.Chunk[segments + 1];
+    Map<Integer, LocalFile.Block<byte[]>> chunks = new ConcurrentSkipListMap<>();
     threads.forEach(
         segments,
         (_, segment) -> {
           int[] rowsByBlock = new int[shard.blocks()];
           List<EncodedRow> rows = sortedRows(segment, segments, rowsByBlock);
-          chunks[segment] = store(rows, rowsByBlock);
+          chunks.put(segment, store(rows, rowsByBlock));
           TopRows own = new TopRows(topCount);
           rows.forEach(own::offer);
           synchronized (top) {
@@ -104,19 +107,18 @@ final class ShardBuilder {
           }
         });
     unsorted.close();
-    chunks[shard.topSegment()] = store(top.rows(), new int[] {top.rows().size()});
+    chunks.put(shard.topSegment(), store(top.rows(), new int[] {top.rows().size()}));
     int maxValueBytes = buckets.stream().mapToInt(each -> each.maxValueBytes).max().orElseThrow();
-    return new Built(sorted, List.of(chunks), shard, maxValueBytes);
+    return new Built(sorted, List.copyOf(chunks.values()), shard, maxValueBytes);
   }
 
-  private SpillStore.Chunk store(List<EncodedRow> rows, int[] rowsByBlock) throws IOException {
+  private LocalFile.Block<byte[]> store(List<EncodedRow> rows, int[] rowsByBlock) {
     byte[] encoded = SegmentFormat.encode(rows, rowsByBlock);
-    return sorted.add(encoded, encoded.length);
+    return sorted.adopt(encoded);
   }
 
   /** A segment's rows by block and then by hash. Also counts the rows of each block. */
-  private List<EncodedRow> sortedRows(int segment, int segments, int[] rowsByBlock)
-      throws IOException {
+  private List<EncodedRow> sortedRows(int segment, int segments, int[] rowsByBlock) {
     List<EncodedRow> rows = rowsOf(segment, segments);
     // Rows are sorted as longs: by 20 bits for the block, 20 more of the hash, and their index.
     long[] keys = new long[rows.size()];
@@ -152,7 +154,7 @@ final class ShardBuilder {
     }
   }
 
-  private List<EncodedRow> rowsOf(int segment, int segments) throws IOException {
+  private List<EncodedRow> rowsOf(int segment, int segments) {
     int first = TableLayout.partOf(TableLayout.startOf(segment, segments), BUCKETS);
     int last = TableLayout.partOf(TableLayout.startOf(segment + 1, segments) - 1, BUCKETS);
     List<EncodedRow> rows = new ArrayList<>();
@@ -163,7 +165,7 @@ final class ShardBuilder {
         EncodedRow.forEach(
             columns,
             chunk < bucket.chunks.size()
-                ? unsorted.read(bucket.chunks.get(chunk))
+                ? bucket.chunks.get(chunk).read(new byte[0])
                 : bucket.tail.toArray(),
             row -> {
               if (!shared) {

@@ -2,7 +2,6 @@ package tessera.core.published;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,7 +9,9 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tessera.api.Row;
+import tessera.api.encoding.ByteSink;
 import tessera.core.checkpoint.CheckpointParticipant;
+import tessera.core.input.LocalFile;
 import tessera.core.shuffle.EpochContext;
 import tessera.core.step.Snapshot;
 import tessera.core.step.Step;
@@ -20,7 +21,6 @@ import tessera.protocol.EpochMessage.CheckpointFileReport;
 import tessera.protocol.TableInfo;
 import tessera.protocol.Wire;
 import tessera.protocol.rows.ByteInput;
-import tessera.protocol.rows.ByteOutput;
 import tessera.protocol.rows.EncodedRow;
 import tessera.protocol.rows.TableLayout;
 
@@ -53,8 +53,8 @@ public final class WriteStep implements Step {
   private final EpochContext context;
   private final CheckpointParticipant checkpoints;
   private final Command command;
-  private final SpillStore collected;
-  private final List<SpillStore.Chunk> chunks;
+  private final LocalFile collected;
+  private final List<LocalFile.Block<byte[]>> chunks;
   private final ShardBuilder builder;
   private final int shards;
 
@@ -62,9 +62,9 @@ public final class WriteStep implements Step {
       EpochContext context,
       CheckpointParticipant checkpoints,
       Command command,
-      SpillStore collected,
-      List<SpillStore.Chunk> chunks,
-      Supplier<SpillStore> stores) {
+      LocalFile collected,
+      List<LocalFile.Block<byte[]>> chunks,
+      Supplier<LocalFile> stores) {
     this.context = context;
     this.checkpoints = checkpoints;
     this.command = command;
@@ -82,19 +82,19 @@ public final class WriteStep implements Step {
   @Override
   public void send(TaskThreads threads) throws IOException {
     threads.forEach(
-        chunks.size(), (thread, item) -> route(collected.read(chunks.get(item)), thread));
+        chunks.size(), (thread, item) -> route(chunks.get(item).read(new byte[0]), thread));
     collected.close();
   }
 
   private void route(byte[] rows, TaskThread thread) {
-    ByteOutput[] byShard = new ByteOutput[shards];
+    ByteSink[] byShard = new ByteSink[shards];
     EncodedRow.forEach(
         command.columns,
         rows,
         row -> {
           int shard = TableLayout.partOf(row.hash(), shards);
           if (byShard[shard] == null) {
-            byShard[shard] = new ByteOutput();
+            byShard[shard] = new ByteSink(64);
           } else if (byShard[shard].length() + row.encodedBytes() > TaskThread.MAX_MESSAGE_BYTES) {
             send(byShard[shard], shard, thread);
           }
@@ -107,7 +107,7 @@ public final class WriteStep implements Step {
     }
   }
 
-  private static void send(ByteOutput rows, int shard, TaskThread thread) {
+  private static void send(ByteSink rows, int shard, TaskThread thread) {
     thread.message(shard, rows.length()).put(rows.array(), 0, rows.length());
     thread.send();
     rows.clear();
@@ -116,21 +116,15 @@ public final class WriteStep implements Step {
   @Override
   public void receive(ByteBuffer message) {
     int offset = message.arrayOffset();
-    try {
-      builder.add(
-          new ByteInput(message.array(), offset + message.position(), offset + message.limit()));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    builder.add(
+        new ByteInput(message.array(), offset + message.position(), offset + message.limit()));
   }
 
   @Override
   public byte[] finish(TaskThreads threads) throws IOException {
     ShardBuilder.Built built = builder.build(threads);
     List<Snapshot> segments = new ArrayList<>();
-    built
-        .segments()
-        .forEach(chunk -> segments.add(new Segment(context.self(), built.store(), chunk)));
+    built.segments().forEach(chunk -> segments.add(new Segment(context.self(), chunk)));
     CheckpointFileReport checkpointFile = checkpoints.writeOnWorkers(command.dataset, segments);
     built.store().close();
     Written written = new Written(checkpointFile, built.shard(), built.maxValueBytes());
@@ -147,11 +141,10 @@ public final class WriteStep implements Step {
   }
 
   /** In the manifest, a shard is a partition whose chain is its segments. */
-  private record Segment(int partition, SpillStore store, SpillStore.Chunk chunk)
-      implements Snapshot {
+  private record Segment(int partition, LocalFile.Block<byte[]> chunk) implements Snapshot {
     @Override
     public void writeTo(OutputStream out) throws IOException {
-      out.write(store.read(chunk));
+      out.write(chunk.read(new byte[0]));
     }
 
     @Override

@@ -3,6 +3,7 @@ package tessera.core.spi;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import tessera.api.Row;
 
 /** Writes results as typed columns, as Parquet does. Methods block. */
 public interface ColumnFormat {
@@ -11,19 +12,10 @@ public interface ColumnFormat {
    *
    * @param names one for each column, or none for the usual names
    */
-  Encoder begin(OutputStream file, List<ColumnType> columns, List<String> names) throws IOException;
+  Encoder begin(OutputStream file, List<Row.Type> columns, List<String> names) throws IOException;
 
-  default Encoder begin(OutputStream file, List<ColumnType> columns) throws IOException {
+  default Encoder begin(OutputStream file, List<Row.Type> columns) throws IOException {
     return begin(file, columns, List.of());
-  }
-
-  enum ColumnType {
-    SIGNED,
-    UNSIGNED,
-    INT32,
-    UNSIGNED_INT32,
-    DOUBLE,
-    TEXT
   }
 
   /** One file being written. */

@@ -11,6 +11,9 @@ public interface LocalDisk {
 
   long freeBytes();
 
+  /** The directory, for messages. */
+  String location();
+
   /** An open file. Interrupting a thread that uses it neither closes it nor fails the call. */
   interface File extends Closeable {
     /** Writes all that remains in the buffer. */

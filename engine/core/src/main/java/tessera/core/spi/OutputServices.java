@@ -2,7 +2,6 @@ package tessera.core.spi;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.channels.SeekableByteChannel;
 import tessera.api.Output;
 
 /** What writing a job's output needs besides a {@link FileStore}. Methods block. */
@@ -11,7 +10,4 @@ public interface OutputServices {
 
   /** Compresses into a file. Closing the result finishes the data, and leaves the file open. */
   OutputStream compress(Output.Compression compression, OutputStream file) throws IOException;
-
-  /** An empty file on this machine, which is gone once it is closed or the process ends. */
-  SeekableByteChannel temporaryFile() throws IOException;
 }

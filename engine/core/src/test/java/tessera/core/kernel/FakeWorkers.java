@@ -102,7 +102,7 @@ final class FakeWorkers {
                   placement,
                   worker,
                   Collections.nCopies(job.allInputs().size(), new Thirds())),
-              new Parts(files, format, Output.Compression.NONE, files, written)));
+              new Parts(files, format, Output.Compression.NONE, files, files.disk, written)));
     }
   }
 

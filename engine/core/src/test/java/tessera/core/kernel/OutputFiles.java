@@ -1,25 +1,18 @@
 package tessera.core.kernel;
 
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
-import java.nio.ByteBuffer;
-import java.nio.channels.SeekableByteChannel;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import tessera.api.Output;
+import tessera.core.input.MemoryDisk;
 import tessera.core.spi.ColumnFormat;
 import tessera.core.spi.FileStore;
+import tessera.core.spi.LocalDisk;
 import tessera.core.spi.OutputServices;
 
 /** A store that can only be written to, and keeps what is committed. */
@@ -31,6 +24,16 @@ final class OutputFiles implements FileStore, OutputServices {
   /** How many writes to temporary files succeed before their disk is full. */
   int temporaryWritesLeft = Integer.MAX_VALUE;
 
+  final LocalDisk disk =
+      new MemoryDisk() {
+        @Override
+        protected void beforeWrite() throws IOException {
+          if (temporaryWritesLeft-- <= 0) {
+            throw new IOException("no space left");
+          }
+        }
+      };
+
   @Override
   public ColumnFormat parquet() {
     return (_, _, _) -> {
@@ -41,23 +44,6 @@ final class OutputFiles implements FileStore, OutputServices {
   @Override
   public OutputStream compress(Output.Compression compression, OutputStream file) {
     return file;
-  }
-
-  @Override
-  public SeekableByteChannel temporaryFile() throws IOException {
-    SeekableByteChannel file =
-        Files.newByteChannel(Files.createTempFile("held", ""), READ, WRITE, DELETE_ON_CLOSE);
-    InvocationHandler filling =
-        (_, method, arguments) -> {
-          if (method.getName().equals("write") && temporaryWritesLeft-- <= 0) {
-            ((ByteBuffer) arguments[0]).get();
-            throw new IOException("no space left");
-          }
-          return method.invoke(file, arguments);
-        };
-    return (SeekableByteChannel)
-        Proxy.newProxyInstance(
-            getClass().getClassLoader(), new Class<?>[] {SeekableByteChannel.class}, filling);
   }
 
   @Override

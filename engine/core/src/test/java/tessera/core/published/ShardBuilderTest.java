@@ -3,33 +3,24 @@ package tessera.core.published;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.channels.SeekableByteChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tessera.api.Output;
 import tessera.api.Row;
-import tessera.core.spi.ColumnFormat;
+import tessera.api.encoding.ByteSink;
+import tessera.core.input.LocalFiles;
+import tessera.core.input.MemoryDisk;
 import tessera.core.spi.FileStore;
-import tessera.core.spi.OutputServices;
 import tessera.core.step.TaskThreads;
 import tessera.protocol.rows.ByteInput;
-import tessera.protocol.rows.ByteOutput;
 import tessera.protocol.rows.EncodedRow;
 import tessera.protocol.rows.TableLayout;
 
 class ShardBuilderTest {
   private static final List<Row.Type> COLUMNS = List.of(Row.Type.INT64, Row.Type.INT64);
-
-  @TempDir Path work;
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 7, 600, 65_536})
@@ -50,7 +41,7 @@ class ShardBuilderTest {
 
     long found = 0;
     for (int segment = 0; segment < built.shard().segments(); segment++) {
-      FileStore.Reader file = readerOf(built.store().read(built.segments().get(segment)));
+      FileStore.Reader file = readerOf(built.segments().get(segment).read(new byte[0]));
       for (int block = 0; block < built.shard().blocks(); block++) {
         for (EncodedRow row : rowsOf(file, block)) {
           long position = TableLayout.within(row.hash(), built.shard().segments());
@@ -70,7 +61,7 @@ class ShardBuilderTest {
   @Test
   void damageToAnyByteOfASegmentIsNoticedOrHarmless() throws IOException {
     ShardBuilder.Built built = build(6, 1 << 20);
-    byte[] sound = built.store().read(built.segments().getFirst());
+    byte[] sound = built.segments().getFirst().read(new byte[0]);
     built.store().close();
 
     for (int at = 0; at < sound.length; at++) {
@@ -93,12 +84,12 @@ class ShardBuilderTest {
   private ShardBuilder.Built build(int count, int segmentBytes) throws IOException {
     ShardBuilder builder =
         new ShardBuilder(
-            COLUMNS, 1, segmentBytes, () -> new SpillStore(new TemporaryFiles(), 50_000));
-    ByteOutput rows = new ByteOutput();
+            COLUMNS, 1, segmentBytes, () -> new LocalFiles(new MemoryDisk()).create(50_000));
+    ByteSink rows = new ByteSink(64);
     for (long key = 0; key < count; key++) {
       for (long field : new long[] {key, -key}) {
-        rows.writeLength(Long.BYTES);
-        rows.writeLong(field);
+        rows.writeVarint(Long.BYTES);
+        rows.writeLittleEndianLong(field);
       }
     }
     builder.add(new ByteInput(rows.toArray()));
@@ -136,25 +127,5 @@ class ShardBuilderTest {
       @Override
       public void close() {}
     };
-  }
-
-  private final class TemporaryFiles implements OutputServices {
-    @Override
-    public SeekableByteChannel temporaryFile() throws IOException {
-      return Files.newByteChannel(
-          Files.createTempFile(work, "rows", ""),
-          StandardOpenOption.READ,
-          StandardOpenOption.WRITE);
-    }
-
-    @Override
-    public ColumnFormat parquet() {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public OutputStream compress(Output.Compression compression, OutputStream file) {
-      throw new UnsupportedOperationException();
-    }
   }
 }

@@ -1,12 +1,14 @@
 package tessera.formats.hdfs;
 
-import java.io.EOFException;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import tessera.formats.local.TemporaryFiles;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import tessera.core.input.LocalFile;
+import tessera.core.input.LocalFiles;
+import tessera.core.spi.LocalDisk;
+import tessera.formats.local.UnlinkedFiles;
 
 /**
  * A copy of the chunks that were sent, in a nameless temporary file, so that they can be sent
@@ -15,8 +17,10 @@ import tessera.formats.local.TemporaryFiles;
 final class Spool implements AutoCloseable {
   private static final long MOST_BYTES = 256 << 20;
 
-  private @Nullable FileChannel file;
-  private int chunks;
+  private static final LocalDisk DISK = new UnlinkedFiles(temporaryDirectory());
+
+  private final LocalFile file = new LocalFiles(DISK).create();
+  private final List<LocalFile.Block<byte[]>> chunks = new ArrayList<>();
   private boolean whole = true;
 
   /** Whether it still has every chunk. */
@@ -25,46 +29,46 @@ final class Spool implements AutoCloseable {
   }
 
   int chunks() {
-    return chunks;
+    return chunks.size();
   }
 
   /** Adds a chunk as long as every other. */
   void add(byte[] chunk) {
-    if (!whole || (chunks + 1L) * chunk.length > MOST_BYTES) {
+    if (!whole || file.bytes() + chunk.length > MOST_BYTES) {
       close();
       return;
     }
     try {
-      if (file == null) {
-        file = TemporaryFiles.open();
-      }
-      for (ByteBuffer rest = ByteBuffer.wrap(chunk); rest.hasRemaining(); ) {
-        file.write(rest);
-      }
-      chunks++;
-    } catch (IOException _) {
+      chunks.add(file.append(chunk, 0, chunk.length));
+    } catch (LocalFile.DiskException _) {
       close();
     }
   }
 
   void read(int index, byte[] chunk) throws IOException {
-    for (ByteBuffer rest = ByteBuffer.wrap(chunk); rest.hasRemaining(); ) {
-      if (Objects.requireNonNull(file).read(rest, (long) index * chunk.length + rest.position())
-          < 0) {
-        throw new EOFException();
-      }
+    try {
+      chunks.get(index).copyTo(chunk, 0);
+    } catch (LocalFile.DiskException e) {
+      throw new IOException(e.getMessage(), e);
     }
   }
 
   @Override
   public void close() {
     whole = false;
+    file.close();
+  }
+
+  /** Many systems keep {@code /tmp} in memory, and {@code /var/tmp} on a disk. */
+  private static Path temporaryDirectory() {
+    Path usual = Path.of(System.getProperty("java.io.tmpdir"));
+    Path onDisk = Path.of("/var/tmp");
     try {
-      if (file != null) {
-        file.close();
-      }
+      boolean inMemory =
+          usual.equals(Path.of("/tmp")) && Files.getFileStore(usual).type().equals("tmpfs");
+      return inMemory && Files.isWritable(onDisk) ? onDisk : usual;
     } catch (IOException _) {
-      // Nothing in it is needed any more.
+      return usual;
     }
   }
 }

@@ -45,6 +45,11 @@ public record UnlinkedFiles(Path directory) implements LocalDisk {
     return directory.toFile().getUsableSpace();
   }
 
+  @Override
+  public String location() {
+    return directory.toString();
+  }
+
   private record OpenFile(AsynchronousFileChannel channel) implements File {
     @Override
     public void write(long position, ByteBuffer from) throws IOException {

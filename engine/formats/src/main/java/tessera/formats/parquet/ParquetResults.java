@@ -19,6 +19,7 @@ import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.parquet.schema.Types;
 import org.jspecify.annotations.Nullable;
+import tessera.api.Row;
 import tessera.core.spi.ColumnFormat;
 
 /**
@@ -29,14 +30,14 @@ public final class ParquetResults implements ColumnFormat {
   /** Each thread that writes holds one in memory. */
   private static final long ROW_GROUP_BYTES = 32 << 20;
 
-  private record Row(long[] numbers, byte[][] texts) {}
+  private record Line(long[] numbers, byte[][] texts) {}
 
   @Override
-  public Encoder begin(OutputStream file, List<ColumnType> columns, List<String> names)
+  public Encoder begin(OutputStream file, List<Row.Type> columns, List<String> names)
       throws IOException {
     MessageType schema = schema(columns, names);
     OutputStreamFile part = new OutputStreamFile(file);
-    ParquetWriter<Row> writer =
+    ParquetWriter<Line> writer =
         new Builder(part, new RowWriter(columns, schema))
             .withConf(new PlainParquetConfiguration())
             .withCompressionCodec(CompressionCodecName.SNAPPY)
@@ -46,7 +47,7 @@ public final class ParquetResults implements ColumnFormat {
     return new Encoder() {
       @Override
       public void add(long[] numbers, byte[][] texts) throws IOException {
-        writer.write(new Row(numbers, texts));
+        writer.write(new Line(numbers, texts));
       }
 
       @Override
@@ -56,17 +57,17 @@ public final class ParquetResults implements ColumnFormat {
     };
   }
 
-  private static MessageType schema(List<ColumnType> columns, List<String> names) {
+  private static MessageType schema(List<Row.Type> columns, List<String> names) {
     Types.MessageTypeBuilder schema = Types.buildMessage();
     for (int column = 0; column < columns.size(); column++) {
       var field =
           switch (columns.get(column)) {
-            case SIGNED -> Types.required(PrimitiveTypeName.INT64);
-            case UNSIGNED ->
+            case INT64 -> Types.required(PrimitiveTypeName.INT64);
+            case UINT64 ->
                 Types.required(PrimitiveTypeName.INT64)
                     .as(LogicalTypeAnnotation.intType(64, false));
             case INT32 -> Types.required(PrimitiveTypeName.INT32);
-            case UNSIGNED_INT32 ->
+            case UINT32 ->
                 Types.required(PrimitiveTypeName.INT32)
                     .as(LogicalTypeAnnotation.intType(32, false));
             case DOUBLE -> Types.required(PrimitiveTypeName.DOUBLE);
@@ -79,12 +80,12 @@ public final class ParquetResults implements ColumnFormat {
     return schema.named("results");
   }
 
-  private static final class RowWriter extends WriteSupport<Row> {
-    private final List<ColumnType> columns;
+  private static final class RowWriter extends WriteSupport<Line> {
+    private final List<Row.Type> columns;
     private final MessageType schema;
     private @Nullable RecordConsumer consumer;
 
-    RowWriter(List<ColumnType> columns, MessageType schema) {
+    RowWriter(List<Row.Type> columns, MessageType schema) {
       this.columns = columns;
       this.schema = schema;
     }
@@ -106,14 +107,14 @@ public final class ParquetResults implements ColumnFormat {
     }
 
     @Override
-    public void write(Row row) {
+    public void write(Line row) {
       RecordConsumer out = Objects.requireNonNull(consumer);
       out.startMessage();
       for (int column = 0; column < columns.size(); column++) {
         out.startField(schema.getFieldName(column), column);
         switch (columns.get(column)) {
-          case SIGNED, UNSIGNED -> out.addLong(row.numbers()[column]);
-          case INT32, UNSIGNED_INT32 -> out.addInteger((int) row.numbers()[column]);
+          case INT64, UINT64 -> out.addLong(row.numbers()[column]);
+          case INT32, UINT32 -> out.addInteger((int) row.numbers()[column]);
           case DOUBLE -> out.addDouble(Double.longBitsToDouble(row.numbers()[column]));
           case TEXT -> out.addBinary(Binary.fromConstantByteArray(row.texts()[column]));
         }
@@ -123,7 +124,7 @@ public final class ParquetResults implements ColumnFormat {
     }
   }
 
-  private static final class Builder extends ParquetWriter.Builder<Row, Builder> {
+  private static final class Builder extends ParquetWriter.Builder<Line, Builder> {
     private final RowWriter rows;
 
     Builder(OutputFile file, RowWriter rows) {
@@ -138,12 +139,12 @@ public final class ParquetResults implements ColumnFormat {
 
     @Override
     @SuppressWarnings("deprecation") // Deprecated, but abstract.
-    protected WriteSupport<Row> getWriteSupport(Configuration settings) {
+    protected WriteSupport<Line> getWriteSupport(Configuration settings) {
       return rows;
     }
 
     @Override
-    protected WriteSupport<Row> getWriteSupport(ParquetConfiguration settings) {
+    protected WriteSupport<Line> getWriteSupport(ParquetConfiguration settings) {
       return rows;
     }
   }

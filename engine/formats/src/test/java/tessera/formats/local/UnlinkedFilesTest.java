@@ -71,7 +71,7 @@ class UnlinkedFilesTest {
 
   @Test
   void writingStopsBeforeTheDiskIsFull() throws IOException {
-    LocalDisk disk = new OneFile(new UnlinkedFiles(directory).create(), 100 << 20);
+    LocalDisk disk = new OneFile(new UnlinkedFiles(directory).create(), 100 << 20, "");
     try (LocalFiles files = new LocalFiles(disk)) {
       LocalFile file = files.create();
       byte[] block = new byte[1 << 20];
@@ -82,12 +82,13 @@ class UnlinkedFilesTest {
     }
   }
 
-  private record OneFile(LocalDisk.File create, long freeBytes) implements LocalDisk {}
+  private record OneFile(LocalDisk.File create, long freeBytes, String location)
+      implements LocalDisk {}
 
   @Test
   void aDamagedBlockIsRefusedAndRemembered() throws IOException {
     LocalDisk.File onDisk = new UnlinkedFiles(directory).create();
-    try (LocalFiles files = new LocalFiles(new OneFile(onDisk, Long.MAX_VALUE))) {
+    try (LocalFiles files = new LocalFiles(new OneFile(onDisk, Long.MAX_VALUE, ""))) {
       LocalFile.Block<byte[]> block = files.create().append(new byte[100], 0, 100);
       onDisk.write(50, ByteBuffer.wrap(new byte[] {1}));
 

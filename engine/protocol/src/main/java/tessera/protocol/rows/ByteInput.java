@@ -1,58 +1,56 @@
 package tessera.protocol.rows;
 
+import java.io.IOException;
+import tessera.api.encoding.ByteSource;
+import tessera.api.encoding.Varints;
 import tessera.protocol.WireException;
 import tessera.protocol.encoding.Bytes;
 
-/** Reads what a {@link ByteOutput} wrote, or throws {@link WireException}. */
+/** Reads encoded rows and keys, or throws {@link WireException}. */
 public final class ByteInput {
-  private final byte[] bytes;
+  private final ByteSource source;
   private final int end;
-  private int position;
 
   public ByteInput(byte[] bytes) {
     this(bytes, 0, bytes.length);
   }
 
   public ByteInput(byte[] bytes, int from, int to) {
-    this.bytes = bytes;
-    position = from;
+    source = new ByteSource(bytes, from, to - from);
     end = to;
   }
 
   public byte[] array() {
-    return bytes;
+    return source.array();
   }
 
   public int position() {
-    return position;
+    return end - source.available();
   }
 
   public boolean hasRemaining() {
-    return position < end;
+    return source.available() > 0;
   }
 
+  /** Little-endian. */
   public long readLong() {
-    return Bytes.getLong(bytes, skip(Long.BYTES));
+    return Bytes.getLong(array(), skip(Long.BYTES));
   }
 
   public int readLength() {
-    int length = 0;
-    for (int shift = 0; shift < 28; shift += 7) {
-      byte next = bytes[skip(1)];
-      length |= (next & 0x7f) << shift;
-      if (next >= 0) {
-        return length;
-      }
+    try {
+      return Varints.readLength(source);
+    } catch (IOException e) {
+      throw new WireException("a length is malformed or cut short");
     }
-    throw new WireException("a length is malformed");
   }
 
   /** Returns where the skipped bytes start. */
   public int skip(int count) {
-    if (count > end - position) {
+    int start = position();
+    if (source.skipBytes(count) != count) {
       throw new WireException("a row or key was cut short");
     }
-    position += count;
-    return position - count;
+    return start;
   }
 }

@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tessera.api.Output;
 import tessera.api.Row;
+import tessera.api.encoding.ByteSink;
 import tessera.protocol.encoding.Bytes;
 import tessera.protocol.encoding.Decimal;
 
@@ -78,7 +79,7 @@ public final class EncodedRow implements Row {
     return end - valueAt;
   }
 
-  public void appendTo(ByteOutput out) {
+  public void appendTo(ByteSink out) {
     out.write(bytes, start, end - start);
   }
 

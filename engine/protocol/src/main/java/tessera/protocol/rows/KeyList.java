@@ -9,13 +9,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import tessera.api.Row;
+import tessera.api.encoding.ByteSink;
 import tessera.protocol.Request;
 import tessera.protocol.TableInfo;
 
 /** As many of a caller's keys as fit in one lookup, encoded for one version of a table. */
 public final class KeyList {
   private final TableInfo table;
-  private final ByteOutput encoded = new ByteOutput();
+  private final ByteSink encoded = new ByteSink(64);
 
   /** Keys that the table cannot have, such as text where it has numbers, are not sent. */
   private final BitSet sent = new BitSet();
@@ -68,7 +69,7 @@ public final class KeyList {
   public List<Optional<Row>> rows(byte[] reply) {
     ByteInput keys = new ByteInput(encoded.array(), 0, encoded.length());
     ByteInput values = new ByteInput(reply);
-    ByteOutput row = new ByteOutput();
+    ByteSink row = new ByteSink(64);
     List<Optional<Row>> rows = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {
       int keyStart = keys.position();
@@ -113,8 +114,8 @@ public final class KeyList {
                 table.columns().get(0),
                 key instanceof byte[] bytes ? new String(bytes, ISO_8859_1) : key.toString());
     if (number.isPresent()) {
-      encoded.writeLength(Long.BYTES);
-      encoded.writeLong(number.getAsLong());
+      encoded.writeVarint(Long.BYTES);
+      encoded.writeLittleEndianLong(number.getAsLong());
     }
     return number.isPresent();
   }

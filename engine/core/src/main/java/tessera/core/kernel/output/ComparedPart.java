@@ -9,9 +9,10 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Output;
 import tessera.api.Partitioner;
+import tessera.core.input.LocalFile;
 import tessera.core.kernel.output.WrittenParts.Fingerprint;
 import tessera.core.kernel.view.KernelRun;
-import tessera.core.spi.OutputServices;
+import tessera.core.spi.LocalDisk;
 import tessera.protocol.encoding.Bytes;
 
 /**
@@ -38,12 +39,11 @@ public final class ComparedPart implements Output.Lines, Closeable {
   private long lineHash;
   private long lines;
 
-  ComparedPart(
-      PartFile file, KernelRun run, Optional<Fingerprint> earlier, OutputServices services) {
+  ComparedPart(PartFile file, KernelRun run, Optional<Fingerprint> earlier, LocalDisk disk) {
     this.file = file;
     this.run = run;
     this.earlier = earlier;
-    held = earlier.isPresent() ? new HeldFields(services) : null;
+    held = earlier.isPresent() ? new HeldFields(disk) : null;
   }
 
   Fingerprint fingerprint() {
@@ -165,7 +165,7 @@ public final class ComparedPart implements Output.Lines, Closeable {
     }
     try {
       return held.roomFor(1 + valueBytes).put(kind);
-    } catch (IOException _) {
+    } catch (LocalFile.DiskException _) {
       // With no room on this machine's disk, the part is simply written again.
       release();
       return null;
@@ -192,8 +192,8 @@ public final class ComparedPart implements Output.Lines, Closeable {
       if (fields != null) {
         fields.replay(this::write);
       }
-    } catch (IOException e) {
-      throw file.fail(e);
+    } catch (LocalFile.DiskException e) {
+      throw file.fail(new IOException(e.getMessage(), e));
     }
   }
 

@@ -1,15 +1,13 @@
 package tessera.core.kernel.output;
 
 import java.io.Closeable;
-import java.io.EOFException;
-import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.SeekableByteChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import tessera.core.spi.OutputServices;
+import tessera.core.input.LocalFile;
+import tessera.core.input.LocalFiles;
+import tessera.core.spi.LocalDisk;
 
 /**
  * Unformatted fields that may yet have to be written. They fill a small buffer, which spills to a
@@ -18,19 +16,20 @@ import tessera.core.spi.OutputServices;
 final class HeldFields implements Closeable {
   private static final int CHUNK_BYTES = 256 << 10;
 
-  private final OutputServices services;
-  private final List<Integer> spilledLengths = new ArrayList<>();
+  private final LocalFile file;
+  private final List<LocalFile.Block<byte[]>> spilled = new ArrayList<>();
   private ByteBuffer buffer = ByteBuffer.allocate(0);
-  private @Nullable SeekableByteChannel spilled;
 
-  HeldFields(OutputServices services) {
-    this.services = services;
+  HeldFields(LocalDisk disk) {
+    file = new LocalFiles(disk).create();
   }
 
   /** Where to put a field. If this throws, all earlier fields can still be replayed. */
-  ByteBuffer roomFor(int bytes) throws IOException {
+  ByteBuffer roomFor(int bytes) {
     if (buffer.remaining() < bytes) {
-      spill();
+      if (buffer.position() > 0) {
+        spilled.add(file.append(buffer.array(), 0, buffer.position()));
+      }
       buffer =
           buffer.capacity() >= bytes
               ? buffer.clear()
@@ -39,40 +38,15 @@ final class HeldFields implements Closeable {
     return buffer;
   }
 
-  private void spill() throws IOException {
-    if (buffer.position() == 0) {
-      return;
-    }
-    if (spilled == null) {
-      spilled = services.temporaryFile();
-    }
-    for (ByteBuffer rest = buffer.duplicate().flip(); rest.hasRemaining(); ) {
-      spilled.write(rest);
-    }
-    spilledLengths.add(buffer.position());
-  }
-
   /** Hands over every chunk, oldest first. */
-  void replay(Consumer<ByteBuffer> reader) throws IOException {
-    if (spilled != null) {
-      spilled.position(0);
-      ByteBuffer chunk = ByteBuffer.allocate(buffer.capacity());
-      for (int length : spilledLengths) {
-        for (chunk.clear().limit(length); chunk.hasRemaining(); ) {
-          if (spilled.read(chunk) < 0) {
-            throw new EOFException("a temporary file was cut short");
-          }
-        }
-        reader.accept(chunk.flip());
-      }
-    }
+  void replay(Consumer<ByteBuffer> reader) {
+    byte[] chunk = new byte[spilled.isEmpty() ? 0 : buffer.capacity()];
+    spilled.forEach(block -> reader.accept(ByteBuffer.wrap(block.read(chunk), 0, block.length())));
     reader.accept(buffer.flip());
   }
 
   @Override
-  public void close() throws IOException {
-    if (spilled != null) {
-      spilled.close();
-    }
+  public void close() {
+    file.close();
   }
 }

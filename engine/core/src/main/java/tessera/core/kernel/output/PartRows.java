@@ -6,8 +6,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tessera.api.Row;
 import tessera.core.spi.ColumnFormat;
-import tessera.core.spi.ColumnFormat.ColumnType;
 import tessera.core.spi.FileStore;
 
 /** A part in typed columns. Its first line decides what they are. */
@@ -16,7 +16,7 @@ final class PartRows extends PartFile {
 
   private final ColumnFormat format;
   private final List<String> names;
-  private final List<ColumnType> columns = new ArrayList<>();
+  private final List<Row.Type> columns = new ArrayList<>();
   private long[] numbers = {};
   private byte[][] texts = {};
   private int fields;
@@ -35,35 +35,35 @@ final class PartRows extends PartFile {
 
   @Override
   void add(long value) {
-    add(ColumnType.SIGNED, value, NO_TEXT);
+    add(Row.Type.INT64, value, NO_TEXT);
   }
 
   @Override
   void addUnsigned(long value) {
-    add(ColumnType.UNSIGNED, value, NO_TEXT);
+    add(Row.Type.UINT64, value, NO_TEXT);
   }
 
   @Override
   void addInt32(int value) {
-    add(ColumnType.INT32, value, NO_TEXT);
+    add(Row.Type.INT32, value, NO_TEXT);
   }
 
   @Override
   void addUnsignedInt32(int value) {
-    add(ColumnType.UNSIGNED_INT32, Integer.toUnsignedLong(value), NO_TEXT);
+    add(Row.Type.UINT32, Integer.toUnsignedLong(value), NO_TEXT);
   }
 
   @Override
   void add(double value) {
-    add(ColumnType.DOUBLE, Double.doubleToLongBits(value), NO_TEXT);
+    add(Row.Type.DOUBLE, Double.doubleToLongBits(value), NO_TEXT);
   }
 
   @Override
   void add(byte[] text, int offset, int length) {
-    add(ColumnType.TEXT, 0, Arrays.copyOfRange(text, offset, offset + length));
+    add(Row.Type.TEXT, 0, Arrays.copyOfRange(text, offset, offset + length));
   }
 
-  private void add(ColumnType type, long number, byte[] text) {
+  private void add(Row.Type type, long number, byte[] text) {
     if (rows == 0) {
       columns.add(type);
       numbers = Arrays.copyOf(numbers, columns.size());

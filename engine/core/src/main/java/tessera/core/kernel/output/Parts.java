@@ -7,6 +7,7 @@ import tessera.api.Output;
 import tessera.core.job.RoundCommand;
 import tessera.core.kernel.view.KernelRun;
 import tessera.core.spi.FileStore;
+import tessera.core.spi.LocalDisk;
 import tessera.core.spi.OutputServices;
 
 /** Makes a job's output files, in the format that its user chose. */
@@ -15,6 +16,7 @@ public record Parts(
     Output.Format format,
     Output.Compression compression,
     OutputServices services,
+    LocalDisk disk,
     WrittenParts written) {
   /** The kernel's part of a main output without declared columns. */
   public ComparedPart of(RoundCommand command, KernelRun run) {
@@ -26,7 +28,7 @@ public record Parts(
         fresh(command, number, columns),
         run,
         written.earlier(command, number).map(WrittenParts.Written::fingerprint),
-        services);
+        disk);
   }
 
   /**

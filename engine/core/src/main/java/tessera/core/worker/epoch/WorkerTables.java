@@ -161,7 +161,7 @@ final class WorkerTables {
       // again.
       environment.scheduler().releaseMemory();
     }
-    published = held.job().published().map(_ -> new RowCollector(context, environment.output()));
+    published = held.job().published().map(_ -> new RowCollector(context, environment.disk()));
     tableState =
         new RoundRunner(
             held.job(),
