@@ -63,13 +63,14 @@ public record Processes(
    * @param reserved whether the job has its memory here
    * @param ready the executor, once it can join an epoch
    * @param silent whether it is late with its reports to the worker
+   * @param failedToStart whether the last one ended before it was ready
    * @param exited the last one that ended without being told to
    */
   public record Report(
       long job,
       boolean reserved,
       Optional<EpochPlan.Executor> ready,
-      boolean silent,
+      boolean silent, boolean failedToStart,
       Optional<Exited> exited) {}
 
   /** How the executor with this {@link EpochPlan.Executor#id} ended. */

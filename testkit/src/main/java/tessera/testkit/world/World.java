@@ -100,6 +100,11 @@ public final class World implements AutoCloseable {
     steady = true;
   }
 
+  /** From a task: the machine that it runs on. */
+  public Machine currentMachine() {
+    return running().machine();
+  }
+
   SimulatedTask running() {
     if (running == null) {
       throw new IllegalStateException("only a task may wait or use files, and this is not one");

@@ -1,5 +1,12 @@
 package tessera.simulation;
 
+import tessera.testkit.cluster.SimulatedClient;
+import tessera.protocol.Status;
+import tessera.protocol.Request;
+import tessera.protocol.Reply;
+import tessera.api.Partition;
+import java.util.function.Predicate;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.testkit.world.EventQueue.SECOND;
 
@@ -40,7 +47,9 @@ class JobProcessesTest {
   @AutoClose private final World world = new World(new SeededRandom(1), Latencies.USUAL);
 
   private final Cluster cluster = new Cluster(world, ClusterShape.plain(3));
-  private int submissions;
+  private final SimulatedClient client = new SimulatedClient(cluster, "client", 2 * SECOND);
+private int submissions;
+private int minWorkers = 3;
 
   @ParameterizedTest
   @EnumSource(names = {"DRIVER", "EXECUTOR"})
@@ -57,40 +66,81 @@ class JobProcessesTest {
     assertThat(kinds(neighbour)).doesNotContain("fault", "recovery", "moved");
   }
 
+  /** The kernel of one partition ends its executor, wherever it runs. */
   @ParameterizedTest
-  @CsvSource({"EXITED, 1", "OUT_OF_MEMORY, 1", "CRASHED, 3", "KILLED, 6"})
-  void aJobFailsOnceItsExecutorHasEndedTooOftenInOneRound(Cause cause, int deaths) {
-    int[] ended = {0};
-    cluster.offer(
-        "doomed",
-        () ->
-            (tables, _) -> {
-              var die =
-                  tables.kernel(
-                      "die",
-                      partition -> {
-                        if (partition.index() == 0) {
-                          ended[0]++;
-                          child(Role.EXECUTOR, "doomed").end(new ProcessExit(cause, "ended"));
-                        }
-                      });
-              return controller -> controller.round(die);
-            });
-    Submission job = submit("doomed", JobSpec.DEFAULT_MEMORY);
+  @CsvSource({"EXITED, 1", "OUT_OF_MEMORY, 1", "FULL_HEAP, 2", "CRASHED, 2", "KILLED, 6"})
+  void aJobThatEndsItsExecutorEverywhereFails(Cause cause, int deaths) {
+    List<Machine> ended = new ArrayList<>();
+    Submission job = endingItsExecutor(cause, ended, partition -> partition.index() == 0);
 
     await(() -> job.state().stopped());
 
-    assertThat(ended[0]).isEqualTo(deaths);
+    assertThat(ended).hasSize(deaths);
     assertThat(job.failure().orElseThrow().message())
-        .startsWith("round 1, kernel die: the executor on worker-0 ended");
+        .startsWith("round 1, kernel die: the executor on " + cluster.nameOf(ended.getLast()) + " ended");
+    assertThat(job.failure().orElseThrow().kind() == Failure.Kind.MEMORY)
+        .isEqualTo(cause == Cause.OUT_OF_MEMORY || cause == Cause.FULL_HEAP);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CRASHED, 1", "FULL_HEAP, 1", "KILLED, 2"})
+  void aMachineWhoseExecutorsAlwaysEndIsLeftOutAndNamed(Cause cause, int deaths) {
+    Machine bad = cluster.workers().getFirst();
+    List<Machine> ended = new ArrayList<>();
+    Submission job = endingItsExecutor(cause, ended, _ -> world.currentMachine().equals(bad));
+
+    await(() -> job.state().stopped());
+
+    assertThat(job.state()).isEqualTo(JobState.DONE);
+    assertThat(ended).hasSize(deaths);
+    assertThat(status().jobs().getFirst().detail()).isEqualTo("worker-0 is left out: its executor ended");
+    running("next", JobSpec.DEFAULT_MEMORY);
+    assertThat(status().workers()).allMatch(worker -> worker.partitions() == 1);
+  }
+
+  @Test
+  void aJobWithNoOtherMachineFailsAtItsThirdCrash() {
+    cluster.workers().subList(1, 3).forEach(Machine::kill);
+    minWorkers = 1;
+    List<Machine> ended = new ArrayList<>();
+    Submission job = endingItsExecutor(Cause.CRASHED, ended, partition -> partition.index() == 0);
+
+    await(() -> job.state().stopped());
+
+    assertThat(job.state()).isEqualTo(JobState.FAILED);
+    assertThat(ended).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 2, cannot start", "true, 7, has not started"})
+  void aMachineWhoseExecutorsNeverStartDelaysAJobOnce(boolean hang, int seconds, String reason) {
+    breakExecutors(cluster.workers().get(1), hang);
+    cluster.offer("job", () -> JobProcessesTest::count);
+    Submission job = submit("job", JobSpec.DEFAULT_MEMORY);
+
+    assertThat(world.eventQueue().runUntil(() -> kinds(job).contains("round"), seconds * SECOND)).isTrue();
+    assertThat(status().workers().get(1).excluded()).startsWith("is left out of job: its executor " + reason);
+
+    child(Role.DRIVER, "job").kill();
+    assertThat(world.eventQueue().runUntil(() -> kinds(job).contains("recovery"), SECOND)).isTrue();
+  }
+
+  @Test
+  void aNewJobDoesNotWaitForEverForOneBusyWorker() {
+    running("first", JobSpec.DEFAULT_MEMORY);
+    child(Role.EXECUTOR, "first").setResidentBytes(4 * GIB);
+    world.eventQueue().runFor(SECOND);
+    minWorkers = 1;
+
+    running("second", 3 * GIB);
   }
 
   @Test
   void crashesWithProgressBetweenThemNeverFailAJob() {
     Submission job = running("lucky", JobSpec.DEFAULT_MEMORY);
     for (int crash = 0; crash < 8; crash++) {
-      child(crash % 2 == 0 ? Role.EXECUTOR : Role.DRIVER, "lucky")
-          .end(new ProcessExit(Cause.CRASHED, "crashed"));
+      Machine member = cluster.workers().get(lastMember());
+      (crash % 2 == 0 ? child(member, "lucky") : child(Role.DRIVER, "lucky")).end(new ProcessExit(Cause.CRASHED, "crashed"));
       world.eventQueue().runFor(2 * SECOND);
     }
     assertThat(job.state()).isEqualTo(JobState.RUNNING);
@@ -149,15 +199,28 @@ class JobProcessesTest {
   }
 
   @Test
-  void starvedDriverWithAFullHeapIsNotStartedAgain() {
+  void driverThatIsSilentWithAFullHeapGetsOneMoreAttempt() {
     Submission job = running("hoarder", JobSpec.DEFAULT_MEMORY);
-    SimulatedChild driver = child(Role.DRIVER, "hoarder");
-    driver.setResidentBytes(driver.heapBytes());
+    fillHeapOfDriver("hoarder");
+    await(() -> kinds(job).contains("fault"));
+    await(() -> cluster.controllers().getFirst().process().orElseThrow().children().stream().anyMatch(child -> child.job().equals("hoarder")));
+    fillHeapOfDriver("hoarder");
 
-    driver.collectGarbageForEver();
+    await(() -> job.state().stopped());
 
-    await(() -> job.state().stopped() || kinds(job).contains("fault"));
     assertThat(job.failure().map(Failure::kind)).contains(Failure.Kind.MEMORY);
+  }
+
+  @Test
+  void starvedExecutorWithAFullHeapDoesNotFailItsJob() {
+    Submission job = running("starved", JobSpec.DEFAULT_MEMORY);
+    SimulatedChild executor = child(Role.EXECUTOR, "starved");
+    executor.setResidentBytes(executor.heapBytes());
+    executor.collectGarbageForEver();
+
+    await(() -> kinds(job).contains("recovery"));
+
+    assertThat(last(job, "recovery").get("workers")).contains("2");
   }
 
   @Test
@@ -183,6 +246,56 @@ class JobProcessesTest {
     assertThat(kinds(running("job", JobSpec.DEFAULT_MEMORY))).doesNotContain("fault");
   }
 
+  private void fillHeapOfDriver(String job) {
+    SimulatedChild driver = child(Role.DRIVER, job);
+    driver.setResidentBytes(driver.heapBytes());
+    driver.collectGarbageForEver();
+  }
+
+  /** Ends or pauses each child of the worker before it has started. */
+  private void breakExecutors(Machine worker, boolean hang) {
+    for (SimulatedChild child : List.copyOf(worker.process().orElseThrow().children())) {
+      if (!hang) {
+        child.end(new ProcessExit(Cause.CRASHED, "could not be started"));
+      } else if (child.process().running()) {
+        child.process().pauseAlone();
+      }
+    }
+    world.eventQueue().after(SECOND / 100, () -> breakExecutors(worker, hang));
+  }
+
+  /** Submits a job of one round, and lists the machines on which that ends its executor. */
+  private Submission endingItsExecutor(Cause cause, List<Machine> ended, Predicate<Partition> where) {
+    cluster.offer(
+        "doomed",
+        () ->
+            (tables, _) -> {
+              var die =
+                  tables.kernel(
+                      "die",
+                      partition -> {
+                        if (where.test(partition)) {
+                          ended.add(world.currentMachine());
+                          child(world.currentMachine(), "doomed").end(new ProcessExit(cause, "ended"));
+                        }
+                      });
+              return controller -> controller.round(die);
+            });
+    return submit("doomed", JobSpec.DEFAULT_MEMORY);
+  }
+
+  private Status status() {
+    List<Reply> replies = new ArrayList<>();
+    client.ask(new Request.Describe(), replies::add);
+    await(() -> !replies.isEmpty());
+    return ((Reply.Described) replies.getFirst()).status();
+  }
+
+  /** The number of the last worker that has partitions. */
+  private int lastMember() {
+    return status().workers().stream().map(worker -> worker.partitions() > 0).toList().lastIndexOf(true);
+  }
+
   private Submission running(String name, long memoryBytes) {
     cluster.offer(name, () -> JobProcessesTest::count);
     Submission job = submit(name, memoryBytes);
@@ -193,7 +306,7 @@ class JobProcessesTest {
   private Submission submit(String name, long memoryBytes) {
     JobSpec spec =
         new JobSpec(
-            name, ++submissions, name, new byte[0], List.of(), "/", 3, 5, "", 3, memoryBytes);
+            name, ++submissions, name, new byte[0], List.of(), "/", minWorkers, 5, "", 3, memoryBytes);
     Submission submission = new Submission(cluster, spec);
     submission.submit();
     return submission;
@@ -201,7 +314,10 @@ class JobProcessesTest {
 
   /** The job's driver, or its executor on the first worker. */
   private SimulatedChild child(Role role, String job) {
-    Machine machine = (role == Role.DRIVER ? cluster.controllers() : cluster.workers()).getFirst();
+    return child((role == Role.DRIVER ? cluster.controllers() : cluster.workers()).getFirst(), job);
+  }
+
+  private static SimulatedChild child(Machine machine, String job) {
     return machine.process().orElseThrow().children().stream()
         .filter(child -> child.job().equals(job))
         .findFirst()

@@ -1,5 +1,6 @@
 package tessera.core.coordinator;
 
+import tessera.core.health.Retries;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +10,6 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tessera.core.coordinator.job.LeaderContext;
-import tessera.core.coordinator.job.RetryPolicy;
 import tessera.core.driver.DriverMessage;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.process.ProcessPool;
@@ -100,7 +100,7 @@ final class Admissions {
     private final Supplier<DriverMessage.Admit> request;
     private final Consumer<JobMetadata.Submitted> onAdmitted;
     private final Consumer<Failure> onRefused;
-    private final RetryPolicy retries = new RetryPolicy(false);
+    private final Retries retries = new Retries(false);
     private final long sinceNanos = cluster.environment().scheduler().nowNanos();
     private ProcessPool.Lease driver;
 
@@ -141,8 +141,8 @@ final class Admissions {
       if (retries.mayRetry(exit.cause(), 0)) {
         driver = startDriver();
       } else {
-        String description = RetryPolicy.describe("declare", "the driver", exit);
-        abort(JobState.FAILED, RetryPolicy.failure(description, exit));
+        String description = Retries.describe("declare", "the driver", exit);
+        abort(JobState.FAILED, Retries.failure(description, exit));
       }
     }
 

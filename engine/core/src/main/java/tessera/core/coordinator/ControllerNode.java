@@ -15,7 +15,6 @@ import tessera.core.coordinator.job.StorageCleanup;
 import tessera.core.driver.DriverMessage;
 import tessera.core.health.FailureDetector;
 import tessera.core.health.HealthLedger;
-import tessera.core.health.SlowMachines;
 import tessera.core.metadata.Term;
 import tessera.core.process.LogFile;
 import tessera.core.process.ProcessPool;
@@ -103,7 +102,7 @@ public final class ControllerNode {
     standBy();
     LOG.info("leading in term {}", metadata.term());
     Term term = new Term(metadata, settings.incarnation() + ++termsLed);
-    HealthLedger health = new HealthLedger(failureDetector);
+    HealthLedger health = new HealthLedger(failureDetector, clock);
     // Tests make the part size small, so that small segments are copied in parts too.
     int partBytes = Math.max(64, shuffleSettings.inFlightBytes());
     Store store = new Store(clock, failureDetector, health, term::nextStamp, partBytes);
@@ -115,7 +114,7 @@ public final class ControllerNode {
             drivers,
             failureDetector,
             health,
-            new SlowMachines(failureDetector),
+            
             new MemberRanks(),
             term,
             new StorageCleanup(environment, term),

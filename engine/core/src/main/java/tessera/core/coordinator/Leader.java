@@ -79,7 +79,7 @@ final class Leader {
     if (rollbackCheck.halt().isPresent()) {
       return;
     }
-    cluster.slowMachines().tick();
+    cluster.health().tick(cluster.environment().scheduler().nowNanos());
     cluster
         .catalog()
         .tick(version -> jobs.all().stream().anyMatch(job -> job.metadata().hasPinned(version)));

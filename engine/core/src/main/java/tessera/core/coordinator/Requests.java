@@ -163,7 +163,7 @@ final class Requests {
 
   private Optional<String> exclusionOf(Member worker) {
     if (!cluster.health().isDrained(worker)) {
-      return cluster.health().reason(worker);
+      return cluster.health().reason(worker).or(() -> jobs.underWay().flatMap(job -> job.exclusionOf(worker).stream()).findFirst());
     }
     return Optional.of(
         whoNeeds(worker)
@@ -218,7 +218,7 @@ final class Requests {
         heartbeat.stateDirectory(),
         jobs.all().stream().mapToInt(job -> job.partitionsOf(worker)).sum(),
         excluded.orElse(""),
-        cluster.slowMachines().verdictOn(worker).map(each -> each.resource().label()).orElse(""),
+        cluster.health().findingOn(worker).map(each -> each.resource().label()).orElse(""),
         heartbeat.diskProblem(),
         heartbeat.jobs());
   }

@@ -57,8 +57,6 @@ public final class DriverEpoch {
     /** The place, such as a round and its kernel, is named if an executor ends during the step. */
     Report run(String place, StepKind kind, int input, byte[] common, Map<Integer, byte[]> own);
 
-    /** See {@link Steps#speeds}. */
-    double[] speeds();
 
     /** See {@link Steps#openTable}. */
     Optional<TableInfo> openTable(String name, boolean latest);
@@ -178,10 +176,6 @@ public final class DriverEpoch {
         handles.scope.post(() -> progress.note(message));
       }
 
-      @Override
-      public double[] speeds() {
-        return handles.steps.speeds();
-      }
 
       @Override
       public Placement placement() {

@@ -1,6 +1,5 @@
 package tessera.core.driver;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,7 +31,6 @@ public final class LeaderProxy implements DriverEpoch.Progress, DriverEpoch.Step
   private @Nullable CompletableFuture<EpochMessage.Report> step;
   private @Nullable CompletableFuture<List<Request.Call>> calls;
   private @Nullable CompletableFuture<Optional<TableInfo>> table;
-  private @Nullable CompletableFuture<double[]> speeds;
   private volatile boolean tablesChanged;
   private History sent = History.EMPTY;
 
@@ -51,11 +49,6 @@ public final class LeaderProxy implements DriverEpoch.Progress, DriverEpoch.Step
     Objects.requireNonNull(step).complete(done.report());
   }
 
-  public void received(DriverMessage.Speeds measured) {
-    Objects.requireNonNull(speeds)
-        .complete(
-            Arrays.stream(measured.percents()).mapToDouble(percent -> percent / 100.0).toArray());
-  }
 
   public void received(DriverMessage.Calls taken) {
     tablesChanged = taken.tablesChanged();
@@ -75,14 +68,6 @@ public final class LeaderProxy implements DriverEpoch.Progress, DriverEpoch.Step
         });
   }
 
-  @Override
-  public double[] speeds() {
-    return scope.call(
-        measured -> {
-          speeds = measured;
-          leader.accept(new DriverMessage.GetSpeeds());
-        });
-  }
 
   @Override
   public boolean haveTablesChanged() {

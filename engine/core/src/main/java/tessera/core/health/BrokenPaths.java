@@ -16,6 +16,9 @@ import tessera.protocol.Member;
  * whose removal avoids all of them.
  */
 public final class BrokenPaths {
+/** Follows a worker's name. */
+public static final String REASON = "could not be reached by all its peers";
+
   /** Reports made while this controller was paused are replaced by fresh ones within this time. */
   private static final int CONFIRMING_TICKS = 15;
 
@@ -40,7 +43,7 @@ public final class BrokenPaths {
   }
 
   /**
-   * Returns the workers to leave out, which is nearly always none.
+   * Suspends the workers to leave out, and returns them. That is nearly always none.
    *
    * @param unreachable the workers that the controller's own streams cannot reach
    */
@@ -61,6 +64,7 @@ public final class BrokenPaths {
     while (reportedTicks > CONFIRMING_TICKS && !paths.isEmpty()) {
       Member culprit = mostToBlame(paths);
       culprits.add(culprit);
+health.suspend(culprit);
       paths.removeIf(path -> path.from.equals(culprit.name()) || path.to.equals(culprit.name()));
     }
     return culprits;

@@ -1,5 +1,6 @@
 package tessera.core.health;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -213,12 +214,14 @@ public final class FailureDetector {
     return entryOf(member).map(entry -> entry.heartbeat.processes()).orElse(Processes.NONE);
   }
 
+  /** What a live worker last said about each job. */
+  Stream<Message.JobProgress> jobsOn(Member member) {
+    return entryOf(member).stream().flatMap(entry -> entry.heartbeat.jobs().stream());
+  }
+
   /** What a live worker last said about one epoch. */
   public Optional<Message.JobProgress> progress(Member member, long epoch) {
-    return entryOf(member)
-        .flatMap(
-            entry ->
-                entry.heartbeat.jobs().stream().filter(job -> job.epoch() == epoch).findFirst());
+    return jobsOn(member).filter(job -> job.epoch() == epoch).findFirst();
   }
 
   private void take(Entry entry, Heartbeat heartbeat) {

@@ -1,91 +1,351 @@
 package tessera.core.health;
 
-import java.util.HashMap;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.DoubleStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.core.task.TickClock;
 import tessera.core.task.Ticks;
 import tessera.protocol.Member;
+import tessera.protocol.Message;
 
 /**
- * Live workers that are given no partitions: for a while if they are hard to reach, longer each
- * time, and until they restart if they are drained. Runs on the event loop.
+ * The leader's evidence on each machine, for all jobs. Runs on the event loop.
+ *
+ * <pre>
+ * healthy --2 s of outliers--> avoided by storage --a job has waited too long--> named slow
+ *    ^-----------------------------'----------the back-off ends----------------------'
+ * </pre>
+ *
+ * <p>Outliers add up and other samples take from the sum, as in a cumulative sum control chart
+ * (Page, 1954). A slow disk is named as soon as it is avoided: storage then goes around it, so no
+ * job may ever wait for it.
+ *
+ * <p>Apart from that, no job uses a worker that is drained, or that is suspended because others
+ * could not reach it.
  */
 public final class HealthLedger {
-  private static final int FIRST_SUSPENSION_TICKS = 15 * Ticks.PER_SECOND;
+  private static final Logger LOG = LoggerFactory.getLogger(HealthLedger.class);
 
-  /** The larger the cluster, the less one worker adds and the more a second fault of its costs. */
-  private static final int WORKERS_PER_MULTIPLE = 16;
+  /** Takes every sample, if it is enabled, in the form that {@code RecordedSamplesTest} replays. */
+  private static final Logger SAMPLES = LoggerFactory.getLogger("samples");
 
-  private static final int MAX_DOUBLINGS = 6;
-  private static final long FORGIVEN_AFTER_TICKS = 900L * Ticks.PER_SECOND;
-  private static final long FOR_GOOD = Long.MAX_VALUE / 2;
+  /** Why a machine is slow: its cost and the median, in words. */
+  public record Finding(Member worker, Resource resource, String measurement) {}
 
-  private record Exclusion(long incarnation, String reason, long untilTick, int suspensions) {}
+  /** A sample counts for half a second however long it is, so that one pause is little evidence. */
+  private static final double SAMPLE_SECONDS = 0.5;
 
-  private final FailureDetector failureDetector;
-  private final Map<String, Exclusion> byName = new HashMap<>();
-  private final Map<Member, Backoff> copyFailures = new HashMap<>();
+  private static final double AVOIDED_SECONDS = 2;
 
-  public HealthLedger(FailureDetector failureDetector) {
-    this.failureDetector = failureDetector;
-  }
+  /** Several jobs on one worker sample the same half seconds, which must count once. */
+  private static final int MIN_TICKS_BETWEEN_SAMPLES = 3;
 
-  public void suspend(Member worker, String reason) {
-    if (!isDrained(worker)) {
-      int suspensions = suspensions(worker);
-      long scale = Math.max(1, failureDetector.names().size() / WORKERS_PER_MULTIPLE);
-      long ticks = (scale * FIRST_SUSPENSION_TICKS) << Math.min(suspensions, MAX_DOUBLINGS);
-      byName.put(
-          worker.name(),
-          new Exclusion(
-              worker.incarnation(), reason, failureDetector.now() + ticks, suspensions + 1));
+  private static final int FRESH_TICKS = 15;
+private static final long FIRST_BACKOFF_TICKS = 15 * Ticks.PER_SECOND;
+
+  /** After a gap this long between two ticks, the cluster is catching up with this controller. */
+  private static final long PAUSE_NANOS = 1_000_000_000;
+
+  private static final int CATCHING_UP_TICKS = 3 * Ticks.PER_SECOND;
+
+  /** If the median worker gets only a tenth of the processor time that it asks for, all do. */
+  private static final double STARVED_PROCESSOR_COST = 10;
+
+  /** One sample of a disk varies widely with its mix of requests, so the median is of averages. */
+  private static final double DISK_AVERAGE_DECAY = 0.97;
+
+  /** Added to the work in those averages, so that a few stray small writes do not set them. */
+  private static final double DISK_PRIOR_MIB = 8;
+
+  private static final class Machine {
+    final Member worker;
+    final Backoff suspension = new Backoff();
+    final Backoff avoidance = new Backoff();
+final Backoff failedCopies = new Backoff();
+    final double[] usualCost = new double[Resource.values().length];
+    final double[] outlierSeconds = new double[Resource.values().length];
+    final String[] measurement = {"", "", ""};
+    boolean drained;
+    boolean diskFails;
+    boolean inEpoch;
+    Sample sample = Sample.NONE;
+    long sampleTick = -FRESH_TICKS;
+    double recentDiskSeconds;
+    double recentDiskMib;
+    boolean outlier;
+long outlierTick;
+long confirmedTick;
+    @Nullable Finding named;
+
+    Machine(Member worker) {
+      this.worker = worker;
+    }
+
+    /** An idle resource keeps its last cost, so that the last worker to finish can be compared. */
+    void take(Sample latest, long now) {
+      sample = latest;
+      sampleTick = now;
+      for (Resource resource : Resource.values()) {
+        if (latest.busy(resource) >= Sample.MIN_BUSY) {
+          usualCost[resource.ordinal()] = latest.cost(resource);
+        }
+      }
+      recentDiskSeconds = DISK_AVERAGE_DECAY * recentDiskSeconds + latest.diskSeconds();
+      recentDiskMib = DISK_AVERAGE_DECAY * recentDiskMib + latest.diskMib();
+      usualCost[Resource.DISK.ordinal()] = recentDiskSeconds / (recentDiskMib + DISK_PRIOR_MIB);
+    }
+
+    /** The resource with the most evidence against it. */
+    Finding finding() {
+      Resource worst =
+          Arrays.stream(Resource.values())
+              .max(Comparator.comparingDouble(each -> outlierSeconds[each.ordinal()]))
+              .orElseThrow();
+      return new Finding(worker, worst, measurement[worst.ordinal()]);
     }
   }
 
-  public void drain(Member worker) {
-    byName.put(worker.name(), new Exclusion(worker.incarnation(), "is being drained", FOR_GOOD, 0));
+  private final FailureDetector failureDetector;
+  private final TickClock clock;
+  private final Map<Member, Machine> machines = new LinkedHashMap<>();
+  private List<Machine> avoided = List.of();
+  private long tickNanos;
+  private long caughtUpTick;
+
+  public HealthLedger(FailureDetector failureDetector, TickClock clock) {
+    this.failureDetector = failureDetector;
+    this.clock = clock;
+    caughtUpTick = now() + CATCHING_UP_TICKS;
   }
 
-  public boolean isDrained(Member worker) {
-    return of(worker).filter(exclusion -> exclusion.untilTick == FOR_GOOD).isPresent();
+  /** Takes the samples that heartbeats have brought since the last tick. */
+  public void tick(long nowNanos) {
+    if (tickNanos != 0 && nowNanos - tickNanos > PAUSE_NANOS) {
+      caughtUpTick = now() + CATCHING_UP_TICKS;
+    }
+    tickNanos = nowNanos;
+    machines.values().forEach(machine -> machine.inEpoch = false);
+    failureDetector.heartbeats().forEach(this::take);
+    weighSamples(machines.values().stream().filter(each -> each.inEpoch).toList());
+    for (Machine machine : machines.values()) {
+      machine.named = machine.avoidance.isActive(now()) ? machine.named : null;
+      machine.outlier &= isFresh(machine);
+      if (!machine.inEpoch && !isFresh(machine)) {
+        Arrays.fill(machine.outlierSeconds, 0);
+      }
+    }
+    machines.values().removeIf(this::canForget);
+    avoided = machines.values().stream().filter(each -> each.avoidance.isActive(now())).toList();
   }
 
-  /** Why a worker is excluded now, in words that follow its name. */
-  public Optional<String> reason(Member worker) {
-    return of(worker)
-        .filter(exclusion -> failureDetector.now() < exclusion.untilTick)
-        .map(Exclusion::reason);
-  }
-
-  /** Whether new copies of saved files should go elsewhere, if they can. */
-  public boolean shouldStorageAvoid(Member worker) {
-    Backoff failures = copyFailures.get(worker);
-    return reason(worker).isPresent()
-        || (failures != null && failures.isActive(failureDetector.now()));
-  }
-
-  /** The worker could not write a copy of a saved file to its disk, or took too long. */
-  public void copyFailed(Member worker) {
-    copyFailures.keySet().removeIf(each -> !failureDetector.isAlive(each));
-    copyFailures
-        .computeIfAbsent(worker, _ -> new Backoff())
-        .failed(failureDetector.now(), FIRST_SUSPENSION_TICKS);
-  }
-
-  /** How often a worker has been suspended lately. */
-  int suspensions(Member worker) {
-    return of(worker).map(Exclusion::suspensions).orElse(0);
-  }
-
-  /** The live workers that are not excluded, in name order. */
+  /** The live workers that are neither drained nor suspended, in name order. */
   public List<Member> eligible() {
     return failureDetector.workers().stream().filter(worker -> reason(worker).isEmpty()).toList();
   }
 
-  private Optional<Exclusion> of(Member worker) {
-    return Optional.ofNullable(byName.get(worker.name()))
-        .filter(exclusion -> exclusion.incarnation == worker.incarnation())
-        .filter(exclusion -> failureDetector.now() < exclusion.untilTick + FORGIVEN_AFTER_TICKS);
+  /** Why a worker is not eligible, in words that follow its name. */
+  public Optional<String> reason(Member worker) {
+    return find(worker)
+        .filter(machine -> machine.drained || machine.suspension.isActive(now()))
+        .map(machine -> machine.drained ? "is being drained" : BrokenPaths.REASON);
+  }
+
+  public void drain(Member worker) {
+    machine(worker).drained = true;
+  }
+
+  public boolean isDrained(Member worker) {
+    return find(worker).filter(machine -> machine.drained).isPresent();
+  }
+
+  /** Whether new copies of saved files should go elsewhere, if they can. */
+  public boolean shouldStorageAvoid(Member worker) {
+    return reason(worker).isPresent()
+        || find(worker).filter(each -> each.diskFails || each.avoidance.isActive(now()) || each.failedCopies.isActive(now())).isPresent(); }
+
+  /** The worker could not write a copy of a saved file to its disk, or took too long. */
+  public void copyFailed(Member worker) {
+    machine(worker).failedCopies.failed(now(), FIRST_BACKOFF_TICKS);
+  }
+
+  /** Why a worker has been named slow, until its back-off ends. */
+  public Optional<Finding> findingOn(Member worker) {
+    return find(worker).map(machine -> machine.named);
+  }
+
+  void suspend(Member worker) {
+    machine(worker).suspension.failed(now(), firstBackoffTicks());
+  }
+
+  int suspensions(Member worker) {
+    return find(worker).map(machine -> machine.suspension.failures()).orElse(0);
+  }
+
+  /** The larger the cluster, the less one worker adds and the more a second fault of its costs. */
+  long firstBackoffTicks() {
+    return FIRST_BACKOFF_TICKS * Math.max(1, failureDetector.names().size() / 16);
+  }
+
+  /** The machines whose latest sample was an outlier. */
+  List<Finding> outliers() {
+    return machines.values().stream().filter(each -> each.outlier).map(Machine::finding).toList();
+  }
+
+  /** Whether a machine has had no outlier for a whole back-off. */
+  boolean hasRecovered(Member worker) {
+    return find(worker).filter(each -> now() - each.outlierTick < firstBackoffTicks()).isEmpty();
+  }
+
+  /** Names a machine, unless it has that name already. */
+  void nameSlow(Finding finding) {
+    Machine machine = machine(finding.worker);
+    avoid(machine);
+    if (machine.named == null || machine.named.resource != finding.resource) {
+      machine.named = finding;
+      LOG.warn(
+          "{} has a slow {}: {}",
+          finding.worker.name(),
+          finding.resource.label(),
+          finding.measurement);
+    }
+  }
+
+  /**
+   * The machines that are named slow and have proved so after a tick, the latest first. One that is
+   * left out sends no samples, so an older finding must not keep it out of the next job.
+   */
+  List<Finding> namedSince(long tick) {
+    return machines.values().stream()
+        .filter(machine -> machine.confirmedTick > tick)
+        .sorted(Comparator.comparingLong(machine -> -machine.confirmedTick))
+        .flatMap(machine -> Optional.ofNullable(machine.named).stream())
+        .toList();
+  }
+
+  /** The hosts on which storage avoids every worker, the best to read a file from first. */
+  List<String> slowHostsSince(long tick) {
+    return avoided.stream()
+        .filter(machine -> machine.confirmedTick > tick)
+        .sorted(Comparator.comparing(this::slowResource))
+        .map(machine -> machine.worker.host())
+        .distinct()
+        .filter(
+            host ->
+                failureDetector.workers().stream()
+                    .allMatch(each -> !each.host().equals(host) || shouldStorageAvoid(each)))
+        .toList();
+  }
+
+  long now() {
+    return clock.now();
+  }
+
+  /** The lower one, if there are two; 0 if there are none. */
+  static double median(DoubleStream figures) {
+    double[] sorted = figures.sorted().toArray();
+    return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
+  }
+
+  private Resource slowResource(Machine machine) {
+    return (machine.named == null ? machine.finding() : machine.named).resource;
+  }
+
+  private void take(Message.Heartbeat heartbeat) {
+    Machine machine = machine(heartbeat.worker());
+    Optional<Sample> sample = Sample.of(heartbeat);
+    machine.diskFails = !heartbeat.diskProblem().isEmpty();
+    machine.inEpoch = sample.isPresent();
+    if (machine.inEpoch
+        && !sample.get().health().equals(machine.sample.health())
+        && now() - machine.sampleTick >= MIN_TICKS_BETWEEN_SAMPLES) {
+      machine.take(sample.get(), now());
+      SAMPLES.debug("{} {} {}", now(), machine.worker.name(), machine.sample);
+    }
+  }
+
+  private void weighSamples(List<Machine> working) {
+    // To the few that are left, a cluster that has fallen silent looks like their own slow link.
+    if (now() < caughtUpTick
+        || 2 * working.stream().filter(this::isFresh).count() <= working.size()) {
+      working.forEach(machine -> machine.outlier = false);
+      return;
+    }
+    List<Machine> sampled = working.stream().filter(each -> each.sampleTick == now()).toList();
+    sampled.forEach(machine -> machine.outlier = false);
+    double bytesPerSecond = median(working, each -> each.sample.bytesPerSecond());
+    for (Resource resource : Resource.values()) {
+      double median = median(working, each -> each.usualCost[resource.ordinal()]);
+      Set<Machine> outliers = new HashSet<>(working);
+      outliers.removeIf(each -> !each.sample.isOutlier(resource, median, bytesPerSecond));
+      boolean widespread =
+          outliers.size() > Math.max(1, working.size() / 4)
+              || (resource == Resource.PROCESSOR && median >= STARVED_PROCESSOR_COST)
+              // Two workers both measure the path between them.
+              || (resource == Resource.LINK && working.size() <= 2);
+      for (Machine machine : sampled) {
+        weigh(machine, resource, !widespread && !machine.outlier && outliers.contains(machine), median);
+      }
+    }
+  }
+
+  private void weigh(Machine machine, Resource resource, boolean outlier, double median) {
+    int index = resource.ordinal();
+    double seconds = SAMPLE_SECONDS * Math.max(Sample.MIN_BUSY, machine.sample.busy(resource));
+    double sum = machine.outlierSeconds[index] + (outlier ? seconds : -seconds);
+    machine.outlierSeconds[index] = Math.clamp(sum, 0, 2 * AVOIDED_SECONDS);
+    if (!outlier) {
+      return;
+    }
+    machine.outlier = true;
+machine.outlierTick = now();
+    machine.measurement[index] = resource.describe(machine.sample.cost(resource), median);
+    if (sum >= AVOIDED_SECONDS) {
+      avoid(machine);
+      if (resource == Resource.DISK && machine.named == null) {
+        nameSlow(new Finding(machine.worker, resource, machine.measurement[index]));
+      }
+    }
+  }
+
+  private void avoid(Machine machine) {
+    machine.confirmedTick = now();
+    if (machine.avoidance.isActive(now())) {
+      machine.avoidance.extend(now(), firstBackoffTicks());
+    } else {
+      machine.avoidance.failed(now(), firstBackoffTicks());
+    }
+  }
+
+  private boolean isFresh(Machine machine) {
+    return now() - machine.sampleTick <= FRESH_TICKS + failureDetector.heartbeatTicks();
+  }
+
+  /** A worker that is only silent may return, and must still be drained or backing off then. */
+  private boolean canForget(Machine machine) {
+    return !failureDetector.isAlive(machine.worker)
+        && !machine.avoidance.isActive(now())
+        && reason(machine.worker).isEmpty();
+  }
+
+  private Optional<Machine> find(Member worker) {
+    return Optional.ofNullable(machines.get(worker));
+  }
+
+  private Machine machine(Member worker) {
+    return machines.computeIfAbsent(worker, Machine::new);
+  }
+
+  private static double median(List<Machine> machines, ToDoubleFunction<Machine> figure) {
+    return median(machines.stream().mapToDouble(figure));
   }
 }

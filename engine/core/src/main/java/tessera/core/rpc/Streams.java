@@ -117,9 +117,12 @@ public final class Streams {
         .toList();
   }
 
-  /** The other workers that this node has exchanged messages with. */
+  /** The other workers that this node has heard from, so that no handshake delays a message. */
   public List<Integer> workers() {
-    return streams.tailMap(0).keySet().stream().filter(member -> member != self).toList();
+    return streams.tailMap(0).values().stream()
+        .filter(stream -> stream.member != self && stream.received > 0)
+        .map(stream -> stream.member)
+        .toList();
   }
 
   /** Sent and received so far. */

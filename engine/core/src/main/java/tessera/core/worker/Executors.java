@@ -212,6 +212,7 @@ final class Executors {
     Processes.Request request;
     boolean requested;
     boolean reserved;
+boolean failedToStart;
     ProcessPool.@Nullable Lease lease;
     long id;
     long notBeforeTick;
@@ -267,6 +268,7 @@ final class Executors {
           ready.isEmpty()
               || !report.progress().failure().equals(progress.flatMap(last -> last.failure()));
       ready = Optional.of(report.executor());
+failedToStart = false;
       if (progress.flatMap(last -> last.failure()).filter(why -> why.isViolation()).isEmpty()) {
         progress = Optional.of(report.progress());
       }
@@ -279,7 +281,8 @@ final class Executors {
     public void exited(ProcessExit exit) {
       LOG.warn("{}: its executor {}\n{}", request.name(), exit.description(), exit.stack());
       // One that cannot even start is not tried again at once.
-      notBeforeTick = ready.isPresent() ? tick : tick + RESTART_TICKS;
+      failedToStart = ready.isEmpty();
+notBeforeTick = failedToStart ? tick + RESTART_TICKS : tick;
       if (ready.isPresent() || exited.isEmpty()) {
         exited = Optional.of(new Processes.Exited(id, exit));
       }
@@ -311,7 +314,7 @@ final class Executors {
 
     Processes.Report report() {
       return new Processes.Report(
-          request.job(), reserved, ready, lease != null && lease.isSilent(), exited);
+          request.job(), reserved, ready, lease != null && lease.isSilent(), failedToStart, exited);
     }
 
     long reservation() {

@@ -3,16 +3,10 @@ package tessera.core.health;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tessera.protocol.Activity;
 import tessera.protocol.Health;
-import tessera.protocol.Identity;
 import tessera.protocol.Member;
-import tessera.protocol.Message;
-import tessera.protocol.Processes;
 
 /** Long round trips that a slow link causes, and those that the machine's own work does. */
 class SlowLinkTest {
@@ -45,13 +39,14 @@ class SlowLinkTest {
       double busy,
       boolean contended,
       boolean slow) {
-    FailureDetector failureDetector = new FailureDetector();
-    SlowMachines detector = new SlowMachines(failureDetector);
+    FakeCluster cluster = new FakeCluster();
+List<Member> members = FakeCluster.workers(WORKERS);
+JobHealth job = cluster.newJob(false);
     Health.Usage processor =
         new Health.Usage((long) (busy * SAMPLE_NANOS), (long) (busy * SAMPLE_NANOS));
 
     for (int tick = 0; tick < 60 * SAMPLE_TICKS; tick++) {
-      failureDetector.tick();
+      
       for (int worker = 0; worker < WORKERS; worker++) {
         Health health =
             new Health(
@@ -61,44 +56,18 @@ class SlowLinkTest {
                 Health.Usage.NONE,
                 (worker == 0 ? roundTripMillis : 15) * 1_000_000L,
                 (jobRate << 20) / 2,
-                ((worker == 0 ? ownRate : othersRate) << 20) / 2,
-                Health.Usage.NONE);
-        failureDetector.heard(heartbeat(worker, tick, health, contended));
+                ((worker == 0 ? ownRate : othersRate) << 20) / 2);
+        cluster.report(members.get(worker), health, contended, 0);
       }
-      detector.tick();
+      cluster.tick();
+job.charge(members, new JobHealth.Activity(situation.endsWith("loads"), true, _ -> false));
+job.decide(members, new Judge.Costs(0, 0, false));
     }
 
-    assertThat(detector.verdictsSince(0))
+    assertThat(job.takeFindings())
         .as(situation)
-        .extracting(verdict -> verdict.worker().name() + " " + verdict.resource().label())
+        .extracting(finding -> finding.worker().name() + " " + finding.resource().label())
         .isEqualTo(slow ? List.of("w0 link") : List.of());
   }
 
-  private static Message.Heartbeat heartbeat(
-      int worker, long beat, Health health, boolean contended) {
-    Message.JobProgress progress =
-        new Message.JobProgress(
-            1,
-            1,
-            0,
-            Activity.NONE,
-            List.of(),
-            health,
-            Map.of(),
-            List.of(),
-            List.of(),
-            "",
-            Optional.empty());
-    return new Message.Heartbeat(
-        new Member("w" + worker, worker, "h" + worker + ":1", "", 1, 1 << 30),
-        Identity.ANY_NODE,
-        beat,
-        1,
-        "",
-        new Processes(List.of(), 0, 0, 0, contended, List.of()),
-        new Message.MetadataVersion(1, 1, 1),
-        List.of(progress),
-        List.of(),
-        "");
-  }
 }

@@ -102,7 +102,8 @@ final class ProcessFaults {
         fault.random().oneIn(2) && fault.damage().childrenCrashed++ < MOST_CHILDREN_CRASHED;
     child.end(
         crash
-            ? new ProcessExit(Cause.CRASHED, "crashed")
+            ? // Two machines that crash in the same way would rightly fail a job.
+ new ProcessExit(Cause.CRASHED, "crashed (" + fault.damage().childrenCrashed + ")")
             : new ProcessExit(Cause.KILLED, "was killed"));
   }
 

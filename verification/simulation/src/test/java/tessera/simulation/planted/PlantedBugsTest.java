@@ -234,9 +234,7 @@ class PlantedBugsTest {
               "JobsFinish"),
           new PlantedBug(
               "a processor that is judged by its load and not by its speed",
-              "core/health/SlowMachines",
-              ">= slowCost;",
-              ">= (resource == Resource.PROCESSOR ? 0 : slowCost);",
+              "core/health/Sample", ">= resource.slowCost(medianCost);", ">= (resource == Resource.PROCESSOR ? 0 : resource.slowCost(medianCost));",
               "OnlySlowMachinesAreBlamed",
               Simulation.FIRST_SLOW_MACHINE_SEED),
           new PlantedBug(
@@ -248,16 +246,12 @@ class PlantedBugsTest {
               Simulation.FIRST_SLOW_MACHINE_SEED),
           new PlantedBug(
               "a slow processor that no job reacts to",
-              "core/coordinator/job/Rebalancing",
-              "case PROCESSOR -> true;",
-              "case PROCESSOR -> false;",
+              "core/health/JobHealth", "case PROCESSOR -> idleShare(members);", "case PROCESSOR -> 0.0;",
               "SlowWorkerIsLeftOut",
               Simulation.FIRST_SLOW_MACHINE_SEED),
           new PlantedBug(
               "a slow worker left out although it is needed for copies",
-              "core/coordinator/job/WorkerSelection",
-              "ReplicaSet.COPIES - (serves ? 0 : 1),",
-              "1,",
+              "core/health/JobHealth", "serves ? 3 : 2,", "1,",
               "EnoughWorkersStay",
               Simulation.FIRST_SLOW_MACHINE_SEED),
           pauseCountsAsTime("NobodyIsEvicted", Simulation.FIRST_STEADY_SEED),

@@ -112,7 +112,11 @@ public final class Barrier {
     return plan.nameOf(worker);
   }
 
-  String nameOf(int member) {
+  boolean isOpen() {
+return open != null;
+}
+
+String nameOf(int member) {
     return plan.nameOf(member);
   }
 

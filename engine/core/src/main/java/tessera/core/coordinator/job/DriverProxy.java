@@ -1,6 +1,6 @@
 package tessera.core.coordinator.job;
 
-import java.util.Arrays;
+import tessera.protocol.spi.Scheduler;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -36,15 +36,13 @@ final class DriverProxy implements Launcher.Listener {
     /** A round is about to change the tables, and waits until it is allowed to. */
     void leavingBarrier(CompletableFuture<Boolean> allowed);
 
-    /** See {@link tessera.core.step.Steps#speeds}. */
-    double[] speeds();
 
     void failed(Failure failure);
 
     void driverExited(String place, ProcessExit exit);
   }
 
-  private final LeaderContext cluster;
+  private final Scheduler scheduler;
   private final Barrier barrier;
   private final EpochPublishedTables tables;
   private final Listener listener;
@@ -58,16 +56,16 @@ final class DriverProxy implements Launcher.Listener {
   private boolean finished;
 
   DriverProxy(
-      LeaderContext cluster,
+      Scheduler scheduler, ProcessPool drivers,
       ProcessPool.Demand demand,
       Barrier barrier,
       EpochPublishedTables tables,
       Listener listener) {
     this.tables = tables;
-    this.cluster = cluster;
+    this.scheduler = scheduler;
     this.barrier = barrier;
     this.listener = listener;
-    lease = cluster.drivers().acquire(demand, this);
+    lease = drivers.acquire(demand, this);
   }
 
   void start(DriverMessage.RunEpoch epoch) {
@@ -112,7 +110,7 @@ final class DriverProxy implements Launcher.Listener {
         driverWaits = true;
         tables.write(table, barrier, this::stepDone);
       }
-      case DriverMessage.GetSpeeds _ -> sendSpeeds();
+      
       case DriverMessage.TakeCalls _ -> takeCalls();
       case DriverMessage.AboutToPass _ -> nextIsPass = true;
       case DriverMessage.Reached reached -> reached(reached);
@@ -183,16 +181,6 @@ final class DriverProxy implements Launcher.Listener {
     send(new DriverMessage.StepDone(report));
   }
 
-  private void sendSpeeds() {
-    int[] percents =
-        Arrays.stream(listener.speeds()).mapToInt(speed -> (int) Math.round(100 * speed)).toArray();
-    if (Arrays.stream(percents).anyMatch(percent -> percent != 100)) {
-      LOG.info(
-          "the workers' speeds are {} to {}% of the median",
-          Arrays.stream(percents).min().orElseThrow(), Arrays.stream(percents).max().orElseThrow());
-    }
-    send(new DriverMessage.Speeds(percents));
-  }
 
   private void takeCalls() {
     driverWaits = true;
@@ -224,6 +212,6 @@ final class DriverProxy implements Launcher.Listener {
   }
 
   private long now() {
-    return cluster.environment().scheduler().nowNanos();
+    return scheduler.nowNanos();
   }
 }

@@ -1,13 +1,15 @@
 package tessera.core.coordinator.job;
 
-import java.util.Comparator;
+import tessera.core.health.JobHealth;
+import tessera.core.health.Judge;
+import org.jspecify.annotations.Nullable;
+import java.util.LinkedHashMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import tessera.core.checkpoint.Manifest;
 import tessera.core.checkpoint.RestorePlan;
 import tessera.core.coordinator.checkpoint.ChainCompaction;
@@ -38,7 +40,7 @@ import tessera.protocol.spi.Network.Connection;
 /**
  * One epoch of a job, on the leader. It has a driver run the {@link DriverEpoch}, and watches for a
  * reason to end: at once if a member is dead or out of reach, and at a saved barrier if the members
- * could merely be better chosen ({@link Rebalancing}). Runs on the event loop.
+ * could merely be better chosen ({@link Rebalancing}). For that it permits each round. Runs on the event loop.
  */
 final class Epoch {
   /** How an epoch ends, or gets under way. */
@@ -51,8 +53,11 @@ final class Epoch {
     /** All is saved, so the next epoch loses nothing. */
     void rebalance(String cause);
 
-    /** The driver or an executor has ended. The description says which, where and how. */
-    void processExited(String description, ProcessExit exit);
+    /** The driver has ended, at this place in the job. */
+    void driverExited(String place, ProcessExit exit);
+
+    /** Executors have ended, at this place in the job. */
+    void executorsExited(String place, Map<Member, ProcessExit> exits);
 
     void failed(Failure failure);
 
@@ -81,13 +86,17 @@ final class Epoch {
 
   private final long begunNanos;
   private long round;
+  private boolean restored;
+
+  /** The round that waits until the barrier before it is saved, and the epoch has moved. */
+  private @Nullable CompletableFuture<Boolean> heldRound;
 
   Epoch(
       LeaderContext cluster,
       JobMetadata metadata,
       CheckpointCoordinator checkpointCoordinator,
       Calls calls,
-      WorkerSelection selection,
+      JobHealth health,
       ExecutorAllocation allocation,
       Outcome outcome) {
     this.allocation = allocation;
@@ -110,11 +119,10 @@ final class Epoch {
             scope, cluster.peers(), plan, hopPolicy, stamp, checkpointCoordinator::filesDurable);
     paths = new BrokenPaths(cluster.failureDetector(), cluster.health(), plan.members(), stamp);
     rebalancing =
-        new Rebalancing(cluster, metadata, checkpointCoordinator, selection, this, outcome);
+        new Rebalancing(cluster.failureDetector(), cluster.health(), health, metadata, checkpointCoordinator.checkpoints(), allocation);
     tables = new EpochPublishedTables(cluster, metadata);
     driver =
-        new DriverProxy(
-            cluster,
+        new DriverProxy(cluster.environment().scheduler(), cluster.drivers(),
             DriverMessage.demand(metadata.spec(), allocation.codeId()),
             barrier,
             tables,
@@ -136,35 +144,59 @@ final class Epoch {
     Optional<String> deaths = deaths();
     if (deaths.isPresent()) {
       outcome.epochFailed(deaths.get());
-    } else if (!reportExit() && plan.members().stream().noneMatch(allocation::isSilent)) {
+    } else if (!reportExits() && plan.members().stream().noneMatch(allocation::isSilent)) {
       // A silent executor is left to its worker. It must not be mistaken for a bad path.
-      brokenPaths().ifPresentOrElse(outcome::epochFailed, rebalancing::tick);
+      List<Member> unreachable = paths.tick(barrier.unreachable());
+      if (unreachable.isEmpty()) {
+        rebalance();
+      } else {
+        outcome.epochFailed(names(unreachable) + " " + BrokenPaths.REASON);
+      }
     }
   }
 
-  /**
-   * Of the executors that have ended, reports the one with the most specific cause. Returns whether
-   * any has.
-   */
-  private boolean reportExit() {
-    record Ended(String worker, ProcessExit exit) {}
-    Optional<Ended> worst =
-        IntStream.range(0, plan.members().size())
-            .boxed()
-            .flatMap(
-                member ->
-                    allocation
-                        .exitOf(plan.members().get(member), plan.executors().get(member))
-                        .map(exit -> new Ended(plan.nameOf(member), exit))
-                        .stream())
-            .max(Comparator.comparing(ended -> ended.exit.cause()));
-    worst.ifPresent(
-        ended ->
-            outcome.processExited(
-                RetryPolicy.describe(
-                    driver.stepPlace(), "the executor on " + ended.worker, ended.exit),
-                ended.exit));
-    return worst.isPresent();
+  private void rebalance() {
+    boolean saveStuck = !saveProblem().isEmpty();
+    Judge.Action action = rebalancing.tick(barrier.isOpen(), this::holdsUpStep, saveStuck);
+    if (action == Judge.Action.STAY) {
+      permitRound();
+      
+    } else if (!restored || checkpointCoordinator.isAllSaved() || (saveStuck && rebalancing.mayDrainUnsaved())) {
+      outcome.rebalance(rebalancing.cause().orElseThrow());
+    } else if (action == Judge.Action.ROLL_BACK) {
+      outcome.epochFailed(rebalancing.cause().orElseThrow());
+    } else {
+      checkpointCoordinator.requestCheckpoint();
+    }
+  }
+
+  /** Lets the next round begin, unless a move is waiting for this barrier to be saved. */
+  private void permitRound() {
+    CompletableFuture<Boolean> next = heldRound;
+    if (next != null && (rebalancing.cause().isEmpty() || checkpointCoordinator.isSuspended())) {
+      heldRound = null;
+      checkpointCoordinator.leavingBarrier();
+      next.complete(true);
+    }
+  }
+
+  /** Whether a worker is one of few that have not finished the open step. */
+  private boolean holdsUpStep(Member worker) {
+    List<String> awaited = waitingFor().stream().map(Status.Waiting::worker).toList();
+    return awaited.contains(worker.name()) && awaited.size() <= Math.max(1, plan.members().size() / 4);
+  }
+
+  /** Reports the executors that have ended, and returns whether any has. */
+  private boolean reportExits() {
+    Map<Member, ProcessExit> exits = new LinkedHashMap<>();
+    for (int rank = 0; rank < plan.members().size(); rank++) {
+      Member member = plan.members().get(rank);
+      allocation.exitOf(member, plan.executors().get(rank)).ifPresent(exit -> exits.put(member, exit));
+    }
+    if (!exits.isEmpty()) {
+      outcome.executorsExited(driver.stepPlace(), exits);
+    }
+    return !exits.isEmpty();
   }
 
   private Optional<String> deaths() {
@@ -175,16 +207,6 @@ final class Epoch {
     return gone.isEmpty() ? Optional.empty() : Optional.of(names(gone) + " stopped answering");
   }
 
-  /**
-   * The workers at fault are alive, so they must be suspended, or the next epoch would have them
-   * too.
-   */
-  private Optional<String> brokenPaths() {
-    List<Member> suspects = paths.tick(barrier.unreachable());
-    String reason = "could not be reached by all its peers";
-    suspects.forEach(culprit -> cluster.health().suspend(culprit, reason));
-    return suspects.isEmpty() ? Optional.empty() : Optional.of(names(suspects) + " " + reason);
-  }
 
   void close(boolean jobIsOver) {
     scope.abort();
@@ -192,10 +214,6 @@ final class Epoch {
     tables.close();
   }
 
-  /** Whether a worker that is no member has an executor ready for this job. */
-  boolean couldTakeIn(Member worker) {
-    return !has(worker) && allocation.executorOn(worker).isPresent();
-  }
 
   /** What holds the epoch up, other than its workers; or empty. */
   String delay() {
@@ -245,7 +263,7 @@ final class Epoch {
 
   /** Makes the move that was waiting for a checkpoint, if it has that now. */
   void rebalanceIfSaved() {
-    rebalancing.rebalanceIfSaved();
+    rebalancing.cause().filter(_ -> checkpointCoordinator.isAllSaved()).ifPresent(outcome::rebalance);
   }
 
   /**
@@ -313,7 +331,8 @@ final class Epoch {
     @Override
     public void restored(RestorePlan.Result result) {
       if (result.isWhole()) {
-        rebalancing.restored();
+        restored = true;
+rebalancing.restored();
         checkpointCoordinator.restored(
             barrier, new ChainCompaction(plan, stamp, metadata.job().serves()), result.bad());
       }
@@ -327,17 +346,15 @@ final class Epoch {
 
     @Override
     public void leavingBarrier(CompletableFuture<Boolean> allowed) {
-      rebalancing.leavingBarrier(allowed);
+      rebalancing.beginning(false);
+heldRound = allowed;
+permitRound();
     }
 
-    @Override
-    public double[] speeds() {
-      return cluster.slowMachines().speeds(plan.members(), stamp);
-    }
 
     @Override
     public void aboutToPass() {
-      rebalancing.aboutToPass();
+      rebalancing.beginning(true);
     }
 
     @Override
@@ -371,7 +388,7 @@ final class Epoch {
 
     @Override
     public void driverExited(String place, ProcessExit exit) {
-      outcome.processExited(RetryPolicy.describe(place, "the driver", exit), exit);
+      outcome.driverExited(place, exit);
     }
   }
 }

@@ -1,5 +1,12 @@
 package tessera.core.coordinator.job;
 
+import tessera.core.spi.PeerHosts;
+import tessera.core.health.Retries;
+import tessera.core.health.JobHealth;
+import tessera.core.health.HealthLedger;
+import java.util.Comparator;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,17 +59,28 @@ final class EpochSupervisor implements Epoch.Outcome {
   /** How long holders that were out of reach are given before the next attempt. */
   private static final int RESTORE_PAUSE_TICKS = 2 * Ticks.PER_SECOND;
 
+  /** On a large cluster an epoch outlives a storage failure by this long, to hear of others. */
+  private static final int GATHERING_TICKS = 2 * Ticks.PER_SECOND;
+
+  /** If storage fails on more than one worker in this many, the store is at fault. */
+  private static final int WORKERS_PER_CULPRIT = 8;
+
   private final LeaderContext cluster;
   private final JobMetadata metadata;
   private final Calls calls;
   private final Outcome outcome;
-  private final WorkerSelection selection;
+  private final JobHealth health;
   private final ExecutorAllocation allocation;
-  private final RetryPolicy retries;
+  private final Retries retries;
   private final CheckpointCoordinator checkpointCoordinator;
   private final Downtime downtime;
   private final MissingCheckpointFiles missingCheckpointFiles;
-  private final StorageFailures storageFailures;
+  private final Map<Member, Failure> storageFailures = new LinkedHashMap<>();
+private long gatheredTick;
+
+/** The workers that the latest epoch began without, because the job fails on them, and why. */
+private Map<Member, String> excluded = Map.of();
+
 
   private Map<Member, Double> computeTimes = Map.of();
 
@@ -88,16 +106,16 @@ final class EpochSupervisor implements Epoch.Outcome {
     this.metadata = metadata;
     this.calls = calls;
     this.outcome = outcome;
-    selection = new WorkerSelection(cluster, metadata);
+    health = new JobHealth(cluster.health(), cluster.failureDetector(), metadata.id, metadata.spec().memoryBytes(), metadata.job().serves());
     checkpointCoordinator =
         new CheckpointCoordinator(cluster, metadata, calls, this::checkpointRecorded);
     downtime = new Downtime(cluster.environment().scheduler(), metadata);
     missingCheckpointFiles =
         new MissingCheckpointFiles(
             cluster, metadata, checkpointCoordinator.checkpoints(), downtime);
-    storageFailures = new StorageFailures(cluster);
-    allocation = new ExecutorAllocation(cluster, metadata);
-    retries = new RetryPolicy(metadata.job().serves());
+    
+    allocation = new ExecutorAllocation(cluster.failureDetector(), cluster.clock(), cluster.term(), metadata);
+    retries = new Retries(metadata.job().serves());
     invalidateEpoch();
 
     lastEpochsRound = metadata.lastRound();
@@ -109,11 +127,11 @@ final class EpochSupervisor implements Epoch.Outcome {
 
   void tick() {
     if (!over) {
-      selection.announceVerdicts();
+      health.takeFindings().forEach(this::announce);
     }
     if (epoch != null) {
       epoch.tick();
-      storageFailures.due().ifPresent(this::failed);
+      failIfGathered();
     } else {
       tryStartEpoch();
     }
@@ -157,18 +175,19 @@ final class EpochSupervisor implements Epoch.Outcome {
       }
       waitingFor = waitReason.get();
     } else if (cluster.clock().now() >= notBeforeTick) {
-      allocation
-          .acquire(downtime.isRebalancing() ? eligible : selection.withoutBusyNewcomers(eligible))
-          .ifPresentOrElse(this::begin, () -> waitingFor = allocation.describeWait(eligible));
+      List<Member> usable = downtime.isRebalancing() ? eligible : allocation.withoutBusyNewcomers(eligible);
+      allocation.acquire(usable, health.choose(usable, Readiness.leastWorkers(metadata))).ifPresentOrElse(this::begin, () -> waitingFor = allocation.describeWait(eligible));
     }
   }
 
-  private void begin(List<Member> eligible) {
+  private void begin(List<Member> ready) {
+List<Member> chosen = health.begin(ready, Readiness.leastWorkers(metadata));
+noteExcluded(chosen);
     List<Member> members =
         cluster
             .ranks()
             .rank(
-                selection.choose(eligible), metadata.owners.get().map(JobMetadata.Owners::members));
+                chosen, metadata.owners.get().map(JobMetadata.Owners::members));
     Term.Changes changes = new Term.Changes();
     metadata.owners.set(
         Assignment.of(
@@ -183,7 +202,7 @@ final class EpochSupervisor implements Epoch.Outcome {
     state = downtime.isOn() ? JobState.RECOVERING : JobState.RUNNING;
     waitingFor = "";
     hadEpoch = true;
-    epoch = new Epoch(cluster, metadata, checkpointCoordinator, calls, selection, allocation, this);
+    epoch = new Epoch(cluster, metadata, checkpointCoordinator, calls, health, allocation, this);
     endedBefore = epoch.stamp;
     checkpointCoordinator.checkpoints().beginRestore();
     epoch.start();
@@ -238,17 +257,56 @@ final class EpochSupervisor implements Epoch.Outcome {
   /** Ignores failures of earlier epochs, except violations of the protocol. */
   void reported(Member worker, long failedEpoch, Failure failure) {
     boolean counts = (epoch != null && epoch.stamp == failedEpoch) || failure.isViolation();
-    if (counts && !storageFailures.gather(worker, failure)) {
+    if (counts && failure.kind() == Failure.Kind.STORAGE) {
+      if (storageFailures.isEmpty()) {
+        gatheredTick = cluster.clock().now() + (isLargeCluster() ? GATHERING_TICKS : 0);
+      }
+      storageFailures.putIfAbsent(worker, failure);
+      failIfGathered();
+    } else if (counts) {
       failed(failure);
     }
   }
 
+  private void failIfGathered() {
+    if (!storageFailures.isEmpty() && cluster.clock().now() >= gatheredTick) {
+      failed(storageFailures.values().iterator().next());
+    }
+  }
+
+  private boolean isLargeCluster() {
+    return cluster.health().eligible().size() >= PeerHosts.WORKERS_WITH_ONE_TO_SPARE;
+  }
+
   @Override
-  public void processExited(String description, ProcessExit exit) {
-    if (retries.mayRetry(exit.cause(), round())) {
+  public void driverExited(String place, ProcessExit exit) {
+    exited(Retries.describe(place, "the driver", exit), exit, retries.mayRetry(exit.cause(), round()));
+  }
+
+  /** A crash is first its machine's fault, and the job's if a second machine crashes alike. */
+  @Override
+  public void executorsExited(String place, Map<Member, ProcessExit> exits) {
+    Member worst = Collections.max(exits.keySet(), Comparator.comparing(each -> exits.get(each).cause()));
+    ProcessExit worstExit = exits.get(worst);
+    boolean mayRetry = retries.mayRetry(worstExit.cause(), round());
+    for (Member worker : exits.keySet()) {
+      ProcessExit exit = exits.get(worker);
+      boolean crashed = exit.cause() != ProcessExit.Cause.KILLED;
+      mayRetry &= !(crashed && retries.isSecondMachine(worker, place + exit.description()));
+      health.failedOn(worker, "its executor " + exit.description(), crashed, true);
+    }
+    exited(Retries.describe(place, "the executor on " + worst.name(), worstExit), worstExit, mayRetry);
+  }
+
+  private void exited(String description, ProcessExit exit, boolean mayRetry) {
+    boolean fullHeap = exit.cause() == ProcessExit.Cause.FULL_HEAP;
+    if (mayRetry) {
+      evenOut |= fullHeap && health.takeBackWorkers();
       epochFailed(description);
+    } else if (fullHeap) {
+      outcome.failed(Retries.failure(description, exit));
     } else {
-      failed(RetryPolicy.failure(description, exit));
+      failed(Retries.failure(description, exit));
     }
   }
 
@@ -268,13 +326,13 @@ final class EpochSupervisor implements Epoch.Outcome {
     }
     if (failure.kind() == Failure.Kind.STORAGE
         && epoch != null
-        && storageFailures.mayRetry(epoch.round())) {
-      pause(storageFailures.pauseTicks());
+        && retries.mayRetryStorage(epoch.round())) {
+      pause(retries.storagePauseTicks());
       epochFailed(failure.message());
-    } else if (failure.kind() == Failure.Kind.MEMORY && selection.takeBackSlowWorkers()) {
+    } else if (failure.kind() == Failure.Kind.MEMORY && health.takeBackWorkers()) {
 
       evenOut = true;
-      epochFailed(failure.message() + "; taking the slow workers back");
+      epochFailed(failure.message() + "; taking back the workers that were left out");
     } else {
       outcome.failed(failure);
     }
@@ -302,7 +360,16 @@ final class EpochSupervisor implements Epoch.Outcome {
   }
 
   List<String> slowHosts() {
-    return selection.slowHosts();
+    return health.slowHosts();
+  }
+
+  Map<Member, String> excluded() {
+    return excluded;
+  }
+
+  /** Names one worker that the job does without, if there is any. */
+  String describeExcluded() {
+    return excluded.entrySet().stream().findFirst().map(each -> leftOut(each.getKey(), each.getValue())).orElse("");
   }
 
   Optional<Epoch> epoch() {
@@ -327,6 +394,34 @@ final class EpochSupervisor implements Epoch.Outcome {
     return checkpointCoordinator.checkpoints();
   }
 
+  private void announce(HealthLedger.Finding finding) {
+    metadata.events.add(
+        "slow_machine",
+        Field.of("worker", finding.worker().name()),
+        Field.of("host", finding.worker().host()),
+        Field.of("resource", finding.resource().label()),
+        Field.of("message", finding.measurement()));
+  }
+
+  private void noteExcluded(List<Member> members) {
+    Map<Member, String> reasons = new LinkedHashMap<>();
+    for (Member worker : cluster.health().eligible()) {
+      health.exclusionOf(worker).or(() -> allocation.startProblem(worker))
+          .filter(_ -> !members.contains(worker))
+          .ifPresent(why -> reasons.put(worker, why));
+    }
+    reasons.forEach((worker, why) -> {
+      if (!excluded.containsKey(worker)) {
+        metadata.events.add("note", Field.of("message", leftOut(worker, why)));
+      }
+    });
+    excluded = reasons;
+  }
+
+  private static String leftOut(Member worker, String why) {
+    return worker.name() + " is left out: " + why;
+  }
+
   private void checkpointRecorded() {
     if (epoch != null) {
       epoch.rebalanceIfSaved();
@@ -339,13 +434,18 @@ final class EpochSupervisor implements Epoch.Outcome {
     notBeforeTick = cluster.clock().now() + ticks;
   }
 
-  private void endEpoch() {
-    if (epoch != null) {
+  private void endEpoch() { if (epoch != null) {
+// Before the event that says why it ended.
+health.takeFindings().forEach(this::announce);
       lastEpochsRound = epoch.round();
       computeTimes = epoch.relativeComputeTimes();
-      selection.heapUses().forEach((worker, use) -> heapUses.merge(worker, use, Math::max));
+      epoch.plan.members().forEach(each -> heapUses.merge(each, health.heapUse(each), Math::max));
       heapUses.keySet().retainAll(epoch.plan.members());
-      storageFailures.leaveOutSuspects(epoch.plan.members().size());
+      if (storageFailures.size() <= Math.max(1, epoch.plan.members().size() / WORKERS_PER_CULPRIT)) {
+        // On a small cluster the others had no time to fail too, so one failure proves little.
+        storageFailures.forEach((worker, failure) -> health.failedOn(worker, failure.message(), isLargeCluster(), false));
+      }
+      storageFailures.clear();
       epoch.close(over);
       epoch = null;
       invalidateEpoch();

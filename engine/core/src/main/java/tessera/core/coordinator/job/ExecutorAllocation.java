@@ -1,5 +1,9 @@
 package tessera.core.coordinator.job;
 
+import tessera.core.task.TickClock;
+import tessera.core.health.Judge;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.List;
 import java.util.Optional;
 import tessera.core.health.FailureDetector;
@@ -16,27 +20,40 @@ import tessera.protocol.Processes;
  * loop.
  *
  * <p>A new job asks for none until its memory is free on every worker that is large enough, so a
- * job that waits holds nothing, and two cannot wait for each other. A job that has run before keeps
+ * job that waits holds nothing, and two cannot wait for each other. After a while, three quarters of them are enough. A job that has run before keeps
  * what it has, and goes on without the workers that have no room for it.
  */
 final class ExecutorAllocation {
-  /** How long an epoch waits for executors that are starting, if it could do without them. */
-  private static final int FIRST_PATIENCE_TICKS = 30 * Ticks.PER_SECOND;
+  /** How long an epoch waits for half of its executors to start. */
+  private static final int START_TICKS = 30 * Ticks.PER_SECOND;
 
-  private static final int RECOVERY_PATIENCE_TICKS = 5 * Ticks.PER_SECOND;
+  /** The rest may take 2.5 times as long as that half did, or this much longer. */
+  private static final int STRAGGLER_TICKS = 5 * Ticks.PER_SECOND;
+
+  private static final int ROOM_TICKS = 10 * Ticks.PER_SECOND;
+
+  /** From this size, a recovery can do without workers that have just started. */
+  private static final int MIN_WORKERS_WITHOUT_NEWCOMERS = 16;
+
   private static final long NOT_WAITING = -1;
 
   private final FailureDetector failureDetector;
-  private final Term term;
+  private final TickClock clock;
+private final Term term;
   private final JobMetadata metadata;
   private final long codeId;
   private Processes.Request request;
   private boolean requested;
   private long waitingSinceTick = NOT_WAITING;
+  private long halfReadyTick = NOT_WAITING;
+  private long shortOfRoomSinceTick = NOT_WAITING;
 
-  ExecutorAllocation(LeaderContext cluster, JobMetadata metadata) {
-    failureDetector = cluster.failureDetector();
-    term = cluster.term();
+  /** The workers that an epoch began without. No later one waits for them. */
+  private final Set<Member> late = new HashSet<>();
+
+  ExecutorAllocation(FailureDetector failureDetector, TickClock clock, Term term, JobMetadata metadata) { this.failureDetector = failureDetector;
+this.clock = clock;
+this.term = term;
     this.metadata = metadata;
     codeId = metadata.spec().codeId();
     request = newRequest();
@@ -72,8 +89,11 @@ final class ExecutorAllocation {
             .toList();
     long withRoom = largeEnough.stream().filter(this::hasRoom).count();
     int least = Readiness.neededWorkers(metadata);
-    if (withRoom >= (hasRun() ? least : Math.max(least, largeEnough.size()))) {
-      return Optional.empty();
+    boolean impatient = shortOfRoomSinceTick != NOT_WAITING && clock.now() - shortOfRoomSinceTick > ROOM_TICKS;
+    int wanted = impatient ? Judge.fewestKept(largeEnough.size()) : largeEnough.size();
+    if (withRoom >= (hasRun() ? least : Math.max(least, wanted))) { return Optional.empty(); }
+    if (shortOfRoomSinceTick == NOT_WAITING || withRoom < Judge.fewestKept(largeEnough.size())) {
+      shortOfRoomSinceTick = clock.now();
     }
     long most =
         eligible.stream()
@@ -93,43 +113,81 @@ final class ExecutorAllocation {
   /** The job is waiting for something else. */
   void suspend() {
     requested = hasRun();
-    waitingSinceTick = NOT_WAITING;
+waitingSinceTick = NOT_WAITING;
   }
 
   /**
-   * Asks for executors. Returns the workers for the next epoch, or nothing while it should wait.
+   * Asks for executors. Returns the workers that have one, or nothing while the next epoch should
+   * wait for more.
+   *
+   * @param wanted the eligible workers that are worth waiting for
    */
-  Optional<List<Member>> acquire(List<Member> eligible) {
+  Optional<List<Member>> acquire(List<Member> eligible, List<Member> wanted) {
     if (!requested) {
       request = newRequest();
       requested = true;
     }
     if (waitingSinceTick == NOT_WAITING) {
-      waitingSinceTick = failureDetector.now();
+      waitingSinceTick = clock.now();
+      halfReadyTick = NOT_WAITING;
     }
     List<Member> ready = withExecutors(eligible);
-    long expected = eligible.stream().map(failureDetector::processes).filter(this::hasRoom).count();
-    if (ready.size() < Readiness.neededWorkers(metadata)
-        || (ready.size() < expected && !isOverdue())) {
+    late.removeAll(Set.copyOf(ready));
+    List<Member> starting =
+        wanted.stream()
+            .filter(each -> executorOn(each).isEmpty() && hasRoom(failureDetector.processes(each)))
+            .filter(each -> startProblem(each).isEmpty())
+            .toList();
+    if (halfReadyTick == NOT_WAITING && !ready.isEmpty() && ready.size() >= starting.size()) {
+      halfReadyTick = clock.now();
+    }
+    // A worker whose executor cannot start has joined, and so counts towards the job's minimum.
+    int needed =
+        2 * ready.size() >= eligible.size()
+            ? Readiness.leastWorkers(metadata)
+            : Readiness.neededWorkers(metadata);
+    if (ready.size() < needed || (!starting.isEmpty() && !isOverdue())) {
       return Optional.empty();
     }
+    late.addAll(starting);
     waitingSinceTick = NOT_WAITING;
     return Optional.of(ready);
   }
 
+  /**
+   * The workers that a recovery can use. One that has restarted starts every job's executor at
+   * once, and all would wait while those compete for its cores. It joins later, by a move.
+   */
+  List<Member> withoutBusyNewcomers(List<Member> eligible) {
+    Set<Member> before =
+        Set.copyOf(metadata.owners.get().map(JobMetadata.Owners::members).orElse(eligible));
+    List<Member> rest = eligible.stream().filter(each -> before.contains(each) || !isBusy(each)).toList();
+    int fewest = Math.max(MIN_WORKERS_WITHOUT_NEWCOMERS, Judge.fewestKept(eligible.size()));
+    return rest.size() >= fewest ? rest : eligible;
+  }
+
+  /** A serving job's clients are waiting, so it does not wait for a JVM to start either. */
+  private boolean isBusy(Member worker) {
+    return failureDetector.processes(worker).contended()
+        || (metadata.job().serves() && executorOn(worker).isEmpty());
+  }
+
+  /** Why no epoch waits for the executor on a worker, if none does. */
+  Optional<String> startProblem(Member worker) {
+    return reportOf(worker)
+        .filter(Processes.Report::failedToStart)
+        .flatMap(Processes.Report::exited)
+        .map(exited -> "its executor cannot start: the last " + exited.exit().description())
+        .or(() -> Optional.of("its executor has not started").filter(_ -> late.contains(worker)));
+  }
+
   /** What to tell the user while {@link #acquire} returns nothing. */
   String describeWait(List<Member> eligible) {
-    if (isOverdue()) {
-      for (Member worker : eligible) {
-        Optional<Processes.Exited> exited =
-            reportOf(worker).filter(each -> each.ready().isEmpty()).flatMap(each -> each.exited());
-        if (exited.isPresent()) {
-          return "waiting for executors: the last on %s %s; see its log"
-              .formatted(worker.name(), exited.get().exit().description());
-        }
-      }
-    }
-    return "starting its executors";
+    return eligible.stream()
+        .flatMap(each -> startProblem(each).map(why -> each.name() + ", " + why).stream())
+        .map(why -> "waiting for executors: on " + why + "; see its log")
+        .findFirst()
+        .orElse("starting its executors");
   }
 
   List<Member> withExecutors(List<Member> workers) {
@@ -165,8 +223,11 @@ final class ExecutorAllocation {
   }
 
   private boolean isOverdue() {
-    return failureDetector.now() - waitingSinceTick
-        > (hasRun() ? RECOVERY_PATIENCE_TICKS : FIRST_PATIENCE_TICKS);
+    if (halfReadyTick == NOT_WAITING) {
+      return clock.now() - waitingSinceTick > START_TICKS;
+    }
+    long halfTicks = halfReadyTick - waitingSinceTick;
+    return clock.now() - halfReadyTick > Math.max(STRAGGLER_TICKS, 3 * halfTicks / 2);
   }
 
   private boolean hasRoom(Processes worker) {

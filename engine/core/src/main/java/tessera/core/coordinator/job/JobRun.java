@@ -192,6 +192,11 @@ public final class JobRun {
     return supervisor.epoch().filter(epoch -> epoch.has(worker)).isPresent();
   }
 
+  /** Why the job does without a worker on which it has failed, in words that follow its name. */
+  public Optional<String> exclusionOf(Member worker) {
+    return Optional.ofNullable(supervisor.excluded().get(worker)).map(why -> "is left out of " + name() + ": " + why);
+  }
+
   public int partitionsOf(Member worker) {
     return supervisor.epoch().map(epoch -> epoch.partitionsOf(worker)).orElse(0);
   }
@@ -239,7 +244,7 @@ public final class JobRun {
         state(),
         supervisor.round(),
         dataset.recorded().map(Manifest::round).orElse(0L),
-        failure().map(Failure::message).orElse(detail),
+        failure().map(Failure::message).orElse(detail.isEmpty() ? supervisor.describeExcluded() : detail),
         metadata.events.elapsedNanos() / 1_000_000,
         step,
         awaited,

@@ -4,7 +4,6 @@ import tessera.core.coordinator.assignment.MemberRanks;
 import tessera.core.coordinator.catalog.Catalog;
 import tessera.core.health.FailureDetector;
 import tessera.core.health.HealthLedger;
-import tessera.core.health.SlowMachines;
 import tessera.core.metadata.Term;
 import tessera.core.process.ProcessPool;
 import tessera.core.rpc.Peers;
@@ -21,7 +20,7 @@ public record LeaderContext(
     ProcessPool drivers,
     FailureDetector failureDetector,
     HealthLedger health,
-    SlowMachines slowMachines,
+    
     MemberRanks ranks,
     Term term,
     StorageCleanup storageCleanup,

@@ -1,5 +1,6 @@
 package tessera.core.worker.epoch;
 
+import tessera.core.task.Ticks;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -33,13 +34,13 @@ final class HealthSampler {
   private static final int PEERS_PROBED = 3;
   private static final int PADDING_PAYLOADS = 3;
   private static final long SLOW_PADDING_NANOS = 100_000_000;
-  private static final int MAX_PADDED_SAMPLES = 6;
+  private static final int MAX_PADDED_SAMPLES = 12;
 
   private final EpochContext context;
   private final Scheduler scheduler;
   private final Map<Integer, Long> unansweredSinceNanos = new HashMap<>();
   private final Map<Integer, Long> roundTripNanos = new HashMap<>();
-  private final ThroughputMeter throughput = new ThroughputMeter();
+  
   private final Queue<Integer> toProbe = new ArrayDeque<>();
   private List<Integer> probed = List.of();
   private int nextPeer;
@@ -49,6 +50,10 @@ final class HealthSampler {
   private long startNanos;
   private MachineCounters startCounters;
   private long startLinkBytes;
+private long tickNanos;
+
+/** For how long this loop was paused or starved in the sample. That is no fault of the link. */
+private long delayedNanos;
 
   HealthSampler(EpochContext context, Scheduler scheduler, boolean firstLoad) {
     paddedSamplesLeft = firstLoad ? MAX_PADDED_SAMPLES : 0;
@@ -56,6 +61,7 @@ final class HealthSampler {
     this.scheduler = scheduler;
     nextPeer = context.self();
     startNanos = scheduler.nowNanos();
+tickNanos = startNanos;
     startCounters = scheduler.counters(context.member().threads());
   }
 
@@ -67,11 +73,11 @@ final class HealthSampler {
    * Ends the present sample if it is long enough.
    *
    * @param working whether the job is running steps. An idle one sends no probes
-   * @param workDone as the open step counts it
    * @return whether a new sample has begun
    */
-  boolean tick(boolean working, long workDone) {
-    long now = scheduler.nowNanos();
+  boolean tick(boolean working) { long now = scheduler.nowNanos();
+    delayedNanos += Math.max(0, now - tickNanos - Ticks.LENGTH.toNanos());
+    tickNanos = now;
     if (now - startNanos < SAMPLE_NANOS) {
       sendProbes(1, now);
       return false;
@@ -94,13 +100,13 @@ final class HealthSampler {
                 .min()
                 .orElse(0),
             linkBytes - startLinkBytes,
-            counters.networkBytes() - startCounters.networkBytes(),
-            throughput.sample(now - startNanos, workDone));
+            counters.networkBytes() - startCounters.networkBytes());
     if (!probed.isEmpty()) {
       paddedSamplesLeft =
           latest.roundTripNanos() < SLOW_PADDING_NANOS ? 0 : Math.max(0, paddedSamplesLeft - 1);
     }
     startNanos = now;
+delayedNanos = 0;
     startCounters = counters;
     startLinkBytes = linkBytes;
     probe(working ? context.streams().workers() : List.of(), now);
@@ -120,7 +126,8 @@ final class HealthSampler {
 
   private long roundTripOrWait(int peer, long now) {
     Long sentNanos = unansweredSinceNanos.get(peer);
-    return Math.max(1, sentNanos != null ? now - sentNanos : roundTripNanos.getOrDefault(peer, 0L));
+    long nanos = sentNanos != null ? now - sentNanos : roundTripNanos.getOrDefault(peer, 0L);
+return Math.max(1, nanos - delayedNanos);
   }
 
   /** Interleaved, so that no peer's probe gets through much sooner than the others'. */
@@ -139,8 +146,7 @@ final class HealthSampler {
   private void probe(List<Integer> peers, long now) {
     probed =
         IntStream.range(0, Math.min(PEERS_PROBED, peers.size()))
-            .mapToObj(offset -> peers.get(Math.floorMod(nextPeer + offset, peers.size())))
-            .toList();
+            .mapToObj(offset -> peers.get(Math.floorMod(nextPeer + offset, peers.size()))).toList();
     nextPeer += probed.size();
     toProbe.clear();
     toProbe.addAll(probed);

@@ -4,10 +4,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import tessera.core.shuffle.EpochContext;
-import tessera.core.step.Step;
 import tessera.core.task.Ticks;
 import tessera.protocol.Activity;
 import tessera.protocol.EpochMessage;
@@ -30,7 +28,6 @@ final class ProgressReporter {
   private final Deque<Message.Timing> timings = new ArrayDeque<>();
   private final HealthSampler health;
   private volatile Supplier<Activity> activity = () -> Activity.of("starting");
-  private volatile LongSupplier workDone = () -> 0;
   private volatile long step;
   private List<HotKey> hotKeys = List.of();
   private long ticks;
@@ -51,17 +48,13 @@ final class ProgressReporter {
 
   void doing(Activity now) {
     activity = () -> now;
-    workDone = () -> 0;
+    
   }
 
   void doing(Supplier<Activity> changing) {
     activity = changing;
   }
 
-  /** Has the step's {@link Step#workDone} measured, until the next fixed activity. */
-  void measure(Step work) {
-    workDone = work::workDone;
-  }
 
   /** From the step's task. */
   void finished(Message.Timing timing) {
@@ -75,7 +68,7 @@ final class ProgressReporter {
   void tick() {
     // Only from the first step on is every peer sure to be in this epoch.
     boolean working = step > sampledStep || (step > 0 && !activity.get().equals(Activity.NONE));
-    if (health.tick(working, workDone.getAsLong())) {
+    if (health.tick(working)) {
       sampledStep = step;
     }
     if (++ticks % HOT_KEY_TICKS == 0) {

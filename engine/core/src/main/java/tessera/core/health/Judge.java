@@ -1,0 +1,84 @@
+package tessera.core.health;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import tessera.core.health.HealthLedger.Finding;
+import tessera.protocol.Member;
+
+/**
+ * Pure functions from the evidence on machines, and a job's costs, to what the job should do.
+ *
+ * <p>Nobody knows how long a machine will stay slow. So, as in ski rental (Karlin et al., 1988),
+ * the job puts up with it until the waiting has cost as much as leaving it out would. That is at
+ * most twice what the best choice would have cost.
+ */
+public final class Judge {
+  /** Whatever the size of the job, a new epoch costs about this much. */
+  static final double LEAST_MOVE_SECONDS = 1.5;
+
+  /** A slow processor or disk still finishes a round and a checkpoint, and gets this long to. */
+  private static final double SAVING_SECONDS = 20;
+
+  /** From the start of a fault until the leader has a whole sample of it. */
+private static final double REPORTING_SECONDS = 1;
+
+/** What a job does about its members. */
+  public enum Action {
+    STAY,
+    /** Begin a new epoch once everything is saved. */
+    MOVE,
+    /** Begin a new epoch now, from the last checkpoint. */
+    ROLL_BACK
+  }
+
+  /**
+   * A member that has been far slower than the median.
+   *
+   * @param slowSeconds since it was first seen to be
+   * @param waitedSeconds of those, for how long the others waited
+   */
+  record Suspect(Finding finding, double slowSeconds, double waitedSeconds) {}
+
+  /**
+   * What a job would pay to do without a member.
+   *
+   * @param reloadSeconds to set up the next epoch
+   * @param unsavedSeconds since the last checkpoint, which a rollback would repeat
+   * @param writingOutput whether a pass is running, which a move would have to wait for
+   */
+  public record Costs(double reloadSeconds, double unsavedSeconds, boolean writingOutput) {}
+
+  private Judge() {}
+
+  static Action decide(Suspect suspect, Costs costs) {
+    double excess = suspect.waitedSeconds - LEAST_MOVE_SECONDS - costs.reloadSeconds;
+    if (excess < 0) {
+      return Action.STAY;
+    }
+    // What the job did at the slow member's pace is quick to repeat.
+double lostSeconds = Math.max(0, costs.unsavedSeconds - suspect.slowSeconds - REPORTING_SECONDS);
+    // The checkpoint that a move needs would have to cross the slow link, so it gets less time.
+    boolean savesLate = costs.writingOutput || suspect.finding.resource() == Resource.LINK;
+    double patience = savesLate ? lostSeconds / 2 : Math.max(SAVING_SECONDS, lostSeconds);
+    return excess >= patience ? Action.ROLL_BACK : Action.MOVE;
+  }
+
+  /** Leaves out the unwanted workers, in their order, for as long as the rest are enough. */
+  static List<Member> without(
+      List<Member> unwanted, List<Member> workers, Predicate<List<Member>> enough) {
+    List<Member> kept = workers;
+    for (Member worker : unwanted) {
+      List<Member> rest = new ArrayList<>(kept);
+      if (rest.remove(worker) && enough.test(rest)) {
+        kept = rest;
+      }
+    }
+    return kept;
+  }
+
+  /** How many of so many workers a job keeps when it chooses to leave some out: three quarters. */
+  public static int fewestKept(int workers) {
+    return workers - Math.max(1, workers / 4);
+  }
+}

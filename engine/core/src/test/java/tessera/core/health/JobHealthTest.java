@@ -1,0 +1,120 @@
+package tessera.core.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.core.health.FakeCluster.workers;
+
+import java.util.List;
+import java.util.function.LongPredicate;
+import org.junit.jupiter.api.Test;
+import tessera.core.health.HealthLedger.Finding;
+import tessera.core.health.Judge.Action;
+import tessera.core.task.Ticks;
+import tessera.protocol.Health;
+import tessera.protocol.Member;
+
+class JobHealthTest {
+  private static final Judge.Costs CHEAP = new Judge.Costs(0, 0, false);
+  private static final int NEVER = -1;
+
+  private final FakeCluster cluster = new FakeCluster();
+
+  @Test
+  void slowWorkersStayIfTheOthersHaveNoRoomForTheTables() {
+    List<Member> all = workers(12);
+    assertThat(chosen(2, all, false, 6900)).isEqualTo(all.subList(2, 12));
+    assertThat(chosen(2, all, false, 7500)).isEqualTo(all.subList(1, 12));
+    assertThat(chosen(2, all, false, 8000)).isEqualTo(all);
+  }
+
+  @Test
+  void aServingJobKeepsThreeWorkersForItsCopies() {
+    assertThat(chosen(1, workers(3), true, 0)).hasSize(3);
+    assertThat(chosen(1, workers(4), true, 0)).hasSize(3);
+  }
+
+  @Test
+  void atMostAQuarterOfTheWorkersAreLeftOut() {
+    assertThat(chosen(9, workers(20), false, 0)).hasSize(15);
+  }
+
+  @Test
+  void theDearerAMoveTheLongerASlowWorkerStays() {
+    // The others are idle for 60% of the time, of which 10% is tolerated.
+    assertThat(secondsUntilLeftOut(0.4, _ -> true, CHEAP)).isBetween(3, 4);
+    assertThat(secondsUntilLeftOut(0.4, _ -> true, new Judge.Costs(10, 0, false))).isBetween(23, 24);
+  }
+
+  @Test
+  void outlierThatNobodyWaitsForIsNeitherNamedNorLeftOut() {
+    assertThat(secondsUntilLeftOut(0.95, _ -> true, CHEAP)).isEqualTo(NEVER);
+    assertThat(cluster.ledger.findingOn(workers(1).getFirst())).isEmpty();
+    assertThat(cluster.ledger.shouldStorageAvoid(workers(1).getFirst())).isTrue();
+  }
+
+  @Test
+  void faultThatComesAndGoesAddsUp() {
+    assertThat(secondsUntilLeftOut(0.4, second -> second % 2 == 0, CHEAP)).isBetween(6, 9);
+  }
+
+  @Test
+  void rareOutliersAreForgiven() {
+    assertThat(secondsUntilLeftOut(0.4, second -> second % 20 < 2, CHEAP)).isEqualTo(NEVER);
+  }
+
+  @Test
+  void outliersJustAfterTheLeaderWasPausedAreNoEvidence() {
+    LongPredicate afterEachPause =
+        second -> {
+          cluster.pauseLeader(second % 5 == 0 ? 2_000_000_000L : 0);
+          return second % 5 < 3;
+        };
+    assertThat(secondsUntilLeftOut(0.1, afterEachPause, CHEAP)).isEqualTo(NEVER);
+  }
+
+  @Test
+  void rollbackWaitsForTheWorkThatItWouldRepeat() {
+    Judge.Costs costs = new Judge.Costs(2, 30, false);
+    assertThat(Judge.decide(suspect(Resource.LINK, 3), costs)).isEqualTo(Action.STAY);
+    assertThat(Judge.decide(suspect(Resource.LINK, 4), costs)).isEqualTo(Action.MOVE);
+    assertThat(Judge.decide(suspect(Resource.LINK, 13), costs)).isEqualTo(Action.ROLL_BACK);
+    assertThat(Judge.decide(suspect(Resource.PROCESSOR, 13), costs)).isEqualTo(Action.MOVE);
+    assertThat(Judge.decide(suspect(Resource.PROCESSOR, 24), costs)).isEqualTo(Action.ROLL_BACK);
+  }
+
+  private static Judge.Suspect suspect(Resource resource, double waitedSeconds) {
+    return new Judge.Suspect(new Finding(FakeCluster.worker("w"), resource, ""), waitedSeconds, waitedSeconds);
+  }
+
+  /** The first of twelve workers has a slow link in the given seconds. */
+  private int secondsUntilLeftOut(double busy, LongPredicate slowIn, Judge.Costs costs) {
+    List<Member> members = workers(12);
+    for (int tick = 0; tick < 5 * Ticks.PER_SECOND; tick++) {
+      cluster.tick();
+    }
+    JobHealth job = cluster.newJob(false);
+    for (int tick = 0; tick < 200 * Ticks.PER_SECOND; tick++) {
+      boolean slow = slowIn.test(tick / Ticks.PER_SECOND);
+      long number = 1 + cluster.clock.now() / FakeCluster.SAMPLE_TICKS;
+      for (Member member : members) {
+        long millis = slow && member.equals(members.getFirst()) ? 400 : 5;
+        cluster.report(member, FakeCluster.sample(number, busy, millis), false, 0);
+      }
+      cluster.tick();
+      job.charge(members, new JobHealth.Activity(false, true, _ -> false));
+      if (job.decide(members, costs).action() != Action.STAY) {
+        return (tick + 1) / Ticks.PER_SECOND;
+      }
+    }
+    return NEVER;
+  }
+
+  /** Whom a job chooses when the first workers are named slow. */
+  private static List<Member> chosen(int slow, List<Member> all, boolean serves, long tableBytes) {
+    FakeCluster cluster = new FakeCluster();
+    JobHealth job = cluster.newJob(serves);
+    cluster.report(all.getFirst(), Health.UNKNOWN, false, tableBytes);
+    cluster.tick();
+    all.subList(0, slow).forEach(each -> cluster.ledger.nameSlow(new Finding(each, Resource.LINK, "")));
+    return job.choose(all, 1);
+  }
+}
