@@ -66,14 +66,6 @@ public interface Step {
   /** Combines two reports into one; commutative and associative. Called after {@link #finish}. */
   byte[] combine(byte[] report, byte[] other);
 
-  /**
-   * How much of {@link #send} is done, in a unit that is the same work on every worker, such as
-   * edges parsed. Workers' {@linkplain Steps#speeds speeds} are measured by it. It is 0 for a step
-   * that has no such unit or that waits for other workers. Callable from any thread.
-   */
-  default long workDone() {
-    return 0;
-  }
 
   /** What {@link #send} or {@link #finish} is at, if the step can say. Callable from any thread. */
   default Optional<Activity> activity() {

@@ -1,7 +1,6 @@
 package tessera.core.step;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -19,15 +18,6 @@ public interface Steps {
    */
   byte[] run(byte[] common, Map<Integer, byte[]> own);
 
-  /**
-   * How fast each worker has done this epoch's {@linkplain Step#workDone measured work}, where 1 is
-   * the median. It is 1 for a worker that has not been measured for long enough.
-   */
-  default double[] speeds() {
-    double[] even = new double[placement().workers()];
-    Arrays.fill(even, 1);
-    return even;
-  }
 
   /** Tells the user something about the input, as a {@code note} event. */
   default void note(String message) {}
@@ -66,10 +56,6 @@ public interface Steps {
         return all.openTable(name, latest);
       }
 
-      @Override
-      public double[] speeds() {
-        return all.speeds();
-      }
 
       @Override
       public void note(String message) {
