@@ -1,5 +1,7 @@
 package tessera.core.metadata;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -26,6 +28,7 @@ public final class Term {
   private record Head(int format, long revision) {}
 
   private final MetadataStore metadata;
+private final List<Runnable> unconfirmed = new ArrayList<>();
   private final long author;
   private final Head inherited;
   private long stamp;
@@ -103,10 +106,30 @@ public final class Term {
 
   /**
    * Runs the action if the metadata store still takes this term's writes. It changes nothing there.
+   * Those that arrive during one such write share the next, so that clients who time out and ask
+   * again cannot keep a slow store's queue from draining.
    */
   public void confirm(Runnable done) {
+    unconfirmed.add(done);
+    if (unconfirmed.size() == 1) {
+      confirmBatch();
+    }
+  }
+
+  private void confirmBatch() {
+    int batch = unconfirmed.size();
     Head head = new Head(inherited.format, issued);
-    metadata.write(Map.of(HEAD, Wire.encode(Head.class, head)), Set.of(), done);
+    metadata.write(
+        Map.of(HEAD, Wire.encode(Head.class, head)),
+        Set.of(),
+        () -> {
+          List<Runnable> confirmed = List.copyOf(unconfirmed.subList(0, batch));
+          unconfirmed.subList(0, batch).clear();
+          if (!unconfirmed.isEmpty()) {
+            confirmBatch();
+          }
+          confirmed.forEach(Runnable::run);
+        });
   }
 
   /** This leader must act on nothing more, though writes that it began may still land. */
