@@ -8,7 +8,8 @@ package tessera.protocol;
  * @param sample counts the samples of one epoch on one worker, from 1
  * @param processor its work is nanoseconds of processor time
  * @param disk its work is bytes, with an allowance for each operation
- * @param roundTripNanos the best of a few probes to other workers, less the time for which the sampler itself was delayed; or 0 if none was sent
+ * @param roundTripNanos the best of a few probes to other workers, less the time for which the
+ *     sampler itself was delayed; or 0 if none was sent
  * @param linkBytes sent and received by the job
  * @param networkBytes sent and received by the machine, or 0 where that is not measured
  */
@@ -22,8 +23,7 @@ public record Health(
     long networkBytes) {
 
   /** Before the first sample. */
-  public static final Health UNKNOWN =
-      new Health(0, 0, Usage.NONE, Usage.NONE, 0, 0, 0);
+  public static final Health UNKNOWN = new Health(0, 0, Usage.NONE, Usage.NONE, 0, 0, 0);
 
   /** For how long threads used a resource or waited for it, and how much work it did for them. */
   public record Usage(long busyNanos, long work) {

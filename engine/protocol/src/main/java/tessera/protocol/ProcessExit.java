@@ -18,8 +18,8 @@ public record ProcessExit(Cause cause, String description, String place, String 
     KILLED,
     /** The JVM crashed, which bad hardware can cause too. */
     CRASHED,
-/** Its node ended it, because it was silent with its whole heap in use. */
-FULL_HEAP,
+    /** Its node ended it, because it was silent with its whole heap in use. */
+    FULL_HEAP,
     /** The job's code called {@code System.exit} or {@code Runtime.halt}. */
     EXITED,
     OUT_OF_MEMORY

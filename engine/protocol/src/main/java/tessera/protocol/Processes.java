@@ -70,7 +70,8 @@ public record Processes(
       long job,
       boolean reserved,
       Optional<EpochPlan.Executor> ready,
-      boolean silent, boolean failedToStart,
+      boolean silent,
+      boolean failedToStart,
       Optional<Exited> exited) {}
 
   /** How the executor with this {@link EpochPlan.Executor#id} ended. */

@@ -74,7 +74,7 @@ final class Logs {
     boolean debug = choice.equals("debug");
     setLevel("", Level.WARNING);
     setLevel(LogFile.PRINTED, Level.INFO);
-setLevel("samples", Boolean.getBoolean("tessera.samples") ? Level.FINE : Level.OFF);
+    setLevel("samples", Boolean.getBoolean("tessera.samples") ? Level.FINE : Level.OFF);
     setLevel("tessera", debug ? Level.FINE : choice.equals("info") ? Level.INFO : Level.WARNING);
     // gRPC warns, with a stack trace, of every stream that a crawler breaks, which would let one
     // fill the log.

@@ -1,17 +1,12 @@
 package tessera.simulation;
 
-import tessera.testkit.cluster.SimulatedClient;
-import tessera.protocol.Status;
-import tessera.protocol.Request;
-import tessera.protocol.Reply;
-import tessera.api.Partition;
-import java.util.function.Predicate;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.testkit.world.EventQueue.SECOND;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,6 +16,7 @@ import tessera.api.Codec;
 import tessera.api.LongTable;
 import tessera.api.Merge;
 import tessera.api.Options;
+import tessera.api.Partition;
 import tessera.api.Partitioner;
 import tessera.api.Program;
 import tessera.api.Tables;
@@ -31,8 +27,12 @@ import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
 import tessera.protocol.ProcessExit;
 import tessera.protocol.ProcessExit.Cause;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.protocol.Status;
 import tessera.testkit.cluster.Cluster;
 import tessera.testkit.cluster.ClusterShape;
+import tessera.testkit.cluster.SimulatedClient;
 import tessera.testkit.cluster.Submission;
 import tessera.testkit.world.Latencies;
 import tessera.testkit.world.Machine;
@@ -48,8 +48,8 @@ class JobProcessesTest {
 
   private final Cluster cluster = new Cluster(world, ClusterShape.plain(3));
   private final SimulatedClient client = new SimulatedClient(cluster, "client", 2 * SECOND);
-private int submissions;
-private int minWorkers = 3;
+  private int submissions;
+  private int minWorkers = 3;
 
   @ParameterizedTest
   @EnumSource(names = {"DRIVER", "EXECUTOR"})
@@ -77,7 +77,8 @@ private int minWorkers = 3;
 
     assertThat(ended).hasSize(deaths);
     assertThat(job.failure().orElseThrow().message())
-        .startsWith("round 1, kernel die: the executor on " + cluster.nameOf(ended.getLast()) + " ended");
+        .startsWith(
+            "round 1, kernel die: the executor on " + cluster.nameOf(ended.getLast()) + " ended");
     assertThat(job.failure().orElseThrow().kind() == Failure.Kind.MEMORY)
         .isEqualTo(cause == Cause.OUT_OF_MEMORY || cause == Cause.FULL_HEAP);
   }
@@ -93,7 +94,8 @@ private int minWorkers = 3;
 
     assertThat(job.state()).isEqualTo(JobState.DONE);
     assertThat(ended).hasSize(deaths);
-    assertThat(status().jobs().getFirst().detail()).isEqualTo("worker-0 is left out: its executor ended");
+    assertThat(status().jobs().getFirst().detail())
+        .isEqualTo("worker-0 is left out: its executor ended");
     running("next", JobSpec.DEFAULT_MEMORY);
     assertThat(status().workers()).allMatch(worker -> worker.partitions() == 1);
   }
@@ -118,8 +120,10 @@ private int minWorkers = 3;
     cluster.offer("job", () -> JobProcessesTest::count);
     Submission job = submit("job", JobSpec.DEFAULT_MEMORY);
 
-    assertThat(world.eventQueue().runUntil(() -> kinds(job).contains("round"), seconds * SECOND)).isTrue();
-    assertThat(status().workers().get(1).excluded()).startsWith("is left out of job: its executor " + reason);
+    assertThat(world.eventQueue().runUntil(() -> kinds(job).contains("round"), seconds * SECOND))
+        .isTrue();
+    assertThat(status().workers().get(1).excluded())
+        .startsWith("is left out of job: its executor " + reason);
 
     child(Role.DRIVER, "job").kill();
     assertThat(world.eventQueue().runUntil(() -> kinds(job).contains("recovery"), SECOND)).isTrue();
@@ -140,7 +144,8 @@ private int minWorkers = 3;
     Submission job = running("lucky", JobSpec.DEFAULT_MEMORY);
     for (int crash = 0; crash < 8; crash++) {
       Machine member = cluster.workers().get(lastMember());
-      (crash % 2 == 0 ? child(member, "lucky") : child(Role.DRIVER, "lucky")).end(new ProcessExit(Cause.CRASHED, "crashed"));
+      (crash % 2 == 0 ? child(member, "lucky") : child(Role.DRIVER, "lucky"))
+          .end(new ProcessExit(Cause.CRASHED, "crashed"));
       world.eventQueue().runFor(2 * SECOND);
     }
     assertThat(job.state()).isEqualTo(JobState.RUNNING);
@@ -203,7 +208,10 @@ private int minWorkers = 3;
     Submission job = running("hoarder", JobSpec.DEFAULT_MEMORY);
     fillHeapOfDriver("hoarder");
     await(() -> kinds(job).contains("fault"));
-    await(() -> cluster.controllers().getFirst().process().orElseThrow().children().stream().anyMatch(child -> child.job().equals("hoarder")));
+    await(
+        () ->
+            cluster.controllers().getFirst().process().orElseThrow().children().stream()
+                .anyMatch(child -> child.job().equals("hoarder")));
     fillHeapOfDriver("hoarder");
 
     await(() -> job.state().stopped());
@@ -265,7 +273,8 @@ private int minWorkers = 3;
   }
 
   /** Submits a job of one round, and lists the machines on which that ends its executor. */
-  private Submission endingItsExecutor(Cause cause, List<Machine> ended, Predicate<Partition> where) {
+  private Submission endingItsExecutor(
+      Cause cause, List<Machine> ended, Predicate<Partition> where) {
     cluster.offer(
         "doomed",
         () ->
@@ -276,7 +285,8 @@ private int minWorkers = 3;
                       partition -> {
                         if (where.test(partition)) {
                           ended.add(world.currentMachine());
-                          child(world.currentMachine(), "doomed").end(new ProcessExit(cause, "ended"));
+                          child(world.currentMachine(), "doomed")
+                              .end(new ProcessExit(cause, "ended"));
                         }
                       });
               return controller -> controller.round(die);
@@ -293,7 +303,10 @@ private int minWorkers = 3;
 
   /** The number of the last worker that has partitions. */
   private int lastMember() {
-    return status().workers().stream().map(worker -> worker.partitions() > 0).toList().lastIndexOf(true);
+    return status().workers().stream()
+        .map(worker -> worker.partitions() > 0)
+        .toList()
+        .lastIndexOf(true);
   }
 
   private Submission running(String name, long memoryBytes) {
@@ -306,7 +319,17 @@ private int minWorkers = 3;
   private Submission submit(String name, long memoryBytes) {
     JobSpec spec =
         new JobSpec(
-            name, ++submissions, name, new byte[0], List.of(), "/", minWorkers, 5, "", 3, memoryBytes);
+            name,
+            ++submissions,
+            name,
+            new byte[0],
+            List.of(),
+            "/",
+            minWorkers,
+            5,
+            "",
+            3,
+            memoryBytes);
     Submission submission = new Submission(cluster, spec);
     submission.submit();
     return submission;

@@ -140,7 +140,15 @@ class StripesTest {
               if (trouble.equals("hung")) {
                 sick.disk().health().stall(10_000 * EventQueue.SECOND);
               } else {
-                var _ = sick.disk().health().fill();
+                // Any sooner, and the worker could not load its input, and would be left out.
+                stage
+                    .submission()
+                    .onEvent(
+                        event -> {
+                          if (event.kind().equals("loaded")) {
+                            var _ = sick.disk().health().fill();
+                          }
+                        });
               }
               cluster.world().addObserver(new LossOfTwoAfterFirstCheckpoint(cluster, recorded));
               // Rounds must outlast the wait for a slow holder.
@@ -153,6 +161,34 @@ class StripesTest {
     assertThat(recorded.getFirst().checkpointFiles())
         .hasSize(workers)
         .noneMatch(checkpointFile -> checkpointFile.holders().contains("worker-1"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 20})
+  void workerWhoseDiskIsTooFullToLoadIsLeftOut(int workers) {
+    SingleJobRun.Ending ending = runWithFullDisks(workers, 1).requireDone();
+
+    assertThat(ranks(ending)).isEqualTo(CLEAN);
+    assertThat(ending.events())
+        .anyMatch(event -> event.get("message").orElse("").startsWith("worker-0 is left out"));
+  }
+
+  @Test
+  void jobFailsAndSaysWhyIfEveryDiskIsTooFullToLoad() {
+    assertThat(runWithFullDisks(4, 4).failure().orElseThrow().message()).contains("No space left");
+  }
+
+  private static SingleJobRun.Ending runWithFullDisks(int workers, int full) {
+    return JOB.run(
+        shape(workers, 80),
+        Math.max(workers, PARTITIONS),
+        workers,
+        stage -> {
+          stage.cluster().world().eventQueue().runFor(EventQueue.SECOND);
+          for (Machine worker : stage.cluster().workers().subList(0, full)) {
+            var _ = worker.disk().health().fill();
+          }
+        });
   }
 
   /** Its segments are longer than a worker may hold at once, so they are copied in parts. */

@@ -1,6 +1,5 @@
 package tessera.core.coordinator;
 
-import tessera.core.health.Retries;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +10,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tessera.core.coordinator.job.LeaderContext;
 import tessera.core.driver.DriverMessage;
+import tessera.core.health.Retries;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.process.ProcessPool;
 import tessera.core.spi.Launcher;

@@ -114,7 +114,6 @@ public final class ControllerNode {
             drivers,
             failureDetector,
             health,
-            
             new MemberRanks(),
             term,
             new StorageCleanup(environment, term),

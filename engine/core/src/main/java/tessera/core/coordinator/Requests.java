@@ -163,7 +163,10 @@ final class Requests {
 
   private Optional<String> exclusionOf(Member worker) {
     if (!cluster.health().isDrained(worker)) {
-      return cluster.health().reason(worker).or(() -> jobs.underWay().flatMap(job -> job.exclusionOf(worker).stream()).findFirst());
+      return cluster
+          .health()
+          .reason(worker)
+          .or(() -> jobs.underWay().flatMap(job -> job.exclusionOf(worker).stream()).findFirst());
     }
     return Optional.of(
         whoNeeds(worker)

@@ -57,7 +57,6 @@ public final class DriverEpoch {
     /** The place, such as a round and its kernel, is named if an executor ends during the step. */
     Report run(String place, StepKind kind, int input, byte[] common, Map<Integer, byte[]> own);
 
-
     /** See {@link Steps#openTable}. */
     Optional<TableInfo> openTable(String name, boolean latest);
 
@@ -175,7 +174,6 @@ public final class DriverEpoch {
       public void note(String message) {
         handles.scope.post(() -> progress.note(message));
       }
-
 
       @Override
       public Placement placement() {

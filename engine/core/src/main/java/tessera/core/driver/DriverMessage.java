@@ -30,8 +30,8 @@ import tessera.protocol.TableInfo;
  * </pre>
  *
  * <p>The driver waits for a {@link StepDone} after Begin and each Step, and for {@link Calls} after
- * TakeCalls. OpenTable, while loading, is answered by {@link TableOpened},
- * and WriteTable, before Finished, by StepDone. It may send a Note or Failed at any time.
+ * TakeCalls. OpenTable, while loading, is answered by {@link TableOpened}, and WriteTable, before
+ * Finished, by StepDone. It may send a Note or Failed at any time.
  */
 public final class DriverMessage {
   /** How every driver is started. */
@@ -66,7 +66,6 @@ public final class DriverMessage {
   /** Run an epoch's {@link DriverEpoch}. */
   public record RunEpoch(long epoch, EpochPlan plan, DriverEpoch.Start start) implements ToDriver {}
 
-
   /** The workers' combined report on the open step. */
   public record StepDone(EpochMessage.Report report) implements ToDriver {}
 
@@ -99,7 +98,6 @@ public final class DriverMessage {
   /** Have the executors write the rows that are to be published when the job has finished. */
   public record WriteTable(String name, List<Row.Type> columns, Map<String, byte[]> files)
       implements ToLeader {}
-
 
   public record TakeCalls() implements ToLeader {}
 

@@ -46,7 +46,7 @@ public final class DriverNode implements ChildEndpoint.Role {
       }
       case DriverMessage.StepDone done -> Objects.requireNonNull(leader).received(done);
       case DriverMessage.TableOpened opened -> Objects.requireNonNull(leader).received(opened);
-      
+
       case DriverMessage.Calls calls -> Objects.requireNonNull(leader).received(calls);
     }
   }

@@ -49,7 +49,6 @@ public final class LeaderProxy implements DriverEpoch.Progress, DriverEpoch.Step
     Objects.requireNonNull(step).complete(done.report());
   }
 
-
   public void received(DriverMessage.Calls taken) {
     tablesChanged = taken.tablesChanged();
     Objects.requireNonNull(calls).complete(taken.calls());
@@ -67,7 +66,6 @@ public final class LeaderProxy implements DriverEpoch.Progress, DriverEpoch.Step
           leader.accept(new DriverMessage.OpenTable(name, latest));
         });
   }
-
 
   @Override
   public boolean haveTablesChanged() {

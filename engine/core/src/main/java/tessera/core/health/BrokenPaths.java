@@ -16,8 +16,8 @@ import tessera.protocol.Member;
  * whose removal avoids all of them.
  */
 public final class BrokenPaths {
-/** Follows a worker's name. */
-public static final String REASON = "could not be reached by all its peers";
+  /** Follows a worker's name. */
+  public static final String REASON = "could not be reached by all its peers";
 
   /** Reports made while this controller was paused are replaced by fresh ones within this time. */
   private static final int CONFIRMING_TICKS = 15;
@@ -64,7 +64,7 @@ public static final String REASON = "could not be reached by all its peers";
     while (reportedTicks > CONFIRMING_TICKS && !paths.isEmpty()) {
       Member culprit = mostToBlame(paths);
       culprits.add(culprit);
-health.suspend(culprit);
+      health.suspend(culprit);
       paths.removeIf(path -> path.from.equals(culprit.name()) || path.to.equals(culprit.name()));
     }
     return culprits;

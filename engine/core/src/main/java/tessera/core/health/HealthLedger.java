@@ -83,8 +83,8 @@ final Backoff failedCopies = new Backoff();
     double recentDiskSeconds;
     double recentDiskMib;
     boolean outlier;
-long outlierTick;
-long confirmedTick;
+    long outlierTick;
+    long confirmedTick;
     @Nullable Finding named;
 
     Machine(Member worker) {
@@ -293,7 +293,11 @@ long confirmedTick;
               // Two workers both measure the path between them.
               || (resource == Resource.LINK && working.size() <= 2);
       for (Machine machine : sampled) {
-        weigh(machine, resource, !widespread && !machine.outlier && outliers.contains(machine), median);
+        weigh(
+            machine,
+            resource,
+            !widespread && !machine.outlier && outliers.contains(machine),
+            median);
       }
     }
   }
@@ -307,7 +311,7 @@ long confirmedTick;
       return;
     }
     machine.outlier = true;
-machine.outlierTick = now();
+    machine.outlierTick = now();
     machine.measurement[index] = resource.describe(machine.sample.cost(resource), median);
     if (sum >= AVOIDED_SECONDS) {
       avoid(machine);

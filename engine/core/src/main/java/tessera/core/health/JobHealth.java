@@ -75,8 +75,8 @@ public final class JobHealth {
   private long peakTableBytes;
 
   private List<String> slowHosts = List.of();
-private long slowHostsTick;
-private boolean leftAnyOut;
+  private long slowHostsTick;
+  private boolean leftAnyOut;
   private boolean needsEveryone;
 
   public JobHealth(
@@ -102,7 +102,10 @@ private boolean leftAnyOut;
     List<Finding> outliers = activity.active ? ledger.outliers() : List.of();
     for (Finding outlier : outliers) {
       Member worker = outlier.worker();
-      suspects.merge(worker, new Suspect(outlier, 0, 0), (old, _) -> new Suspect(outlier, old.slowSeconds(), old.waitedSeconds()));
+      suspects.merge(
+          worker,
+          new Suspect(outlier, 0, 0),
+          (old, _) -> new Suspect(outlier, old.slowSeconds(), old.waitedSeconds()));
       shares.put(
           worker,
           switch (outlier.resource()) {
@@ -117,7 +120,7 @@ private boolean leftAnyOut;
     suspects.replaceAll(
         (worker, suspect) -> plusTick(suspect, shares.getOrDefault(worker, 0.0) - tolerated));
     suspects.values().removeIf(suspect -> suspect.waitedSeconds() <= 0);
-suspects.keySet().removeIf(worker -> !members.contains(worker) || ledger.hasRecovered(worker));
+    suspects.keySet().removeIf(worker -> !members.contains(worker) || ledger.hasRecovered(worker));
   }
 
   /** Charges one tick to the members for whose removal the job is waiting. */
@@ -180,7 +183,6 @@ suspects.keySet().removeIf(worker -> !members.contains(worker) || ledger.hasReco
       earlier.exclusion.failed(
           ledger.now(), lasting && !serves ? BATCH_EXCLUSION_TICKS : ledger.firstBackoffTicks());
     }
-    
   }
 
   /** Why the job would rather not run on a worker, if it has failed there. */
@@ -245,7 +247,12 @@ suspects.keySet().removeIf(worker -> !members.contains(worker) || ledger.hasReco
 
   /** The part of a worker's heap that this job's tables take. */
   public double heapUse(Member worker) {
-    long bytes = failureDetector.jobsOn(worker).filter(each -> each.job() == job).mapToLong(JobHealth::tableBytes).sum();
+    long bytes =
+        failureDetector
+            .jobsOn(worker)
+            .filter(each -> each.job() == job)
+            .mapToLong(JobHealth::tableBytes)
+            .sum();
     return (double) bytes / Math.max(1, heapBytesOf(worker));
   }
 
@@ -290,9 +297,9 @@ suspects.keySet().removeIf(worker -> !members.contains(worker) || ledger.hasReco
     return capacity == 0 ? 0 : Math.max(0, 1 - health.processor().busyNanos() / capacity);
   }
 
-
   private static Suspect plusTick(Suspect suspect, double share) {
     double tick = 1.0 / Ticks.PER_SECOND;
-return new Suspect(suspect.finding(), suspect.slowSeconds() + tick, suspect.waitedSeconds() + share * tick);
+    return new Suspect(
+        suspect.finding(), suspect.slowSeconds() + tick, suspect.waitedSeconds() + share * tick);
   }
 }

@@ -21,9 +21,9 @@ public final class Judge {
   private static final double SAVING_SECONDS = 20;
 
   /** From the start of a fault until the leader has a whole sample of it. */
-private static final double REPORTING_SECONDS = 1;
+  private static final double REPORTING_SECONDS = 1;
 
-/** What a job does about its members. */
+  /** What a job does about its members. */
   public enum Action {
     STAY,
     /** Begin a new epoch once everything is saved. */
@@ -57,7 +57,8 @@ private static final double REPORTING_SECONDS = 1;
       return Action.STAY;
     }
     // What the job did at the slow member's pace is quick to repeat.
-double lostSeconds = Math.max(0, costs.unsavedSeconds - suspect.slowSeconds - REPORTING_SECONDS);
+    double lostSeconds =
+        Math.max(0, costs.unsavedSeconds - suspect.slowSeconds - REPORTING_SECONDS);
     // The checkpoint that a move needs would have to cross the slow link, so it gets less time.
     boolean savesLate = costs.writingOutput || suspect.finding.resource() == Resource.LINK;
     double patience = savesLate ? lostSeconds / 2 : Math.max(SAVING_SECONDS, lostSeconds);

@@ -1,10 +1,10 @@
 package tessera.core.health;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tessera.protocol.Health;
 import tessera.protocol.Message;
 
@@ -103,9 +103,19 @@ record Sample(Health health, long roundTripNanos, boolean contended) {
   /** The figures, in the order of their declarations. */
   @Override
   public String toString() {
-    return Stream.of(health.sample(), health.elapsedNanos(), health.processor().busyNanos(), health.processor().work(),
-        health.disk().busyNanos(), health.disk().work(), roundTripNanos, health.linkBytes(), health.networkBytes(), contended)
-        .map(String::valueOf).collect(Collectors.joining(" "));
+    return Stream.of(
+            health.sample(),
+            health.elapsedNanos(),
+            health.processor().busyNanos(),
+            health.processor().work(),
+            health.disk().busyNanos(),
+            health.disk().work(),
+            roundTripNanos,
+            health.linkBytes(),
+            health.networkBytes(),
+            contended)
+        .map(String::valueOf)
+        .collect(Collectors.joining(" "));
   }
 
   private double share(Health.Usage usage) {

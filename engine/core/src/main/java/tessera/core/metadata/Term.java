@@ -28,7 +28,7 @@ public final class Term {
   private record Head(int format, long revision) {}
 
   private final MetadataStore metadata;
-private final List<Runnable> unconfirmed = new ArrayList<>();
+  private final List<Runnable> unconfirmed = new ArrayList<>();
   private final long author;
   private final Head inherited;
   private long stamp;

@@ -57,7 +57,8 @@ public final class ProcessPool {
   private static final int FULL_HEAP_TICKS = 6 * Ticks.PER_SECOND;
 
   private static final ProcessExit FULL_HEAP =
-      new ProcessExit(Cause.FULL_HEAP, "ran out of memory: its heap was full, and it only collected garbage");
+      new ProcessExit(
+          Cause.FULL_HEAP, "ran out of memory: its heap was full, and it only collected garbage");
 
   private static final int MEASURE_TICKS = 2;
   private static final int SPARE_RETRY_TICKS = 10 * Ticks.PER_SECOND;

@@ -66,7 +66,6 @@ public interface Step {
   /** Combines two reports into one; commutative and associative. Called after {@link #finish}. */
   byte[] combine(byte[] report, byte[] other);
 
-
   /** What {@link #send} or {@link #finish} is at, if the step can say. Callable from any thread. */
   default Optional<Activity> activity() {
     return Optional.empty();

@@ -18,7 +18,6 @@ public interface Steps {
    */
   byte[] run(byte[] common, Map<Integer, byte[]> own);
 
-
   /** Tells the user something about the input, as a {@code note} event. */
   default void note(String message) {}
 
@@ -55,7 +54,6 @@ public interface Steps {
       public Optional<byte[]> openTable(String name, boolean latest) {
         return all.openTable(name, latest);
       }
-
 
       @Override
       public void note(String message) {

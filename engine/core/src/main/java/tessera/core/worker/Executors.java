@@ -212,7 +212,7 @@ final class Executors {
     Processes.Request request;
     boolean requested;
     boolean reserved;
-boolean failedToStart;
+    boolean failedToStart;
     ProcessPool.@Nullable Lease lease;
     long id;
     long notBeforeTick;
@@ -268,7 +268,7 @@ boolean failedToStart;
           ready.isEmpty()
               || !report.progress().failure().equals(progress.flatMap(last -> last.failure()));
       ready = Optional.of(report.executor());
-failedToStart = false;
+      failedToStart = false;
       if (progress.flatMap(last -> last.failure()).filter(why -> why.isViolation()).isEmpty()) {
         progress = Optional.of(report.progress());
       }
@@ -282,7 +282,7 @@ failedToStart = false;
       LOG.warn("{}: its executor {}\n{}", request.name(), exit.description(), exit.stack());
       // One that cannot even start is not tried again at once.
       failedToStart = ready.isEmpty();
-notBeforeTick = failedToStart ? tick + RESTART_TICKS : tick;
+      notBeforeTick = failedToStart ? tick + RESTART_TICKS : tick;
       if (ready.isPresent() || exited.isEmpty()) {
         exited = Optional.of(new Processes.Exited(id, exit));
       }

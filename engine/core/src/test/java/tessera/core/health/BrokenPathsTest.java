@@ -1,6 +1,5 @@
 package tessera.core.health;
 
-import tessera.core.task.TickClock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import tessera.core.task.TickClock;
 import tessera.protocol.Activity;
 import tessera.protocol.Health;
 import tessera.protocol.Identity;
@@ -46,7 +46,8 @@ class BrokenPathsTest {
     report(3);
     report(0, "w3");
     BrokenPaths paths =
-        new BrokenPaths(failureDetector, new HealthLedger(failureDetector, new TickClock()), members, EPOCH);
+        new BrokenPaths(
+            failureDetector, new HealthLedger(failureDetector, new TickClock()), members, EPOCH);
 
     assertThat(Stream.generate(() -> paths.tick(List.of())).limit(300)).allMatch(List::isEmpty);
     assertThat(paths.tick(List.of())).containsExactly(members.get(3));
@@ -82,7 +83,8 @@ class BrokenPathsTest {
 
   private List<Member> culprits() {
     BrokenPaths paths =
-        new BrokenPaths(failureDetector, new HealthLedger(failureDetector, new TickClock()), members, EPOCH);
+        new BrokenPaths(
+            failureDetector, new HealthLedger(failureDetector, new TickClock()), members, EPOCH);
     return Stream.generate(() -> paths.tick(List.of()))
         .limit(100)
         .filter(culprits -> !culprits.isEmpty())

@@ -37,7 +37,14 @@ final class FakeCluster {
   /** A sample of a machine that gets all the processor time it asks for, and moves nothing. */
   static Health sample(long number, double busy, long roundTripMillis) {
     long nanos = (long) (busy * SAMPLE_NANOS);
-    return new Health(number, SAMPLE_NANOS, new Health.Usage(nanos, nanos), Health.Usage.NONE, roundTripMillis * 1_000_000, 0, 0);
+    return new Health(
+        number,
+        SAMPLE_NANOS,
+        new Health.Usage(nanos, nanos),
+        Health.Usage.NONE,
+        roundTripMillis * 1_000_000,
+        0,
+        0);
   }
 
   JobHealth newJob(boolean serves) {
@@ -56,10 +63,29 @@ final class FakeCluster {
 
   void report(Member worker, Health health, boolean contended, long tableBytes) {
     Message.JobProgress progress =
-        new Message.JobProgress(JOB, 1, 0, Activity.NONE, List.of(), health, Map.of("table", tableBytes), List.of(), List.of(), "", Optional.empty());
+        new Message.JobProgress(
+            JOB,
+            1,
+            0,
+            Activity.NONE,
+            List.of(),
+            health,
+            Map.of("table", tableBytes),
+            List.of(),
+            List.of(),
+            "",
+            Optional.empty());
     failureDetector.heard(
-        new Message.Heartbeat(worker, Identity.ANY_NODE, clock.now(), 1, "",
+        new Message.Heartbeat(
+            worker,
+            Identity.ANY_NODE,
+            clock.now(),
+            1,
+            "",
             new Processes(List.of(), 0, 0, 0, contended, List.of()),
-            new Message.MetadataVersion(1, 1, 1), List.of(progress), List.of(), ""));
+            new Message.MetadataVersion(1, 1, 1),
+            List.of(progress),
+            List.of(),
+            ""));
   }
 }

@@ -41,7 +41,8 @@ class JobHealthTest {
   void theDearerAMoveTheLongerASlowWorkerStays() {
     // The others are idle for 60% of the time, of which 10% is tolerated.
     assertThat(secondsUntilLeftOut(0.4, _ -> true, CHEAP)).isBetween(3, 4);
-    assertThat(secondsUntilLeftOut(0.4, _ -> true, new Judge.Costs(10, 0, false))).isBetween(23, 24);
+    assertThat(secondsUntilLeftOut(0.4, _ -> true, new Judge.Costs(10, 0, false)))
+        .isBetween(23, 24);
   }
 
   @Test
@@ -82,7 +83,8 @@ class JobHealthTest {
   }
 
   private static Judge.Suspect suspect(Resource resource, double waitedSeconds) {
-    return new Judge.Suspect(new Finding(FakeCluster.worker("w"), resource, ""), waitedSeconds, waitedSeconds);
+    return new Judge.Suspect(
+        new Finding(FakeCluster.worker("w"), resource, ""), waitedSeconds, waitedSeconds);
   }
 
   /** The first of twelve workers has a slow link in the given seconds. */
@@ -114,7 +116,8 @@ class JobHealthTest {
     JobHealth job = cluster.newJob(serves);
     cluster.report(all.getFirst(), Health.UNKNOWN, false, tableBytes);
     cluster.tick();
-    all.subList(0, slow).forEach(each -> cluster.ledger.nameSlow(new Finding(each, Resource.LINK, "")));
+    all.subList(0, slow)
+        .forEach(each -> cluster.ledger.nameSlow(new Finding(each, Resource.LINK, "")));
     return job.choose(all, 1);
   }
 }

@@ -40,13 +40,13 @@ class SlowLinkTest {
       boolean contended,
       boolean slow) {
     FakeCluster cluster = new FakeCluster();
-List<Member> members = FakeCluster.workers(WORKERS);
-JobHealth job = cluster.newJob(false);
+    List<Member> members = FakeCluster.workers(WORKERS);
+    JobHealth job = cluster.newJob(false);
     Health.Usage processor =
         new Health.Usage((long) (busy * SAMPLE_NANOS), (long) (busy * SAMPLE_NANOS));
 
     for (int tick = 0; tick < 60 * SAMPLE_TICKS; tick++) {
-      
+
       for (int worker = 0; worker < WORKERS; worker++) {
         Health health =
             new Health(
@@ -60,8 +60,8 @@ JobHealth job = cluster.newJob(false);
         cluster.report(members.get(worker), health, contended, 0);
       }
       cluster.tick();
-job.charge(members, new JobHealth.Activity(situation.endsWith("loads"), true, _ -> false));
-job.decide(members, new Judge.Costs(0, 0, false));
+      job.charge(members, new JobHealth.Activity(situation.endsWith("loads"), true, _ -> false));
+      job.decide(members, new Judge.Costs(0, 0, false));
     }
 
     assertThat(job.takeFindings())
@@ -69,5 +69,4 @@ job.decide(members, new Judge.Costs(0, 0, false));
         .extracting(finding -> finding.worker().name() + " " + finding.resource().label())
         .isEqualTo(slow ? List.of("w0 link") : List.of());
   }
-
 }

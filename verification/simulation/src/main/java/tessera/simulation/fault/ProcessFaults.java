@@ -103,7 +103,7 @@ final class ProcessFaults {
     child.end(
         crash
             ? // Two machines that crash in the same way would rightly fail a job.
- new ProcessExit(Cause.CRASHED, "crashed (" + fault.damage().childrenCrashed + ")")
+            new ProcessExit(Cause.CRASHED, "crashed (" + fault.damage().childrenCrashed + ")")
             : new ProcessExit(Cause.KILLED, "was killed"));
   }
 

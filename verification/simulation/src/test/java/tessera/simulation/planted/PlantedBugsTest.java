@@ -234,7 +234,9 @@ class PlantedBugsTest {
               "JobsFinish"),
           new PlantedBug(
               "a processor that is judged by its load and not by its speed",
-              "core/health/Sample", ">= resource.slowCost(medianCost);", ">= (resource == Resource.PROCESSOR ? 0 : resource.slowCost(medianCost));",
+              "core/health/Sample",
+              ">= resource.slowCost(medianCost);",
+              ">= (resource == Resource.PROCESSOR ? 0 : resource.slowCost(medianCost));",
               "OnlySlowMachinesAreBlamed",
               Simulation.FIRST_SLOW_MACHINE_SEED),
           new PlantedBug(
@@ -246,12 +248,16 @@ class PlantedBugsTest {
               Simulation.FIRST_SLOW_MACHINE_SEED),
           new PlantedBug(
               "a slow processor that no job reacts to",
-              "core/health/JobHealth", "case PROCESSOR -> idleShare(members);", "case PROCESSOR -> 0.0;",
+              "core/health/JobHealth",
+              "case PROCESSOR -> idleShare(members);",
+              "case PROCESSOR -> 0.0;",
               "SlowWorkerIsLeftOut",
               Simulation.FIRST_SLOW_MACHINE_SEED),
           new PlantedBug(
               "a slow worker left out although it is needed for copies",
-              "core/health/JobHealth", "serves ? 3 : 2,", "1,",
+              "core/health/JobHealth",
+              "serves ? 3 : 2,",
+              "1,",
               "EnoughWorkersStay",
               Simulation.FIRST_SLOW_MACHINE_SEED),
           pauseCountsAsTime("NobodyIsEvicted", Simulation.FIRST_STEADY_SEED),

@@ -113,10 +113,10 @@ public final class Barrier {
   }
 
   boolean isOpen() {
-return open != null;
-}
+    return open != null;
+  }
 
-String nameOf(int member) {
+  String nameOf(int member) {
     return plan.nameOf(member);
   }
 

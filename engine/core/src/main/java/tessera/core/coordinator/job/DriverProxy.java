@@ -1,6 +1,5 @@
 package tessera.core.coordinator.job;
 
-import tessera.protocol.spi.Scheduler;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -16,6 +15,7 @@ import tessera.protocol.Failure;
 import tessera.protocol.ProcessExit;
 import tessera.protocol.Request;
 import tessera.protocol.Wire;
+import tessera.protocol.spi.Scheduler;
 
 /**
  * The leader's end of the pipe to one epoch's driver. It runs the steps that the driver requests,
@@ -36,7 +36,6 @@ final class DriverProxy implements Launcher.Listener {
     /** A round is about to change the tables, and waits until it is allowed to. */
     void leavingBarrier(CompletableFuture<Boolean> allowed);
 
-
     void failed(Failure failure);
 
     void driverExited(String place, ProcessExit exit);
@@ -56,7 +55,8 @@ final class DriverProxy implements Launcher.Listener {
   private boolean finished;
 
   DriverProxy(
-      Scheduler scheduler, ProcessPool drivers,
+      Scheduler scheduler,
+      ProcessPool drivers,
       ProcessPool.Demand demand,
       Barrier barrier,
       EpochPublishedTables tables,
@@ -110,7 +110,7 @@ final class DriverProxy implements Launcher.Listener {
         driverWaits = true;
         tables.write(table, barrier, this::stepDone);
       }
-      
+
       case DriverMessage.TakeCalls _ -> takeCalls();
       case DriverMessage.AboutToPass _ -> nextIsPass = true;
       case DriverMessage.Reached reached -> reached(reached);
@@ -180,7 +180,6 @@ final class DriverProxy implements Launcher.Listener {
   private void stepDone(EpochMessage.Report report) {
     send(new DriverMessage.StepDone(report));
   }
-
 
   private void takeCalls() {
     driverWaits = true;

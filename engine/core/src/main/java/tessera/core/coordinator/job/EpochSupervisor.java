@@ -1,13 +1,9 @@
 package tessera.core.coordinator.job;
 
-import tessera.core.spi.PeerHosts;
-import tessera.core.health.Retries;
-import tessera.core.health.JobHealth;
-import tessera.core.health.HealthLedger;
-import java.util.Comparator;
 import java.util.Collections;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,9 +12,13 @@ import tessera.core.checkpoint.RestorePlan;
 import tessera.core.coordinator.assignment.Assignment;
 import tessera.core.coordinator.checkpoint.CheckpointState;
 import tessera.core.driver.program.Calls;
+import tessera.core.health.HealthLedger;
+import tessera.core.health.JobHealth;
+import tessera.core.health.Retries;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.output.Publication;
+import tessera.core.spi.PeerHosts;
 import tessera.core.task.Ticks;
 import tessera.protocol.Event.Field;
 import tessera.protocol.Failure;
@@ -76,11 +76,10 @@ final class EpochSupervisor implements Epoch.Outcome {
   private final Downtime downtime;
   private final MissingCheckpointFiles missingCheckpointFiles;
   private final Map<Member, Failure> storageFailures = new LinkedHashMap<>();
-private long gatheredTick;
+  private long gatheredTick;
 
-/** The workers that the latest epoch began without, because the job fails on them, and why. */
-private Map<Member, String> excluded = Map.of();
-
+  /** The workers that the latest epoch began without, because the job fails on them, and why. */
+  private Map<Member, String> excluded = Map.of();
 
   private Map<Member, Double> computeTimes = Map.of();
 
@@ -106,15 +105,23 @@ private Map<Member, String> excluded = Map.of();
     this.metadata = metadata;
     this.calls = calls;
     this.outcome = outcome;
-    health = new JobHealth(cluster.health(), cluster.failureDetector(), metadata.id, metadata.spec().memoryBytes(), metadata.job().serves());
+    health =
+        new JobHealth(
+            cluster.health(),
+            cluster.failureDetector(),
+            metadata.id,
+            metadata.spec().memoryBytes(),
+            metadata.job().serves());
     checkpointCoordinator =
         new CheckpointCoordinator(cluster, metadata, calls, this::checkpointRecorded);
     downtime = new Downtime(cluster.environment().scheduler(), metadata);
     missingCheckpointFiles =
         new MissingCheckpointFiles(
             cluster, metadata, checkpointCoordinator.checkpoints(), downtime);
-    
-    allocation = new ExecutorAllocation(cluster.failureDetector(), cluster.clock(), cluster.term(), metadata);
+
+    allocation =
+        new ExecutorAllocation(
+            cluster.failureDetector(), cluster.clock(), cluster.term(), metadata);
     retries = new Retries(metadata.job().serves());
     invalidateEpoch();
 
@@ -175,19 +182,19 @@ private Map<Member, String> excluded = Map.of();
       }
       waitingFor = waitReason.get();
     } else if (cluster.clock().now() >= notBeforeTick) {
-      List<Member> usable = downtime.isRebalancing() ? eligible : allocation.withoutBusyNewcomers(eligible);
-      allocation.acquire(usable, health.choose(usable, Readiness.leastWorkers(metadata))).ifPresentOrElse(this::begin, () -> waitingFor = allocation.describeWait(eligible));
+      List<Member> usable =
+          downtime.isRebalancing() ? eligible : allocation.withoutBusyNewcomers(eligible);
+      allocation
+          .acquire(usable, health.choose(usable, Readiness.leastWorkers(metadata)))
+          .ifPresentOrElse(this::begin, () -> waitingFor = allocation.describeWait(eligible));
     }
   }
 
   private void begin(List<Member> ready) {
-List<Member> chosen = health.begin(ready, Readiness.leastWorkers(metadata));
-noteExcluded(chosen);
+    List<Member> chosen = health.begin(ready, Readiness.leastWorkers(metadata));
+    noteExcluded(chosen);
     List<Member> members =
-        cluster
-            .ranks()
-            .rank(
-                chosen, metadata.owners.get().map(JobMetadata.Owners::members));
+        cluster.ranks().rank(chosen, metadata.owners.get().map(JobMetadata.Owners::members));
     Term.Changes changes = new Term.Changes();
     metadata.owners.set(
         Assignment.of(
@@ -280,13 +287,15 @@ noteExcluded(chosen);
 
   @Override
   public void driverExited(String place, ProcessExit exit) {
-    exited(Retries.describe(place, "the driver", exit), exit, retries.mayRetry(exit.cause(), round()));
+    exited(
+        Retries.describe(place, "the driver", exit), exit, retries.mayRetry(exit.cause(), round()));
   }
 
   /** A crash is first its machine's fault, and the job's if a second machine crashes alike. */
   @Override
   public void executorsExited(String place, Map<Member, ProcessExit> exits) {
-    Member worst = Collections.max(exits.keySet(), Comparator.comparing(each -> exits.get(each).cause()));
+    Member worst =
+        Collections.max(exits.keySet(), Comparator.comparing(each -> exits.get(each).cause()));
     ProcessExit worstExit = exits.get(worst);
     boolean mayRetry = retries.mayRetry(worstExit.cause(), round());
     for (Member worker : exits.keySet()) {
@@ -295,7 +304,8 @@ noteExcluded(chosen);
       mayRetry &= !(crashed && retries.isSecondMachine(worker, place + exit.description()));
       health.failedOn(worker, "its executor " + exit.description(), crashed, true);
     }
-    exited(Retries.describe(place, "the executor on " + worst.name(), worstExit), worstExit, mayRetry);
+    exited(
+        Retries.describe(place, "the executor on " + worst.name(), worstExit), worstExit, mayRetry);
   }
 
   private void exited(String description, ProcessExit exit, boolean mayRetry) {
@@ -369,7 +379,10 @@ noteExcluded(chosen);
 
   /** Names one worker that the job does without, if there is any. */
   String describeExcluded() {
-    return excluded.entrySet().stream().findFirst().map(each -> leftOut(each.getKey(), each.getValue())).orElse("");
+    return excluded.entrySet().stream()
+        .findFirst()
+        .map(each -> leftOut(each.getKey(), each.getValue()))
+        .orElse("");
   }
 
   Optional<Epoch> epoch() {
@@ -406,15 +419,18 @@ noteExcluded(chosen);
   private void noteExcluded(List<Member> members) {
     Map<Member, String> reasons = new LinkedHashMap<>();
     for (Member worker : cluster.health().eligible()) {
-      health.exclusionOf(worker).or(() -> allocation.startProblem(worker))
+      health
+          .exclusionOf(worker)
+          .or(() -> allocation.startProblem(worker))
           .filter(_ -> !members.contains(worker))
           .ifPresent(why -> reasons.put(worker, why));
     }
-    reasons.forEach((worker, why) -> {
-      if (!excluded.containsKey(worker)) {
-        metadata.events.add("note", Field.of("message", leftOut(worker, why)));
-      }
-    });
+    reasons.forEach(
+        (worker, why) -> {
+          if (!excluded.containsKey(worker)) {
+            metadata.events.add("note", Field.of("message", leftOut(worker, why)));
+          }
+        });
     excluded = reasons;
   }
 
@@ -434,16 +450,20 @@ noteExcluded(chosen);
     notBeforeTick = cluster.clock().now() + ticks;
   }
 
-  private void endEpoch() { if (epoch != null) {
-// Before the event that says why it ended.
-health.takeFindings().forEach(this::announce);
+  private void endEpoch() {
+    if (epoch != null) {
+      // Before the event that says why it ended.
+      health.takeFindings().forEach(this::announce);
       lastEpochsRound = epoch.round();
       computeTimes = epoch.relativeComputeTimes();
       epoch.plan.members().forEach(each -> heapUses.merge(each, health.heapUse(each), Math::max));
       heapUses.keySet().retainAll(epoch.plan.members());
-      if (storageFailures.size() <= Math.max(1, epoch.plan.members().size() / WORKERS_PER_CULPRIT)) {
+      if (storageFailures.size()
+          <= Math.max(1, epoch.plan.members().size() / WORKERS_PER_CULPRIT)) {
         // On a small cluster the others had no time to fail too, so one failure proves little.
-        storageFailures.forEach((worker, failure) -> health.failedOn(worker, failure.message(), isLargeCluster(), false));
+        storageFailures.forEach(
+            (worker, failure) ->
+                health.failedOn(worker, failure.message(), isLargeCluster(), false));
       }
       storageFailures.clear();
       epoch.close(over);

@@ -1,14 +1,14 @@
 package tessera.core.coordinator.job;
 
-import tessera.core.task.TickClock;
-import tessera.core.health.Judge;
 import java.util.HashSet;
-import java.util.Set;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import tessera.core.health.FailureDetector;
+import tessera.core.health.Judge;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
+import tessera.core.task.TickClock;
 import tessera.core.task.Ticks;
 import tessera.protocol.EpochPlan;
 import tessera.protocol.Member;
@@ -20,8 +20,9 @@ import tessera.protocol.Processes;
  * loop.
  *
  * <p>A new job asks for none until its memory is free on every worker that is large enough, so a
- * job that waits holds nothing, and two cannot wait for each other. After a while, three quarters of them are enough. A job that has run before keeps
- * what it has, and goes on without the workers that have no room for it.
+ * job that waits holds nothing, and two cannot wait for each other. After a while, three quarters
+ * of them are enough. A job that has run before keeps what it has, and goes on without the workers
+ * that have no room for it.
  */
 final class ExecutorAllocation {
   /** How long an epoch waits for half of its executors to start. */
@@ -39,7 +40,7 @@ final class ExecutorAllocation {
 
   private final FailureDetector failureDetector;
   private final TickClock clock;
-private final Term term;
+  private final Term term;
   private final JobMetadata metadata;
   private final long codeId;
   private Processes.Request request;
@@ -51,9 +52,11 @@ private final Term term;
   /** The workers that an epoch began without. No later one waits for them. */
   private final Set<Member> late = new HashSet<>();
 
-  ExecutorAllocation(FailureDetector failureDetector, TickClock clock, Term term, JobMetadata metadata) { this.failureDetector = failureDetector;
-this.clock = clock;
-this.term = term;
+  ExecutorAllocation(
+      FailureDetector failureDetector, TickClock clock, Term term, JobMetadata metadata) {
+    this.failureDetector = failureDetector;
+    this.clock = clock;
+    this.term = term;
     this.metadata = metadata;
     codeId = metadata.spec().codeId();
     request = newRequest();
@@ -89,9 +92,12 @@ this.term = term;
             .toList();
     long withRoom = largeEnough.stream().filter(this::hasRoom).count();
     int least = Readiness.neededWorkers(metadata);
-    boolean impatient = shortOfRoomSinceTick != NOT_WAITING && clock.now() - shortOfRoomSinceTick > ROOM_TICKS;
+    boolean impatient =
+        shortOfRoomSinceTick != NOT_WAITING && clock.now() - shortOfRoomSinceTick > ROOM_TICKS;
     int wanted = impatient ? Judge.fewestKept(largeEnough.size()) : largeEnough.size();
-    if (withRoom >= (hasRun() ? least : Math.max(least, wanted))) { return Optional.empty(); }
+    if (withRoom >= (hasRun() ? least : Math.max(least, wanted))) {
+      return Optional.empty();
+    }
     if (shortOfRoomSinceTick == NOT_WAITING || withRoom < Judge.fewestKept(largeEnough.size())) {
       shortOfRoomSinceTick = clock.now();
     }
@@ -113,7 +119,7 @@ this.term = term;
   /** The job is waiting for something else. */
   void suspend() {
     requested = hasRun();
-waitingSinceTick = NOT_WAITING;
+    waitingSinceTick = NOT_WAITING;
   }
 
   /**
@@ -161,7 +167,8 @@ waitingSinceTick = NOT_WAITING;
   List<Member> withoutBusyNewcomers(List<Member> eligible) {
     Set<Member> before =
         Set.copyOf(metadata.owners.get().map(JobMetadata.Owners::members).orElse(eligible));
-    List<Member> rest = eligible.stream().filter(each -> before.contains(each) || !isBusy(each)).toList();
+    List<Member> rest =
+        eligible.stream().filter(each -> before.contains(each) || !isBusy(each)).toList();
     int fewest = Math.max(MIN_WORKERS_WITHOUT_NEWCOMERS, Judge.fewestKept(eligible.size()));
     return rest.size() >= fewest ? rest : eligible;
   }

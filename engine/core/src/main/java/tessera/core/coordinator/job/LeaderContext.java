@@ -20,7 +20,6 @@ public record LeaderContext(
     ProcessPool drivers,
     FailureDetector failureDetector,
     HealthLedger health,
-    
     MemberRanks ranks,
     Term term,
     StorageCleanup storageCleanup,

@@ -1,9 +1,9 @@
 package tessera.core.coordinator.job;
 
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tessera.core.checkpoint.Manifest;
@@ -60,7 +60,6 @@ final class Rebalancing {
   private final List<Member> members;
   private final boolean mayCheckpoint;
   private final boolean loadsAll;
-  
 
   /** Ticks since the epoch began. */
   private long now;
@@ -76,7 +75,7 @@ final class Rebalancing {
 
   private @Nullable Move move;
   private long noMoveBeforeTick;
-private long newcomersSinceTick;
+  private long newcomersSinceTick;
 
   Rebalancing(
       FailureDetector failureDetector,
@@ -120,7 +119,8 @@ private long newcomersSinceTick;
     followCheckpoints();
     boolean serves = metadata.job().serves();
     if (move == null) {
-      boolean saveLate = savingTicks >= (serves ? SERVING_CHECKPOINT_TICKS : BATCH_CHECKPOINT_TICKS);
+      boolean saveLate =
+          savingTicks >= (serves ? SERVING_CHECKPOINT_TICKS : BATCH_CHECKPOINT_TICKS);
       health.charge(
           members,
           new JobHealth.Activity(
@@ -225,7 +225,8 @@ private long newcomersSinceTick;
   private boolean areWorthTakingIn(List<Member> newcomers) {
     double added = newcomers.size();
     boolean shortOfCopies = members.size() < ReplicaSet.COPIES && metadata.job().serves();
-    double setUps = shortOfCopies ? 0 : Math.max(SET_UPS_OF_PROOF, (members.size() + added) / added);
+    double setUps =
+        shortOfCopies ? 0 : Math.max(SET_UPS_OF_PROOF, (members.size() + added) / added);
     long ticks = Ticks.PER_SECOND + (long) (setUps * setUpTicks);
     return now - newcomersSinceTick >= ticks
         && newcomers.stream().anyMatch(worker -> failureDetector.ticksAlive(worker) >= ticks);

@@ -1,6 +1,5 @@
 package tessera.core.worker.epoch;
 
-import tessera.core.task.Ticks;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.stream.IntStream;
 import tessera.core.shuffle.EpochContext;
+import tessera.core.task.Ticks;
 import tessera.protocol.EpochMessage;
 import tessera.protocol.Health;
 import tessera.protocol.Payload;
@@ -40,7 +40,7 @@ final class HealthSampler {
   private final Scheduler scheduler;
   private final Map<Integer, Long> unansweredSinceNanos = new HashMap<>();
   private final Map<Integer, Long> roundTripNanos = new HashMap<>();
-  
+
   private final Queue<Integer> toProbe = new ArrayDeque<>();
   private List<Integer> probed = List.of();
   private int nextPeer;
@@ -50,10 +50,10 @@ final class HealthSampler {
   private long startNanos;
   private MachineCounters startCounters;
   private long startLinkBytes;
-private long tickNanos;
+  private long tickNanos;
 
-/** For how long this loop was paused or starved in the sample. That is no fault of the link. */
-private long delayedNanos;
+  /** For how long this loop was paused or starved in the sample. That is no fault of the link. */
+  private long delayedNanos;
 
   HealthSampler(EpochContext context, Scheduler scheduler, boolean firstLoad) {
     paddedSamplesLeft = firstLoad ? MAX_PADDED_SAMPLES : 0;
@@ -61,7 +61,7 @@ private long delayedNanos;
     this.scheduler = scheduler;
     nextPeer = context.self();
     startNanos = scheduler.nowNanos();
-tickNanos = startNanos;
+    tickNanos = startNanos;
     startCounters = scheduler.counters(context.member().threads());
   }
 
@@ -75,7 +75,8 @@ tickNanos = startNanos;
    * @param working whether the job is running steps. An idle one sends no probes
    * @return whether a new sample has begun
    */
-  boolean tick(boolean working) { long now = scheduler.nowNanos();
+  boolean tick(boolean working) {
+    long now = scheduler.nowNanos();
     delayedNanos += Math.max(0, now - tickNanos - Ticks.LENGTH.toNanos());
     tickNanos = now;
     if (now - startNanos < SAMPLE_NANOS) {
@@ -106,7 +107,7 @@ tickNanos = startNanos;
           latest.roundTripNanos() < SLOW_PADDING_NANOS ? 0 : Math.max(0, paddedSamplesLeft - 1);
     }
     startNanos = now;
-delayedNanos = 0;
+    delayedNanos = 0;
     startCounters = counters;
     startLinkBytes = linkBytes;
     probe(working ? context.streams().workers() : List.of(), now);
@@ -127,7 +128,7 @@ delayedNanos = 0;
   private long roundTripOrWait(int peer, long now) {
     Long sentNanos = unansweredSinceNanos.get(peer);
     long nanos = sentNanos != null ? now - sentNanos : roundTripNanos.getOrDefault(peer, 0L);
-return Math.max(1, nanos - delayedNanos);
+    return Math.max(1, nanos - delayedNanos);
   }
 
   /** Interleaved, so that no peer's probe gets through much sooner than the others'. */
@@ -146,7 +147,8 @@ return Math.max(1, nanos - delayedNanos);
   private void probe(List<Integer> peers, long now) {
     probed =
         IntStream.range(0, Math.min(PEERS_PROBED, peers.size()))
-            .mapToObj(offset -> peers.get(Math.floorMod(nextPeer + offset, peers.size()))).toList();
+            .mapToObj(offset -> peers.get(Math.floorMod(nextPeer + offset, peers.size())))
+            .toList();
     nextPeer += probed.size();
     toProbe.clear();
     toProbe.addAll(probed);

@@ -48,13 +48,11 @@ final class ProgressReporter {
 
   void doing(Activity now) {
     activity = () -> now;
-    
   }
 
   void doing(Supplier<Activity> changing) {
     activity = changing;
   }
-
 
   /** From the step's task. */
   void finished(Message.Timing timing) {

@@ -144,7 +144,7 @@ public final class WorkerEpoch {
 
     StepShuffle stepShuffle = shuffle.begin(command, step);
     progressReporter.doing(() -> stepShuffle.activity(activity));
-    
+
     step.send(stepShuffle.threads());
     // Taken now, before the step sends on what it held as a relay.
     long bytesSent = stepShuffle.bytesSent();
