@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -152,9 +153,9 @@ public final class JobHealth {
     List<Member> slow =
         named().stream().filter(each -> available.contains(each) && !kept.contains(each)).toList();
     Action action =
-        slow.stream()
-            .filter(suspects::containsKey)
-            .map(worker -> Judge.decide(suspects.get(worker), raised))
+        suspects.values().stream()
+            .filter(each -> slow.contains(each.finding().worker()))
+            .map(each -> Judge.decide(each, raised))
             .max(Comparator.naturalOrder())
             .orElse(Action.STAY);
     return new Decision(action, slow);
@@ -201,7 +202,9 @@ public final class JobHealth {
   public List<Member> choose(List<Member> workers, int least) {
     List<Member> failed = workers.stream().filter(each -> exclusionOf(each).isPresent()).toList();
     List<Member> unusable =
-        failed.stream().filter(each -> failures.get(each).exclusion.failures() > 1).toList();
+        failed.stream()
+            .filter(each -> Objects.requireNonNull(failures.get(each)).exclusion.failures() > 1)
+            .toList();
     List<Member> usable = Judge.without(unusable, workers, rest -> rest.size() >= least);
     if (needsEveryone) {
       return usable;

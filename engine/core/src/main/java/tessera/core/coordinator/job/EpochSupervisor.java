@@ -294,9 +294,9 @@ final class EpochSupervisor implements Epoch.Outcome {
   /** A crash is first its machine's fault, and the job's if a second machine crashes alike. */
   @Override
   public void executorsExited(String place, Map<Member, ProcessExit> exits) {
-    Member worst =
-        Collections.max(exits.keySet(), Comparator.comparing(each -> exits.get(each).cause()));
-    ProcessExit worstExit = exits.get(worst);
+    var worst =
+        Collections.max(exits.entrySet(), Comparator.comparing(each -> each.getValue().cause()));
+    ProcessExit worstExit = worst.getValue();
     boolean mayRetry = retries.mayRetry(worstExit.cause(), round());
     for (Member worker : exits.keySet()) {
       ProcessExit exit = exits.get(worker);
@@ -305,7 +305,9 @@ final class EpochSupervisor implements Epoch.Outcome {
       health.failedOn(worker, "its executor " + exit.description(), crashed, true);
     }
     exited(
-        Retries.describe(place, "the executor on " + worst.name(), worstExit), worstExit, mayRetry);
+        Retries.describe(place, "the executor on " + worst.getKey().name(), worstExit),
+        worstExit,
+        mayRetry);
   }
 
   private void exited(String description, ProcessExit exit, boolean mayRetry) {
