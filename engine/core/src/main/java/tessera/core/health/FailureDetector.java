@@ -75,11 +75,6 @@ public final class FailureDetector {
   private final SilenceLimit silenceLimit = new SilenceLimit();
   private long tick;
 
-  /** Ticks since this controller started. Its timeouts are all counted in these. */
-  public long now() {
-    return tick;
-  }
-
   /** Returns the workers that have just been silent for too long. */
   public List<Member> tick() {
     tick++;

@@ -51,7 +51,7 @@ public final class HealthLedger {
   private static final int MIN_TICKS_BETWEEN_SAMPLES = 3;
 
   private static final int FRESH_TICKS = 15;
-private static final long FIRST_BACKOFF_TICKS = 15 * Ticks.PER_SECOND;
+  private static final long FIRST_BACKOFF_TICKS = 15 * Ticks.PER_SECOND;
 
   /** After a gap this long between two ticks, the cluster is catching up with this controller. */
   private static final long PAUSE_NANOS = 1_000_000_000;
@@ -71,7 +71,7 @@ private static final long FIRST_BACKOFF_TICKS = 15 * Ticks.PER_SECOND;
     final Member worker;
     final Backoff suspension = new Backoff();
     final Backoff avoidance = new Backoff();
-final Backoff failedCopies = new Backoff();
+    final Backoff failedCopies = new Backoff();
     final double[] usualCost = new double[Resource.values().length];
     final double[] outlierSeconds = new double[Resource.values().length];
     final String[] measurement = {"", "", ""};
@@ -171,7 +171,14 @@ final Backoff failedCopies = new Backoff();
   /** Whether new copies of saved files should go elsewhere, if they can. */
   public boolean shouldStorageAvoid(Member worker) {
     return reason(worker).isPresent()
-        || find(worker).filter(each -> each.diskFails || each.avoidance.isActive(now()) || each.failedCopies.isActive(now())).isPresent(); }
+        || find(worker)
+            .filter(
+                each ->
+                    each.diskFails
+                        || each.avoidance.isActive(now())
+                        || each.failedCopies.isActive(now()))
+            .isPresent();
+  }
 
   /** The worker could not write a copy of a saved file to its disk, or took too long. */
   public void copyFailed(Member worker) {

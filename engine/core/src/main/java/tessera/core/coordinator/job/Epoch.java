@@ -1,15 +1,13 @@
 package tessera.core.coordinator.job;
 
-import tessera.core.health.JobHealth;
-import tessera.core.health.Judge;
-import org.jspecify.annotations.Nullable;
-import java.util.LinkedHashMap;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import tessera.core.checkpoint.Manifest;
 import tessera.core.checkpoint.RestorePlan;
 import tessera.core.coordinator.checkpoint.ChainCompaction;
@@ -20,6 +18,8 @@ import tessera.core.driver.EventFields;
 import tessera.core.driver.LiveRounds;
 import tessera.core.driver.program.Calls;
 import tessera.core.health.BrokenPaths;
+import tessera.core.health.JobHealth;
+import tessera.core.health.Judge;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.output.Publication;
@@ -40,7 +40,8 @@ import tessera.protocol.spi.Network.Connection;
 /**
  * One epoch of a job, on the leader. It has a driver run the {@link DriverEpoch}, and watches for a
  * reason to end: at once if a member is dead or out of reach, and at a saved barrier if the members
- * could merely be better chosen ({@link Rebalancing}). For that it permits each round. Runs on the event loop.
+ * could merely be better chosen ({@link Rebalancing}). For that it permits each round. Runs on the
+ * event loop.
  */
 final class Epoch {
   /** How an epoch ends, or gets under way. */
@@ -119,10 +120,18 @@ final class Epoch {
             scope, cluster.peers(), plan, hopPolicy, stamp, checkpointCoordinator::filesDurable);
     paths = new BrokenPaths(cluster.failureDetector(), cluster.health(), plan.members(), stamp);
     rebalancing =
-        new Rebalancing(cluster.failureDetector(), cluster.health(), health, metadata, checkpointCoordinator.checkpoints(), allocation);
+        new Rebalancing(
+            cluster.failureDetector(),
+            cluster.health(),
+            health,
+            metadata,
+            checkpointCoordinator.checkpoints(),
+            allocation);
     tables = new EpochPublishedTables(cluster, metadata);
     driver =
-        new DriverProxy(cluster.environment().scheduler(), cluster.drivers(),
+        new DriverProxy(
+            cluster.environment().scheduler(),
+            cluster.drivers(),
             DriverMessage.demand(metadata.spec(), allocation.codeId()),
             barrier,
             tables,
@@ -160,8 +169,10 @@ final class Epoch {
     Judge.Action action = rebalancing.tick(barrier.isOpen(), this::holdsUpStep, saveStuck);
     if (action == Judge.Action.STAY) {
       permitRound();
-      
-    } else if (!restored || checkpointCoordinator.isAllSaved() || (saveStuck && rebalancing.mayDrainUnsaved())) {
+
+    } else if (!restored
+        || checkpointCoordinator.isAllSaved()
+        || (saveStuck && rebalancing.mayDrainUnsaved())) {
       outcome.rebalance(rebalancing.cause().orElseThrow());
     } else if (action == Judge.Action.ROLL_BACK) {
       outcome.epochFailed(rebalancing.cause().orElseThrow());
@@ -183,7 +194,8 @@ final class Epoch {
   /** Whether a worker is one of few that have not finished the open step. */
   private boolean holdsUpStep(Member worker) {
     List<String> awaited = waitingFor().stream().map(Status.Waiting::worker).toList();
-    return awaited.contains(worker.name()) && awaited.size() <= Math.max(1, plan.members().size() / 4);
+    return awaited.contains(worker.name())
+        && awaited.size() <= Math.max(1, plan.members().size() / 4);
   }
 
   /** Reports the executors that have ended, and returns whether any has. */
@@ -191,7 +203,9 @@ final class Epoch {
     Map<Member, ProcessExit> exits = new LinkedHashMap<>();
     for (int rank = 0; rank < plan.members().size(); rank++) {
       Member member = plan.members().get(rank);
-      allocation.exitOf(member, plan.executors().get(rank)).ifPresent(exit -> exits.put(member, exit));
+      allocation
+          .exitOf(member, plan.executors().get(rank))
+          .ifPresent(exit -> exits.put(member, exit));
     }
     if (!exits.isEmpty()) {
       outcome.executorsExited(driver.stepPlace(), exits);
@@ -207,13 +221,11 @@ final class Epoch {
     return gone.isEmpty() ? Optional.empty() : Optional.of(names(gone) + " stopped answering");
   }
 
-
   void close(boolean jobIsOver) {
     scope.abort();
     driver.close(jobIsOver);
     tables.close();
   }
-
 
   /** What holds the epoch up, other than its workers; or empty. */
   String delay() {
@@ -263,7 +275,10 @@ final class Epoch {
 
   /** Makes the move that was waiting for a checkpoint, if it has that now. */
   void rebalanceIfSaved() {
-    rebalancing.cause().filter(_ -> checkpointCoordinator.isAllSaved()).ifPresent(outcome::rebalance);
+    rebalancing
+        .cause()
+        .filter(_ -> checkpointCoordinator.isAllSaved())
+        .ifPresent(outcome::rebalance);
   }
 
   /**
@@ -332,7 +347,7 @@ final class Epoch {
     public void restored(RestorePlan.Result result) {
       if (result.isWhole()) {
         restored = true;
-rebalancing.restored();
+        rebalancing.restored();
         checkpointCoordinator.restored(
             barrier, new ChainCompaction(plan, stamp, metadata.job().serves()), result.bad());
       }
@@ -347,10 +362,9 @@ rebalancing.restored();
     @Override
     public void leavingBarrier(CompletableFuture<Boolean> allowed) {
       rebalancing.beginning(false);
-heldRound = allowed;
-permitRound();
+      heldRound = allowed;
+      permitRound();
     }
-
 
     @Override
     public void aboutToPass() {

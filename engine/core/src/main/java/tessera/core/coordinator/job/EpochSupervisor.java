@@ -165,7 +165,8 @@ final class EpochSupervisor implements Epoch.Outcome {
     }
     List<Member> eligible = cluster.health().eligible();
     Optional<String> lackOfWorkers =
-        Readiness.waitReason(metadata, cluster.failureDetector(), eligible.size(), !hadEpoch);
+        Readiness.waitReason(
+            metadata, cluster.failureDetector(), cluster.clock().now(), eligible.size(), !hadEpoch);
     if (lackOfWorkers.isPresent()) {
       // After an outage, the first worker to return must not decide that the others are gone.
       missingCheckpointFiles.resetTimeout();

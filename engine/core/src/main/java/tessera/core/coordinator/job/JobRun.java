@@ -194,7 +194,8 @@ public final class JobRun {
 
   /** Why the job does without a worker on which it has failed, in words that follow its name. */
   public Optional<String> exclusionOf(Member worker) {
-    return Optional.ofNullable(supervisor.excluded().get(worker)).map(why -> "is left out of " + name() + ": " + why);
+    return Optional.ofNullable(supervisor.excluded().get(worker))
+        .map(why -> "is left out of " + name() + ": " + why);
   }
 
   public int partitionsOf(Member worker) {
@@ -244,7 +245,9 @@ public final class JobRun {
         state(),
         supervisor.round(),
         dataset.recorded().map(Manifest::round).orElse(0L),
-        failure().map(Failure::message).orElse(detail.isEmpty() ? supervisor.describeExcluded() : detail),
+        failure()
+            .map(Failure::message)
+            .orElse(detail.isEmpty() ? supervisor.describeExcluded() : detail),
         metadata.events.elapsedNanos() / 1_000_000,
         step,
         awaited,

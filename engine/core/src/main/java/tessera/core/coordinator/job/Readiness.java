@@ -41,14 +41,17 @@ final class Readiness {
    * @param inherited whether its last epoch was under another leader
    */
   static Optional<String> waitReason(
-      JobMetadata metadata, FailureDetector failureDetector, int eligible, boolean inherited) {
+      JobMetadata metadata,
+      FailureDetector failureDetector,
+      long nowTick,
+      int eligible,
+      boolean inherited) {
     Optional<JobMetadata.Owners> before = metadata.owners.get();
     int least = neededWorkers(metadata);
     if (eligible < least) {
       return Optional.of("waiting for workers: it needs " + least + " and has " + eligible);
     }
-    boolean inStartupGrace =
-        failureDetector.now() < STARTUP_GRACE_TICKS && before.isPresent() && inherited;
+    boolean inStartupGrace = nowTick < STARTUP_GRACE_TICKS && before.isPresent() && inherited;
     if (inStartupGrace
         && !before.get().members().stream()
             .map(Member::name)

@@ -20,7 +20,8 @@ class CheckpointStateTest {
   private long ids;
   private final FailureDetector detector = new FailureDetector();
   private final Store store =
-      new Store(new TickClock(), detector, new HealthLedger(detector), () -> ++ids, 64);
+      new Store(
+          new TickClock(), detector, new HealthLedger(detector, new TickClock()), () -> ++ids, 64);
   private final CheckpointState checkpoints =
       new CheckpointState(JobSpec.AUTOMATIC, store.create());
 
