@@ -1,5 +1,6 @@
 package tessera.bench;
 
+import tessera.core.input.LocalFile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -43,7 +44,8 @@ public class ArrivingTotals {
   private final EdgeFold sum = new EdgeFold(Fold.ofLongs("sum", Merge.sum()), false);
   private final long[][] tables = new long[PARTITIONS][VERTICES];
   private final List<DeferredTotals> deferred = new ArrayList<>();
-  private final List<int[]> routes = new ArrayList<>();
+  private final LocalFile onHeap = EdgeRounds.fileOnHeap();
+  private final List<LocalFile.Block<int[]>> routes = new ArrayList<>();
   private final long[] values = new long[KeyBlock.MAX_KEYS];
   private final byte[] message = new byte[BitPacking.maxBytes(KeyBlock.MAX_KEYS)];
   private int length;
@@ -51,8 +53,11 @@ public class ArrivingTotals {
   @Setup
   public void draw() {
     SplittableRandom random = new SplittableRandom(1);
-    while (routes.size() < SENDERS * PARTITIONS) {
-      routes.add(random.ints(KEYS, 0, VERTICES).sorted().toArray());
+    for (int sender = 0; sender < SENDERS * PARTITIONS; sender++) {
+      int[] vertices = random.ints(KEYS, 0, VERTICES).sorted().toArray();
+      for (int key = 0; key < KEYS; key += values.length) {
+        routes.add(onHeap.append(vertices, key, values.length));
+      }
     }
     while (deferred.size() < PARTITIONS) {
       deferred.add(new DeferredTotals());
@@ -64,25 +69,25 @@ public class ArrivingTotals {
   @Benchmark
   public void mergedAtOnce() {
     for (int route = 0; route < routes.size(); route++) {
-      for (int key = 0; key < KEYS; key += values.length) {
-        BitPacking.unpack(message, 0, values, values.length);
-        sum.mergeAll(values, 0, values.length, routes.get(route), key, tables[route % PARTITIONS]);
-      }
+      BitPacking.unpack(message, 0, values, values.length);
+      int[] vertices = routes.get(route).read(new int[0]);
+      sum.mergeAll(values, 0, values.length, vertices, 0, tables[partitionOf(route)]);
     }
   }
 
   @Benchmark
   public void mergedBlockByBlock() {
     for (int route = 0; route < routes.size(); route++) {
-      for (int key = 0; key < KEYS; key += values.length) {
-        ValueHeader header =
-            new ValueHeader(0, 0, 0, key, values.length, ValueHeader.Coding.PLAIN, 0);
-        PackedValues packed = new PackedValues(header, null, message, 0);
-        deferred.get(route % PARTITIONS).add(routes.get(route), packed, length);
-      }
+      ValueHeader header = new ValueHeader(0, route, values.length, ValueHeader.Coding.PLAIN, 0);
+      PackedValues packed = new PackedValues(header, null, message, 0);
+      deferred.get(partitionOf(route)).add(routes.get(route), packed, length);
     }
     for (int partition = 0; partition < PARTITIONS; partition++) {
       deferred.get(partition).mergeInto(tables[partition], BlockSizes.DEFAULT.blockVertices(), sum);
     }
+  }
+
+  private static int partitionOf(int route) {
+    return route / (KEYS / KeyBlock.MAX_KEYS) % PARTITIONS;
   }
 }

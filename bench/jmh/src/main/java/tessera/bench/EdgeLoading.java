@@ -1,9 +1,7 @@
 package tessera.bench;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.BenchmarkMode;
@@ -17,8 +15,6 @@ import org.openjdk.jmh.annotations.Scope;
 import org.openjdk.jmh.annotations.Setup;
 import org.openjdk.jmh.annotations.State;
 import org.openjdk.jmh.annotations.Warmup;
-import tessera.graph.buffer.EdgeBatch;
-import tessera.graph.buffer.PackedEdges;
 import tessera.graph.ids.Bits;
 import tessera.graph.ids.IdCounts;
 
@@ -36,36 +32,17 @@ public class EdgeLoading {
   @Param({"false", "true"})
   public boolean hashedIds;
 
-  private final PackedEdges packer = PackedEdges.blank(false);
-  private final List<PackedEdges> packed = new ArrayList<>();
-  private final EdgeBatch batch = new EdgeBatch();
   private final IdCounts counts = new IdCounts();
   private final int[] cells = new int[EDGES];
-  private long[] sources = new long[0];
   private long[] targets = new long[0];
 
   @Setup
   public void generate() throws IOException {
     Crawl crawl = Crawl.of(16 * EDGES);
-    sources = Arrays.stream(crawl.sources(), 0, EDGES).map(this::id).toArray();
     targets = Arrays.stream(crawl.targets(), 0, EDGES).map(this::id).toArray();
-    for (int from = 0; from < EDGES; from += EdgeBatch.CAPACITY) {
-      packed.add(PackedEdges.blank(false));
-      packed.getLast().pack(sources, targets, targets, from, EdgeBatch.CAPACITY);
-    }
   }
 
-  @Benchmark
-  public void pack() {
-    for (int from = 0; from < EDGES; from += EdgeBatch.CAPACITY) {
-      packer.pack(sources, targets, targets, from, EdgeBatch.CAPACITY);
-    }
-  }
 
-  @Benchmark
-  public void unpack() {
-    packed.forEach(each -> each.unpack(batch));
-  }
 
   /** Numbers the distinct targets in order, and looks up each edge's. */
   @Benchmark

@@ -1,5 +1,9 @@
 package tessera.bench;
 
+import tessera.core.input.LocalFile;
+import tessera.core.input.LocalFiles;
+import java.nio.file.Path;
+import tessera.graph.layout.ReadBuffers;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,8 +27,9 @@ import tessera.core.table.primitive.Fold;
 import tessera.graph.exchange.BitPacking;
 import tessera.graph.exchange.PredictiveCoding;
 import tessera.graph.ids.IdCounts;
-import tessera.graph.layout.CharArena;
+import tessera.formats.Storage;
 import tessera.graph.layout.EdgeFold;
+import tessera.graph.layout.EdgePartition.InternalRows;
 import tessera.graph.layout.GroupedRows;
 import tessera.graph.layout.KeyBlock;
 import tessera.graph.layout.TargetBlock;
@@ -57,9 +62,12 @@ public class EdgeRounds {
       random.doubles(SLOTS, 0, 1e-9).mapToLong(Double::doubleToRawLongBits).toArray();
   private final long[] totals = new long[BLOCKS * BLOCK_EDGES / 12];
   private final List<Rows> rows = new ArrayList<>();
-  private final List<GroupedRows> grouped = new ArrayList<>();
-  private final List<GroupedRows> weighted = new ArrayList<>();
+  private final List<InternalRows> grouped = new ArrayList<>();
+  private final List<InternalRows> weighted = new ArrayList<>();
   private final List<TargetBlock> targetBlocks = new ArrayList<>();
+  private final LocalFile file = fileOnHeap();
+  private final ReadBuffers buffers = new ReadBuffers();
+  private final char[] binSlots = randomSlots(BINNED_EDGES);
   private final long[] bins = new long[BINNED_EDGES];
   private final long[] blockTotals = new long[SLOTS];
   private final byte[] message = new byte[BitPacking.maxBytes(KeyBlock.MAX_KEYS)];
@@ -75,30 +83,30 @@ public class EdgeRounds {
       grouped.addAll(group(rows.getLast(), null));
       weighted.addAll(group(rows.getLast(), random.doubles(BLOCK_EDGES).toArray()));
     }
-    int[] tileStarts = new int[BLOCKS + 1];
-    Arrays.setAll(tileStarts, tile -> tile * TILE_EDGES);
+    int edges = BLOCKS * TILE_EDGES;
     for (int block = 0; block < TARGET_BLOCKS; block++) {
+      var numbers = file.append(randomSlots(edges), 0, edges);
       targetBlocks.add(
-          new TargetBlock(List.of(), tileStarts, randomSlots(), randomSlots(), null, List.of()));
+          new TargetBlock(List.of(), file.append(new int[0], 0, 0), numbers, numbers, null, List.of()));
     }
+  }
+
+  static LocalFile fileOnHeap() {
+    return new LocalFiles(Storage.localDisk(Path.of("."))).create(Long.MAX_VALUE);
   }
 
   /** Sums along internal edges. */
   @Benchmark
   @OperationsPerInvocation(BLOCKS * BLOCK_EDGES)
   public void groupedRows() {
-    for (GroupedRows each : grouped) {
-      each.mergeInto(totals, values, exactSum);
-    }
+    sum(grouped, values, exactSum);
   }
 
   /** The same edges, each with a weight. */
   @Benchmark
   @OperationsPerInvocation(BLOCKS * BLOCK_EDGES)
   public void weightedRows() {
-    for (GroupedRows each : weighted) {
-      each.mergeInto(totals, doubles, weightedSum);
-    }
+    sum(weighted, doubles, weightedSum);
   }
 
   /** The same edges in the order of their targets, for comparison. */
@@ -122,11 +130,12 @@ public class EdgeRounds {
   public void binning() {
     for (int tile = 0; tile < BLOCKS; tile++) {
       for (int block = 0; block < TARGET_BLOCKS; block++) {
-        targetBlocks.get(block).bin(tile, values, exactSum, bins, block * BLOCKS * TILE_EDGES);
+        int from = (block * BLOCKS + tile) * TILE_EDGES;
+        TargetBlock.bin(values, binSlots, bins, from, from + TILE_EDGES);
       }
     }
     for (int block = 0; block < TARGET_BLOCKS; block++) {
-      targetBlocks.get(block).accumulate(bins, block * BLOCKS * TILE_EDGES, exactSum, blockTotals);
+      targetBlocks.get(block).accumulate(bins, block * BLOCKS * TILE_EDGES, exactSum, blockTotals, buffers);
     }
   }
 
@@ -169,18 +178,31 @@ public class EdgeRounds {
     return new Rows(ids, starts, slots);
   }
 
-  private static List<GroupedRows> group(Rows block, double @Nullable [] weights) {
-    List<GroupedRows> grouped = new ArrayList<>();
-    for (int from = 0; from < block.targets.length; from += GroupedRows.MAX_ROWS) {
-      int to = Math.min(block.targets.length, from + GroupedRows.MAX_ROWS);
-      grouped.add(GroupedRows.of(block.starts, from, to, block.slots, weights, new CharArena(0)));
-      grouped.getLast().renumber(Arrays.copyOfRange(block.targets, from, to));
+  private List<InternalRows> group(Rows block, double @Nullable [] weights) {
+    List<InternalRows> made = new ArrayList<>();
+    GroupedRows.Writer writer = new GroupedRows.Writer();
+    for (int from = 0; from < block.targets.length; from += KeyBlock.MAX_KEYS) {
+      int to = Math.min(block.targets.length, from + KeyBlock.MAX_KEYS);
+      made.add(
+          new InternalRows(
+              writer.write(block.starts, from, to, block.slots, weights, file),
+              file.append(block.targets, from, to - from),
+              false));
     }
-    return grouped;
+    return made;
   }
 
-  private char[] randomSlots() {
-    char[] slots = new char[BLOCKS * TILE_EDGES];
+  private void sum(List<InternalRows> all, long[] bySlot, EdgeFold combiner) {
+    for (InternalRows each : all) {
+      int count = each.targets().length();
+      Arrays.fill(blockTotals, 0, count, 0);
+      each.rows().mergeInto(blockTotals, 0, bySlot, combiner, buffers);
+      combiner.mergeAll(blockTotals, 0, count, buffers.ints(each.targets()), 0, totals);
+    }
+  }
+
+  private char[] randomSlots(int count) {
+    char[] slots = new char[count];
     for (int i = 0; i < slots.length; i++) {
       slots[i] = (char) random.nextInt(SLOTS);
     }

@@ -54,6 +54,19 @@ public record Graph(int index, String name, GraphInput input) implements Input<G
     return Stream.concat(input.files().locations().stream(), input.vertices().stream()).toList();
   }
 
+  /** Which vertices take part in {@link View#sendAlong}. */
+  public enum Scope {
+    ALL_VERTICES,
+
+    /**
+     * Only those that have edges. The others are neither visited nor sent anything, which saves
+     * time and network traffic in proportion to the edges that lead to them. Their entries in the
+     * table stay empty, and so take no room in a checkpoint. What they would have been sent affects
+     * no other vertex, so an iteration may need it only in its last round.
+     */
+    SOURCES
+  }
+
   /** One partition's vertices and their edges, as a kernel sees them. */
   public interface View {
     /** Visits this partition's vertices in the order of their ids. */
@@ -86,10 +99,20 @@ public record Graph(int index, String name, GraphInput input) implements Input<G
      * value of one without edges is ignored. Needs {@link GraphInput.Use#SEND_ALONG} and a table on
      * this graph's {@link Graph#vertices}.
      */
-    void sendAlong(DoubleTable table, ToDoubleFunction<Vertex> value);
+    default void sendAlong(DoubleTable table, ToDoubleFunction<Vertex> value) {
+      sendAlong(table, Scope.ALL_VERTICES, value);
+    }
+
+    /** The same, among only some of the vertices. Degrees still count all edges. */
+    void sendAlong(DoubleTable table, Scope scope, ToDoubleFunction<Vertex> value);
 
     /** As for doubles, but weights play no part. */
-    void sendAlong(LongTable table, ToLongFunction<Vertex> value);
+    default void sendAlong(LongTable table, ToLongFunction<Vertex> value) {
+      sendAlong(table, Scope.ALL_VERTICES, value);
+    }
+
+    /** As for doubles, but weights play no part. */
+    void sendAlong(LongTable table, Scope scope, ToLongFunction<Vertex> value);
 
     /**
      * Visits the edges of one of this partition's vertices. Needs {@link GraphInput.Use#FOLLOW}.

@@ -5,6 +5,9 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.reflect.Array;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.zip.CRC32C;
@@ -42,7 +45,8 @@ public final class LocalFile implements AutoCloseable {
 
   private final LocalFiles owner;
   private final LocalDisk disk;
-  private final long heapLimitBytes;
+  private final Deque<Block<?>> heapBlocks = new ArrayDeque<>();
+  private long heapLimitBytes;
   private volatile LocalDisk.@Nullable File file;
   private long heapBytes;
   private long diskBytes;
@@ -57,11 +61,33 @@ public final class LocalFile implements AutoCloseable {
   /** Appends a copy of {@code array[from, from + length)}, where the array is a primitive one. */
   public <A> Block<A> append(A array, int from, int length) {
     MemorySegment source = bytesOf(array, from, length);
-    if (reserveHeap(source.byteSize())) {
+    Block<A> block = new Block<>(length);
+    if (reserveHeap(block, source.byteSize())) {
       A copy = newArray(array, length);
       System.arraycopy(array, from, copy, 0, length);
-      return new Block<>(length, copy, 0, 0);
+      block.onHeap = copy;
+    } else {
+      write(block, source);
     }
+    return block;
+  }
+
+  /**
+   * Changes how many bytes may stay on the heap, and moves the newest blocks beyond that to the
+   * disk. No other thread may use the file meanwhile.
+   */
+  public synchronized void limitHeap(long bytes) {
+    heapLimitBytes = bytes;
+    while (heapBytes > bytes) {
+      Block<?> block = heapBlocks.removeLast();
+      MemorySegment source = bytesOf(Objects.requireNonNull(block.onHeap), 0, block.length);
+      write(block, source);
+      block.onHeap = null;
+      heapBytes -= source.byteSize();
+    }
+  }
+
+  private void write(Block<?> block, MemorySegment source) {
     owner.willWrite(source.byteSize());
     ByteBuffer buffer = takeBuffer();
     try {
@@ -73,7 +99,8 @@ public final class LocalFile implements AutoCloseable {
         checksum.update(buffer.limit(bytes));
         file().write(position + done, buffer.rewind());
       }
-      return new Block<>(length, null, position, (int) checksum.getValue());
+      block.position = position;
+      block.checksum = (int) checksum.getValue();
     } catch (IOException e) {
       throw owner.failed("write", e);
     } finally {
@@ -84,9 +111,12 @@ public final class LocalFile implements AutoCloseable {
   /** Appends a whole array that the caller gives up, which saves a copy if it stays on the heap. */
   public <A> Block<A> adopt(A array) {
     int length = Array.getLength(array);
-    return reserveHeap(bytesOf(array, 0, length).byteSize())
-        ? new Block<>(length, array, 0, 0)
-        : append(array, 0, length);
+    Block<A> block = new Block<>(length);
+    if (!reserveHeap(block, bytesOf(array, 0, length).byteSize())) {
+      return append(array, 0, length);
+    }
+    block.onHeap = array;
+    return block;
   }
 
   /** The bytes of all blocks. */
@@ -105,6 +135,7 @@ public final class LocalFile implements AutoCloseable {
     owner.closed(this);
     synchronized (this) {
       closed = true;
+      heapBlocks.clear();
       try (LocalDisk.File _ = file) {
         file = null;
       } catch (IOException _) {
@@ -116,15 +147,17 @@ public final class LocalFile implements AutoCloseable {
   /** Where some elements were appended. {@code A} is their type of array. */
   public final class Block<A> {
     private final int length;
-    private final @Nullable A onHeap;
-    private final long position;
-    private final int checksum;
+    private @Nullable A onHeap;
+    private long position;
+    private int checksum;
 
-    private Block(int length, @Nullable A onHeap, long position, int checksum) {
+    private Block(int length) {
       this.length = length;
-      this.onHeap = onHeap;
-      this.position = position;
-      this.checksum = checksum;
+    }
+
+    /** Whether {@link #read} needs no buffer. */
+    public boolean isOnHeap() {
+      return onHeap != null;
     }
 
     /** The number of elements. */
@@ -175,9 +208,12 @@ public final class LocalFile implements AutoCloseable {
     }
   }
 
-  private synchronized boolean reserveHeap(long bytes) {
+  private synchronized boolean reserveHeap(Block<?> block, long bytes) {
     boolean fits = heapBytes + bytes <= heapLimitBytes;
-    heapBytes += fits ? bytes : 0;
+    if (fits) {
+      heapBytes += bytes;
+      heapBlocks.add(block);
+    }
     return fits;
   }
 

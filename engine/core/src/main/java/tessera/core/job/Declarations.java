@@ -5,15 +5,19 @@ import java.util.List;
 import java.util.Optional;
 import tessera.api.Aggregate;
 import tessera.api.DoubleAggregate;
+import tessera.api.DoubleTable;
 import tessera.api.Input;
 import tessera.api.Job;
 import tessera.api.Kernel;
+import tessera.api.Keys;
 import tessera.api.LongAggregate;
+import tessera.api.LongTable;
 import tessera.api.Output;
 import tessera.api.Program;
 import tessera.api.Service;
 import tessera.api.Shared;
 import tessera.api.Table;
+import tessera.api.VectorTable;
 import tessera.core.spi.JobLoader;
 import tessera.protocol.JobSpec;
 
@@ -57,6 +61,23 @@ public final class Declarations {
 
   public List<Table> allTables() {
     return declared.tables;
+  }
+
+  /** About what the tables that are dense over an input take on a worker, for each of its keys. */
+  public long denseBytesPerKey(Input<?> input) {
+    Keys keys = new Keys.Dense(input);
+    long elements = 0;
+    for (Table table : allTables()) {
+      elements +=
+          switch (table) {
+            case LongTable longs when longs.keys().equals(keys) -> 1;
+            case DoubleTable doubles when doubles.keys().equals(keys) -> 1;
+            case VectorTable vectors when vectors.keys().equals(keys) -> vectors.length();
+            default -> 0;
+          };
+    }
+    // Two versions, and a packed copy while a checkpoint is written.
+    return elements * (2 * Long.BYTES + 5);
   }
 
   public List<Input<?>> allInputs() {

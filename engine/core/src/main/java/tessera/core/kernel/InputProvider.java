@@ -13,7 +13,8 @@ import tessera.core.spi.FileStore;
 /** Implements some kinds of {@link Input}. A library lists its provider as a service. */
 public interface InputProvider {
   /** An empty table for the handle, if it is of a kind that this provider implements. */
-  Optional<KernelInput> open(Input<?> handle, Environment environment, LocalFiles localFiles);
+  Optional<KernelInput> open(
+      Input<?> handle, Declarations job, Environment environment, LocalFiles localFiles);
 
   /**
    * Samples the handle's files, if it is of a kind that this provider implements and workers hold.
@@ -28,12 +29,15 @@ public interface InputProvider {
   /** A job's input tables, as yet empty, in the order declared. */
   static List<KernelInput> openAll(
       Declarations job, Environment environment, LocalFiles localFiles) {
-    return job.allInputs().stream().map(handle -> find(handle, environment, localFiles)).toList();
+    return job.allInputs().stream()
+        .map(handle -> find(handle, job, environment, localFiles))
+        .toList();
   }
 
-  private static KernelInput find(Input<?> handle, Environment environment, LocalFiles localFiles) {
+  private static KernelInput find(
+      Input<?> handle, Declarations job, Environment environment, LocalFiles localFiles) {
     for (InputProvider provider : installed()) {
-      Optional<KernelInput> table = provider.open(handle, environment, localFiles);
+      Optional<KernelInput> table = provider.open(handle, job, environment, localFiles);
       if (table.isPresent()) {
         return table.get();
       }

@@ -12,6 +12,7 @@ import tessera.api.Records;
 import tessera.core.input.LocalFiles;
 import tessera.core.input.Scan;
 import tessera.core.input.Split;
+import tessera.core.job.Declarations;
 import tessera.core.kernel.InputEstimate;
 import tessera.core.kernel.InputProvider;
 import tessera.core.kernel.KernelInput;
@@ -26,7 +27,7 @@ public final class RecordsProvider implements InputProvider {
 
   @Override
   public Optional<KernelInput> open(
-      Input<?> handle, Environment environment, LocalFiles localFiles) {
+      Input<?> handle, Declarations job, Environment environment, LocalFiles localFiles) {
     return handle instanceof Records<?> records
         ? Optional.of(new RecordTable<>(records, environment.files(), localFiles))
         : Optional.empty();

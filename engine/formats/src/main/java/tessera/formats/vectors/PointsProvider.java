@@ -6,6 +6,7 @@ import java.util.Optional;
 import tessera.api.Input;
 import tessera.api.Points;
 import tessera.core.input.LocalFiles;
+import tessera.core.job.Declarations;
 import tessera.core.kernel.InputEstimate;
 import tessera.core.kernel.InputProvider;
 import tessera.core.kernel.KernelInput;
@@ -16,7 +17,7 @@ import tessera.core.spi.FileStore;
 public final class PointsProvider implements InputProvider {
   @Override
   public Optional<KernelInput> open(
-      Input<?> handle, Environment environment, LocalFiles localFiles) {
+      Input<?> handle, Declarations job, Environment environment, LocalFiles localFiles) {
     return handle instanceof Points points
         ? Optional.of(new PointTable(points, environment.files(), localFiles))
         : Optional.empty();

@@ -1,28 +1,17 @@
 package tessera.graph.build;
 
 import tessera.graph.GraphInput;
-import tessera.graph.buffer.ChunkPool;
-import tessera.graph.ids.Partitioning;
-import tessera.graph.ids.Ranges;
 import tessera.graph.layout.BlockSizes;
+import tessera.graph.layout.LocalGraph;
 
 /**
  * What all stages of building a group work with.
  *
  * @param hasWeights whether the graph is weighted and has any weight but 1. If not, none are kept
- * @param heapBytes the worker's whole heap
- * @param releaseMemory says that much memory has become garbage
+ * @param graph what the worker holds already
  */
 public record BuildContext(
-    GraphInput input,
-    boolean hasWeights,
-    BlockSizes sizes,
-    Partitioning partitioning,
-    Ranges ranges,
-    ChunkPool pool,
-    long heapBytes,
-    Runnable releaseMemory) {
-
+    GraphInput input, boolean hasWeights, BlockSizes sizes, LocalGraph graph) {
   boolean sendsAlong() {
     return input.use() != GraphInput.Use.FOLLOW;
   }
@@ -30,5 +19,9 @@ public record BuildContext(
   /** Whether the edges that values are sent along have weights. */
   boolean weighs() {
     return sendsAlong() && hasWeights;
+  }
+
+  long heapBytes() {
+    return graph.budget().heapBytes();
   }
 }

@@ -3,49 +3,31 @@ package tessera.graph.build;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import tessera.core.step.TaskThread;
+import org.jspecify.annotations.Nullable;
+import tessera.core.input.LocalFile;
 import tessera.core.step.TaskThreads;
-import tessera.graph.buffer.EdgeBatch;
-import tessera.graph.buffer.EdgeBuffer;
+import tessera.graph.GraphInput;
 import tessera.graph.ids.Bits;
-import tessera.graph.layout.CharArena;
-import tessera.graph.layout.ExternalEdges;
-import tessera.graph.layout.KeyBlock;
+import tessera.graph.ids.Partitioning;
+import tessera.graph.layout.CsrEdges;
+import tessera.graph.layout.GroupFiles;
 import tessera.graph.layout.PopularTarget;
-import tessera.graph.layout.SourceBlock;
-import tessera.graph.layout.TargetBlock;
 import tessera.graph.rows.PartitionRows;
 
-/** Builds a group from the inboxes of its partitions. */
+/** Drafts a group from the rows of its partitions. */
 public final class GroupBuilder {
-  private static final int SAMPLED_BATCHES = 2048;
-  private static final int SAMPLE_STRIDE = 7;
+  private static final int SAMPLED_TARGETS = 1 << 16;
   private static final int REPORTED_TARGETS = 8;
 
-  /** Packed edges that fill one part in so many of the heap are built in so many steps. */
-  private static final int STEPS = 6;
+  /** So much of the heap may hold blocks of the temporary file. */
+  private static final double TEMPORARY_HEAP = 1.0 / 8;
 
-  /** So are these many, whatever the heap: a collector would otherwise only let it grow. */
-  private static final long LARGE_POOL_BYTES = 768 << 20;
-
-  /**
-   * One bucket of a partition.
-   *
-   * @param firstEdge how many edges the partition's earlier buckets have
-   * @param blocks what it has become
-   */
-  private record Bucket(
-      PartitionDraft partition,
-      EdgeBuffer edges,
-      long firstEdge,
-      List<PartitionDraft.Block> blocks) {}
+  /** About what an edge takes in one form of the layout, without its weight. */
+  private static final int EDGE_BYTES = 6;
 
   private final BuildContext context;
   private final TaskThreads threads;
@@ -55,179 +37,112 @@ public final class GroupBuilder {
     this.threads = threads;
   }
 
-  /** Builds from the rows of ascending partitions. */
-  public GroupDraft buildFromRows(List<PartitionRows> partitions) throws IOException {
-    Inbox[] inboxes = new Inbox[partitions.size()];
-    threads.forEach(
-        inboxes.length,
-        (thread, item) -> inboxes[item] = Inbox.of(partitions.get(item), context, thread));
-    GroupDraft draft = build(List.of(inboxes));
-    context.pool().discard();
-    return draft;
-  }
-
-  /** Drains the inboxes, which are in the order of their partitions. */
-  public GroupDraft build(List<Inbox> inboxes) throws IOException {
-    PartitionDraft[] drafts = new PartitionDraft[inboxes.size()];
-    List<List<Bucket>> byPartition = new ArrayList<>(Collections.nCopies(drafts.length, List.of()));
-    threads.forEach(
-        drafts.length,
-        (thread, item) -> {
-          List<EdgeBuffer> filled = inboxes.get(item).buckets(thread);
-          drafts[item] = draft(inboxes.get(item), filled, thread);
-          byPartition.set(item, buckets(drafts[item], filled));
-        });
-    List<Bucket> buckets = byPartition.stream().flatMap(List::stream).toList();
-    long edges = Arrays.stream(drafts).mapToLong(draft -> draft.edges).sum();
-
-    Targets sample = sampleTargets(buckets, edges);
-    long externalEdges = edges * sample.external.length / Math.max(1, sample.all.length);
-    TargetBuckets external = new TargetBuckets(context, sample.external, externalEdges);
-    SourceBlockBuilder.Shared shared = new SourceBlockBuilder.Shared(context, external, edges);
-    buildSourceBlocks(buckets, shared);
-    List<SourceBlock> sourceBlocks =
-        buckets.stream()
-            .flatMap(bucket -> bucket.blocks.stream())
-            .map(PartitionDraft.Block::sources)
-            .sorted(Comparator.comparingInt(SourceBlock::tile))
-            .toList();
-    List<TargetBlock> targetBlocks =
-        buildTargetBlocks(external, sourceBlocks.size() + 1, shared.edgesFromHubs());
-
-    return new GroupDraft(
-        inboxes.stream().mapToLong(Inbox::partition).reduce(0, Bits::fold),
-        List.of(drafts),
-        new ExternalEdges(
-            sourceBlocks,
-            targetBlocks,
-            shared.hubs(),
-            shared.mirrors(),
-            PopularTarget.among(sample.all, edges, REPORTED_TARGETS)));
-  }
-
-  private PartitionDraft draft(Inbox inbox, List<EdgeBuffer> buckets, TaskThread thread) {
-    int range = context.ranges().rangeOfPartition(inbox.partition());
-    return new PartitionDraft(
-        inbox.partition(),
-        buckets.stream().mapToLong(EdgeBuffer::edges).sum(),
-        context.hasWeights(),
-        inbox.drainListed(thread),
-        range < 0 ? 0 : context.partitioning().leastIn(range),
-        range < 0 ? 0 : context.partitioning().mostIn(range));
-  }
-
-  private static List<Bucket> buckets(PartitionDraft partition, List<EdgeBuffer> filled) {
-    List<Bucket> buckets = new ArrayList<>();
-    long firstEdge = 0;
-    for (EdgeBuffer edges : filled) {
-      buckets.add(new Bucket(partition, edges, firstEdge, new ArrayList<>()));
-      firstEdge += edges.edges();
+  /** The rows are in the order of their partitions, and are not needed afterwards. */
+  public GroupDraft build(List<PartitionRows> rows) throws IOException {
+    LocalFile temporary =
+        context.graph().files().create((long) (TEMPORARY_HEAP * context.heapBytes()));
+    Runnable discard = temporary::close;
+    try {
+      Sources[] sources = new Sources[rows.size()];
+      threads.forEach(
+          sources.length,
+          (thread, item) ->
+              sources[item] = new Sources(rows.get(item), context, temporary, thread));
+      GroupDraft group = new GroupDraft(context, createFiles(sources), temporary);
+      discard = group::discard;
+      fill(group, rows, sources);
+      discard = () -> {};
+      return group;
+    } finally {
+      discard.run();
     }
-    return buckets;
   }
 
-  /** Sorted samples of the targets of all edges, and of those among them that are external. */
-  private record Targets(long[] all, long[] external) {}
+  private GroupFiles createFiles(Sources[] sources) {
+    long edges = Arrays.stream(sources).mapToLong(each -> each.edges).sum();
+    int forms = context.input().use() == GraphInput.Use.BOTH ? 2 : 1;
+    return GroupFiles.create(
+        context.graph().files(),
+        forms * edges * (EDGE_BYTES + (context.hasWeights() ? Double.BYTES : 0)),
+        context.graph().makeRoom(Arrays.stream(sources).mapToLong(each -> each.count).sum()));
+  }
 
-  private Targets sampleTargets(List<Bucket> buckets, long edges) throws IOException {
-    long edgesPerBatchRead = Math.max(1, edges / SAMPLED_BATCHES);
-    int stride = edges <= SAMPLED_BATCHES * SAMPLE_STRIDE ? 1 : SAMPLE_STRIDE;
-    long[][] samples = new long[buckets.size()][];
+  private void fill(GroupDraft group, List<PartitionRows> rows, Sources[] sources)
+      throws IOException {
+    List<PartitionDraft> drafts = group.partitions;
+    for (int item = 0; item < sources.length; item++) {
+      drafts.add(emptyDraft(rows.get(item).partition(), sources[item], group));
+    }
+    TargetBuckets buckets = cutBuckets(group, rows);
+    int hubDegree = leastHubDegree(sources);
+    @Nullable SourceBlockBuilder[] builders = new SourceBlockBuilder[threads.count()];
     threads.forEach(
-        samples.length,
-        (thread, item) ->
-            samples[item] = sample(buckets.get(item), edgesPerBatchRead, stride, thread));
-    LongStream.Builder all = LongStream.builder();
+        drafts.size(),
+        (thread, item) -> {
+          SourceBlockBuilder builder = builders[thread.index()];
+          if (builder == null) {
+            builder = new SourceBlockBuilder(group, buckets, hubDegree, threads.count());
+            builders[thread.index()] = builder;
+          }
+          builder.build(drafts.get(item), rows.get(item), thread);
+        });
+    List<SourceBlockBuilder> used = Arrays.stream(builders).filter(Objects::nonNull).toList();
+    threads.forEach(used.size(), (_, item) -> used.get(item).flush());
+    buckets.addTo(group);
+    List<TargetBlockBuilder> finders =
+        Stream.generate(() -> new TargetBlockBuilder(group)).limit(threads.count()).toList();
+    threads.forEach(
+        group.runs.size(),
+        (thread, run) -> finders.get(thread.index()).findKeys(group.runs.get(run)));
+  }
+
+  private PartitionDraft emptyDraft(int partition, Sources sources, GroupDraft group) {
+    Partitioning partitioning = context.graph().partitioning();
+    int range = context.graph().ranges().rangeOfPartition(partition);
+    boolean wideIds = Bits.toHold(partitioning.most()) > Integer.SIZE;
+    return new PartitionDraft(
+        partition,
+        range < 0 ? 0 : partitioning.leastIn(range),
+        range < 0 ? 0 : partitioning.mostIn(range),
+        sources,
+        new ArrayList<>(),
+        context.input().use() == GraphInput.Use.SEND_ALONG
+            ? null
+            : new CsrEdges(group.files.edges(), wideIds, context.hasWeights()));
+  }
+
+  /** Samples the targets, which also shows the popular ones. */
+  private TargetBuckets cutBuckets(GroupDraft group, List<PartitionRows> rows) throws IOException {
+    long edges = group.partitions.stream().mapToLong(each -> each.sources().edges).sum();
+    long stride = Math.max(1, edges / SAMPLED_TARGETS);
+    long[][] samples = new long[rows.size()][];
+    threads.forEach(
+        samples.length, (_, item) -> samples[item] = rows.get(item).sampleTargets(stride));
     LongStream.Builder external = LongStream.builder();
-    for (int i = 0; i < samples.length; i++) {
-      PartitionDraft own = buckets.get(i).partition;
-      for (long target : samples[i]) {
-        all.add(target);
-        if (Long.compareUnsigned(target - own.least, own.most - own.least) > 0) {
+    for (int item = 0; item < samples.length; item++) {
+      PartitionDraft own = group.partitions.get(item);
+      for (long target : samples[item]) {
+        if (Long.compareUnsigned(target - own.least(), own.most() - own.least()) > 0) {
           external.add(target);
         }
       }
     }
-    return new Targets(
-        Bits.sortUnsigned(all.build().toArray()), Bits.sortUnsigned(external.build().toArray()));
+    long[] all = Bits.sortUnsigned(Arrays.stream(samples).flatMapToLong(Arrays::stream).toArray());
+    group.popular.addAll(PopularTarget.among(all, edges, REPORTED_TARGETS));
+    return new TargetBuckets(group, Bits.sortUnsigned(external.build().toArray()), stride);
   }
 
-  private static long[] sample(
-      Bucket bucket, long edgesPerBatchRead, int stride, TaskThread thread) {
-    LongStream.Builder targets = LongStream.builder();
-    EdgeBatch batch = new EdgeBatch();
-    long[] unread = {bucket.firstEdge % edgesPerBatchRead};
-    bucket.edges.read(
-        thread,
-        packed -> {
-          unread[0] += packed.count();
-          if (unread[0] >= edgesPerBatchRead) {
-            unread[0] %= edgesPerBatchRead;
-            packed.unpack(batch);
-            for (int i = 0; i < batch.count; i += stride) {
-              targets.add(batch.targets[i]);
-            }
-          }
-        });
-    return targets.build().toArray();
-  }
-
-  private void buildSourceBlocks(List<Bucket> buckets, SourceBlockBuilder.Shared shared)
-      throws IOException {
-    List<SourceBlockBuilder> builders =
-        Stream.generate(() -> new SourceBlockBuilder(shared, threads.count()))
-            .limit(threads.count())
-            .toList();
-    inSteps(
-        buckets.size(),
-        (thread, item) -> {
-          Bucket bucket = buckets.get(item);
-          builders
-              .get(thread.index())
-              .build(bucket.partition, bucket.edges, bucket.firstEdge, bucket.blocks, thread);
-        });
-    builders.getFirst().addPopularTotals();
-    threads.forEach(builders.size(), (_, item) -> builders.get(item).flush());
-    buckets.forEach(bucket -> bucket.partition.blocks.addAll(bucket.blocks));
-  }
-
-  private List<TargetBlock> buildTargetBlocks(TargetBuckets external, int tiles, long edgesFromHubs)
-      throws IOException {
-    List<TargetBlockBuilder> builders =
-        Stream.generate(
-                () ->
-                    new TargetBlockBuilder(
-                        context, tiles, new CharArena(edgesFromHubs / threads.count())))
-            .limit(threads.count())
-            .toList();
-    int count = external.buckets.size();
-    List<List<TargetBlock>> byBucket = new ArrayList<>(Collections.nCopies(count, List.of()));
-    inSteps(
-        count,
-        (thread, item) ->
-            byBucket.set(item, builders.get(thread.index()).build(external, item, thread)));
-    Map<Integer, Integer> keysByPartition = new HashMap<>();
-    List<TargetBlock> blocks = new ArrayList<>();
-    for (TargetBlock block : byBucket.stream().flatMap(List::stream).toList()) {
-      blocks.add(block.withKeys(KeyBlock.numbered(block.keys(), keysByPartition)));
-    }
-    return blocks;
-  }
-
-  /** What one step has drained makes room for what the next builds. */
-  private void inSteps(int items, TaskThreads.Work work) throws IOException {
-    boolean large = context.pool().bytes() > LARGE_POOL_BYTES;
-    int steps = large || context.pool().bytes() > context.heapBytes() / STEPS ? STEPS : 1;
-    for (int step = 0; step < steps; step++) {
-      int first = items * step / steps;
-      threads.forEach(
-          items * (step + 1) / steps - first, (thread, i) -> work.run(thread, first + i));
-      if (steps > 1) {
-        context.pool().compact();
+  /** The least degree that no more sources reach than there may be hubs. */
+  private int leastHubDegree(Sources[] sources) {
+    long room = (long) context.sizes().hubBlocks() * context.sizes().blockVertices();
+    for (int degree = Sources.GREATEST_DEGREE; degree > 0; degree--) {
+      for (Sources each : sources) {
+        room -= each.degreeHistogram[degree];
       }
-      if (large) {
-        context.releaseMemory().run();
+      if (room < 0) {
+        return degree == Sources.GREATEST_DEGREE ? Integer.MAX_VALUE : degree + 1;
       }
     }
+    return 1;
   }
 }

@@ -1,14 +1,11 @@
 package tessera.graph.build;
 
 import java.util.Arrays;
-import tessera.core.step.TaskThread;
-import tessera.graph.buffer.EdgeBatch;
-import tessera.graph.buffer.EdgeBuffer;
-import tessera.graph.ids.IdCounts;
+import tessera.core.input.LocalFile;
 
 /**
- * Sums each source's weights to the same bits in any order of its edges: in fixed point, with 62
- * bits below the source's largest weight.
+ * Sums the weights of each of a block's sources to the same bits in any order of its edges: in
+ * fixed point, with 62 bits below the source's largest weight.
  */
 final class OutWeights {
   private static final int HALF_BITS = 31;
@@ -16,56 +13,38 @@ final class OutWeights {
   /** Keeps the scale finite. Weights so far below it that they vanish are not normal doubles. */
   private static final int LEAST_EXPONENT = -990;
 
-  private OutWeights() {}
+  // By slot.
+  private final double[] largest;
+  private final long[] upperHalves;
+  private final long[] lowerHalves;
 
-  /** The sum for each of so many sources, whose cells hold their slots. */
-  static double[] of(EdgeBuffer edges, IdCounts sources, int count, TaskThread thread) {
-    // For each slot: the bits of its largest weight, then the upper and lower halves of its sum.
-    long[] sums = new long[3 * (count + 1)];
-    EdgeBatch batch = new EdgeBatch();
-    int[] slots = new int[EdgeBatch.CAPACITY];
-    for (boolean adding : new boolean[] {false, true}) {
-      edges.read(
-          thread,
-          packed -> {
-            packed.unpack(batch);
-            sources.lookUp(batch.sources, batch.count, slots);
-            if (adding) {
-              add(sums, slots, batch.weights, batch.count);
-            } else {
-              keepLargest(sums, slots, batch.weights, batch.count);
-            }
-          });
-    }
-    double[] outWeights = new double[count];
-    Arrays.setAll(outWeights, source -> total(sums, 3 * (source + 1)));
-    return outWeights;
+  OutWeights(double[] largest) {
+    this.largest = largest;
+    upperHalves = new long[largest.length];
+    lowerHalves = new long[largest.length];
   }
 
-  /** Weights are not negative, so their bits have their order. */
-  private static void keepLargest(long[] sums, int[] slots, long[] weights, int count) {
-    for (int i = 0; i < count; i++) {
-      sums[3 * slots[i]] = Math.max(sums[3 * slots[i]], weights[i]);
-    }
-  }
-
-  private static void add(long[] sums, int[] slots, long[] weights, int count) {
-    for (int i = 0; i < count; i++) {
-      int at = 3 * slots[i];
-      double scaled = Double.longBitsToDouble(weights[i]) * scale(sums[at]);
+  void add(int slot, double[] weights, int from, int to) {
+    double scale = scale(slot);
+    for (int edge = from; edge < to; edge++) {
+      double scaled = weights[edge] * scale;
       double upper = Math.floor(scaled);
-      sums[at + 1] += (long) upper;
-      sums[at + 2] += (long) Math.rint((scaled - upper) * (1L << HALF_BITS));
+      upperHalves[slot] += (long) upper;
+      lowerHalves[slot] += (long) Math.rint((scaled - upper) * (1L << HALF_BITS));
     }
   }
 
-  private static double total(long[] sums, int at) {
-    return (sums[at + 1] + (double) sums[at + 2] / (1L << HALF_BITS)) / scale(sums[at]);
+  LocalFile.Block<double[]> write(LocalFile file) {
+    double[] sums = new double[largest.length];
+    Arrays.setAll(
+        sums,
+        slot -> (upperHalves[slot] + (double) lowerHalves[slot] / (1L << HALF_BITS)) / scale(slot));
+    return file.append(sums, 0, sums.length);
   }
 
   /** The power of two that brings the largest weight just under 2^31. */
-  private static double scale(long largestBits) {
-    int exponent = Math.max(LEAST_EXPONENT, Math.getExponent(Double.longBitsToDouble(largestBits)));
+  private double scale(int slot) {
+    int exponent = Math.max(LEAST_EXPONENT, Math.getExponent(largest[slot]));
     return Double.longBitsToDouble((long) (Double.MAX_EXPONENT + HALF_BITS - 1 - exponent) << 52);
   }
 }

@@ -2,108 +2,110 @@ package tessera.graph.build;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import tessera.core.step.TaskThread;
-import tessera.graph.buffer.EdgeBatch;
-import tessera.graph.buffer.EdgeBuffer;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import tessera.core.input.LocalFile;
 import tessera.graph.ids.Bits;
 import tessera.graph.ids.IdCounts;
 import tessera.graph.ids.RadixSort;
-import tessera.graph.layout.CharArena;
-import tessera.graph.layout.GroupedRows;
+import tessera.graph.layout.BlockSizes;
 import tessera.graph.layout.KeyBlock;
+import tessera.graph.layout.ReadBuffers;
+import tessera.graph.layout.Route;
 import tessera.graph.layout.TargetBlock;
 
 /**
- * Makes target blocks on one thread. It numbers a bucket's targets, and then does one counting sort
- * by target block and source block. Targets that fill their range of ids are numbered by counting.
- * Others are sorted, because counting them would miss the cache for nearly every edge.
+ * Reads runs of external edges on one thread: before the exchange of keys to find those, and after
+ * it to make target blocks, by one counting sort on target block and source block.
+ *
+ * <p>Targets that fill their range of ids are ranked by counting. Others are sorted, because
+ * counting them would miss the cache for nearly every edge.
  */
 final class TargetBlockBuilder {
   /** Targets are counted if their range has at most this many ids for each edge. */
   private static final int MAX_COUNTED_IDS_PER_EDGE = 4;
 
-  private final BuildContext context;
-  private final int hubBlocks;
+  /** Edges from hubs are cut into blocks of about so many, whose totals stay in the cache. */
+  private static final int HUB_ROWS_EDGES = 1 << 14;
+
+  private static final int HUB_ROWS_STEP = 512;
+
+  private final GroupDraft group;
+  private final BlockSizes sizes;
+  private final boolean weighted;
+  private final IdCounts counts = new IdCounts();
+  private final RadixSort radix = new RadixSort();
+  private final ReadBuffers buffers = new ReadBuffers();
+  private final RowSorter hubSorter;
 
   /** Those of hubs, and then the tiles. */
   private final int sourceBlocks;
 
-  private final boolean weighted;
-  private final IdCounts counts = new IdCounts();
-  private final RadixSort radix = new RadixSort();
-  private final RowSorter hubRows;
-  private final EdgeBatch batch = new EdgeBatch();
-  private final int[] batchCells = new int[EdgeBatch.CAPACITY];
-
-  // The bucket's edges as they came.
+  // The run's edges as they came.
   private int count;
   private int[] handles = new int[0];
+  private long[] targetIds = new long[0];
   private double[] weights = new double[0];
 
   /** At first the target's rank; then its block, times 2^16, plus its number there. */
   private int[] targets = new int[0];
 
+  /** The edge that each sorted id belongs to; then, by rank, a target's block and number. */
+  private int[] scratch = new int[0];
+
   /** The distinct targets, ascending. */
   private long[] keys = new long[0];
-
-  // Only for targets that are sorted: their ids, and the edge that each belongs to.
-  private long[] targetIds = new long[0];
-  private int[] origins = new int[0];
 
   // The edges, sorted.
   private char[] sortedSlots = new char[0];
   private char[] sortedTargets = new char[0];
   private double[] sortedWeights = new double[0];
 
-  TargetBlockBuilder(BuildContext context, int tiles, CharArena arena) {
-    this.context = context;
-    hubBlocks = context.sizes().hubBlocks();
-    sourceBlocks = hubBlocks + tiles;
-    weighted = context.weighs();
-    hubRows = new RowSorter(weighted, arena);
+  TargetBlockBuilder(GroupDraft group) {
+    this.group = group;
+    sizes = group.context.sizes();
+    weighted = group.context.weighs();
+    hubSorter = new RowSorter(weighted);
+    sourceBlocks = sizes.hubBlocks() + group.tiles.get();
   }
 
-  /** Drains a bucket into blocks, in the order of their keys. */
-  List<TargetBlock> build(TargetBuckets external, int bucket, TaskThread thread) {
-    EdgeBuffer edges = external.buckets.get(bucket);
-    reserve(Math.toIntExact(edges.edges()));
-    count = 0;
-    long span = external.most(bucket) - external.least(bucket);
-    int distinct =
-        Long.compareUnsigned(span, MAX_COUNTED_IDS_PER_EDGE * edges.edges()) < 0
-            ? rankByCounting(edges, external.least(bucket), external.most(bucket), thread)
-            : rankBySorting(edges, thread);
+  void findKeys(TargetBuckets.Run run) {
+    int distinct = rank(run);
+    run.keys.addAll(group.addKeys(keys, distinct, group.routes::getAndIncrement));
+  }
 
-    int blocks = Math.ceilDiv(distinct, context.sizes().blockVertices());
-    int blockKeys = Math.ceilDiv(distinct, Math.max(1, blocks));
-
-    if (!context.sendsAlong()) {
-      // Only the keys are needed, to tell their owners which vertices there are.
-      count = 0;
+  /** {@code sinks} has, by the number of a route, a bit for each of its keys. */
+  List<TargetBlock> build(TargetBuckets.Run run, Map<Integer, long[]> sinks) {
+    rank(run);
+    List<List<Route>> routes = new ArrayList<>();
+    numberKeys(run, sinks, false, routes);
+    numberKeys(run, sinks, true, routes);
+    for (int edge = 0; edge < count; edge++) {
+      targets[edge] = scratch[targets[edge]];
     }
-    numberTargets(blockKeys);
-    int[] starts = sort(blocks);
-    List<TargetBlock> built = new ArrayList<>();
-    for (int block = 0; block < blocks; block++) {
-      int firstKey = block * blockKeys;
-      built.add(
-          block(starts, block * sourceBlocks, firstKey, Math.min(distinct, firstKey + blockKeys)));
-    }
-    return built;
+    int[] starts = sort(routes.size());
+    return IntStream.range(0, routes.size())
+        .mapToObj(block -> write(routes.get(block), starts, block * sourceBlocks))
+        .toList();
   }
 
   /** Leaves each target's rank among the {@link #keys}, and returns how many those are. */
-  private int rankByCounting(EdgeBuffer edges, long least, long most, TaskThread thread) {
-    counts.reset(least, most, edges.edges());
-    edges.drain(
-        thread,
-        packed -> {
-          packed.unpack(batch);
-          counts.add(batch.targets, batch.count, batchCells);
-          System.arraycopy(batchCells, 0, targets, count, batch.count);
-          addSources();
-        });
+  private int rank(TargetBuckets.Run run) {
+    count = run.edges;
+    reserve();
+    run.read(handles, targetIds, weights, buffers);
+    long maxSpan = (long) MAX_COUNTED_IDS_PER_EDGE * count;
+    return Long.compareUnsigned(run.most - run.least, maxSpan) < 0
+        ? rankByCounting(run)
+        : rankBySorting();
+  }
+
+  private int rankByCounting(TargetBuckets.Run run) {
+    counts.reset(run.least, run.most, count);
+    counts.add(targetIds, count, targets);
     int distinct = counts.rank();
     keys = counts.ids();
     int[] ranks = counts.values();
@@ -113,56 +115,56 @@ final class TargetBlockBuilder {
     return distinct;
   }
 
-  /** As {@link #rankByCounting}. */
-  private int rankBySorting(EdgeBuffer edges, TaskThread thread) {
-    if (targetIds.length < edges.edges()) {
-      targetIds = new long[handles.length];
-      origins = new int[handles.length];
-    }
-    edges.drain(
-        thread,
-        packed -> {
-          packed.unpack(batch);
-          System.arraycopy(batch.targets, 0, targetIds, count, batch.count);
-          for (int edge = count; edge < count + batch.count; edge++) {
-            origins[edge] = edge;
-          }
-          addSources();
-        });
-    radix.sort(targetIds, origins, count);
-    keys = targetIds;
-    return count == 0 ? 0 : rankSorted();
-  }
-
-  /** Removes the repeats from the sorted ids, without a branch. */
-  private int rankSorted() {
+  /** Sorts the ids, and removes the repeats without a branch. */
+  private int rankBySorting() {
     long[] ids = targetIds;
+    for (int edge = 0; edge < count; edge++) {
+      scratch[edge] = edge;
+    }
+    radix.sort(ids, scratch, count);
     long previous = ids[0];
     int rank = 0;
     for (int i = 0; i < count; i++) {
       rank += Bits.isBelow(previous, ids[i]);
       previous = ids[i];
       ids[rank] = previous;
-      targets[origins[i]] = rank;
+      targets[scratch[i]] = rank;
     }
+    keys = ids;
     return rank + 1;
   }
 
-  private void addSources() {
-
-    for (int i = 0; i < batch.count; i++) {
-      handles[count + i] = (int) batch.sources[i];
+  /** Puts the sinks, or the sources, of each block of keys in a target block, and numbers them. */
+  private void numberKeys(
+      TargetBuckets.Run run,
+      Map<Integer, long[]> sinks,
+      boolean toSinks,
+      List<List<Route>> blocks) {
+    int firstRank = 0;
+    int inBlock = sizes.blockVertices();
+    for (KeyBlock block : run.keys) {
+      BitSet chosen = BitSet.valueOf(Objects.requireNonNull(sinks.get(block.route())));
+      if (!toSinks) {
+        chosen.flip(0, block.ids().count());
+      }
+      int values = chosen.cardinality();
+      if (values > 0) {
+        if (inBlock + values > sizes.blockVertices()) {
+          blocks.add(new ArrayList<>());
+          inBlock = 0;
+        }
+        blocks.getLast().add(new Route(block.partition(), block.route(), toSinks, values));
+        number(chosen, firstRank, TargetBuckets.handle(blocks.size() - 1, inBlock));
+        inBlock += values;
+      }
+      firstRank += block.ids().count();
     }
-    for (int i = 0; weighted && i < batch.count; i++) {
-      weights[count + i] = Double.longBitsToDouble(batch.weights[i]);
-    }
-    count += batch.count;
   }
 
-  private void numberTargets(int blockKeys) {
-    for (int edge = 0; edge < count; edge++) {
-      int block = targets[edge] / blockKeys;
-      targets[edge] += (block << Character.SIZE) - block * blockKeys;
+  private void number(BitSet chosen, int firstRank, int firstNumber) {
+    int next = firstNumber;
+    for (int key = chosen.nextSetBit(0); key >= 0; key = chosen.nextSetBit(key + 1)) {
+      scratch[firstRank + key] = next++;
     }
   }
 
@@ -194,40 +196,50 @@ final class TargetBlockBuilder {
     return (targets[edge] >>> Character.SIZE) * sourceBlocks + (handles[edge] >>> Character.SIZE);
   }
 
-  private TargetBlock block(int[] starts, int firstPair, int fromKey, int toKey) {
-    List<List<GroupedRows>> fromHubs = new ArrayList<>();
-    for (int pair = firstPair; pair < firstPair + hubBlocks; pair++) {
-      fromHubs.add(group(starts[pair], starts[pair + 1], toKey - fromKey));
+  private TargetBlock write(List<Route> routes, int[] starts, int firstPair) {
+    LocalFile file = group.files.forEdges(routes.getFirst().toSinks());
+    int firstTile = firstPair + sizes.hubBlocks();
+    int from = starts[firstTile];
+    int[] tileStarts = new int[group.tiles.get() + 1];
+    Arrays.setAll(tileStarts, tile -> starts[firstTile + tile] - from);
+    int edges = tileStarts[tileStarts.length - 1];
+    TargetBlock block =
+        new TargetBlock(
+            routes,
+            file.append(tileStarts, 0, tileStarts.length),
+            file.append(sortedSlots, from, edges),
+            file.append(sortedTargets, from, edges),
+            weighted ? file.append(sortedWeights, from, edges) : null,
+            new ArrayList<>());
+    for (int hubs = 0; hubs < sizes.hubBlocks(); hubs++) {
+      writeHubRows(block, hubs, starts[firstPair + hubs], starts[firstPair + hubs + 1], file);
     }
-    int from = starts[firstPair + hubBlocks];
-    int to = starts[firstPair + sourceBlocks];
-    int[] tileStarts = new int[context.sendsAlong() ? sourceBlocks - hubBlocks + 1 : 0];
-    Arrays.setAll(tileStarts, tile -> starts[firstPair + hubBlocks + tile] - from);
-    return new TargetBlock(
-        KeyBlock.cut(keys, fromKey, toKey, context.ranges()),
-        tileStarts,
-        Arrays.copyOfRange(sortedSlots, from, to),
-        Arrays.copyOfRange(sortedTargets, from, to),
-        weighted ? Arrays.copyOfRange(sortedWeights, from, to) : null,
-        fromHubs);
+    return block;
   }
 
-  private List<GroupedRows> group(int from, int to, int rows) {
-    List<GroupedRows> grouped = new ArrayList<>();
-    if (from < to) {
-      hubRows.sort(rows, sortedTargets, sortedSlots, sortedWeights, from, to);
-      for (int row = 0; row < rows; row += GroupedRows.MAX_ROWS) {
-        grouped.add(hubRows.group(row, Math.min(rows, row + GroupedRows.MAX_ROWS)));
+  private void writeHubRows(TargetBlock block, int hubBlock, int from, int to, LocalFile file) {
+    int rows = from == to ? 0 : block.keyCount();
+    for (int edge = from; edge < to; edge++) {
+      scratch[edge] = sortedTargets[edge];
+    }
+    hubSorter.sort(rows, scratch, sortedSlots, sortedWeights, from, to);
+    for (int first = 0, end = 0; first < rows; first = end) {
+      while (end < rows && hubSorter.edgesIn(first, end) < HUB_ROWS_EDGES) {
+        end = Math.min(rows, end + HUB_ROWS_STEP);
       }
+      block
+          .hubRows()
+          .add(new TargetBlock.HubRows(hubBlock, first, hubSorter.write(first, end, file)));
     }
-    return grouped;
   }
 
-  private void reserve(int edges) {
-    if (handles.length < edges) {
-      int length = edges + edges / 4;
+  private void reserve() {
+    if (handles.length < count) {
+      int length = count + count / 4;
       handles = new int[length];
+      targetIds = new long[length];
       targets = new int[length];
+      scratch = new int[length];
       weights = new double[weighted ? length : 0];
       sortedSlots = new char[length];
       sortedTargets = new char[length];

@@ -1,65 +1,163 @@
 package tessera.graph.build;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import tessera.graph.buffer.EdgeBuffer;
-import tessera.graph.buffer.PackedEdges;
+import java.util.stream.Stream;
+import tessera.core.input.LocalFile;
 import tessera.graph.ids.Bits;
 import tessera.graph.ids.Boundaries;
-import tessera.graph.layout.ExternalEdges;
+import tessera.graph.layout.KeyBlock;
 import tessera.graph.layout.PopularTarget;
+import tessera.graph.layout.ReadBuffers;
+import tessera.graph.layout.Route;
 
 /**
- * A group's external edges, in buckets by target that are each about as large. In place of its
- * source, an edge has a <em>handle</em>: the source's block, times 2^16, plus its slot. The blocks
- * of hubs come first, and then one for each tile.
+ * A group's external edges in the temporary file, in buckets by target that are each about as
+ * large. In place of its source, an edge has a <em>handle</em>: the source's block, times 2^16,
+ * plus its slot. The blocks of hubs come first, and then one for each tile.
+ *
+ * <p>An edge is a few ints: its handle; its target's offset in the bucket, in two halves only if
+ * some bucket is that wide; and the halves of its weight, if there are weights.
  */
 final class TargetBuckets {
   /** Distributing among more than this costs more than sorting larger ones. */
-  private static final int MOST_BUCKETS = 1024;
+  private static final int MAX_BUCKETS = 1024;
 
-  /** A bucket has this fraction of the edges of a bucket of sources: more of them are distinct. */
+  /** A bucket aims at this fraction of the edges that can be sorted at once. */
   private static final int FRACTION = 3;
 
   /** A target is popular if at least one external edge in so many points at it. */
   private static final int POPULAR_ONE_IN = 128;
 
+  private static final int MAX_POPULAR = 63;
   private static final int POPULAR_HASH_BITS = 10;
 
-  final Boundaries index;
-  final List<EdgeBuffer> buckets;
-  final long expectedEdges;
+  /** Large enough to be read from a disk at its full speed. */
+  private static final int MAX_CHUNK_EDGES = 8192;
+
+  /** The chunks that all threads are filling may take so much of the heap. */
+  private static final double CHUNK_HEAP = 1.0 / 16;
+
+  /**
+   * As many of one bucket's edges as can be sorted at once. That is nearly always all of them;
+   * otherwise a target may be a key of several runs, and is sent a total by each.
+   */
+  final class Run {
+    final long least;
+    final long most;
+    final List<KeyBlock> keys = new ArrayList<>();
+    int edges;
+    private final List<LocalFile.Block<int[]>> chunks = new ArrayList<>();
+
+    private Run(int bucket) {
+      least = starts[bucket];
+      most = most(bucket);
+    }
+
+    void read(int[] handles, long[] targets, double[] weights, ReadBuffers buffers) {
+      int edge = 0;
+      for (LocalFile.Block<int[]> chunk : chunks) {
+        int[] ints = buffers.ints(chunk);
+        for (int at = 0; at < chunk.length(); at += stride, edge++) {
+          handles[edge] = ints[at];
+          targets[edge] =
+              least + (wide ? Bits.join(ints, at + 1) : Integer.toUnsignedLong(ints[at + 1]));
+          if (weighted) {
+            weights[edge] = Double.longBitsToDouble(Bits.join(ints, at + stride - 2));
+          }
+        }
+      }
+    }
+  }
+
+  /** One thread's chunks, one for each bucket. */
+  final class Writer {
+    private final int chunkLength;
+    private final int[] chunks;
+    private final int[] lengths = new int[starts.length];
+
+    Writer(int threads) {
+      double affordable = CHUNK_HEAP * heapBytes / threads / (Integer.BYTES * stride);
+      long edges = (long) Math.min(affordable, (double) expectedEdges) / starts.length;
+      chunkLength = stride * Math.clamp(edges, 16, MAX_CHUNK_EDGES);
+      chunks = new int[chunkLength * starts.length];
+    }
+
+    void add(int handle, long target, double weight) {
+      int bucket = index.floor(target);
+      int at = bucket * chunkLength + lengths[bucket];
+      chunks[at] = handle;
+      if (wide) {
+        Bits.split(target - starts[bucket], chunks, at + 1);
+      } else {
+        chunks[at + 1] = (int) (target - starts[bucket]);
+      }
+      if (weighted) {
+        Bits.split(Double.doubleToRawLongBits(weight), chunks, at + stride - 2);
+      }
+      lengths[bucket] += stride;
+      if (lengths[bucket] == chunkLength) {
+        write(bucket);
+      }
+    }
+
+    void flush() {
+      IntStream.range(0, starts.length).filter(each -> lengths[each] > 0).forEach(this::write);
+    }
+
+    private void write(int bucket) {
+      addChunk(bucket, file.append(chunks, bucket * chunkLength, lengths[bucket]));
+      lengths[bucket] = 0;
+    }
+  }
 
   /** The popular targets, from 1. */
   final long[] popularIds;
 
+  /** A bit for each of those that an edge does point at: the sample may be of replaced rows. */
+  final AtomicLong popularUsed = new AtomicLong();
+
   /** A hash table without collisions: the number of a popular target, or 0. */
   private final byte[] popularByHash = new byte[1 << POPULAR_HASH_BITS];
 
-  private final BuildContext context;
+  private final LocalFile file;
+  private final long heapBytes;
+  private final int maxRunEdges;
+  private final long expectedEdges;
   private final long[] starts;
+  private final long mostId;
+  private final Boundaries index;
+  private final boolean wide;
+  private final boolean weighted;
+  private final int stride;
+  private final List<List<Run>> runsByBucket;
 
-  /** Cuts buckets by a sorted sample of the targets of about so many edges. */
-  TargetBuckets(BuildContext context, long[] sample, long edges) {
-    this.context = context;
+  /** Cuts buckets by a sorted sample of the targets of one external edge in so many. */
+  TargetBuckets(GroupDraft group, long[] sample, long edgesPerSample) {
+    BuildContext context = group.context;
+    file = group.temporary;
+    heapBytes = context.heapBytes();
+    maxRunEdges = context.sizes().sortedEdges();
     popularIds = choosePopular(context.sendsAlong() ? sample : new long[0]);
     long[] others = Arrays.stream(sample).filter(id -> popularNumber(id) == 0).toArray();
-    expectedEdges = edges * others.length / Math.max(1, sample.length);
-    long wanted = Math.ceilDiv(expectedEdges * FRACTION, context.sizes().bucketEdges());
-    int count = Math.clamp(wanted, 1, MOST_BUCKETS);
-    long least = context.partitioning().least();
+    expectedEdges = others.length * edgesPerSample;
+    int count = Math.clamp(Math.ceilDiv(expectedEdges * FRACTION, maxRunEdges), 1, MAX_BUCKETS);
+    long least = context.graph().partitioning().least();
+    mostId = context.graph().partitioning().most();
     starts =
         IntStream.range(0, count)
             .mapToLong(i -> i == 0 ? least : others[(int) ((long) i * others.length / count)])
             .distinct()
             .toArray();
     index = new Boundaries(starts);
-    buckets =
-        Arrays.stream(starts)
-            .mapToObj(_ -> new EdgeBuffer(context.pool(), context.weighs()))
-            .toList();
+    wide = IntStream.range(0, starts.length).anyMatch(i -> most(i) - starts[i] >>> 32 != 0);
+    weighted = context.weighs();
+    stride = 2 + (wide ? 1 : 0) + (weighted ? 2 : 0);
+    runsByBucket = Stream.<List<Run>>generate(ArrayList::new).limit(starts.length).toList();
   }
 
   static int handle(int block, int slot) {
@@ -73,23 +171,36 @@ final class TargetBuckets {
     return number & ~(int) ((difference | -difference) >> 63);
   }
 
-  void add(int bucket, PackedEdges batch) {
-    buckets.get(bucket).add(batch);
+  /** Once all writers have flushed: gives the group its runs, and its popular targets' keys. */
+  void addTo(GroupDraft group) {
+    runsByBucket.forEach(group.runs::addAll);
+    for (int number = 0; number < popularIds.length; number++) {
+      int route = group.routes.getAndIncrement();
+      int used = (int) (popularUsed.get() >>> number) & 1;
+      List<KeyBlock> key = group.addKeys(new long[] {popularIds[number]}, used, () -> route);
+      group.popularRoutes.add(
+          Route.forSingleValue(route, key.stream().mapToInt(KeyBlock::partition)));
+    }
   }
 
-  long least(int bucket) {
-    return starts[bucket];
+  private synchronized void addChunk(int bucket, LocalFile.Block<int[]> chunk) {
+    List<Run> runs = runsByBucket.get(bucket);
+    int edges = chunk.length() / stride;
+    if (runs.isEmpty() || runs.getLast().edges + edges > maxRunEdges) {
+      runs.add(new Run(bucket));
+    }
+    runs.getLast().chunks.add(chunk);
+    runs.getLast().edges += edges;
   }
 
-  long most(int bucket) {
-    return bucket + 1 < starts.length ? starts[bucket + 1] - 1 : context.partitioning().most();
+  private long most(int bucket) {
+    return bucket + 1 < starts.length ? starts[bucket + 1] - 1 : mostId;
   }
 
   private long[] choosePopular(long[] sample) {
     LongStream.Builder ids = LongStream.builder().add(0);
     int number = 0;
-    for (PopularTarget each :
-        PopularTarget.among(sample, sample.length, ExternalEdges.MAX_POPULAR)) {
+    for (PopularTarget each : PopularTarget.among(sample, sample.length, MAX_POPULAR)) {
       if (each.edges() * POPULAR_ONE_IN >= sample.length && popularByHash[hash(each.id())] == 0) {
         popularByHash[hash(each.id())] = (byte) ++number;
         ids.add(each.id());

@@ -1,13 +1,18 @@
 /**
- * Turns the edges that a worker was sent into the layout. No stage sorts more than one bucket.
+ * Turns sorted rows into the layout. No stage sorts more than a fixed number of edges at once, what
+ * waits between stages is in a temporary file, and each block of the layout is written once.
  *
  * <ol>
- *   <li>Edges arrive in a partition's {@code Inbox}, in buckets by source.
- *   <li>{@code SourceBlockBuilder} makes a block of each bucket. It keeps the internal edges, and
- *       distributes the external ones into buckets by target.
- *   <li>{@code TargetBlockBuilder} makes blocks of those, and finds the keys.
- *   <li>Only when the keys of all groups have arrived does a partition know the vertices that have
- *       no edges. {@code VertexNumbering} then completes its {@code PartitionDraft}.
+ *   <li>A first pass over a partition's rows lists its {@code Sources}.
+ *   <li>In a second, {@code SourceBlockBuilder} writes the internal edges, and distributes the
+ *       external ones into {@code TargetBuckets}.
+ *   <li>{@code TargetBlockBuilder} finds each bucket's keys. The result is a {@code GroupDraft}.
+ *   <li>Only when the keys of all groups have arrived does a partition know its sinks. {@code
+ *       VertexNumbering} then completes its {@code PartitionDraft}.
+ *   <li>Only when the owners have replied does a group know which of its keys are sinks. {@code
+ *       TargetBlockBuilder} then makes blocks of the buckets.
  * </ol>
+ *
+ * <p>{@code GroupBuilder} drives the first three stages, and {@code KeyExchange} the other two.
  */
 package tessera.graph.build;

@@ -5,9 +5,8 @@ import java.util.Map;
 import tessera.core.coordinator.assignment.Assignment;
 import tessera.core.kernel.InputEstimate;
 import tessera.graph.GraphInput;
-import tessera.graph.exchange.Inbound;
-import tessera.graph.exchange.Scatter;
 import tessera.graph.layout.BlockSizes;
+import tessera.graph.layout.MemoryBudget;
 
 /**
  * The memory that a graph will take. The bytes for each edge, key and vertex mirror the {@code
@@ -17,8 +16,8 @@ public record GraphEstimate(GraphInput input, GraphSample sample) implements Inp
   /** A slot, and a share of the row's number in each piece of a long row. */
   private static final double GROUPED_EDGE_BYTES = 2.15;
 
-  /** A row's number. */
-  private static final int ROW_BYTES = 2;
+  /** A row's number, and the index of its target. */
+  private static final int ROW_BYTES = 6;
 
   /** A vertex has a row in each source block that points at it; this is a crawl's average. */
   private static final double ROWS_PER_VERTEX = 1.6;
@@ -28,8 +27,6 @@ public record GraphEstimate(GraphInput input, GraphSample sample) implements Inp
 
   /** An entry in a routing table; the packed id is extra. */
   private static final int KEY_BYTES = 4;
-
-  private static final int PACKED_TOTAL_BYTES = 4;
 
   /** A loader in passes holds packed edges beside what it has built. */
   private static final double LOADING_FACTOR = 1.4;
@@ -79,39 +76,15 @@ public record GraphEstimate(GraphInput input, GraphSample sample) implements Inp
   /** What a round's values pass through. */
   private double bufferBytes(int workers) {
     double blocks = Math.min(BlockSizes.DEFAULT.blockVertices() + 1, sample.vertices());
-    double entries =
-        Scatter.heldValues(binned(workers) / workers, sources() / workers, BlockSizes.DEFAULT);
+    double entries = Math.min(binned(workers), Math.max(2 * sources(), 4e6 * workers));
     // Besides the hubs' values, a thread has a block of values and one of totals.
-    entries += (BlockSizes.DEFAULT.hubBlocks() + 2) * blocks;
-    double narrowEntries = hasNarrowBins(workers) ? binned(workers) : 0;
-    return workers * entries * Long.BYTES
-        - narrowEntries * Integer.BYTES
-        + deferredBytes(workers)
-        + historyBytes(workers);
-  }
-
-  /** Taking the values for exact sums, as those of the bundled jobs are. */
-  private boolean hasNarrowBins(int workers) {
-    double entries = binned(workers) / workers;
-    return edges() >= BlockSizes.DEFAULT.narrowBinEdges()
-        && !sample.hasWeights()
-        && Scatter.heldValues(entries, sources() / workers, BlockSizes.DEFAULT) == entries;
+    double values = sources() + workers * (BlockSizes.DEFAULT.hubBlocks() + 2) * blocks;
+    return values * Long.BYTES + entries * MemoryBudget.BIN_ENTRY_BYTES + historyBytes(workers);
   }
 
   /** Sender and receiver each remember the last total for a key that crosses the network. */
   private double historyBytes(int workers) {
     return 2 * Character.BYTES * keys(workers, workers) * (workers - 1) / workers;
-  }
-
-  /** Sparse totals are kept, packed, until all have come. */
-  private double deferredBytes(int workers) {
-    double keys = keys(workers, workers);
-    double partition =
-        (double) sample.vertices() / workers / Assignment.partitionsPerWorker(workers);
-    return Inbound.defers(
-            keys / workers / sample.vertices() * partition, partition, BlockSizes.DEFAULT)
-        ? keys * PACKED_TOTAL_BYTES
-        : 0;
   }
 
   private double external(int workers) {

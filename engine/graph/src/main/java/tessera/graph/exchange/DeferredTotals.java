@@ -2,11 +2,12 @@ package tessera.graph.exchange;
 
 import java.util.ArrayList;
 import java.util.List;
+import tessera.core.input.LocalFile;
 import tessera.graph.layout.EdgeFold;
 import tessera.graph.layout.KeyBlock;
 
 /**
- * Totals that have reached one partition in a round, kept packed until all have come. Each sender
+ * Totals that have reached one partition in a round, kept packed until many have come. Each sender
  * has totals for only a few of the vertices in a cache line, so merging every message at once would
  * read the whole table from memory once for each sender. Merged together, block by block, they read
  * it once.
@@ -17,18 +18,25 @@ public final class DeferredTotals {
   /** Small enough for any collector to move, and eight of the longest messages. */
   private static final int MAX_CHUNK_BYTES = 256 << 10;
 
+  private static final int[] NO_BUFFER = {};
+
   /** What is left of one message, whose values are for ascending vertices. */
   private static final class Message {
-    final int[] vertices;
+    final LocalFile.Block<int[]> route;
     final PackedValues values;
+    int[] vertices = NO_BUFFER;
 
     /** Kept here, so that passing over a message reads nothing else. */
     int nextVertex;
 
-    Message(int[] vertices, PackedValues values) {
-      this.vertices = vertices;
+    Message(LocalFile.Block<int[]> route, PackedValues values) {
+      this.route = route;
       this.values = values;
-      nextVertex = vertices[values.nextKey()];
+    }
+
+    void readVertices() {
+      vertices = route.read(NO_BUFFER);
+      nextVertex = vertices[0];
     }
 
     /** Merges the next values for vertices below this one, in whole groups of eight. */
@@ -51,12 +59,13 @@ public final class DeferredTotals {
   /** They hold the messages, and are used again in the next round. */
   private final List<byte[]> chunks = new ArrayList<>();
 
+  private int held;
   private int chunksUsed;
   private int bytesInLastChunk;
   private volatile long bytes;
 
-  /** Keeps a copy of a message's values, which take so many bytes. Its keys index the vertices. */
-  public synchronized void add(int[] vertices, PackedValues values, int length) {
+  /** Keeps a copy of a message's values, which take so many bytes. Returns how many are held. */
+  public synchronized int add(LocalFile.Block<int[]> vertices, PackedValues values, int length) {
     while (chunksUsed == 0 || chunks.get(chunksUsed - 1).length - bytesInLastChunk < length) {
       if (chunksUsed == chunks.size()) {
         chunks.add(new byte[Math.max(length, (int) Math.min(bytes, MAX_CHUNK_BYTES))]);
@@ -68,10 +77,16 @@ public final class DeferredTotals {
     values.moveTo(chunks.get(chunksUsed - 1), bytesInLastChunk, length);
     bytesInLastChunk += length;
     messages.add(new Message(vertices, values));
+    held += vertices.length();
+    return held;
   }
 
   /** Merges and forgets all that was kept, so many vertices at a time. */
   public synchronized void mergeInto(long[] totals, int blockVertices, EdgeFold combiner) {
+    if (messages.isEmpty()) {
+      return;
+    }
+    messages.forEach(Message::readVertices);
     for (int from = 0; from < totals.length; from += blockVertices) {
       int to = Math.min(totals.length, from + blockVertices);
       // Stored only so that the compiler keeps the reads.
@@ -79,6 +94,7 @@ public final class DeferredTotals {
       mergeBelow(to, totals, combiner);
     }
     messages.clear();
+    held = 0;
     // Messages shrink as the values converge.
     chunks.subList(Math.min(chunksUsed + 1, chunks.size()), chunks.size()).clear();
     chunksUsed = 0;

@@ -11,28 +11,28 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import tessera.core.table.NumberTable;
 import tessera.core.table.dense.DensePartition;
+import tessera.graph.ids.Bits;
 import tessera.graph.layout.BlockSizes;
 import tessera.graph.layout.EdgeFold;
-import tessera.graph.layout.ExternalEdges;
-import tessera.graph.layout.GroupedRows;
+import tessera.graph.layout.EdgePartition;
+import tessera.graph.layout.KeyBlock;
 import tessera.graph.layout.LocalGraph;
+import tessera.graph.layout.ReadBuffers;
+import tessera.graph.layout.RoutingTable;
 
 /** Merges the values that reach a worker along edges into one table's pending version. */
 public final class Inbound {
-  /**
-   * A sender with totals for under one vertex in so many has them deferred. Denser totals gain
-   * little by it, and would take much memory.
-   */
-  private static final int SPARSE = 2;
-
-  /** Unless the partition has no more blocks of vertices than this, and so stays in the cache. */
+  /** A partition with no more blocks of vertices than this stays in the cache. */
   private static final int CACHED_BLOCKS = 4;
 
   /** Deferred totals are merged into this fraction of a block at a time, to leave them room. */
   private static final int MERGES_PER_BLOCK = 2;
 
-  /** One group's totals for one partition, from one of a round's sends to the table. */
-  private record Sender(int partition, long group, int ordinal) {}
+  /** They are merged as soon as there is one for so many vertices, which bounds their memory. */
+  private static final int VERTICES_PER_DEFERRED_TOTAL = 2;
+
+  /** For merging one message. */
+  private record Buffers(long[] values, ReadBuffers read) {}
 
   private final LocalGraph graph;
   private final NumberTable table;
@@ -42,14 +42,14 @@ public final class Inbound {
   /** By partition. */
   private final Map<Integer, DeferredTotals> deferred = new ConcurrentSkipListMap<>();
 
-  /** See {@link PredictiveCoding}. */
-  private final Map<Sender, char[]> histories = new ConcurrentHashMap<>();
+  /** By a hash of the route and the scatter. See {@link PredictiveCoding}. */
+  private final Map<Long, char[]> histories = new ConcurrentHashMap<>();
 
   /** Counted as they are made: there are thousands, and {@link #bytes} is called often. */
   private final AtomicLong historyBytes = new AtomicLong();
 
-  /** Arrays to unpack into that no thread is using. */
-  private final Queue<long[]> spare = new ArrayDeque<>();
+  /** Those that no thread is using. */
+  private final Queue<Buffers> spare = new ArrayDeque<>();
 
   public Inbound(LocalGraph graph, NumberTable table, BlockSizes sizes) {
     this.sizes = sizes;
@@ -58,37 +58,33 @@ public final class Inbound {
     combiner = new EdgeFold(table.fold(), false);
   }
 
-  /** Whether a sender's totals for so many of a partition's vertices wait for {@link #finish}. */
-  public static boolean defers(double keys, double vertices, BlockSizes sizes) {
-    return keys * SPARSE < vertices && vertices > CACHED_BLOCKS * sizes.blockVertices();
-  }
-
   /** Takes a message from just after its prefix. Callable from several threads at once. */
   public void receive(ByteBuffer message) {
     ValueHeader header = ValueHeader.read(message);
-    int[] vertices = verticesOf(header);
-    PackedValues packed =
-        new PackedValues(
-            header,
-            historyOf(header, vertices.length),
-            message.array(),
-            message.arrayOffset() + message.position());
-    int all = graph.partition(header.partition()).vertices().count();
-    if (header.channel() == ExternalEdges.TOTALS && defers(vertices.length, all, sizes)) {
-      deferred
-          .computeIfAbsent(header.partition(), _ -> new DeferredTotals())
-          .add(vertices, packed, message.remaining());
+    EdgePartition partition = graph.partition(header.partition());
+    List<RoutingTable.Entry> entries = partition.routing().entriesOf(header.route());
+    int start = message.arrayOffset() + message.position();
+    PackedValues packed = new PackedValues(header, historyOf(header), message.array(), start);
+    int vertices = partition.vertices().count();
+    if (header.count() > 1
+        && entries.getFirst().sparse()
+        && vertices > CACHED_BLOCKS * sizes.blockVertices()) {
+      int held =
+          deferred
+              .computeIfAbsent(header.partition(), _ -> new DeferredTotals())
+              .add(entries.getFirst().vertices(), packed, message.remaining());
+      if (held > vertices / VERTICES_PER_DEFERRED_TOTAL) {
+        finish(header.partition());
+      }
       return;
     }
-    long[] values = borrow(BitPacking.padded(header.count()));
-    packed.unpack(values, header.count());
-    merge(header, values, 0);
-    synchronized (spare) {
-      spare.add(values);
-    }
+    Buffers buffers = borrow();
+    packed.unpack(buffers.values, header.count());
+    merge(header.partition(), entries, buffers.values, 0, header.count(), buffers.read);
+    giveBack(buffers);
   }
 
-  /** Merges what was deferred for a partition, once all of a round's messages have come. */
+  /** Merges what has been deferred for a partition. */
   public void finish(int partition) {
     DeferredTotals totals = deferred.get(partition);
     if (totals != null && !totals.isEmpty()) {
@@ -105,57 +101,63 @@ public final class Inbound {
     return deferred.values().stream().mapToLong(DeferredTotals::bytes).sum() + historyBytes.get();
   }
 
-  /** Merges the values, from this position on, that the header describes. */
-  void merge(ValueHeader header, long[] values, int from) {
-    int[] vertices = verticesOf(header);
-    DensePartition dense = table.dense(header.partition());
+  /** Merges the values of a route from this worker, which begin at this position. */
+  void merge(int partition, long route, long[] values, int from, int count) {
+    Buffers buffers = borrow();
+    List<RoutingTable.Entry> entries = graph.partition(partition).routing().entriesOf(route);
+    merge(partition, entries, values, from, count, buffers.read);
+    giveBack(buffers);
+  }
+
+  /** Merges {@code values[from + i]} into the vertex whose index is {@code vertices[i]}. */
+  void mergeAt(int partition, int[] vertices, long[] values, int from, int count) {
+    DensePartition dense = table.dense(partition);
     synchronized (dense) {
-      long[] pending = dense.pendingForAll();
-      if (header.channel() == ExternalEdges.TOTALS) {
-        combiner.mergeAll(values, from, header.count(), vertices, header.firstKey(), pending);
-      } else {
-        for (int vertex : vertices) {
-          pending[vertex] = combiner.fold().apply(pending[vertex], values[from]);
+      combiner.mergeAll(values, from, count, vertices, 0, dense.pendingForAll());
+    }
+  }
+
+  private void merge(
+      int partition,
+      List<RoutingTable.Entry> entries,
+      long[] values,
+      int from,
+      int count,
+      ReadBuffers buffers) {
+    if (count > 1) {
+      mergeAt(partition, buffers.ints(entries.getFirst().vertices()), values, from, count);
+      return;
+    }
+    DensePartition dense = table.dense(partition);
+    for (RoutingTable.Entry entry : entries) {
+      int[] vertices = buffers.ints(entry.vertices());
+      synchronized (dense) {
+        for (int i = 0; i < entry.vertices().length(); i++) {
+          dense.mergeAt(vertices[i], values[from]);
         }
       }
     }
   }
 
-  /** Merges a block's values along its internal edges. */
-  void mergeInternal(int partition, List<GroupedRows> edges, long[] values, EdgeFold along) {
-    DensePartition dense = table.dense(partition);
-    for (GroupedRows rows : edges) {
-      synchronized (dense) {
-        rows.mergeInto(dense.pendingForAll(), values, along);
-      }
-    }
-  }
-
-  private char @Nullable [] historyOf(ValueHeader header, int keys) {
+  private char @Nullable [] historyOf(ValueHeader header) {
     if (header.coding() == ValueHeader.Coding.PLAIN) {
       return null;
     }
-    Sender sender = new Sender(header.partition(), header.group(), header.ordinal());
-    return histories.computeIfAbsent(sender, _ -> newHistory(keys));
+    return histories.computeIfAbsent(
+        Bits.fold(Bits.fold(0, header.route()), header.scatter()),
+        _ -> {
+          historyBytes.addAndGet((long) Character.BYTES * header.count());
+          return new char[header.count()];
+        });
   }
 
-  private char[] newHistory(int keys) {
-    historyBytes.addAndGet((long) Character.BYTES * keys);
-    return new char[keys];
+  private synchronized Buffers borrow() {
+    return spare.isEmpty()
+        ? new Buffers(new long[KeyBlock.MAX_KEYS], new ReadBuffers())
+        : spare.remove();
   }
 
-  private int[] verticesOf(ValueHeader header) {
-    return graph
-        .partition(header.partition())
-        .routing()
-        .verticesOf(header.group(), header.channel());
-  }
-
-  private long[] borrow(int length) {
-    long[] values;
-    synchronized (spare) {
-      values = spare.poll();
-    }
-    return values != null && values.length >= length ? values : new long[length];
+  private synchronized void giveBack(Buffers buffers) {
+    spare.add(buffers);
   }
 }

@@ -13,13 +13,12 @@ public final class PackedValues {
   /** In bits. */
   private int position;
 
-  /** The history is that of all the sender's keys in the partition, if the sender keeps one. */
+  /** The history is that of the message's keys, if the sender keeps one. */
   public PackedValues(ValueHeader header, char @Nullable [] history, byte[] bytes, int start) {
     this.history = history;
     this.bytes = bytes;
     coding = header.coding();
-    nextKey = header.firstKey();
-    endKey = nextKey + header.count();
+    endKey = header.count();
     position = start * Byte.SIZE;
   }
 

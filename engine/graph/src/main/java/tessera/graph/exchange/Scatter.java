@@ -5,13 +5,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
-import tessera.core.table.primitive.Fold;
-import tessera.graph.exchange.Bins.Bin;
-import tessera.graph.exchange.ValueHeader.Coding;
+import tessera.graph.Graph;
+import tessera.graph.exchange.RoundMemory.KeptValues;
 import tessera.graph.ids.Bits;
 import tessera.graph.layout.BlockSizes;
 import tessera.graph.layout.EdgeFold;
@@ -19,344 +19,285 @@ import tessera.graph.layout.EdgePartition;
 import tessera.graph.layout.ExternalEdges;
 import tessera.graph.layout.GroupedRows;
 import tessera.graph.layout.KeyBlock;
+import tessera.graph.layout.Mirror;
 import tessera.graph.layout.PartitionGroup;
+import tessera.graph.layout.ReadBuffers;
+import tessera.graph.layout.Route;
 import tessera.graph.layout.SourceBlock;
 import tessera.graph.layout.TargetBlock;
-import tessera.protocol.Placement;
 
 /**
  * Sends one value from each source of a group along its edges, to one table. It is used again in
  * every round of one epoch.
  *
  * <ol>
- *   <li>A kernel puts a block's values in its thread's {@link #values}, and calls {@link #scatter}.
- *       While they are in the cache, they are merged along the block's internal edges, and copied
- *       to the bins of its external ones.
- *   <li>Once all kernels have returned, {@link #send} sums each target block's bin, and sends the
- *       totals to their owners.
+ *   <li>A kernel computes its partition's values a block at a time. They are kept, and those of
+ *       hubs, mirrors and the edges to popular targets are dealt with at once.
+ *   <li>Once all kernels have returned, {@link #send} copies the values to the bins of the external
+ *       edges, sums each target block's bin, and sends the totals. If the bins do not fit in the
+ *       {@link RoundMemory} together, the target blocks take turns, in several <em>passes</em>.
+ *   <li>While those totals travel, the values are merged along the internal edges.
  * </ol>
- *
- * <p>Sums for other workers usually travel in {@link PredictiveCoding}.
- *
- * <p>Bins take 8 bytes an edge, or {@linkplain NarrowBins 4}. Where that is too much, as in a graph
- * without locality, the target blocks take turns at a smaller set of bins, in several
- * <em>passes</em>, and the sources' values are kept for the passes after the first.
  */
 public final class Scatter {
-  /** One pass is made if it takes at most so many bin entries for each source. */
-  private static final double ONE_PASS_ENTRIES_PER_SOURCE = 3.5;
 
-  /** Otherwise each takes so many. Every pass reads all values, so shorter ones cost time. */
-  private static final int PASS_ENTRIES_PER_SOURCE = 2;
+  /** Computes what a partition's vertices send. */
+  @FunctionalInterface
+  public interface Evaluation {
+    /** Visits a range of vertices, and gives its sources the slots from 0. */
+    void evaluate(int from, int to, long[] values);
+  }
 
-  /** Bins are cut from arrays of just under a whole number of the collector's regions. */
-  private static final int MAX_ARRAY_ENTRIES = (4 << 20) - 8;
+  /** A target block, and where its bin begins. */
+  private record Bin(TargetBlock block, int start) {}
 
-  /**
-   * What all of a table's messages share on one worker in one epoch.
-   *
-   * @param prefix what each message begins with
-   * @param local takes what is for this worker, which needs no message
-   */
-  public record Destination(Placement placement, int worker, byte[] prefix, Inbound local) {}
+  /** A block whose values this round has computed. */
+  private record Computed(int partition, int number, EdgePartition.Block block, KeptValues kept) {}
+
+  /** What one thread works in. The lengths of the arrays are powers of two. */
+  private record Workspace(long[] values, long[] totals, ReadBuffers buffers) {}
 
   private final ExternalEdges edges;
-  private final long identity;
-  private final BlockSizes sizes;
+  private final boolean reachesSinks;
+  private final int blockVertices;
   private final EdgeFold combiner;
-  private final Destination destination;
+  private final Outbound outbound;
+  private final RoundMemory memory;
+  private final List<List<Bin>> passes;
+  private final Workspace[] byThread;
 
-  private final List<List<Bin>> passes = new ArrayList<>();
-  private final Bins bins;
+  // What the kernels of a round leave for send.
+  private final @Nullable Computed[] byTile;
+  private final List<KeptValues> kept = new ArrayList<>();
   private final long[][] hubValues;
-  private final long[] popularTotals = new long[ExternalEdges.MAX_POPULAR + 1];
-  private final long[] mirrorValues;
-  private final int ordinal;
-  private final boolean sendsDifferences;
+  private final long[] popularTotals;
 
-  // By tile.
-  private final boolean[] scattered;
-  private final long[][] keptValues;
-
-  // By thread.
-  private final long[][] values;
-  private final long[][] totals;
-
-  /**
-   * Allocates the bins.
-   *
-   * @param ordinal how often the kernel sends to the same table before this, in a round
-   * @param graphEdges about how many edges the whole graph has
-   */
   public Scatter(
       PartitionGroup group,
-      int ordinal,
-      long graphEdges,
+      Graph.Scope scope,
       BlockSizes sizes,
       EdgeFold combiner,
-      Destination destination) {
-    this.ordinal = ordinal;
-    this.sizes = sizes;
+      Outbound outbound,
+      RoundMemory memory,
+      int threads) {
     this.combiner = combiner;
-    this.destination = destination;
+    this.outbound = outbound;
+    this.memory = memory;
     edges = group.external();
-    identity = group.identity();
-    sendsDifferences = combiner.fold().kind() == Fold.Kind.ADD;
-    List<Integer> lengths = planPasses();
-    hubValues = new long[Math.ceilDiv(edges.hubs(), sizes.blockVertices())][];
-    Arrays.setAll(hubValues, _ -> neutralSlots(Math.min(edges.hubs(), sizes.blockVertices())));
-    Arrays.fill(popularTotals, combiner.fold().identity());
-    mirrorValues = new long[edges.mirrors().size()];
-
-    scattered = new boolean[edges.sourceBlocks().size() + 1];
-    keptValues = new long[passes.size() > 1 ? scattered.length : 0][0];
-    int threads = destination.placement().machines().get(destination.worker()).threads();
-    int mostSources = edges.sourceBlocks().stream().mapToInt(SourceBlock::sources).max().orElse(0);
+    reachesSinks = scope == Graph.Scope.ALL_VERTICES;
+    blockVertices = sizes.blockVertices();
+    passes = planPasses(group.identity());
     int mostKeys = edges.targetBlocks().stream().mapToInt(TargetBlock::keyCount).max().orElse(0);
-    values = Stream.generate(() -> neutralSlots(mostSources)).limit(threads).toArray(long[][]::new);
-    totals = Stream.generate(() -> neutralSlots(mostKeys)).limit(threads).toArray(long[][]::new);
-    boolean narrow =
-        combiner.fold().isExact()
-            && !combiner.weighted()
-            && passes.size() == 1
-            && graphEdges >= sizes.narrowBinEdges();
-    int slots = Math.max(values[0].length, popularTotals.length);
-    bins =
-        narrow
-            ? new NarrowBins(lengths, scattered.length, threads, slots)
-            : new Bins.Wide(lengths, combiner);
+    byThread = new Workspace[threads];
+    Arrays.setAll(
+        byThread,
+        _ ->
+            new Workspace(
+                slots(Math.min(blockVertices, group.edges())),
+                slots(Math.max(mostKeys, KeyBlock.MAX_KEYS)),
+                new ReadBuffers()));
+    byTile = new Computed[edges.tiles()];
+    hubValues = new long[Math.ceilDiv(edges.hubs(), blockVertices)][];
+    Arrays.setAll(hubValues, _ -> slots(Math.min(edges.hubs(), blockVertices)));
+    popularTotals = new long[edges.popularRoutes().size()];
+    forgetValues();
   }
 
-  /** About how many values a group with so many binned edges and sources holds in a round. */
-  public static double heldValues(double entries, double sources, BlockSizes sizes) {
-    double passEntries = passEntries(entries, sources, sizes);
-    return entries <= passEntries ? entries : passEntries + sources;
-  }
-
-  private static double passEntries(double entries, double sources, BlockSizes sizes) {
-    boolean onePass = entries <= ONE_PASS_ENTRIES_PER_SOURCE * sources;
-    return Math.max(sizes.leastBinEntries(), onePass ? entries : PASS_ENTRIES_PER_SOURCE * sources);
-  }
-
-  /** Where a thread puts the values of its next block's sources, from slot 1. */
-  public long[] values(TaskThread thread) {
-    return values[thread.index()];
-  }
-
-  /** Takes the values of all sources of one of a partition's blocks. */
-  public void scatter(int partition, EdgePartition.Block block, TaskThread thread) {
-    scatterExternal(block.sources(), thread);
-    destination.local().mergeInternal(partition, block.internal(), values(thread), combiner);
+  /** A kernel's part: takes the values of all of its partition's vertices. */
+  public void scatter(EdgePartition partition, Evaluation evaluation, TaskThread thread) {
+    long[] values = byThread[thread.index()].values;
+    KeptValues own = memory.new KeptValues(partition);
+    synchronized (kept) {
+      kept.add(own);
+    }
+    int next = 0;
+    for (int number = 0; number < partition.blocks().size(); number++) {
+      EdgePartition.Block block = partition.blocks().get(number);
+      evaluation.evaluate(next, block.endVertex(), values);
+      next = block.endVertex();
+      own.put(number, values, block.sources().sources());
+      byTile[block.sources().tile()] = new Computed(partition.partition(), number, block, own);
+      scatterSkewed(block.sources(), thread);
+    }
+    // The vertices after the last source.
+    evaluation.evaluate(next, partition.vertices().count(), values);
   }
 
   /** Sends what was scattered since the last call, if anything was. */
   public void send(TaskThreads threads) throws IOException {
-    List<SourceBlock> blocks = edges.sourceBlocks();
-    List<SourceBlock> idle = blocks.stream().filter(block -> !scattered[block.tile()]).toList();
-    if (idle.size() == blocks.size()) {
+    if (kept.isEmpty()) {
       return;
     }
-    // Their entries in the bins still hold the values of an earlier round or pass.
-    threads.forEach(
-        idle.size(),
-        (thread, item) -> {
-          Arrays.fill(values(thread), combiner.neutral());
-          scatterExternal(idle.get(item), thread);
-        });
-    threads.forEach(mirrorValues.length, (thread, mirror) -> sendToMirrors(mirror, thread));
-    for (int number = 0; number < passes.size(); number++) {
-      List<Bin> pass = passes.get(number);
-      if (number > 0) {
-        threads.forEach(blocks.size(), (thread, item) -> binKept(blocks.get(item), pass, thread));
-      }
-      threads.forEach(1, (thread, _) -> binPopular(pass, thread));
+    for (List<Bin> pass : passes) {
+      fillBins(pass, threads);
       threads.forEach(pass.size(), (thread, item) -> sendTotals(pass.get(item), thread));
     }
-    Arrays.fill(scattered, false);
+    // Row 0 is no target's.
+    threads.forEach(Math.min(1, popularTotals.length - 1), (thread, _) -> sendPopular(thread));
+    // Partitions take turns, so that threads seldom merge into the same one.
+    List<Computed> blocks =
+        Arrays.stream(byTile)
+            .filter(Objects::nonNull)
+            .sorted(Comparator.comparingInt(Computed::number))
+            .toList();
+    threads.forEach(blocks.size(), (thread, item) -> mergeInternal(blocks.get(item), thread));
+    forgetValues();
+  }
+
+  /** What it holds besides the {@link RoundMemory}. */
+  public long bytes() {
+    long perThread = (long) byThread[0].values.length + byThread[0].totals.length;
+    long hubs = Arrays.stream(hubValues).mapToLong(values -> values.length).sum();
+    return Long.BYTES * (byThread.length * perThread + hubs);
+  }
+
+  private void forgetValues() {
+    kept.forEach(KeptValues::release);
+    kept.clear();
+    Arrays.fill(byTile, null);
+    Arrays.stream(hubValues).forEach(values -> Arrays.fill(values, combiner.neutral()));
     Arrays.fill(popularTotals, combiner.fold().identity());
   }
 
-  /** What it holds once it has been used. */
-  public long bytes() {
-    long kept = keptValues.length == 0 ? 0 : sources();
-    long buffers =
-        Stream.of(hubValues, values, totals)
-            .flatMap(Arrays::stream)
-            .mapToLong(array -> array.length)
-            .sum();
-    long remembered =
-        passes.stream()
-            .flatMap(List::stream)
-            .flatMap(bin -> bin.histories().stream())
-            .mapToLong(history -> history.length)
-            .sum();
-    return Long.BYTES * (kept + buffers) + bins.bytes() + Character.BYTES * remembered;
-  }
-
-  private void scatterExternal(SourceBlock block, TaskThread thread) {
-    long[] bySlot = values(thread);
-    scattered[block.tile()] = true;
-    bins.fill(block.tile(), bySlot, block.sources(), passes.getFirst(), thread);
-    if (keptValues.length > 0) {
-      if (keptValues[block.tile()].length == 0) {
-        keptValues[block.tile()] = new long[block.sources()];
-      }
-      System.arraycopy(bySlot, 1, keptValues[block.tile()], 0, block.sources());
-    }
+  /** Hubs, mirrors and popular targets. */
+  private void scatterSkewed(SourceBlock block, TaskThread thread) {
+    Workspace own = byThread[thread.index()];
     for (int i = 0; i < block.hubSlots().length; i++) {
       int hub = block.firstHub() + i;
-      hubValues[hub / sizes.blockVertices()][1 + hub % sizes.blockVertices()] =
-          bySlot[block.hubSlots()[i]];
+      hubValues[hub / blockVertices][hub % blockVertices] = own.values[block.hubSlots()[i]];
     }
-    for (int mirror = 0; mirror < mirrorValues.length; mirror++) {
-      if (edges.mirrors().get(mirror).tile() == block.tile()) {
-        mirrorValues[mirror] = bySlot[edges.mirrors().get(mirror).slot()];
+    for (Mirror mirror : block.mirrors()) {
+      sendSingle(mirror.routes(), own.values, mirror.slot(), thread);
+    }
+    for (GroupedRows rows : block.popularRows()) {
+      long[] sums = clearTotals(own, popularTotals.length);
+      rows.mergeInto(sums, 0, own.values, combiner, own.buffers);
+      synchronized (popularTotals) {
+        Arrays.setAll(popularTotals, i -> combiner.fold().apply(popularTotals[i], sums[i]));
       }
     }
-    if (block.popularRows() != null) {
-      sumPopular(block.popularRows(), bySlot);
+  }
+
+  private void fillBins(List<Bin> pass, TaskThreads threads) throws IOException {
+    int entries = pass.getLast().start + pass.getLast().block.binEntries();
+    if (entries == 0) {
+      return;
     }
-  }
-
-  private void sumPopular(GroupedRows rows, long[] bySlot) {
-    long[] sums = new long[popularTotals.length];
-    Arrays.fill(sums, combiner.fold().identity());
-    rows.mergeInto(sums, bySlot, combiner);
-    synchronized (popularTotals) {
-      Arrays.setAll(popularTotals, i -> combiner.fold().apply(popularTotals[i], sums[i]));
-    }
-  }
-
-  /** Copying brings the values into the cache far faster than scattered reads would. */
-  private void binKept(SourceBlock block, List<Bin> pass, TaskThread thread) {
-    System.arraycopy(keptValues[block.tile()], 0, values(thread), 1, block.sources());
-    bins.fill(block.tile(), values(thread), block.sources(), pass, thread);
-  }
-
-  private void binPopular(List<Bin> pass, TaskThread thread) {
-    bins.fill(TargetBlock.POPULAR_TILE, popularTotals, ExternalEdges.MAX_POPULAR, pass, thread);
+    long[] bins = memory.bins();
+    char[] slots = memory.slots();
+    int[][] tileStarts = new int[pass.size()][];
+    threads.forEach(
+        pass.size(),
+        (_, item) -> {
+          Bin bin = pass.get(item);
+          tileStarts[item] = bin.block.tileStarts().read(new int[0]);
+          bin.block.slots().copyTo(slots, bin.start);
+        });
+    threads.forEach(
+        byTile.length,
+        (thread, tile) -> {
+          long[] values = valuesOf(byTile[tile], thread);
+          for (int i = 0; i < tileStarts.length; i++) {
+            int start = pass.get(i).start;
+            TargetBlock.bin(
+                values, slots, bins, start + tileStarts[i][tile], start + tileStarts[i][tile + 1]);
+          }
+        });
   }
 
   private void sendTotals(Bin bin, TaskThread thread) {
-    TargetBlock block = bin.block();
-    long[] sums = totals[thread.index()];
-    Arrays.fill(sums, 0, block.keyCount(), combiner.fold().identity());
-    bins.accumulate(bin, sums);
-    for (int hubs = 0; hubs < hubValues.length; hubs++) {
-      for (GroupedRows rows : block.hubRows().get(hubs)) {
-        rows.mergeInto(sums, hubValues[hubs], combiner);
-      }
+    Workspace own = byThread[thread.index()];
+    long[] totals = clearTotals(own, bin.block.keyCount());
+    bin.block.accumulate(memory.bins(), bin.start, combiner, totals, own.buffers);
+    for (TargetBlock.HubRows each : bin.block.hubRows()) {
+      each.rows()
+          .mergeInto(totals, each.firstKey(), hubValues[each.hubBlock()], combiner, own.buffers);
     }
     int from = 0;
-    for (int i = 0; i < block.keys().size(); i++) {
-      KeyBlock keys = block.keys().get(i);
-      char[] history = bin.histories().get(i);
-      deliver(
-          new ValueHeader(
-              keys.partition(),
-              identity,
-              ExternalEdges.TOTALS,
-              keys.firstKey(),
-              keys.count(),
-              codingOf(sums, from, history),
-              ordinal),
-          sums,
-          from,
-          history,
-          thread);
-      from += keys.count();
+    for (Route route : bin.block.routes()) {
+      outbound.send(route, totals, from, thread);
+      from += route.values();
     }
   }
 
-  private static Coding codingOf(long[] sums, int from, char[] history) {
-    if (history.length == 0) {
-      return Coding.PLAIN;
+  private void sendPopular(TaskThread thread) {
+    for (int row = 0; row < popularTotals.length; row++) {
+      sendSingle(edges.popularRoutes().get(row), popularTotals, row, thread);
     }
-    return PredictiveCoding.savesBits(sums, from, history) ? Coding.DIFFERENCES : Coding.REMEMBERED;
   }
 
-  private void sendToMirrors(int mirror, TaskThread thread) {
-    for (KeyBlock keys : edges.mirrors().get(mirror).targets()) {
-      if (keys.firstKey() == 0) {
-        ValueHeader header = new ValueHeader(keys.partition(), identity, mirror + 1, 0, 1);
-        deliver(header, mirrorValues, mirror, ValueHeader.NO_HISTORY, thread);
+  private void sendSingle(List<Route> routes, long[] values, int index, TaskThread thread) {
+    for (Route route : routes) {
+      if (reachesSinks || !route.toSinks()) {
+        outbound.send(route, values, index, thread);
       }
     }
   }
 
-  private void deliver(
-      ValueHeader header, long[] sums, int from, char[] history, TaskThread thread) {
-    int owner = destination.placement().ownerOf(header.partition());
-    if (owner == destination.worker()) {
-      destination.local().merge(header, sums, from);
+  private void mergeInternal(Computed computed, TaskThread thread) {
+    Workspace own = byThread[thread.index()];
+    long[] values = valuesOf(computed, thread);
+    for (EdgePartition.InternalRows each : computed.block.internal()) {
+      if (reachesSinks || !each.toSinks()) {
+        int rows = each.targets().length();
+        long[] totals = clearTotals(own, rows);
+        each.rows().mergeInto(totals, 0, values, combiner, own.buffers);
+        outbound
+            .local()
+            .mergeAt(computed.partition, own.buffers.ints(each.targets()), totals, 0, rows);
+      }
+    }
+  }
+
+  /** By slot. A block without values belongs to a partition that has left, or sent nothing. */
+  private long[] valuesOf(@Nullable Computed computed, TaskThread thread) {
+    long[] values = byThread[thread.index()].values;
+    if (computed == null) {
+      Arrays.fill(values, combiner.neutral());
     } else {
-      header.send(destination.prefix(), sums, from, history, owner, thread);
+      computed.kept.get(computed.number, values, computed.block.sources().sources());
     }
+    return values;
   }
 
-  /** Gives each target block a pass and a bin, and returns the lengths of the bins' arrays. */
-  private List<Integer> planPasses() {
-    long entries = edges.targetBlocks().stream().mapToLong(TargetBlock::binEntries).sum();
-    double passEntries = passEntries((double) entries, (double) sources(), sizes);
-    List<Integer> lengths = new ArrayList<>(List.of(0));
-    passes.add(new ArrayList<>());
-    long inPass = 0;
-    int array = 0;
-    int start = 0;
-    for (TargetBlock block : inSendingOrder()) {
-      if (inPass > 0 && inPass + block.binEntries() > passEntries) {
-        passes.add(new ArrayList<>());
-        inPass = 0;
-        array = 0;
-        start = 0;
-      } else if (start > 0 && start + block.binEntries() > MAX_ARRAY_ENTRIES) {
-        array++;
-        start = 0;
-      }
-      passes.getLast().add(new Bin(block, array, start, newHistories(block)));
-      inPass += block.binEntries();
-      start += block.binEntries();
-      if (array == lengths.size()) {
-        lengths.add(0);
-      }
-      lengths.set(array, Math.max(lengths.get(array), start));
-    }
-    return lengths;
+  private long[] clearTotals(Workspace own, int count) {
+    Arrays.fill(own.totals, 0, count, combiner.fold().identity());
+    return own.totals;
   }
 
   /**
-   * Out of the order of their keys, and otherwise on each worker, so that a round keeps all
-   * connections evenly busy and threads seldom merge into one partition at once.
+   * Cuts the target blocks into passes of about the same size. They are out of the order of their
+   * keys, and otherwise on each worker, so that a round keeps all connections evenly busy and
+   * threads seldom merge into one partition at once.
    */
-  private List<TargetBlock> inSendingOrder() {
-    return IntStream.range(0, edges.targetBlocks().size())
-        .boxed()
-        .sorted(Comparator.comparingLong(block -> block * Bits.GOLDEN + identity))
-        .map(edges.targetBlocks()::get)
-        .toList();
+  private List<List<Bin>> planPasses(long seed) {
+    List<TargetBlock> blocks =
+        IntStream.range(0, edges.targetBlocks().size())
+            .boxed()
+            .sorted(Comparator.comparingLong(block -> block * Bits.GOLDEN + seed))
+            .map(edges.targetBlocks()::get)
+            .filter(block -> reachesSinks || !block.toSinks())
+            .toList();
+    long entries = blocks.stream().mapToLong(TargetBlock::binEntries).sum();
+    long share = entries / Math.max(1, Math.ceilDiv(entries, memory.passEntries()));
+    List<List<Bin>> planned = new ArrayList<>();
+    int start = 0;
+    int longest = 0;
+    for (TargetBlock block : blocks) {
+      if (planned.isEmpty() || start > share) {
+        planned.add(new ArrayList<>());
+        start = 0;
+      }
+      planned.getLast().add(new Bin(block, start));
+      start += block.binEntries();
+      longest = Math.max(longest, start);
+    }
+    memory.reserveBins(longest);
+    return planned;
   }
 
-  private List<char[]> newHistories(TargetBlock block) {
-    return block.keys().stream()
-        .map(
-            keys ->
-                new char
-                    [sendsDifferences && ownerOf(keys) != destination.worker() ? keys.count() : 0])
-        .toList();
-  }
-
-  private int ownerOf(KeyBlock keys) {
-    return destination.placement().ownerOf(keys.partition());
-  }
-
-  private long sources() {
-    return edges.sourceBlocks().stream().mapToLong(SourceBlock::sources).sum();
-  }
-
-  /** An array with slots from 0 to this one at least, whose length is a power of two. */
-  private long[] neutralSlots(int lastSlot) {
-    long[] slots = new long[1 << Bits.toHold(lastSlot)];
-    Arrays.fill(slots, combiner.neutral());
-    return slots;
+  /** An array with at least so many slots, whose length is a power of two. */
+  private static long[] slots(long count) {
+    return new long[1 << Bits.toHold(Math.max(1, count) - 1)];
   }
 }

@@ -69,6 +69,17 @@ public final class Bits {
     }
   }
 
+  /** Stores a number's lower half, and after it the upper one. */
+  public static void split(long value, int[] halves, int at) {
+    halves[at] = (int) value;
+    halves[at + 1] = (int) (value >>> Integer.SIZE);
+  }
+
+  /** The inverse of {@link #split}. */
+  public static long join(int[] halves, int at) {
+    return Integer.toUnsignedLong(halves[at]) | (long) halves[at + 1] << Integer.SIZE;
+  }
+
   public static long[] concatenate(long[] head, long[] tail) {
     long[] both = Arrays.copyOf(head, head.length + tail.length);
     System.arraycopy(tail, 0, both, head.length, tail.length);

@@ -1,50 +1,106 @@
 package tessera.graph.layout;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tessera.core.input.LocalFile;
 import tessera.graph.Graph;
+import tessera.graph.ids.Bits;
 
 /**
  * One partition's edges in compressed sparse rows by source, for kernels that follow them a vertex
- * at a time.
+ * at a time. They are cut into small blocks, and those that were last read from the disk are
+ * cached.
  *
- * @param starts where each vertex's edges begin, and where the last one's end
+ * <p>An edge is the lower half of its target; the upper half, if any id needs it; and the two
+ * halves of its weight, if there are weights.
  */
-public record CsrEdges(int[] starts, Targets targets) {
-  /**
-   * The edges themselves.
-   *
-   * @param highHalves absent if no id needs more than 32 bits
-   */
-  public record Targets(int[] lowHalves, int @Nullable [] highHalves, double @Nullable [] weights) {
-    public static Targets allocate(int edges, boolean wideIds, boolean weighted) {
-      return new Targets(
-          new int[edges], wideIds ? new int[edges] : null, weighted ? new double[edges] : null);
-    }
+public final class CsrEdges {
+  private static final int BLOCK_BITS = 11;
+  private static final int IN_BLOCK = (1 << BLOCK_BITS) - 1;
+  private static final int CACHED_BLOCKS = 128;
+  private static final int[] NO_BUFFER = {};
 
-    public void set(int edge, long target, long weightBits) {
-      lowHalves[edge] = (int) target;
-      if (highHalves != null) {
-        highHalves[edge] = (int) (target >>> Integer.SIZE);
+  private record Cached(int number, int[] edges) {}
+
+  private final boolean wideIds;
+  private final boolean weighted;
+  private final int stride;
+  private final List<LocalFile.Block<int[]>> blocks = new ArrayList<>();
+
+  /** Direct-mapped. Entries never change, so threads and nested visits need no lock. */
+  private final @Nullable Cached[] cache = new Cached[CACHED_BLOCKS];
+
+  private final LocalFile file;
+  private int[] unwritten;
+  private int unwrittenLength;
+
+  /** Where each vertex's edges begin, and where the last one's end. */
+  private int[] starts = {};
+
+  /** No edges yet: {@link #append} them, and then {@link #complete} it. */
+  public CsrEdges(LocalFile file, boolean wideIds, boolean weighted) {
+    this.file = file;
+    this.wideIds = wideIds;
+    this.weighted = weighted;
+    stride = 1 + (wideIds ? 1 : 0) + (weighted ? 2 : 0);
+    unwritten = new int[stride << BLOCK_BITS];
+  }
+
+  /** Adds the next edges in the order of their sources. */
+  public void append(long[] targets, double[] weights, int count) {
+    for (int edge = 0; edge < count; edge++) {
+      if (wideIds) {
+        Bits.split(targets[edge], unwritten, unwrittenLength);
+      } else {
+        unwritten[unwrittenLength] = (int) targets[edge];
       }
-      if (weights != null) {
-        weights[edge] = Double.longBitsToDouble(weightBits);
+      unwrittenLength += stride;
+      if (weighted) {
+        Bits.split(Double.doubleToRawLongBits(weights[edge]), unwritten, unwrittenLength - 2);
       }
+      if (unwrittenLength == unwritten.length) {
+        writeBlock();
+      }
+    }
+  }
+
+  public void complete(Vertices vertices) {
+    writeBlock();
+    unwritten = NO_BUFFER;
+    starts = new int[vertices.count() + 1];
+    for (int vertex = 0; vertex < vertices.count(); vertex++) {
+      starts[vertex + 1] = Math.addExact(starts[vertex], vertices.outDegree(vertex));
     }
   }
 
   void forEachEdge(int vertex, Graph.EdgeVisitor visitor) {
-    int[] highHalves = targets.highHalves;
-    double[] weights = targets.weights;
-    for (int edge = starts[vertex], end = starts[vertex + 1]; edge < end; edge++) {
-      long high = highHalves == null ? 0 : (long) highHalves[edge] << Integer.SIZE;
-      visitor.visit(
-          high | Integer.toUnsignedLong(targets.lowHalves[edge]),
-          weights == null ? 1 : weights[edge]);
+    for (int edge = starts[vertex], end = starts[vertex + 1]; edge < end; ) {
+      int[] block = block(edge >>> BLOCK_BITS);
+      int last = Math.min(end - 1, edge | IN_BLOCK);
+      for (int at = (edge & IN_BLOCK) * stride; edge <= last; edge++, at += stride) {
+        visitor.visit(
+            wideIds ? Bits.join(block, at) : Integer.toUnsignedLong(block[at]),
+            weighted ? Double.longBitsToDouble(Bits.join(block, at + stride - 2)) : 1);
+      }
     }
   }
 
-  long bytes() {
-    int each = 4 + (targets.highHalves == null ? 0 : 4) + (targets.weights == null ? 0 : 8);
-    return 4L * starts.length + (long) each * targets.lowHalves.length;
+  private void writeBlock() {
+    blocks.add(file.append(unwritten, 0, unwrittenLength));
+    unwrittenLength = 0;
+  }
+
+  private int[] block(int number) {
+    LocalFile.Block<int[]> block = blocks.get(number);
+    if (block.isOnHeap()) {
+      return block.read(NO_BUFFER);
+    }
+    Cached cached = cache[number % CACHED_BLOCKS];
+    if (cached == null || cached.number != number) {
+      cached = new Cached(number, block.read(NO_BUFFER));
+      cache[number % CACHED_BLOCKS] = cached;
+    }
+    return cached.edges;
   }
 }

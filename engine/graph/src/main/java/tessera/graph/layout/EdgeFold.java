@@ -20,11 +20,6 @@ public record EdgeFold(Fold fold, boolean weighted) {
     return weighted && !fold.isExact() ? UNSENT : fold.identity();
   }
 
-  /** The same for values that have already been weighed. */
-  public EdgeFold unweighted() {
-    return new EdgeFold(fold, false);
-  }
-
   /** Merges {@code values[from + i]} into {@code totals[indexes[first + i]]}. */
   public void mergeAll(
       long[] values, int from, int count, int[] indexes, int first, long[] totals) {
@@ -36,6 +31,20 @@ public record EdgeFold(Fold fold, boolean weighted) {
       for (int i = 0; i < count; i++) {
         int at = indexes[first + i];
         totals[at] = fold.apply(totals[at], values[from + i]);
+      }
+    }
+  }
+
+  /** Replaces {@code values[from + i]} by what it contributes along an edge of weight i. */
+  void weighAll(long[] values, int from, double[] weights, int count) {
+    if (isSum()) {
+      double scale = scale();
+      for (int i = 0; i < count; i++) {
+        values[from + i] = weigh(values[from + i], weights[i], scale);
+      }
+    } else {
+      for (int i = 0; i < count; i++) {
+        values[from + i] = weigh(values[from + i], weights[i]);
       }
     }
   }

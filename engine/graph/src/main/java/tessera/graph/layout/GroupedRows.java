@@ -1,8 +1,7 @@
 package tessera.graph.layout;
 
-import java.util.Arrays;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tessera.core.input.LocalFile;
 import tessera.core.table.primitive.Fold;
 
 /**
@@ -14,109 +13,80 @@ import tessera.core.table.primitive.Fold;
  * <p>A piece is 16 bits for its row, and 16 for each slot.
  */
 public final class GroupedRows {
-  /** Few enough rows that their totals, and nearby sources, stay in the fastest cache. */
-  public static final int MAX_ROWS = 2048;
-
   private static final int MAX_LENGTH = 8;
 
-  private final int rows;
-
-  /** May be shared with other instances. */
-  private final char[] pieces;
+  private final LocalFile.Block<char[]> pieces;
 
   /** The pieces of length n lie from {@code ends[n - 1]} to {@code ends[n]}. */
   private final int[] ends;
 
   /** One for each edge, in the order of the pieces. */
-  private final double @Nullable [] weights;
+  private final LocalFile.@Nullable Block<double[]> weights;
 
-  /** Where among the totals row 0 lies. */
-  private int base;
-
-  /** Where each row lies, if they are too far apart for offsets from the base. */
-  private int @Nullable [] scattered;
-
-  private GroupedRows(int rows, char[] pieces, int[] ends, double @Nullable [] weights, int base) {
-    this.rows = rows;
+  private GroupedRows(
+      LocalFile.Block<char[]> pieces, int[] ends, LocalFile.@Nullable Block<double[]> weights) {
     this.pieces = pieces;
     this.ends = ends;
     this.weights = weights;
-    this.base = base;
+  }
+
+  /** Converts compressed sparse rows (CSR). One thread uses an instance many times. */
+  public static final class Writer {
+    private char[] pieces = new char[0];
+
+    /**
+     * Appends some of the rows to a file, numbered from 0.
+     *
+     * @param starts row r's edges are those from {@code starts[r]} to {@code starts[r + 1]}
+     */
+    public GroupedRows write(
+        int[] starts,
+        int fromRow,
+        int toRow,
+        char[] slots,
+        double @Nullable [] weights,
+        LocalFile file) {
+      int[] counts = countPieces(starts, fromRow, toRow);
+      int[] ends = new int[MAX_LENGTH + 1];
+      int[] edgeEnds = new int[MAX_LENGTH + 1];
+      for (int length = 1; length <= MAX_LENGTH; length++) {
+        ends[length] = ends[length - 1] + counts[length] * (1 + length);
+        edgeEnds[length] = edgeEnds[length - 1] + counts[length] * length;
+      }
+      pieces = pieces.length < ends[MAX_LENGTH] ? new char[2 * ends[MAX_LENGTH]] : pieces;
+      copyPieces(starts, fromRow, toRow, slots, ends.clone(), pieces);
+      double[] grouped =
+          weights == null ? null : groupWeights(starts, fromRow, toRow, weights, edgeEnds);
+      return new GroupedRows(
+          file.append(pieces, 0, ends[MAX_LENGTH]),
+          ends,
+          grouped == null ? null : file.append(grouped, 0, grouped.length));
+    }
   }
 
   /**
-   * Converts at most {@link #MAX_ROWS} compressed sparse rows (CSR). Until they are renumbered, row
-   * r's total lies at r.
-   *
-   * @param starts row r's edges are those from {@code starts[r]} to {@code starts[r + 1]}
-   */
-  public static GroupedRows of(
-      int[] starts,
-      int fromRow,
-      int toRow,
-      char[] slots,
-      double @Nullable [] weights,
-      CharArena arena) {
-    int[] counts = countPieces(starts, fromRow, toRow);
-    int[] ends = new int[MAX_LENGTH + 1];
-    int[] edgeEnds = new int[MAX_LENGTH + 1];
-    for (int length = 1; length <= MAX_LENGTH; length++) {
-      ends[length] = ends[length - 1] + counts[length] * (1 + length);
-      edgeEnds[length] = edgeEnds[length - 1] + counts[length] * length;
-    }
-    CharArena.Slice slice = arena.allocate(ends[MAX_LENGTH]);
-    char[] pieces = slice.array();
-    for (int length = 0; length <= MAX_LENGTH; length++) {
-      ends[length] += slice.start();
-    }
-    copyPieces(starts, fromRow, toRow, slots, ends.clone(), pieces);
-    double[] grouped =
-        weights == null ? null : groupWeights(starts, fromRow, toRow, weights, edgeEnds);
-    return new GroupedRows(toRow - fromRow, pieces, ends, grouped, fromRow);
-  }
-
-  /**
-   * Merges each row's values into its total.
+   * Merges the values of each row r into {@code totals[base + r]}.
    *
    * @param values by slot; the length is a power of two, which spares the loops their range checks
    */
-  public void mergeInto(long[] totals, long[] values, EdgeFold combiner) {
-    if (scattered != null || !combiner.isSum()) {
-      merge(totals, values, combiner);
+  public void mergeInto(
+      long[] totals, int base, long[] values, EdgeFold combiner, ReadBuffers buffers) {
+    char[] p = buffers.chars(pieces);
+    if (!combiner.isSum()) {
+      merge(
+          p, combiner.weighted() ? buffers.doubles(weights) : null, totals, base, values, combiner);
     } else if (combiner.weighted()) {
-      WeightedSums.sum(
-          pieces, ends, Objects.requireNonNull(weights), combiner.scale(), values, totals, base);
+      WeightedSums.sum(p, ends, buffers.doubles(weights), combiner.scale(), values, totals, base);
     } else {
-      sum1(pieces, ends[0], ends[1], values, totals, base);
-      sum2(pieces, ends[1], ends[2], values, totals, base);
-      sum3(pieces, ends[2], ends[3], values, totals, base);
-      sum4(pieces, ends[3], ends[4], values, totals, base);
-      sum5(pieces, ends[4], ends[5], values, totals, base);
-      sum6(pieces, ends[5], ends[6], values, totals, base);
-      sum7(pieces, ends[6], ends[7], values, totals, base);
-      sum8(pieces, ends[7], ends[8], values, totals, base);
+      sum1(p, ends[0], ends[1], values, totals, base);
+      sum2(p, ends[1], ends[2], values, totals, base);
+      sum3(p, ends[2], ends[3], values, totals, base);
+      sum4(p, ends[3], ends[4], values, totals, base);
+      sum5(p, ends[4], ends[5], values, totals, base);
+      sum6(p, ends[5], ends[6], values, totals, base);
+      sum7(p, ends[6], ends[7], values, totals, base);
+      sum8(p, ends[7], ends[8], values, totals, base);
     }
-  }
-
-  /** Says, once, where each row's total lies. The indexes ascend. */
-  public void renumber(int[] indexes) {
-    base = indexes[0];
-    if (indexes[rows - 1] - base > Character.MAX_VALUE) {
-      scattered = Arrays.copyOf(indexes, rows);
-      return;
-    }
-    for (int length = 1; length <= MAX_LENGTH; length++) {
-      for (int at = ends[length - 1]; at < ends[length]; at += 1 + length) {
-        pieces[at] = (char) (indexes[pieces[at]] - base);
-      }
-    }
-  }
-
-  public long bytes() {
-    return 2L * (ends[MAX_LENGTH] - ends[0])
-        + 4L * ends.length
-        + (weights == null ? 0 : 8L * weights.length)
-        + (scattered == null ? 0 : 4L * rows);
   }
 
   // A loop for each length: only with a constant stride does the compiler hoist the range checks.
@@ -182,16 +152,21 @@ public final class GroupedRows {
     return two(slots, at, values) + two(slots, at + 2, values);
   }
 
-  private void merge(long[] totals, long[] values, EdgeFold combiner) {
+  private void merge(
+      char[] p,
+      double @Nullable [] factors,
+      long[] totals,
+      int base,
+      long[] values,
+      EdgeFold combiner) {
     Fold fold = combiner.fold();
-    double[] factors = combiner.weighted() ? weights : null;
     int edge = 0;
     for (int length = 1; length <= MAX_LENGTH; length++) {
       for (int at = ends[length - 1]; at < ends[length]; at += 1 + length) {
-        int target = scattered == null ? base + pieces[at] : scattered[pieces[at]];
+        int target = base + p[at];
         long total = totals[target];
         for (int i = 1; i <= length; i++, edge++) {
-          long value = values[pieces[at + i]];
+          long value = values[p[at + i]];
           total = fold.apply(total, factors == null ? value : combiner.weigh(value, factors[edge]));
         }
         totals[target] = total;

@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+import tessera.core.input.LocalFile;
+import tessera.core.input.LocalFiles;
 import tessera.graph.ids.Partitioning;
 import tessera.graph.ids.Ranges;
 
@@ -15,16 +17,37 @@ import tessera.graph.ids.Ranges;
  * it can be aborted, so it is whole wherever an epoch ends.
  */
 public final class LocalGraph {
+  /** For the totals that wait to be merged. */
+  private static final int DEFERRED_BYTES_PER_VERTEX = 2;
+
+  /** Until the keys have arrived, only the sources are known. This is a crawl's usual ratio. */
+  private static final double GUESSED_VERTICES_PER_SOURCE = 1.6;
+
+  private static final int GUESSED_BYTES_PER_VERTEX = 8;
+
   private final Partitioning partitioning;
   private final Ranges ranges;
+  private final LocalFiles files;
+  private final long heapBytes;
+  private final long tableBytesPerVertex;
   private final @Nullable EdgePartition[] byPartition;
   private final List<PartitionGroup> groups = new ArrayList<>();
+  private final List<LocalFile> roundFiles = new ArrayList<>();
   private long[] knownGroups = new long[0];
   private volatile long bytes;
   private volatile List<PopularTarget> popular = List.of();
 
-  public LocalGraph(Partitioning partitioning, int partitions) {
+  /** Empty, for a worker with so much heap and a job whose tables take so much for each vertex. */
+  public LocalGraph(
+      Partitioning partitioning,
+      int partitions,
+      LocalFiles files,
+      long heapBytes,
+      long tableBytesPerVertex) {
+    this.files = files;
     this.partitioning = partitioning;
+    this.heapBytes = heapBytes;
+    this.tableBytesPerVertex = tableBytesPerVertex;
     ranges = partitioning.ranges();
     byPartition = new EdgePartition[partitions];
   }
@@ -35,6 +58,21 @@ public final class LocalGraph {
 
   public Ranges ranges() {
     return ranges;
+  }
+
+  public LocalFiles files() {
+    return files;
+  }
+
+  /** A file that is deleted by the end of the round, or else at the start of the next epoch. */
+  public synchronized LocalFile createRoundFile() {
+    roundFiles.add(files.create());
+    return roundFiles.getLast();
+  }
+
+  public synchronized void deleteRoundFiles() {
+    roundFiles.forEach(LocalFile::close);
+    roundFiles.clear();
   }
 
   public List<PartitionGroup> groups() {
@@ -53,13 +91,29 @@ public final class LocalGraph {
     return Objects.requireNonNull(byPartition[partition], "the partition is on another worker");
   }
 
+  public PartitionGroup groupOf(int partition) {
+    for (PartitionGroup group : groups) {
+      for (EdgePartition member : group.members()) {
+        if (member.partition() == partition) {
+          return group;
+        }
+      }
+    }
+    throw new IllegalArgumentException("the partition is on another worker");
+  }
+
   /** The groups, of any worker, whose keys every partition here has. Ascending. */
   public long[] knownGroups() {
     return knownGroups;
   }
 
+  /** Drops the other partitions, and deletes the files of groups that are not worth keeping. */
   public void keepOnly(IntPredicate partitions) {
+    deleteRoundFiles();
     groups.replaceAll(group -> group.keeping(partitions));
+    groups.stream()
+        .filter(group -> !group.isWorthKeeping())
+        .forEach(group -> group.files().close());
     groups.removeIf(group -> !group.isWorthKeeping());
     refresh();
   }
@@ -67,17 +121,49 @@ public final class LocalGraph {
   /**
    * Takes in the result of an exchange of keys.
    *
-   * @param routing a table for every partition, old and new
+   * @param routes by partition, old and new
    * @param live all groups that there are now, ascending
    */
-  public void update(List<PartitionGroup> added, Map<Integer, RoutingTable> routing, long[] live) {
+  public void update(
+      List<PartitionGroup> added, Map<Integer, List<RoutingTable.Entry>> routes, long[] live) {
     groups.addAll(added);
-    partitions().forEach(each -> each.route(Objects.requireNonNull(routing.get(each.partition()))));
+    for (EdgePartition each : partitions()) {
+      each.routing().update(routes.getOrDefault(each.partition(), List.of()), live);
+    }
     knownGroups = live;
+    makeRoom(0);
     refresh();
   }
 
-  /** Callable from any thread. */
+  public MemoryBudget budget() {
+    return budget(0);
+  }
+
+  /**
+   * Moves blocks from the heap to the disk as the budget demands, given so many more sources.
+   * Returns how many bytes of new blocks may then stay on the heap.
+   */
+  public long makeRoom(long newSources) {
+    long left = budget(newSources).layoutBytes();
+    for (int priority = 0; priority < 3; priority++) {
+      for (PartitionGroup group : groups) {
+        LocalFile file = group.files().all().get(priority);
+        file.limitHeap(left);
+        left -= file.heapBytes();
+      }
+    }
+    return left;
+  }
+
+  /** The bytes of the blocks that are on the heap. */
+  public long residentBytes() {
+    return groups.stream()
+        .flatMap(group -> group.files().all().stream())
+        .mapToLong(LocalFile::heapBytes)
+        .sum();
+  }
+
+  /** All that it holds on the heap. Callable from any thread. */
   public long bytes() {
     return bytes;
   }
@@ -87,10 +173,22 @@ public final class LocalGraph {
     return popular;
   }
 
+  private MemoryBudget budget(long newSources) {
+    long perVertex = tableBytesPerVertex + DEFERRED_BYTES_PER_VERTEX;
+    long vertexBytes =
+        (long) (GUESSED_VERTICES_PER_SOURCE * newSources) * (perVertex + GUESSED_BYTES_PER_VERTEX);
+    long sources = newSources;
+    for (EdgePartition each : partitions()) {
+      vertexBytes += each.bytes() + perVertex * each.vertices().count();
+      sources += each.sources();
+    }
+    return MemoryBudget.of(heapBytes, vertexBytes, sources);
+  }
+
   private void refresh() {
     popular = groups.stream().flatMap(group -> group.external().popular().stream()).toList();
     Arrays.fill(byPartition, null);
     partitions().forEach(each -> byPartition[each.partition()] = each);
-    bytes = groups.stream().mapToLong(PartitionGroup::bytes).sum();
+    bytes = residentBytes() + partitions().stream().mapToLong(EdgePartition::bytes).sum();
   }
 }

@@ -7,18 +7,22 @@ import java.util.function.IntPredicate;
  * Partitions that one worker loaded together, and whose external edges it combines. A worker that
  * takes over lost partitions makes a new group of them, and leaves its others as they are.
  *
- * @param identity a fingerprint of the partitions that it was built from. They alone decide its
- *     keys, so receivers need not care who built it, or in which epoch
+ * @param identity a fingerprint of its partitions and of all its blocks of keys, so receivers need
+ *     not care who built it, or in which epoch
  * @param members those of the partitions that the worker still owns; the others send nothing
  * @param edges how many it was built from
  */
 public record PartitionGroup(
-    long identity, List<EdgePartition> members, long edges, ExternalEdges external) {
+    long identity,
+    List<EdgePartition> members,
+    long edges,
+    ExternalEdges external,
+    GroupFiles files) {
 
   PartitionGroup keeping(IntPredicate partitions) {
     List<EdgePartition> kept =
         members.stream().filter(each -> partitions.test(each.partition())).toList();
-    return new PartitionGroup(identity, kept, edges, external);
+    return new PartitionGroup(identity, kept, edges, external, files);
   }
 
   /**
@@ -28,9 +32,5 @@ public record PartitionGroup(
   boolean isWorthKeeping() {
     return !members.isEmpty()
         && 3 * members.stream().mapToLong(EdgePartition::edges).sum() >= 2 * edges;
-  }
-
-  long bytes() {
-    return members.stream().mapToLong(EdgePartition::bytes).sum() + external.bytes();
   }
 }

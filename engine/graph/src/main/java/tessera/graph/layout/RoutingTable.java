@@ -1,44 +1,36 @@
 package tessera.graph.layout;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.Objects;
+import tessera.core.input.LocalFile;
 
-/** Which of a partition's vertices the bare values from each group are for. */
+/** Which of a partition's vertices the bare values on each {@link Route} are for. */
 public final class RoutingTable {
-  public static final RoutingTable EMPTY = new RoutingTable(new TreeMap<>());
+  /**
+   * The indexes, ascending, of the vertices that a route leads to from one block of keys.
+   *
+   * @param sparse whether they are fewer than half of those from the first of them to the last
+   */
+  public record Entry(long group, long route, LocalFile.Block<int[]> vertices, boolean sparse) {}
 
-  private final long[] groups;
+  private final Map<Long, List<Entry>> byRoute = new HashMap<>();
 
-  /** For each group and each of its channels, the index of each key's vertex. */
-  private final int[][][] vertices;
-
-  private RoutingTable(SortedMap<Long, int[][]> byGroup) {
-    groups = byGroup.keySet().stream().mapToLong(Long::longValue).toArray();
-    vertices = byGroup.values().toArray(int[][][]::new);
+  /** One entry, except for a mirror's route, which has any number. */
+  public List<Entry> entriesOf(long route) {
+    return Objects.requireNonNull(byRoute.get(route), "values arrived on an unknown route");
   }
 
-  /** The vertex of each key on one group's channel. */
-  public int[] verticesOf(long group, int channel) {
-    return vertices[Arrays.binarySearch(groups, group)][channel];
-  }
-
-  /** With what is new, and without the groups that are not among the ascending live ones. */
-  public RoutingTable with(Map<Long, int[][]> added, long[] live) {
-    SortedMap<Long, int[][]> byGroup = new TreeMap<>(added);
-    for (int i = 0; i < groups.length; i++) {
-      if (Arrays.binarySearch(live, groups[i]) >= 0) {
-        byGroup.putIfAbsent(groups[i], vertices[i]);
-      }
-    }
-    return new RoutingTable(byGroup);
-  }
-
-  long bytes() {
-    return Arrays.stream(vertices)
-        .flatMap(Arrays::stream)
-        .mapToLong(keys -> 4L * keys.length)
-        .sum();
+  /** Replaces the routes that were sent again, and drops those of groups that are not live. */
+  void update(List<Entry> added, long[] ascendingLiveGroups) {
+    added.forEach(entry -> byRoute.remove(entry.route));
+    added.forEach(
+        entry -> byRoute.computeIfAbsent(entry.route, _ -> new ArrayList<>(1)).add(entry));
+    byRoute
+        .values()
+        .removeIf(each -> Arrays.binarySearch(ascendingLiveGroups, each.getFirst().group) < 0);
   }
 }

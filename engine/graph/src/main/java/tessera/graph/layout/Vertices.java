@@ -125,6 +125,11 @@ public final class Vertices implements DenseKeys {
     return degree != LARGE ? degree : largeDegrees[Arrays.binarySearch(largeVertices, vertex)];
   }
 
+  /** 1 if the vertex has no edges, and otherwise 0. */
+  public int sinkBit(int vertex) {
+    return (int) (~sources[vertex >>> 6] >>> vertex) & 1;
+  }
+
   /** Whether the graph's edges have weights other than 1. */
   public boolean hasWeights() {
     return outWeights != null;

@@ -1,6 +1,7 @@
 package tessera.graph.load;
 
 import tessera.formats.edges.IdType;
+import tessera.graph.build.KeyExchange;
 import tessera.graph.ids.Partitioning;
 
 /** What every worker is told about a step of loading. {@link Loader} gives their sequence. */
@@ -31,13 +32,12 @@ sealed interface LoadCommand {
       implements LoadCommand {}
 
   /**
-   * Send your groups' keys to the partitions that lack them, and complete your drafts.
+   * Begin the {@link KeyExchange}: send your groups' keys to the partitions that lack them.
    *
-   * @param groups all that there are, ascending
-   * @param newGroups those that send their keys to every partition, ascending
-   * @param newPartitions those that every group sends its keys to
    * @param idType the type in which ids came, and are to be written
    */
-  record ExchangeKeys(long[] groups, long[] newGroups, int[] newPartitions, IdType idType)
-      implements LoadCommand {}
+  record ExchangeKeys(KeyExchange.Command command, IdType idType) implements LoadCommand {}
+
+  /** End it: reply to the keys, and complete your drafts. */
+  record ReplyToKeys() implements LoadCommand {}
 }

@@ -11,6 +11,7 @@ import tessera.core.step.InputTable;
 import tessera.core.step.Steps;
 import tessera.formats.edges.IdType;
 import tessera.graph.GraphInput;
+import tessera.graph.build.KeyExchange;
 import tessera.graph.ids.Bits;
 import tessera.graph.ids.Partitioning;
 import tessera.graph.ids.Ranges;
@@ -76,8 +77,7 @@ public final class Loader {
     int[] all = IntStream.range(0, placement.partitions()).toArray();
     long[] groups = build(all, layout);
     IdType idType = IdType.recordedIn(scanned.counts());
-    Map<String, Long> counts =
-        exchangeKeys(new LoadCommand.ExchangeKeys(groups, groups, all, idType));
+    Map<String, Long> counts = exchangeKeys(new KeyExchange.Command(groups, groups, all), idType);
     counts.putAll(scanned.counts());
     return new InputTable.Loaded(counts, Wire.encode(Layout.class, layout), cut.sizes());
   }
@@ -96,8 +96,8 @@ public final class Loader {
     }
     Map<String, Long> counts =
         exchangeKeys(
-            new LoadCommand.ExchangeKeys(
-                groups, newGroups, missing, IdType.recordedIn(recorded.counts())));
+            new KeyExchange.Command(groups, newGroups, missing),
+            IdType.recordedIn(recorded.counts()));
     if (!recorded.counts().entrySet().containsAll(counts.entrySet())) {
       throw Scan.changed(input.location());
     }
@@ -125,8 +125,9 @@ public final class Loader {
     return Arrays.stream(run(command, long[].class)).sorted().toArray();
   }
 
-  private Map<String, Long> exchangeKeys(LoadCommand.ExchangeKeys command) {
-    KeyExchangeStep.Report held = run(command, KeyExchangeStep.Report.class);
+  private Map<String, Long> exchangeKeys(KeyExchange.Command command, IdType idType) {
+    steps.run(encode(new LoadCommand.ExchangeKeys(command, idType)), Map.of());
+    KeyExchange.Report held = run(new LoadCommand.ReplyToKeys(), KeyExchange.Report.class);
     Map<String, Long> counts = new TreeMap<>();
     counts.put(VERTICES, held.vertices());
     counts.put(EDGES, held.edges());

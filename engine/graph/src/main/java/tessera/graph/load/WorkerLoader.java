@@ -11,10 +11,10 @@ import tessera.core.step.Step;
 import tessera.core.step.TaskThreads;
 import tessera.formats.edges.IdType;
 import tessera.graph.GraphInput;
-import tessera.graph.buffer.ChunkPool;
 import tessera.graph.build.BuildContext;
 import tessera.graph.build.GroupBuilder;
 import tessera.graph.build.GroupDraft;
+import tessera.graph.build.KeyExchange;
 import tessera.graph.ids.Partitioning;
 import tessera.graph.ids.Ranges;
 import tessera.graph.layout.BlockSizes;
@@ -33,7 +33,7 @@ public final class WorkerLoader {
   private final BlockSizes sizes;
   private final RowSource source;
   private final LocalFiles files;
-  private final Runnable releaseMemory;
+  private final long tableBytesPerVertex;
   private volatile @Nullable LocalGraph graph;
   private volatile IdType idType = IdType.UINT64;
 
@@ -43,18 +43,19 @@ public final class WorkerLoader {
   /** What shuffles have built. */
   private final List<GroupDraft> drafts = new ArrayList<>();
 
-  /** {@code releaseMemory} is told when much memory has become garbage. */
+  private @Nullable KeyExchange exchange;
+
   public WorkerLoader(
       GraphInput input,
       BlockSizes sizes,
       RowSource source,
       LocalFiles files,
-      Runnable releaseMemory) {
+      long tableBytesPerVertex) {
     this.input = input;
     this.sizes = sizes;
     this.source = source;
     this.files = files;
-    this.releaseMemory = releaseMemory;
+    this.tableBytesPerVertex = tableBytesPerVertex;
   }
 
   public LocalGraph graph() {
@@ -71,7 +72,7 @@ public final class WorkerLoader {
     return switch (Wire.decode(LoadCommand.class, common)) {
       case LoadCommand.Read read -> {
         if (read.first()) {
-          graph = null;
+          dropGraph();
           dropUnfinished();
         }
         yield source.step(placement, worker, read.command(), own, store(machine, null));
@@ -82,7 +83,8 @@ public final class WorkerLoader {
       }
       case LoadCommand.Survey survey -> {
         dropUnfinished();
-        yield new InventoryStep(under(survey.partitioning(), placement), placement, worker);
+        yield new InventoryStep(
+            under(survey.partitioning(), placement, machine), placement, worker);
       }
       case LoadCommand.Reread reread -> {
         WantedSources wanted = new WantedSources(graph().ranges(), reread.wanted());
@@ -92,21 +94,22 @@ public final class WorkerLoader {
       case LoadCommand.Shuffle shuffle -> {
         RowStore rows = store(machine, null);
         rows.seal();
-        Ranges ranges = under(shuffle.partitioning(), placement).ranges();
+        Ranges ranges = under(shuffle.partitioning(), placement, machine).ranges();
         yield new ShuffleStep(
             rows,
             ranges,
             shuffle.wanted(),
             placement,
             worker,
-            (partitions, threads) -> build(partitions, shuffle, machine, threads));
+            (partitions, threads) -> build(partitions, shuffle, threads));
       }
-      case LoadCommand.ExchangeKeys exchange -> {
-        idType = exchange.idType();
-        List<GroupDraft> taken = List.copyOf(drafts);
+      case LoadCommand.ExchangeKeys keys -> {
+        idType = keys.idType();
+        exchange = new KeyExchange(input, graph(), drafts, placement, worker, keys.command());
         drafts.clear();
-        yield new KeyExchangeStep(input, graph(), taken, placement, worker, exchange);
+        yield exchange.keys();
       }
+      case LoadCommand.ReplyToKeys _ -> Objects.requireNonNull(exchange).replies();
     };
   }
 
@@ -123,24 +126,11 @@ public final class WorkerLoader {
   }
 
   private long[] build(
-      List<PartitionRows> partitions,
-      LoadCommand.Shuffle command,
-      Placement.Machine machine,
-      TaskThreads threads)
+      List<PartitionRows> partitions, LoadCommand.Shuffle command, TaskThreads threads)
       throws IOException {
     if (!partitions.isEmpty()) {
-      long edges = partitions.stream().mapToLong(PartitionRows::edges).sum();
-      BuildContext context =
-          new BuildContext(
-              input,
-              command.hasWeights(),
-              sizes,
-              command.partitioning(),
-              graph().ranges(),
-              new ChunkPool(edges, machine.heapBytes()),
-              machine.heapBytes(),
-              releaseMemory);
-      drafts.add(new GroupBuilder(context, threads).buildFromRows(partitions));
+      BuildContext context = new BuildContext(input, command.hasWeights(), sizes, graph());
+      drafts.add(new GroupBuilder(context, threads).build(partitions));
     }
     dropRows();
     return drafts.stream().mapToLong(GroupDraft::identity).toArray();
@@ -157,8 +147,21 @@ public final class WorkerLoader {
 
   /** Every load begins with this, as the one before may have been aborted. */
   private void dropUnfinished() {
+    drafts.forEach(GroupDraft::discard);
     drafts.clear();
+    if (exchange != null) {
+      exchange.discard();
+      exchange = null;
+    }
     dropRows();
+  }
+
+  private void dropGraph() {
+    LocalGraph held = graph;
+    graph = null;
+    if (held != null) {
+      held.keepOnly(_ -> false);
+    }
   }
 
   private void dropRows() {
@@ -175,10 +178,18 @@ public final class WorkerLoader {
   }
 
   /** A worker that missed epochs may hold edges from a load that was never recorded. */
-  private LocalGraph under(Partitioning partitioning, Placement placement) {
+  private LocalGraph under(
+      Partitioning partitioning, Placement placement, Placement.Machine machine) {
     LocalGraph held = graph;
     if (held == null || !held.partitioning().sameAs(partitioning)) {
-      held = new LocalGraph(partitioning, placement.partitions());
+      dropGraph();
+      held =
+          new LocalGraph(
+              partitioning,
+              placement.partitions(),
+              files,
+              machine.heapBytes(),
+              tableBytesPerVertex);
       graph = held;
     }
     return held;

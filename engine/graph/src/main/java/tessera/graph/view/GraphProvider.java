@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import tessera.api.Input;
 import tessera.core.input.LocalFiles;
+import tessera.core.job.Declarations;
 import tessera.core.kernel.InputEstimate;
 import tessera.core.kernel.InputProvider;
 import tessera.core.kernel.KernelInput;
@@ -27,7 +28,7 @@ import tessera.graph.values.ValueTable;
 public final class GraphProvider implements InputProvider {
   @Override
   public Optional<KernelInput> open(
-      Input<?> handle, Environment environment, LocalFiles localFiles) {
+      Input<?> handle, Declarations job, Environment environment, LocalFiles localFiles) {
     EdgeReader source = Storage.links(environment.files());
     return switch (handle) {
       case Graph graph -> {
@@ -36,11 +37,7 @@ public final class GraphProvider implements InputProvider {
         Function<RowSource, GraphTable> numeric =
             edges ->
                 new GraphTable(
-                    graph,
-                    edges,
-                    BlockSizes.DEFAULT,
-                    localFiles,
-                    environment.scheduler()::releaseMemory);
+                    graph, edges, BlockSizes.DEFAULT, localFiles, job.denseBytesPerKey(graph));
         yield Optional.of(new NamedGraphTable(graph, environment.files(), localFiles, numeric));
       }
       case VertexValues values -> Optional.of(new ValueTable(values, source));

@@ -30,13 +30,13 @@ public final class GraphTable implements KernelInput, KeyRanges {
   private final BlockSizes sizes;
   private final WorkerLoader loader;
 
-  /** {@code releaseMemory} is told when much memory has become garbage. */
+  /** The job's tables on the vertices take so many bytes for each, which the graph leaves free. */
   public GraphTable(
-      Graph graph, RowSource source, BlockSizes sizes, LocalFiles files, Runnable releaseMemory) {
+      Graph graph, RowSource source, BlockSizes sizes, LocalFiles files, long tableBytesPerVertex) {
     this.graph = graph;
     this.source = source;
     this.sizes = sizes;
-    loader = new WorkerLoader(graph.input(), sizes, source, files, releaseMemory);
+    loader = new WorkerLoader(graph.input(), sizes, source, files, tableBytesPerVertex);
   }
 
   /** The ranges of ids that a load gave the partitions. */

@@ -88,67 +88,69 @@ final class GraphView implements Graph.View {
   }
 
   @Override
-  public void sendAlong(LongTable table, ToLongFunction<Graph.Vertex> value) {
+  public void sendAlong(LongTable table, Graph.Scope scope, ToLongFunction<Graph.Vertex> value) {
     try (VertexCursor cursor = cursor()) {
       var _ = cursor.column(table);
-      Consumer<Graph.Vertex> ignoringResult =
-          vertex -> {
-            var _ = value.applyAsLong(vertex);
-          };
       send(
           table,
-          (from, to, values, firstSlot) -> {
-            int sources = evaluateSources(cursor, value, from, to, values, firstSlot);
-            visitWithoutEdges(cursor, ignoringResult, from, to);
-            return sources;
+          scope,
+          cursor,
+          (from, to, values, firstSlot) ->
+              evaluateSources(cursor, value, from, to, values, firstSlot),
+          sink -> {
+            var _ = value.applyAsLong(sink);
           });
     }
   }
 
   @Override
-  public void sendAlong(DoubleTable table, ToDoubleFunction<Graph.Vertex> value) {
+  public void sendAlong(
+      DoubleTable table, Graph.Scope scope, ToDoubleFunction<Graph.Vertex> value) {
     try (VertexCursor cursor = cursor()) {
       VertexColumn target = cursor.column(table);
       SourceBatch batch =
           new SourceBatch(vertices, target.fold(), Math.min(BATCH, vertices.count()));
-      Consumer<Graph.Vertex> ignoringResult =
-          vertex -> {
-            var _ = value.applyAsDouble(vertex);
-          };
       send(
           table,
+          scope,
+          cursor,
           (from, to, values, firstSlot) -> {
             int sources = batch.evaluate(cursor, value, from, to, values, firstSlot);
-            visitWithoutEdges(cursor, ignoringResult, from, to);
             target.addMagnitude(batch.magnitude());
             return sources;
+          },
+          sink -> {
+            var _ = value.applyAsDouble(sink);
           });
     }
   }
 
-  private void send(Table table, Evaluation evaluation) {
+  private void send(
+      Table table,
+      Graph.Scope scope,
+      VertexCursor cursor,
+      Evaluation sources,
+      Consumer<Graph.Vertex> sinks) {
     if (graph.input().use() == GraphInput.Use.FOLLOW) {
       throw new IllegalStateException(
           "sending along edges needs GraphInput.Use.SEND_ALONG or BOTH");
     }
-    Scatter scatter = views.scatter(table, sendsByTable[table.index()]++, partition);
+    Scatter scatter = views.scatter(table, sendsByTable[table.index()]++, scope, partition);
     run.beginFlush();
-    int next = 0;
-    for (EdgePartition.Block block : partition.blocks()) {
-      evaluate(next, block.endVertex(), evaluation, scatter.values(run.thread()));
-      scatter.scatter(run.partition(), block, run.thread());
-      next = block.endVertex();
-    }
-    // The vertices after the last source.
-    evaluate(next, vertices.count(), evaluation, scatter.values(run.thread()));
+    scatter.scatter(
+        partition,
+        (first, end, values) -> {
+          for (int from = first, slot = 0; from < end; from += BATCH) {
+            run.thread().checkAborted();
+            int to = Math.min(end, from + BATCH);
+            slot += sources.evaluate(from, to, values, slot);
+            if (scope == Graph.Scope.ALL_VERTICES) {
+              visitWithoutEdges(cursor, sinks, from, to);
+            }
+          }
+        },
+        run.thread());
     run.endFlush();
-  }
-
-  private void evaluate(int first, int end, Evaluation evaluation, long[] values) {
-    for (int from = first, slot = 1; from < end; from += BATCH) {
-      run.thread().checkAborted();
-      slot += evaluation.evaluate(from, Math.min(end, from + BATCH), values, slot);
-    }
   }
 
   private int evaluateSources(

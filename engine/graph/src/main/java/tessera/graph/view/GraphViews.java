@@ -19,9 +19,12 @@ import tessera.core.step.TaskThreads;
 import tessera.core.table.NumberTable;
 import tessera.core.table.OwnedTables;
 import tessera.core.table.ShuffleMessages;
+import tessera.core.table.primitive.Fold;
 import tessera.graph.Graph;
 import tessera.graph.VertexIds;
 import tessera.graph.exchange.Inbound;
+import tessera.graph.exchange.Outbound;
+import tessera.graph.exchange.RoundMemory;
 import tessera.graph.exchange.Scatter;
 import tessera.graph.layout.BlockSizes;
 import tessera.graph.layout.EdgeFold;
@@ -33,7 +36,7 @@ import tessera.protocol.Placement;
 /** A loaded graph, joined to the tables on its vertices for one epoch. */
 final class GraphViews implements KernelInput.Views, PreparedExchange {
   /** One of the times that a group's kernels send to a table in a round. */
-  private record Sending(int table, int ordinal, long group) {}
+  private record Sending(int table, int ordinal, Graph.Scope scope, long group) {}
 
   private final Graph graph;
   private final LocalGraph local;
@@ -42,11 +45,13 @@ final class GraphViews implements KernelInput.Views, PreparedExchange {
   private final OwnedTables tables;
   private final Placement placement;
   private final int worker;
+  private final RoundMemory memory;
 
   private final Map<Sending, Scatter> scatters =
       new TreeMap<>(
           Comparator.comparingInt(Sending::table)
               .thenComparingInt(Sending::ordinal)
+              .thenComparing(Sending::scope)
               .thenComparingLong(Sending::group));
 
   private final AtomicLong bytesInScatters = new AtomicLong();
@@ -69,6 +74,7 @@ final class GraphViews implements KernelInput.Views, PreparedExchange {
     this.tables = tables;
     this.placement = placement;
     this.worker = worker;
+    memory = new RoundMemory(local, placement, sizes);
   }
 
   @Override
@@ -83,30 +89,32 @@ final class GraphViews implements KernelInput.Views, PreparedExchange {
 
   @Override
   public long bytes() {
-    return bytesInScatters.get() + inbounds.values().stream().mapToLong(Inbound::bytes).sum();
+    return bytesInScatters.get()
+        + memory.bytes()
+        + inbounds.values().stream().mapToLong(Inbound::bytes).sum();
   }
 
   /** The scatter for a kernel that has sent to the table so many times before in this round. */
-  synchronized Scatter scatter(Table table, int earlier, EdgePartition partition) {
+  synchronized Scatter scatter(
+      Table table, int earlier, Graph.Scope scope, EdgePartition partition) {
+    PartitionGroup group = local.groupOf(partition.partition());
     return scatters.computeIfAbsent(
-        new Sending(table.index(), earlier, partition.group()),
+        new Sending(table.index(), earlier, scope, group.identity()),
         _ -> {
-          PartitionGroup group =
-              local.groups().stream()
-                  .filter(each -> each.members().contains(partition))
-                  .findFirst()
-                  .orElseThrow();
-          boolean weighted = partition.vertices().hasWeights() && table instanceof DoubleTable;
           int index = table.index();
+          Fold fold = numbers(index).fold();
+          var destination =
+              new Outbound.Destination(placement, worker, prefix(index), inbound(index));
           Scatter scatter =
               new Scatter(
                   group,
-                  earlier,
-                  placement.workers()
-                      * local.partitions().stream().mapToLong(EdgePartition::edges).sum(),
+                  scope,
                   sizes,
-                  new EdgeFold(numbers(index).fold(), weighted),
-                  new Scatter.Destination(placement, worker, prefix(index), inbound(index)));
+                  new EdgeFold(
+                      fold, partition.vertices().hasWeights() && table instanceof DoubleTable),
+                  new Outbound(group.identity(), scatters.size(), fold, destination, memory),
+                  memory,
+                  placement.machines().get(worker).threads());
           bytesInScatters.addAndGet(scatter.bytes());
           return scatter;
         });
@@ -117,6 +125,7 @@ final class GraphViews implements KernelInput.Views, PreparedExchange {
     for (Scatter scatter : scatters.values()) {
       scatter.send(threads);
     }
+    local.deleteRoundFiles();
   }
 
   @Override

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.BadInputException;
@@ -46,6 +47,9 @@ class GraphTableTest {
   private Random random = new Random(1);
   private BlockSizes sizes = BlockSizes.DEFAULT;
 
+  /** Large tables leave no room on the heap, so that all else is read from files. */
+  private long tableBytesPerVertex;
+
   static IntStream seeds() {
     return IntStream.range(0, 60);
   }
@@ -63,9 +67,9 @@ class GraphTableTest {
               20 + random.nextInt(3000),
               random.nextInt(3),
               4 + random.nextInt(20),
-              1,
-              seed % 2 == 0 ? 0 : Long.MAX_VALUE);
+              1);
     }
+    tableBytesPerVertex = seed % 4 < 2 ? 0 : 1L << seed / 2;
     Probe probe = new Probe(source, input);
     List<GraphTable> all = new ArrayList<>(workers(1 + random.nextInt(5)));
     GraphTable[] owners = new GraphTable[1 + random.nextInt(20)];
@@ -101,12 +105,12 @@ class GraphTableTest {
     List<GraphTable> workers = workers(3);
     FakeSteps steps = new FakeSteps(workers, evenly(12, 3), random);
     Loaded loaded = table().load(steps, Optional.empty());
-    assertThat(workers.stream().flatMap(each -> each.local().groups().stream()))
-        .anyMatch(group -> group.external().mirrors().size() == 1)
-        .anyMatch(
-            group ->
-                group.external().sourceBlocks().stream()
-                    .anyMatch(block -> block.popularRows() != null));
+    assertThat(
+            workers.stream()
+                .flatMap(each -> each.local().partitions().stream())
+                .flatMap(each -> each.blocks().stream()))
+        .anyMatch(block -> block.sources().mirrors().size() == 1)
+        .anyMatch(block -> !block.sources().popularRows().isEmpty());
     probe.check(steps);
 
     steps =
@@ -121,7 +125,7 @@ class GraphTableTest {
   void aGraphWithoutLocalityIsBinnedInPassesThatShareTheirMemory(boolean weighted)
       throws IOException {
     input = weighted ? input.withWeights() : input;
-    sizes = new BlockSizes(4000, 30_000, 1, 1 << 18, 1, 0);
+    sizes = new BlockSizes(4000, 30_000, 1, 1 << 18, 1);
     for (int i = 0; i < 600_000; i++) {
       source.add(i % 4 == 0 ? random.nextInt(100) : random.nextInt(20_000), random.nextInt(90_000));
     }
@@ -153,22 +157,44 @@ class GraphTableTest {
     assertThat(workers.getLast().bytes() > 16 * 50_000).isEqualTo(oneDiffers);
   }
 
-  /** Among the probe's values, some fit 31 bits and some do not. A popular total is among them. */
-  @Test
-  void narrowBinsPassOnSmallAndLargeValuesExactly() throws IOException {
-    sizes = new BlockSizes(500, 3000, 0, 1 << 18, 1 << 22, 0);
+  @ParameterizedTest
+  @EnumSource(Use.class)
+  void blocksLeaveTheHeapWhenASurvivorsTablesNeedIt(Use use) throws IOException {
+    input = new GraphInput("links", Optional.empty(), false, true, use);
+    sizes = new BlockSizes(500, 3000, 1, 1 << 18, 1);
     for (int i = 0; i < 120_000; i++) {
-      source.add(i / 3, i % 10 == 0 ? 77 : random.nextInt(40_000));
+      source.add(i / 6, i % 10 == 0 ? 77 : random.nextInt(30_000));
+    }
+    tableBytesPerVertex = 2000;
+    List<GraphTable> workers = workers(3);
+    FakeSteps steps = new FakeSteps(workers, evenly(9, 3), random);
+    steps.heapBytes = 64 << 20;
+    Loaded loaded = table().load(steps, Optional.empty());
+    assertThat(workers.getFirst().local().residentBytes()).isGreaterThan(400_000);
+    new Probe(source, input).check(steps);
+
+    steps = new FakeSteps(workers.subList(0, 1), evenly(9, 1), random);
+    table().load(steps, Optional.of(loaded));
+    assertThat(workers.getFirst().local().residentBytes()).isZero();
+    new Probe(source, input).check(steps);
+  }
+
+  @Test
+  void sendingAmongSourcesSendsNoTotalsForSinks() throws IOException {
+    for (int i = 0; i < 200_000; i++) {
+      source.add(i / 10 * 10, random.nextInt(200_000));
     }
     FakeSteps steps = new FakeSteps(workers(3), evenly(9, 3), random);
     table().load(steps, Optional.empty());
-    new Probe(source, input).check(steps);
+    List<Long> bytes = new Probe(source, input).check(steps);
+    // One vertex in ten is a source.
+    assertThat(bytes.getLast()).isPositive().isLessThan(bytes.getFirst() / 8);
   }
 
   /** Each worker has totals for a few of a partition's vertices, in several messages. */
   @Test
   void sparseTotalsAreMergedBlockByBlock() throws IOException {
-    sizes = new BlockSizes(500, 3000, 1, 1 << 18, 1, 0);
+    sizes = new BlockSizes(500, 3000, 1, 1 << 18, 1);
     for (int i = 0; i < 120_000; i++) {
       source.add(i / 2, i % 4 == 0 ? random.nextInt(60_000) : i / 2);
     }
@@ -184,7 +210,6 @@ class GraphTableTest {
         new GraphInput("links", Optional.of(ListedEdges.VERTICES), false, false, Use.SEND_ALONG);
     IntStream.range(0, 150_000).forEach(id -> source.vertices.add(new Edge(id, 0, 0)));
     IntStream.range(0, 1500).forEach(i -> source.add(i % 7, 100L * i));
-    // It makes the partition's ids look sparse, so the rows are not cut where they would fit.
     source.add(0, 1L << 40);
     FakeSteps steps = new FakeSteps(workers(1), evenly(1, 1), random);
     table().load(steps, Optional.empty());
@@ -338,7 +363,11 @@ class GraphTableTest {
 
   private GraphTable table() {
     return new GraphTable(
-        new Graph(0, "links", input), new FileRows(input, source), sizes, files, () -> {});
+        new Graph(0, "links", input),
+        new FileRows(input, source),
+        sizes,
+        files,
+        tableBytesPerVertex);
   }
 
   private List<GraphTable> workers(int count) {

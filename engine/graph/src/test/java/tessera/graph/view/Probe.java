@@ -90,8 +90,9 @@ final class Probe {
 
   /**
    * In the second round some partitions send nothing, and the values of the first must not stay.
+   * The third leaves out the sinks. Returns the bytes that each sent between workers.
    */
-  void check(FakeSteps steps) {
+  List<Long> check(FakeSteps steps) {
     Placement placement = steps.placement();
     List<OwnedTables> tables = new ArrayList<>();
     List<KernelInput.Views> views = new ArrayList<>();
@@ -100,7 +101,9 @@ final class Probe {
       tables.add(new OwnedTables(List.of(sums, exact, least), placement, worker, _ -> graph));
       views.add(graph.attach(tables.getLast(), placement, worker));
     }
-    for (int round = 1; round <= 2; round++) {
+    List<Long> bytes = new ArrayList<>();
+    for (int round = 1; round <= 3; round++) {
+      long before = steps.remoteBytes;
       int number = round;
       steps.run(
           worker -> new Round(number, placement, worker, tables.get(worker), views.get(worker)));
@@ -111,7 +114,9 @@ final class Probe {
         seen += check(steps.workers.get(owner), partition, tables.get(owner), received);
       }
       assertThat(seen).isEqualTo(vertices());
+      bytes.add(steps.remoteBytes - before);
     }
+    return bytes;
   }
 
   private int check(GraphTable graph, int partition, OwnedTables tables, Map<Long, Received> all) {
@@ -149,7 +154,9 @@ final class Probe {
   private Map<Long, Received> receivedIn(int round, GraphTable graph) {
     Map<Long, Received> all = new HashMap<>();
     for (Edge edge : edges) {
-      if (sends(graph.partitionOf(edge.source()), round)) {
+      boolean inScope =
+          scopeOf(round) == Graph.Scope.ALL_VERTICES || vertex(edge.target()).degree > 0;
+      if (inScope && sends(graph.partitionOf(edge.source()), round)) {
         Received received = all.computeIfAbsent(edge.target(), _ -> new Received());
         double weighed = value(edge.source(), round) * edge.weight();
         received.sum += Bits.fold(round, edge.source());
@@ -165,7 +172,11 @@ final class Probe {
   }
 
   private static boolean sends(int partition, int round) {
-    return round == 1 || partition % 3 > 0;
+    return round != 2 || partition % 3 > 0;
+  }
+
+  private static Graph.Scope scopeOf(int round) {
+    return round < 3 ? Graph.Scope.ALL_VERTICES : Graph.Scope.SOURCES;
   }
 
   /** Of either sign, and of up to 20 to 35 bits in an exact sum. */
@@ -210,9 +221,9 @@ final class Probe {
             (Graph.View)
                 views.view(
                     new KernelRun(partition, thread, tables, threadContext, new IllegalCall()));
-        view.sendAlong(sums, vertex -> Bits.fold(number, vertex.id()));
-        view.sendAlong(exact, vertex -> value(vertex.id(), number));
-        view.sendAlong(least, vertex -> value(vertex.id(), number));
+        view.sendAlong(sums, scopeOf(number), vertex -> Bits.fold(number, vertex.id()));
+        view.sendAlong(exact, scopeOf(number), vertex -> value(vertex.id(), number));
+        view.sendAlong(least, scopeOf(number), vertex -> value(vertex.id(), number));
       }
     }
 

@@ -4,6 +4,7 @@ import java.util.Optional;
 import tessera.api.Input;
 import tessera.api.PublishedInput;
 import tessera.core.input.LocalFiles;
+import tessera.core.job.Declarations;
 import tessera.core.kernel.InputEstimate;
 import tessera.core.kernel.InputProvider;
 import tessera.core.kernel.KernelInput;
@@ -14,7 +15,7 @@ import tessera.core.spi.FileStore;
 public final class PublishedInputProvider implements InputProvider {
   @Override
   public Optional<KernelInput> open(
-      Input<?> handle, Environment environment, LocalFiles localFiles) {
+      Input<?> handle, Declarations job, Environment environment, LocalFiles localFiles) {
     return handle instanceof PublishedInput input
         ? Optional.of(new PublishedInputTable(input, environment.scheduler()))
         : Optional.empty();

@@ -1,0 +1,164 @@
+package tessera.graph.build;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tessera.core.input.LocalFile;
+import tessera.core.step.TaskThread;
+import tessera.graph.ids.IdIndex;
+import tessera.graph.ids.PackedIds;
+import tessera.graph.layout.IdBlock;
+import tessera.graph.layout.KeyBlock;
+import tessera.graph.rows.PartitionRows;
+import tessera.graph.rows.RowBatch;
+import tessera.graph.rows.RowCursor;
+
+/** The sources of one partition, in blocks, as a first pass over its rows finds them. */
+final class Sources {
+  /** Hubs are chosen from a histogram, in which all degrees from this one up count alike. */
+  static final int GREATEST_DEGREE = 4095;
+
+  /** Sources are looked up in a bitmap if that takes at most so many bits for each. */
+  private static final int MAX_BITS_PER_SOURCE = 64;
+
+  /** One source block. The weights are each source's largest, and absent if the graph has none. */
+  record Block(
+      IdBlock ids,
+      LocalFile.Block<int[]> degrees,
+      LocalFile.@Nullable Block<double[]> largestWeights) {}
+
+  /** Says of each of some ids, which lie in the partition's range, whether it is a sink. */
+  @FunctionalInterface
+  interface SinkTest {
+    /** Sets 1 for a sink and 0 for a source. */
+    void apply(long[] ids, int count, int[] isSink);
+  }
+
+  final List<Block> blocks = new ArrayList<>();
+
+  /** The ids of the rows that have no edges. */
+  final List<IdBlock> listed = new ArrayList<>();
+
+  final long[] degreeHistogram = new long[GREATEST_DEGREE + 1];
+  int count;
+  long edges;
+
+  Sources(PartitionRows rows, BuildContext context, LocalFile temporary, TaskThread thread)
+      throws IOException {
+    int capacity = Math.clamp(rows.edges(), 1, context.sizes().blockVertices());
+    Scan scan = new Scan(capacity, context.hasWeights(), temporary);
+    for (RowCursor cursor = rows.open(thread); cursor.next(); ) {
+      thread.checkAborted();
+      scan.add(cursor.batch());
+    }
+    scan.writeSources();
+    scan.writeListed();
+  }
+
+  /** For ids from {@code least} to {@code most}. It takes up to 12 bytes for each source. */
+  SinkTest sinkTest(long least, long most) {
+    long[] ids = new long[blocks.isEmpty() ? 0 : blocks.getFirst().ids.count()];
+    if (Long.compareUnsigned(most - least, (long) MAX_BITS_PER_SOURCE * count) < 0) {
+      long[] isSource = new long[(int) ((most - least) >>> 6) + 1];
+      for (Block block : blocks) {
+        block.ids.read().unpack(ids);
+        for (int i = 0; i < block.ids.count(); i++) {
+          isSource[(int) ((ids[i] - least) >>> 6)] |= 1L << (ids[i] - least);
+        }
+      }
+      return (wanted, length, isSink) -> {
+        for (int i = 0; i < length; i++) {
+          long offset = wanted[i] - least;
+          isSink[i] = (int) (~isSource[(int) (offset >>> 6)] >>> offset) & 1;
+        }
+      };
+    }
+    long[] all = new long[count];
+    for (int block = 0; block < blocks.size(); block++) {
+      blocks.get(block).ids.read().unpack(ids);
+      System.arraycopy(ids, 0, all, block * ids.length, blocks.get(block).ids.count());
+    }
+    IdIndex index = new IdIndex(all);
+    return (wanted, length, isSink) -> {
+      index.indexesOf(wanted, length, isSink);
+      for (int i = 0; i < length; i++) {
+        isSink[i] >>>= 31;
+      }
+    };
+  }
+
+  /** The sources and listed vertices that have not been written yet. */
+  private final class Scan {
+    private final LocalFile file;
+    private final long[] ids;
+    private final int[] degrees;
+    private final double @Nullable [] largestWeights;
+    private int held;
+    private final long[] listedIds = new long[KeyBlock.MAX_KEYS];
+    private int heldListed;
+
+    Scan(int capacity, boolean hasWeights, LocalFile file) {
+      this.file = file;
+      ids = new long[capacity];
+      degrees = new int[capacity];
+      largestWeights = hasWeights ? new double[capacity] : null;
+    }
+
+    void add(RowBatch batch) {
+      for (int row = 0; row < batch.rows; row++) {
+        if (batch.starts[row] < batch.starts[row + 1]) {
+          addSource(batch, row);
+        } else {
+          if (heldListed == listedIds.length) {
+            writeListed();
+          }
+          listedIds[heldListed++] = batch.sources[row];
+        }
+      }
+      edges += batch.edges();
+    }
+
+    private void addSource(RowBatch batch, int row) {
+      if (held == 0 || ids[held - 1] != batch.sources[row]) {
+        if (held == ids.length) {
+          writeSources();
+        }
+        ids[held++] = batch.sources[row];
+      }
+      int slot = held - 1;
+      degrees[slot] = Math.addExact(degrees[slot], batch.starts[row + 1] - batch.starts[row]);
+      if (largestWeights != null) {
+        for (int edge = batch.starts[row]; edge < batch.starts[row + 1]; edge++) {
+          largestWeights[slot] = Math.max(largestWeights[slot], batch.weights[edge]);
+        }
+      }
+    }
+
+    void writeSources() {
+      if (held == 0) {
+        return;
+      }
+      blocks.add(
+          new Block(
+              IdBlock.write(PackedIds.of(ids, 0, held), file),
+              file.append(degrees, 0, held),
+              largestWeights == null ? null : file.append(largestWeights, 0, held)));
+      for (int slot = 0; slot < held; slot++) {
+        degreeHistogram[Math.min(degrees[slot], GREATEST_DEGREE)]++;
+      }
+      Arrays.fill(degrees, 0);
+      if (largestWeights != null) {
+        Arrays.fill(largestWeights, 0);
+      }
+      count = Math.addExact(count, held);
+      held = 0;
+    }
+
+    void writeListed() {
+      listed.add(IdBlock.write(PackedIds.of(listedIds, 0, heldListed), file));
+      heldListed = 0;
+    }
+  }
+}

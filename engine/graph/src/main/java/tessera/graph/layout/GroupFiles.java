@@ -1,0 +1,34 @@
+package tessera.graph.layout;
+
+import java.util.List;
+import tessera.core.input.LocalFile;
+import tessera.core.input.LocalFiles;
+
+/**
+ * The files that hold a group's blocks, in the order in which they deserve room on the heap.
+ *
+ * @param routes the routing tables of its partitions, which are read in small blocks in no order
+ * @param edges what every round reads, mostly in the order in which it was written
+ * @param seldomRead the keys, and the edges to sinks
+ */
+public record GroupFiles(LocalFile routes, LocalFile edges, LocalFile seldomRead) {
+  /** Empty files, of which about so many bytes may stay on the heap. */
+  public static GroupFiles create(LocalFiles files, long expectedBytes, long heapBytes) {
+    return expectedBytes <= heapBytes
+        ? new GroupFiles(files.create(heapBytes), files.create(heapBytes), files.create(heapBytes))
+        : new GroupFiles(
+            files.create(heapBytes / 4), files.create(heapBytes / 4 * 3), files.create());
+  }
+
+  public LocalFile forEdges(boolean toSinks) {
+    return toSinks ? seldomRead : edges;
+  }
+
+  public void close() {
+    all().forEach(LocalFile::close);
+  }
+
+  List<LocalFile> all() {
+    return List.of(routes, edges, seldomRead);
+  }
+}
