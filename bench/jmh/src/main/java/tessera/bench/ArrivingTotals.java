@@ -1,6 +1,5 @@
 package tessera.bench;
 
-import tessera.core.input.LocalFile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -17,6 +16,7 @@ import org.openjdk.jmh.annotations.Setup;
 import org.openjdk.jmh.annotations.State;
 import org.openjdk.jmh.annotations.Warmup;
 import tessera.api.Merge;
+import tessera.core.input.LocalFile;
 import tessera.core.table.primitive.Fold;
 import tessera.graph.exchange.BitPacking;
 import tessera.graph.exchange.DeferredTotals;

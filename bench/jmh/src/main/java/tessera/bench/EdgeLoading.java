@@ -42,8 +42,6 @@ public class EdgeLoading {
     targets = Arrays.stream(crawl.targets(), 0, EDGES).map(this::id).toArray();
   }
 
-
-
   /** Numbers the distinct targets in order, and looks up each edge's. */
   @Benchmark
   public void rankTargets() {

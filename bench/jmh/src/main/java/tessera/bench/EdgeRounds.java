@@ -1,10 +1,7 @@
 package tessera.bench;
 
-import tessera.core.input.LocalFile;
-import tessera.core.input.LocalFiles;
-import java.nio.file.Path;
-import tessera.graph.layout.ReadBuffers;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,15 +20,18 @@ import org.openjdk.jmh.annotations.Setup;
 import org.openjdk.jmh.annotations.State;
 import org.openjdk.jmh.annotations.Warmup;
 import tessera.api.Merge;
+import tessera.core.input.LocalFile;
+import tessera.core.input.LocalFiles;
 import tessera.core.table.primitive.Fold;
+import tessera.formats.Storage;
 import tessera.graph.exchange.BitPacking;
 import tessera.graph.exchange.PredictiveCoding;
 import tessera.graph.ids.IdCounts;
-import tessera.formats.Storage;
 import tessera.graph.layout.EdgeFold;
 import tessera.graph.layout.EdgePartition.InternalRows;
 import tessera.graph.layout.GroupedRows;
 import tessera.graph.layout.KeyBlock;
+import tessera.graph.layout.ReadBuffers;
 import tessera.graph.layout.TargetBlock;
 
 /** The loops of a round along a graph's edges, in nanoseconds for an edge or a value. */
@@ -87,7 +87,8 @@ public class EdgeRounds {
     for (int block = 0; block < TARGET_BLOCKS; block++) {
       var numbers = file.append(randomSlots(edges), 0, edges);
       targetBlocks.add(
-          new TargetBlock(List.of(), file.append(new int[0], 0, 0), numbers, numbers, null, List.of()));
+          new TargetBlock(
+              List.of(), file.append(new int[0], 0, 0), numbers, numbers, null, List.of()));
     }
   }
 
@@ -135,7 +136,9 @@ public class EdgeRounds {
       }
     }
     for (int block = 0; block < TARGET_BLOCKS; block++) {
-      targetBlocks.get(block).accumulate(bins, block * BLOCKS * TILE_EDGES, exactSum, blockTotals, buffers);
+      targetBlocks
+          .get(block)
+          .accumulate(bins, block * BLOCKS * TILE_EDGES, exactSum, blockTotals, buffers);
     }
   }
 

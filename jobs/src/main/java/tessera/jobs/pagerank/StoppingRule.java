@@ -36,6 +36,9 @@ sealed interface StoppingRule {
 
   boolean isMet(Controller controller, long roundsDone);
 
+  /** The pages whose ranks the next round must compute. */
+  Graph.Scope scopeAfter(long roundsDone);
+
   /** Without a tolerance there is no second table to hold and save. */
   record FixedCount(long expectedRounds) implements StoppingRule {
     @Override
@@ -44,6 +47,11 @@ sealed interface StoppingRule {
     @Override
     public boolean isMet(Controller controller, long roundsDone) {
       return roundsDone == expectedRounds;
+    }
+
+    @Override
+    public Graph.Scope scopeAfter(long roundsDone) {
+      return roundsDone + 1 < expectedRounds ? Graph.Scope.SOURCES : Graph.Scope.ALL_VERTICES;
     }
   }
 
@@ -64,6 +72,12 @@ sealed interface StoppingRule {
     @Override
     public boolean isMet(Controller controller, long roundsDone) {
       return (roundsDone > 0 && controller.get(change) < tolerance) || roundsDone == maxRounds;
+    }
+
+    /** The change is that of all pages. */
+    @Override
+    public Graph.Scope scopeAfter(long roundsDone) {
+      return Graph.Scope.ALL_VERTICES;
     }
   }
 }
