@@ -31,6 +31,15 @@ reported a table or a job as restored with one copy. `RestoreCopiesTest` shows t
 - *Skip the last checkpoint always.* With `--checkpoint-every 30` and 30 rounds, a death during the output would repeat the whole job.
 - *Wait for the program's next step, to see whether it is the output.* That needs no hint from the program, but delays every checkpoint, and a pass is not always the last step.
 
+## A long history
+
+A checkpoint's manifest held all that the program had observed. With a 4 MB aggregate and a checkpoint every round, round n wrote 4n MB through the one ordered queue of the metadata store,
+and a serving job's updates waited behind it for 6 to 36 s. Now history beyond 512 KiB goes into pages that are written once, one at a time, while the workers save (`SavedHistory`).
+Another job's write waits for one page at most. Shorter histories are stored as before.
+
+Reordering writes inside the metadata store would have helped the neighbour too, but the leader relies on their order in many places. Saving the history in a worker's file would keep it
+out of the metadata store altogether, but the leader needs it to decide whether a failed job's staged output must stay.
+
 ## What failed
 
 Seed 6000000044 broke `SavedMeansDurable` in the first version. A job had saved on one worker, and others then joined. Repair recorded some of its files on more disks while one file

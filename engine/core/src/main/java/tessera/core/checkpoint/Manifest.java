@@ -162,6 +162,10 @@ public record Manifest(
         nextId, nextRound, nextHistory, neededBy(kept, nextCheckpointFiles), kept, written);
   }
 
+  public Manifest withHistory(byte[] other) {
+    return new Manifest(id, round, other, checkpointFiles, chains, bytes);
+  }
+
   /** The same checkpoint, with some of its files replaced. */
   public Manifest relocated(List<Relocation> relocations) {
     Map<Segment, Segment> moved = new HashMap<>();

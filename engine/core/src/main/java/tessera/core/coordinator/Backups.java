@@ -15,6 +15,7 @@ import tessera.core.checkpoint.CheckpointDirectory;
 import tessera.core.checkpoint.Manifest;
 import tessera.core.checkpoint.Replicator.Place;
 import tessera.core.coordinator.assignment.Assignment;
+import tessera.core.coordinator.checkpoint.SavedHistory;
 import tessera.core.coordinator.job.JobRun;
 import tessera.core.coordinator.job.LeaderContext;
 import tessera.core.driver.program.History;
@@ -196,7 +197,8 @@ final class Backups {
 
     private void takeJob(JobRun job) {
       JobMetadata metadata = job.metadata();
-      Optional<Manifest> checkpoint = job.dataset().recorded();
+      Optional<Manifest> checkpoint =
+          job.dataset().recorded().map(saved -> SavedHistory.inlined(metadata, saved));
       if (checkpoint.filter(each -> History.decode(each.history()).hasParts()).isPresent()) {
         finish(Reply.badInput(job.name() + " has begun its output, which a backup cannot hold"));
         return;

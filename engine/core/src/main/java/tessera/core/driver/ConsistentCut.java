@@ -1,14 +1,9 @@
 package tessera.core.driver;
 
-import tessera.core.checkpoint.Manifest;
 import tessera.core.driver.program.History;
 
 /** A barrier between rounds, at which a checkpoint can be taken. */
 public record ConsistentCut(long round, History history) {
   /** Before the first round. */
   public static final ConsistentCut START = new ConsistentCut(0, History.EMPTY);
-
-  public static ConsistentCut of(Manifest checkpoint) {
-    return new ConsistentCut(checkpoint.round(), History.decode(checkpoint.history()));
-  }
 }

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import tessera.core.checkpoint.Manifest;
 import tessera.core.checkpoint.RestorePlan;
+import tessera.core.driver.program.History;
 import tessera.core.driver.program.ProgramRun;
 import tessera.core.input.LocalFiles;
 import tessera.core.job.Declarations;
@@ -120,7 +121,7 @@ public final class DriverEpoch {
         new ProgramRun(
             job,
             new LiveRounds(handles, job, inputs, staging, progress, () -> followLatest(tables)),
-            start.checkpoint.map(ConsistentCut::of).orElse(ConsistentCut.START).history());
+            start.checkpoint.map(saved -> History.decode(saved.history())).orElse(History.EMPTY));
     program.run();
     job.published().ifPresent(table -> writeTable(table.name(), program));
 

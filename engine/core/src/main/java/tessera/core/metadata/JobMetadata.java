@@ -75,6 +75,7 @@ public final class JobMetadata {
   public final MetadataEntry<Ending> ending;
   public final MetadataEntry<Pins> pins;
   public final EventLog events;
+  public final Pages historyPages;
 
   /** Reads what the term inherited of a job, which is nothing if the job is new. */
   public JobMetadata(Term term, Scheduler scheduler, long id) {
@@ -87,6 +88,7 @@ public final class JobMetadata {
     publication = new MetadataEntry<>(initial, "publication-" + id, Publication.class);
     ending = new MetadataEntry<>(initial, "ending-" + id, Ending.class);
     pins = new MetadataEntry<>(initial, "pins-" + id, Pins.class);
+    historyPages = new Pages(term, "history-" + id + "-");
     events = new EventLog(term, scheduler, "events-" + id + "-", this::log);
   }
 
@@ -133,6 +135,7 @@ public final class JobMetadata {
   /** Drops what only running the job again would need. */
   public void strip(Term.Changes changes) {
     Stream.of(owners, inputs, pins, checkpoint, publication).forEach(entry -> entry.clear(changes));
+    historyPages.retain(List.of(), changes);
     submitted.set(
         new Submitted(
             spec().withoutJar(), job().output(), job().staging(), job().serves(), job().needs()),

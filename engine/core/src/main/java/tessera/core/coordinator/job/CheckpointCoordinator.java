@@ -12,6 +12,7 @@ import tessera.core.checkpoint.Manifest;
 import tessera.core.checkpoint.RestorePlan;
 import tessera.core.coordinator.checkpoint.ChainCompaction;
 import tessera.core.coordinator.checkpoint.CheckpointState;
+import tessera.core.coordinator.checkpoint.SavedHistory;
 import tessera.core.driver.ConsistentCut;
 import tessera.core.driver.EventFields;
 import tessera.core.driver.program.Calls;
@@ -39,6 +40,7 @@ final class CheckpointCoordinator {
   private final Runnable onRecorded;
   private final Scope sweeps;
   private final Dataset dataset;
+  private final SavedHistory history;
 
   /** The latest restored epoch, and the choice of segments for its workers to rewrite. */
   private record Participants(Barrier barrier, ChainCompaction compaction) {}
@@ -66,6 +68,10 @@ final class CheckpointCoordinator {
     this.calls = calls;
     this.onRecorded = onRecorded;
     dataset = cluster.store().dataset(metadata.id);
+    // Tests make the pages small, so that short histories have some too.
+    int pageBytes =
+        Math.clamp(cluster.shuffleSettings().inFlightBytes(), 64, SavedHistory.PAGE_BYTES);
+    history = new SavedHistory(cluster.term(), metadata, dataset, pageBytes);
     checkpoints = new CheckpointState(metadata.spec().checkpointEvery(), dataset);
     sweeps =
         new Scope(
@@ -90,7 +96,9 @@ final class CheckpointCoordinator {
     participants = Optional.of(new Participants(barrier, compaction));
     Optional<Manifest> from = metadata.checkpoint.get();
     checkpoints.resumed(from, now());
-    currentCut = from.map(ConsistentCut::of).orElse(ConsistentCut.START);
+    currentCut =
+        from.map(saved -> new ConsistentCut(saved.round(), SavedHistory.read(metadata, saved)))
+            .orElse(ConsistentCut.START);
     unsaved = false;
     wanted = false;
     bad.forEach(copy -> dataset.reportBadCopy(copy.holder(), copy.checkpointFile()));
@@ -139,6 +147,10 @@ final class CheckpointCoordinator {
    * them.
    */
   void filesDurable(EpochMessage.FilesDurable durable) {
+    history.afterLastPage(() -> record(durable));
+  }
+
+  private void record(EpochMessage.FilesDurable durable) {
     Manifest manifest = checkpoints.filesDurable(durable);
     // Reports are gathered in the order of their arrival.
     Optional<Field> slowest =
@@ -152,6 +164,7 @@ final class CheckpointCoordinator {
     Runnable answerClients = calls.takeReplies();
     Term.Changes changes = new Term.Changes();
     metadata.checkpoint.set(manifest, changes);
+    history.deleteUnusedPages(changes);
     cluster
         .term()
         .write(
@@ -167,6 +180,7 @@ final class CheckpointCoordinator {
 
   void epochEnded() {
     checkpoints.epochEnded();
+    history.epochEnded();
     calls.rewind();
     suspended = false;
     currentCut = null;
@@ -195,7 +209,7 @@ final class CheckpointCoordinator {
         && unsaved
         && checkpoints.isIdle()
         && (due || wanted || calls.needsCheckpoint())) {
-      long id = checkpoints.begin(currentCut.round(), currentCut.history().encode(), now());
+      long id = checkpoints.begin(currentCut.round(), history.begin(currentCut.history()), now());
       calls.cut();
 
       Participants epoch = participants.orElseThrow();

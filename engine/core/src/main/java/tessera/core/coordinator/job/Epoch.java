@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.core.checkpoint.Manifest;
 import tessera.core.checkpoint.RestorePlan;
 import tessera.core.coordinator.checkpoint.ChainCompaction;
+import tessera.core.coordinator.checkpoint.SavedHistory;
 import tessera.core.driver.ConsistentCut;
 import tessera.core.driver.DriverEpoch;
 import tessera.core.driver.DriverMessage;
@@ -144,7 +145,10 @@ final class Epoch {
     Map<String, String> addresses = new HashMap<>();
     cluster.failureDetector().workers().forEach(each -> addresses.put(each.name(), each.address()));
     DriverEpoch.Start start =
-        new DriverEpoch.Start(metadata.inputs.get(), metadata.checkpoint.get(), addresses);
+        new DriverEpoch.Start(
+            metadata.inputs.get(),
+            metadata.checkpoint.get().map(saved -> SavedHistory.inlined(metadata, saved)),
+            addresses);
     driver.start(new DriverMessage.RunEpoch(stamp, plan, start));
   }
 

@@ -10,7 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.core.checkpoint.CheckpointDirectory;
 import tessera.core.coordinator.catalog.Catalog;
-import tessera.core.driver.program.History;
+import tessera.core.coordinator.checkpoint.SavedHistory;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.output.OutputDirectory;
@@ -116,7 +116,7 @@ final class JobCompletion {
         || metadata
             .checkpoint
             .get()
-            .filter(manifest -> History.decode(manifest.history()).hasParts())
+            .filter(manifest -> SavedHistory.read(metadata, manifest).hasParts())
             .isPresent();
   }
 

@@ -63,27 +63,45 @@ public final class History {
   }
 
   public static History decode(byte[] bytes) {
-    History history = EMPTY;
-    for (Entry entry : Wire.decode(Entries.class, bytes).entries) {
+    return EMPTY.followedBy(bytes);
+  }
+
+  /** This history, and then the entries that {@link #encodeFrom} wrote. */
+  public History followedBy(byte[] entries) {
+    History history = this;
+    for (Entry entry : Wire.decode(Entries.class, entries).entries) {
       history = history.then(entry);
     }
     return history;
   }
 
   public byte[] encode() {
-    return Wire.encode(Entries.class, new Entries(List.copyOf(entries())));
+    return encodeFrom(0);
+  }
+
+  public byte[] encodeFrom(int firstEntry) {
+    return Wire.encode(Entries.class, new Entries(List.copyOf(entriesFrom(firstEntry))));
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** How many entries, from the oldest, this history has taken over from an earlier one. */
+  @SuppressWarnings("ReferenceEquality") // Histories share their common entries.
+  public int entriesSharedWith(History earlier) {
+    History at = first(earlier.size);
+    for (History other = earlier.first(size); at != other; other = other.first(at.size)) {
+      at = at.first(at.size - 1);
+    }
+    return at.size;
   }
 
   /** What {@link #apply} needs to make this history from a copy of an earlier one. */
-  @SuppressWarnings("ReferenceEquality") // Histories share their common entries.
   public Delta since(History earlier) {
-    Deque<byte[]> added = new ArrayDeque<>();
-    History at = this;
-    for (; at != earlier.first(at.size); at = at.first(at.size - 1)) {
-      earlier = earlier.first(at.size);
-      added.addFirst(Wire.encode(Entry.class, Objects.requireNonNull(at.last)));
-    }
-    return new Delta(at.size, List.copyOf(added));
+    int kept = entriesSharedWith(earlier);
+    return new Delta(
+        kept, entriesFrom(kept).stream().map(entry -> Wire.encode(Entry.class, entry)).toList());
   }
 
   public History apply(Delta delta) {
@@ -124,8 +142,12 @@ public final class History {
   }
 
   Deque<Entry> entries() {
+    return entriesFrom(0);
+  }
+
+  private Deque<Entry> entriesFrom(int first) {
     Deque<Entry> entries = new ArrayDeque<>();
-    for (History at = this; at != null && at.last != null; at = at.before) {
+    for (History at = this; at != null && at.last != null && at.size > first; at = at.before) {
       entries.addFirst(at.last);
     }
     return entries;

@@ -1,0 +1,152 @@
+package tessera.core.coordinator.checkpoint;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.stream.Stream;
+import tessera.core.checkpoint.Manifest;
+import tessera.core.driver.program.History;
+import tessera.core.metadata.JobMetadata;
+import tessera.core.metadata.Term;
+import tessera.core.store.Dataset;
+import tessera.protocol.Wire;
+
+/**
+ * Saves a program's history with each checkpoint. Runs on the event loop.
+ *
+ * <p>A short history lies in the manifest. Of a long one, the manifest holds only the latest
+ * entries, and the keys of the <em>pages</em> that hold the others. A page is written once, so a
+ * checkpoint writes only what the history has gained. Pages are written one after another and
+ * before the manifest, so another job's write waits for at most one of them.
+ */
+public final class SavedHistory {
+  /** A page has at least this many bytes, and fewer than twice as many. */
+  public static final int PAGE_BYTES = 512 << 10;
+
+  /** The first byte of a {@link Paged}. A whole history starts with an even one. */
+  private static final byte PAGED = 1;
+
+  /** The entries after those of the batch before, up to {@code end}. */
+  private record Batch(int end, List<String> pages) {}
+
+  private record Paged(List<Batch> batches, byte[] latestEntries) {}
+
+  private final Term term;
+  private final JobMetadata metadata;
+  private final Dataset dataset;
+  private final int pageBytes;
+
+  /** Of the history that this epoch last began to save. */
+  private final List<Batch> batches = new ArrayList<>();
+
+  private final Queue<Map.Entry<String, byte[]>> unwritten = new ArrayDeque<>();
+  private History last = History.EMPTY;
+  private Runnable afterLastPage = () -> {};
+  private boolean writing;
+
+  public SavedHistory(Term term, JobMetadata metadata, Dataset dataset, int pageBytes) {
+    this.dataset = dataset;
+    this.term = term;
+    this.metadata = metadata;
+    this.pageBytes = pageBytes;
+  }
+
+  /** The history of the job's checkpoint. */
+  public static History read(JobMetadata metadata, Manifest checkpoint) {
+    Paged paged = decode(checkpoint.history());
+    History history = History.EMPTY;
+    for (Batch batch : paged.batches) {
+      history = history.followedBy(metadata.historyPages.read(batch.pages));
+    }
+    return history.followedBy(paged.latestEntries);
+  }
+
+  /** The job's checkpoint with all of its history in the manifest, for a driver or a backup. */
+  public static Manifest inlined(JobMetadata metadata, Manifest checkpoint) {
+    return checkpoint.withHistory(read(metadata, checkpoint).encode());
+  }
+
+  /** Begins to write a history's new pages. Returns what the manifest is to hold. */
+  public byte[] begin(History history) {
+    int shared = history.entriesSharedWith(last);
+    batches.removeIf(batch -> batch.end > shared);
+    last = history;
+    byte[] latest = history.encodeFrom(batches.isEmpty() ? 0 : batches.getLast().end);
+    int count = latest.length / pageBytes;
+    if (count > 0) {
+      List<String> keys = new ArrayList<>();
+      for (int page = 0; page < count; page++) {
+        int to = page == count - 1 ? latest.length : (page + 1) * pageBytes;
+        keys.add(metadata.historyPages.newKey());
+        unwritten.add(Map.entry(keys.getLast(), Arrays.copyOfRange(latest, page * pageBytes, to)));
+      }
+      batches.add(new Batch(history.size(), keys));
+      latest = History.EMPTY.encode();
+      writeNextPage();
+    }
+    if (batches.isEmpty()) {
+      return latest;
+    }
+    byte[] paged = Wire.encode(Paged.class, new Paged(batches, latest));
+    return ByteBuffer.allocate(1 + paged.length).put(PAGED).put(paged).array();
+  }
+
+  /**
+   * Runs the action once the last page has been handed to the metadata store, unless the epoch ends
+   * first.
+   */
+  public void afterLastPage(Runnable action) {
+    if (unwritten.isEmpty()) {
+      action.run();
+    } else {
+      afterLastPage = action;
+    }
+  }
+
+  public void epochEnded() {
+    unwritten.clear();
+    batches.clear();
+    afterLastPage = () -> {};
+  }
+
+  /** Deletes the pages that no checkpoint names that is recorded, being recorded or in flight. */
+  public void deleteUnusedPages(Term.Changes changes) {
+    List<Batch> used = new ArrayList<>(batches);
+    Stream.concat(dataset.recorded().stream(), dataset.latest().stream())
+        .forEach(saved -> used.addAll(decode(saved.history()).batches));
+    metadata.historyPages.retain(
+        used.stream().flatMap(batch -> batch.pages.stream()).toList(), changes);
+  }
+
+  private void writeNextPage() {
+    if (writing || unwritten.isEmpty()) {
+      return;
+    }
+    writing = true;
+    Term.Changes changes = new Term.Changes();
+    deleteUnusedPages(changes);
+    Map.Entry<String, byte[]> page = unwritten.remove();
+    metadata.historyPages.put(page.getKey(), page.getValue(), changes);
+    term.write(
+        changes,
+        () -> {
+          writing = false;
+          writeNextPage();
+        });
+    if (unwritten.isEmpty()) {
+      Runnable action = afterLastPage;
+      afterLastPage = () -> {};
+      action.run();
+    }
+  }
+
+  private static Paged decode(byte[] saved) {
+    return saved[0] == PAGED
+        ? Wire.decode(Paged.class, Arrays.copyOfRange(saved, 1, saved.length))
+        : new Paged(List.of(), saved);
+  }
+}

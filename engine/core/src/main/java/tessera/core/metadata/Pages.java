@@ -1,0 +1,53 @@
+package tessera.core.metadata;
+
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import tessera.protocol.Wire;
+
+/** The entries of the metadata store that share a prefix, and that are pages of large values. */
+public final class Pages {
+  private final Term term;
+  private final String prefix;
+  private final Map<String, byte[]> pages = new TreeMap<>();
+
+  Pages(Term term, String prefix) {
+    this.term = term;
+    this.prefix = prefix;
+    term.initial()
+        .forEach(
+            (key, value) -> {
+              if (key.startsWith(prefix)) {
+                pages.put(key, Wire.decode(byte[].class, value));
+              }
+            });
+  }
+
+  public String newKey() {
+    return prefix + term.nextStamp();
+  }
+
+  public void put(String key, byte[] page, Term.Changes changes) {
+    pages.put(key, page);
+    changes.put(key, byte[].class, page);
+  }
+
+  /** The pages, end to end. */
+  public byte[] read(List<String> keys) {
+    ByteArrayOutputStream value = new ByteArrayOutputStream();
+    keys.forEach(key -> value.writeBytes(Objects.requireNonNull(pages.get(key), key)));
+    return value.toByteArray();
+  }
+
+  /** Deletes all other pages. */
+  public void retain(Collection<String> keys, Term.Changes changes) {
+    List<String> others = new ArrayList<>(pages.keySet());
+    others.removeAll(keys);
+    others.forEach(changes::delete);
+    others.forEach(pages::remove);
+  }
+}
