@@ -32,6 +32,11 @@ public interface Options {
     return List.of(location(name));
   }
 
+  /** As {@link #locations}, for an option that may also be left out. */
+  default List<String> optionalLocations(String name) {
+    return optionalLocation(name).stream().toList();
+  }
+
   /** A required whole number within bounds, which may end in K, M or B. */
   default long integer(String name, long least, long most) {
     String text = text(name);

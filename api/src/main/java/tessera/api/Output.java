@@ -51,7 +51,9 @@ public record Output(
      * A row for each line, in the declared columns, or else in columns named {@code id}, {@code
      * value}, {@code value2} and so on. Every line must then have fields of the same types.
      */
-    PARQUET;
+    PARQUET,
+    /** The bytes of text fields, with nothing between them. See {@link Tables#binaryOutput}. */
+    BINARY;
 
     /** Reads {@code --output-format}. */
     public static Format from(Options options) {
@@ -72,6 +74,7 @@ public record Output(
         case TEXT -> "";
         case TSV -> ".tsv";
         case PARQUET -> ".parquet";
+        case BINARY -> ".bin";
       };
     }
   }

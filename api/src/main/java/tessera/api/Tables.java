@@ -158,6 +158,12 @@ public interface Tables {
    */
   Output output();
 
+  /**
+   * The main output, from {@code --output} and {@code --overwrite} alone, for a job that has a file
+   * format of its own. It and any further outputs are {@link Output.Format#BINARY}.
+   */
+  Output binaryOutput();
+
   /** The main output, with named and typed columns. */
   Output output(List<Column> columns);
 

@@ -170,7 +170,7 @@ class InputFormatsTest {
   }
 
   /** Two columns, given row by row. */
-  private static byte[] parquet(Row.Type type, long... ids) throws IOException {
+  static byte[] parquet(Row.Type type, long... ids) throws IOException {
     ByteArrayOutputStream file = new ByteArrayOutputStream();
     ColumnFormat.Encoder rows = Storage.output().parquet().begin(file, List.of(type, type));
     for (int i = 0; i < ids.length; i += 2) {

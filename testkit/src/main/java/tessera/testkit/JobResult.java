@@ -50,6 +50,11 @@ public final class JobResult {
     return values;
   }
 
+  /** The names of all the output's files, in order. */
+  public List<String> fileNames() {
+    return List.copyOf(files.keySet());
+  }
+
   /** A file of the output, such as one that the program wrote. */
   public byte[] file(String name) {
     byte[] content = files.get(name);

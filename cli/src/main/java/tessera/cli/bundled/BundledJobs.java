@@ -10,6 +10,7 @@ import tessera.api.Job;
 import tessera.core.spi.JobLoader;
 import tessera.frontier.Frontier;
 import tessera.frontier.grpc.FrontierSidecar;
+import tessera.graph.saved.Import;
 import tessera.jobs.bfs.BreadthFirstSearch;
 import tessera.jobs.cdlp.LabelPropagation;
 import tessera.jobs.components.Components;
@@ -70,6 +71,11 @@ public final class BundledJobs {
               HarmonicCentrality::new,
               "--input IN --output OUT [--registers 64]",
               "Estimates each vertex's harmonic centrality by HyperBall."),
+          new Entry(
+              "import",
+              Import::new,
+              "--input IN [--changes PATH]... [--removed FILE] --output GRAPH",
+              "Saves a graph in a compact form, which any graph job reads as its --input."),
           new Entry(
               "kmeans",
               KMeans::new,

@@ -85,7 +85,7 @@ public final class RunCommand implements Action {
     }
     footer.addAll(
         List.of(
-            "Graph jobs also take more --inputs (files, directories or globs), --header, --csv, --columns A,B[,W], --max-bad-records N, --ids text, --vertices FILE and --undirected. Jobs with an output take"
+            "Graph jobs also take more --inputs (files, directories or globs), --header, --csv, --columns A,B[,W], --max-bad-records N, --ids text, --vertices FILE, --changes PATH, --removed FILE and --undirected. Jobs with an output take"
                 + " --publish NAME, --overwrite, --output-format text|tsv|parquet and --output-compression gzip|zstd.",
             "%nExamples:",
             "  tessera run pagerank --input links --output ranks",

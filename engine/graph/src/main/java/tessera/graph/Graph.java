@@ -51,7 +51,12 @@ public record Graph(int index, String name, GraphInput input) implements Input<G
 
   @Override
   public List<String> locations() {
-    return Stream.concat(input.files().locations().stream(), input.vertices().stream()).toList();
+    return Stream.of(
+            input.files().locations(),
+            input.vertices().stream().toList(),
+            input.changes().locations())
+        .flatMap(List::stream)
+        .toList();
   }
 
   /** Which vertices take part in {@link View#sendAlong}. */

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.api.BadRecordException;
 import tessera.api.ByteSlice;
@@ -16,7 +17,7 @@ import tessera.formats.edges.EdgeOptions;
 /**
  * Where edges come from and how they will be used.
  *
- * @param files the edges: files, directories, globs or generated graphs
+ * @param files the edges: files, directories, globs, generated graphs, or one saved graph
  * @param vertices a file of further vertices, one id a line
  * @param vertexColumn the column of that file that holds the ids, if it is not the usual one
  * @param undirected whether each line is also an edge the other way
@@ -32,7 +33,30 @@ public record GraphInput(
     boolean weighted,
     Use use,
     Ids ids,
-    EdgeOptions edgeOptions) {
+    EdgeOptions edgeOptions,
+    Changes changes) {
+  /**
+   * What has happened since the edges were written. It applies before grouping and reversing them.
+   *
+   * @param paths edges in the same format. Each source there loses its earlier edges, and later
+   *     paths win
+   * @param removed a file of ids that then lose their edges, and stay vertices only as targets
+   */
+  public record Changes(List<String> paths, Optional<String> removed) {
+    public static final Changes NONE = new Changes(List.of(), Optional.empty());
+
+    /** Reads {@code --changes}, which may be repeated, and {@code --removed}. */
+    public static Changes from(Options options) {
+      return new Changes(
+          options.optionalLocations("--changes"), options.optionalLocation("--removed"));
+    }
+
+    /** The paths and the file. */
+    public List<String> locations() {
+      return Stream.concat(paths.stream(), removed.stream()).toList();
+    }
+  }
+
   /** What the ids in the files are. */
   public enum Ids {
     /** 64-bit integers, which kernels see as they are. */
@@ -62,7 +86,17 @@ public record GraphInput(
     /** A vertex at a time, by {@link Graph.View#forEachEdge}: for rounds in which few do. */
     FOLLOW,
     /** Both ways, for twice the memory. */
-    BOTH
+    BOTH,
+    /** Neither way: the edges are only to be saved, by the job {@code import}. */
+    SAVE;
+
+    public boolean sendsAlong() {
+      return this == SEND_ALONG || this == BOTH;
+    }
+
+    public boolean follows() {
+      return this == FOLLOW || this == BOTH;
+    }
   }
 
   public GraphInput {
@@ -81,7 +115,16 @@ public record GraphInput(
       boolean weighted,
       Use use,
       Ids ids) {
-    this(files, vertices, Optional.empty(), undirected, weighted, use, ids, EdgeOptions.NONE);
+    this(
+        files,
+        vertices,
+        Optional.empty(),
+        undirected,
+        weighted,
+        use,
+        ids,
+        EdgeOptions.NONE,
+        Changes.NONE);
   }
 
   /** Edges with numeric ids at one location, in the usual columns. */
@@ -92,7 +135,8 @@ public record GraphInput(
 
   /**
    * Reads the options of {@link FileInput#from}, {@code --ids}, {@code --rows}, {@code --skip-if},
-   * {@code --by}, {@code --vertices}, {@code --vertices-column} and {@code --undirected}.
+   * {@code --by}, {@code --vertices}, {@code --vertices-column}, {@code --changes}, {@code
+   * --removed} and {@code --undirected}.
    */
   public static GraphInput from(Options options, Use use) {
     GraphInput input =
@@ -104,7 +148,8 @@ public record GraphInput(
             false,
             use,
             Ids.from(options),
-            new EdgeOptions(options.flag("--rows"), false, List.of(), Optional.empty()));
+            new EdgeOptions(options.flag("--rows"), false, List.of(), Optional.empty()),
+            Changes.from(options));
     Optional<String> skipIf = options.optionalText("--skip-if");
     if (skipIf.isPresent()) {
       input = input.filter(List.of(skipIf.get()), link -> link.isNull(2) || !link.getBoolean(2));
@@ -189,10 +234,12 @@ public record GraphInput(
 
   /** The same edges, each also the other way. */
   public GraphInput bothWays() {
-    return new GraphInput(files, vertices, vertexColumn, true, weighted, use, ids, edgeOptions);
+    return new GraphInput(
+        files, vertices, vertexColumn, true, weighted, use, ids, edgeOptions, changes);
   }
 
   private GraphInput with(boolean weights, EdgeOptions options) {
-    return new GraphInput(files, vertices, vertexColumn, undirected, weights, use, ids, options);
+    return new GraphInput(
+        files, vertices, vertexColumn, undirected, weights, use, ids, options, changes);
   }
 }

@@ -96,10 +96,13 @@ public final class Arguments implements Options {
 
   @Override
   public List<String> locations(String name) {
-    List<String> values = values(name, Integer.MAX_VALUE);
-    return values.isEmpty()
-        ? Options.super.locations(name)
-        : values.stream().map(text -> toLocation(name, text)).toList();
+    List<String> locations = optionalLocations(name);
+    return locations.isEmpty() ? Options.super.locations(name) : locations;
+  }
+
+  @Override
+  public List<String> optionalLocations(String name) {
+    return values(name, Integer.MAX_VALUE).stream().map(text -> toLocation(name, text)).toList();
   }
 
   private String toLocation(String name, String text) {

@@ -211,6 +211,18 @@ final class Declarer implements Tables {
   }
 
   @Override
+  public Output binaryOutput() {
+    checkOpen("the output");
+    if (!outputs.isEmpty()) {
+      throw new IllegalArgumentException("a binary output must be declared before any other");
+    }
+    outputs.add(
+        new Output(
+            options.location("--output"), options.flag("--overwrite"), Output.Format.BINARY));
+    return outputs.getFirst();
+  }
+
+  @Override
   public Output output(List<Column> columns) {
     checkOpen("the output");
     if (!output().columns().isEmpty()) {

@@ -35,6 +35,16 @@ public record ReadSummary(
 
   private static final String USE_WEIGHTS = "; pagerank uses weights with --weighted";
 
+  /** For ids that were read before, in a known type. {@code idBits} is their bitwise or. */
+  public static ReadSummary ofIds(IdType type, long idBits, String location) {
+    Optional<String> highBitIn = idBits < 0 ? Optional.of(location) : Optional.empty();
+    return type == IdType.UINT64
+        ? new ReadSummary(
+            BadRecords.NONE, 0, 0, idBits, Optional.empty(), highBitIn, Optional.empty())
+        : new ReadSummary(
+            BadRecords.NONE, 0, bit(type), 0, highBitIn, Optional.empty(), Optional.empty());
+  }
+
   public ReadSummary with(ReadSummary other) {
     return new ReadSummary(
         badRecords.with(other.badRecords),

@@ -13,7 +13,7 @@ import tessera.graph.layout.LocalGraph;
 public record BuildContext(
     GraphInput input, boolean hasWeights, BlockSizes sizes, LocalGraph graph) {
   boolean sendsAlong() {
-    return input.use() != GraphInput.Use.FOLLOW;
+    return input.use().sendsAlong();
   }
 
   /** Whether the edges that values are sent along have weights. */

@@ -106,9 +106,9 @@ public final class GroupBuilder {
         range < 0 ? 0 : partitioning.mostIn(range),
         sources,
         new ArrayList<>(),
-        context.input().use() == GraphInput.Use.SEND_ALONG
-            ? null
-            : new CsrEdges(group.files.edges(), wideIds, context.hasWeights()));
+        context.input().use().follows()
+            ? new CsrEdges(group.files.edges(), wideIds, context.hasWeights())
+            : null);
   }
 
   /** Samples the targets, which also shows the popular ones. */

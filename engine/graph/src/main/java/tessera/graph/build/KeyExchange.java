@@ -239,7 +239,7 @@ public final class KeyExchange {
         Function<IdBlock, int[]> indexes,
         GroupFiles files,
         TaskThread thread) {
-      if (input.use() == GraphInput.Use.FOLLOW) {
+      if (!input.use().sendsAlong()) {
         return;
       }
       List<RoutingTable.Entry> entries = new ArrayList<>();

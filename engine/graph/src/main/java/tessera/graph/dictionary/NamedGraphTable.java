@@ -34,6 +34,7 @@ import tessera.formats.edges.ReadSummary;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
 import tessera.graph.load.FileRows;
+import tessera.graph.load.GraphFiles;
 import tessera.graph.load.RowSource;
 import tessera.graph.rows.RowStore;
 import tessera.graph.view.GraphTable;
@@ -66,6 +67,7 @@ public final class NamedGraphTable implements KernelInput {
   private final Graph graph;
   private final GraphInput input;
   private final EdgeReader reader;
+  private final FileStore store;
   private final NamedVertexFiles namedVertices;
   private final Function<RowSource, GraphTable> tableOf;
   private final DictionaryWorker dictionary;
@@ -80,12 +82,13 @@ public final class NamedGraphTable implements KernelInput {
   public NamedGraphTable(
       Graph graph, FileStore store, LocalFiles files, Function<RowSource, GraphTable> tableOf) {
     this.graph = graph;
+    this.store = store;
     this.tableOf = tableOf;
     input = graph.input();
     reader = Storage.links(store, input.edgeOptions());
     namedVertices = new NamedVertexFiles(store);
     dictionary = new DictionaryWorker(new ForDictionary(), store, files);
-    fromNumbers = tableOf.apply(new FileRows(input, reader));
+    fromNumbers = tableOf.apply(new FileRows(input, GraphFiles.of(input, reader, store)));
     fromText = tableOf.apply(new TranslatedRows(null));
   }
 
@@ -138,7 +141,14 @@ public final class NamedGraphTable implements KernelInput {
             : loader.reload(source, recorded.get().names.orElseThrow());
     RowSource rows =
         parts.isPresent()
-            ? new FileRows(input, parts.get().edges(), Optional.of(parts.get().vertices()), reader)
+            ? new FileRows(
+                input,
+                new GraphFiles(
+                    parts.get().edges(),
+                    Optional.of(parts.get().vertices()),
+                    input.changes(),
+                    reader,
+                    store))
             : new TranslatedRows(names);
     Loaded edges = tableOf.apply(rows).load(edgeSteps, edgesBefore);
     loader.finish(parts.isPresent() && edges.counts().getOrDefault("vertices", 0L) != names.keys());

@@ -2,13 +2,10 @@ package tessera.graph.load;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import tessera.api.FileInput;
 import tessera.core.input.Scan;
 import tessera.core.input.ScanStep;
-import tessera.core.input.Split;
 import tessera.core.step.Step;
 import tessera.core.step.Steps;
 import tessera.core.step.TaskThread;
@@ -18,6 +15,7 @@ import tessera.formats.edges.ReadSummary;
 import tessera.graph.GraphInput;
 import tessera.graph.rows.RowSink;
 import tessera.graph.rows.RowStore;
+import tessera.graph.saved.SavedGraph;
 import tessera.protocol.Placement;
 import tessera.protocol.Wire;
 
@@ -25,8 +23,6 @@ import tessera.protocol.Wire;
  * The rows in files whose ids are numbers: one scan, in which each split has a writer of its own.
  */
 public final class FileRows implements RowSource {
-  private static final int EDGES = 0;
-
   /** What was in a split. */
   private record Found(RowStore.Extent extent, ReadSummary summary) {}
 
@@ -34,32 +30,22 @@ public final class FileRows implements RowSource {
   private record Recorded(Scan.Fingerprint fingerprint, List<RowStore.Extent> extents) {}
 
   private final GraphInput input;
-  private final FileInput edges;
-  private final Optional<FileInput> vertices;
-  private final EdgeReader reader;
+  private final GraphFiles files;
 
-  public FileRows(GraphInput input, EdgeReader reader) {
-    this(input, input.files(), input.vertexFiles(), reader);
-  }
-
-  /** For other files than those that the input names. */
-  public FileRows(
-      GraphInput input, FileInput edges, Optional<FileInput> vertices, EdgeReader reader) {
+  public FileRows(GraphInput input, GraphFiles files) {
     this.input = input;
-    this.edges = edges;
-    this.vertices = vertices;
-    this.reader = reader;
+    this.files = files;
   }
 
   @Override
   public Scanned scan(Steps steps) throws IOException {
-    Scan scan = Scan.list(this::split, steps.placement());
+    Scan scan = Scan.list(files, steps.placement());
     List<Found> found =
         scan.read(steps, new byte[0]).splits().stream()
             .map(split -> Wire.decode(Found.class, split.report()))
             .toList();
-    ReadSummary summary =
-        found.stream().map(Found::summary).reduce(ReadSummary.EMPTY, ReadSummary::with);
+    ReadSummary ofSaved = files.saved().map(SavedGraph::summary).orElse(ReadSummary.EMPTY);
+    ReadSummary summary = found.stream().map(Found::summary).reduce(ofSaved, ReadSummary::with);
     summary.check(input.files());
     summary.notes(input.files(), input.weighted()).stream()
         .skip(summary.badRecords().report().size())
@@ -78,8 +64,7 @@ public final class FileRows implements RowSource {
         IntStream.range(0, first.extents.size())
             .filter(split -> wanted.test(first.extents.get(split)))
             .toArray();
-    Scan.listAgain(this::split, first.fingerprint, input.location())
-        .read(steps, new byte[0], splits);
+    Scan.listAgain(files, first.fingerprint, input.location()).read(steps, new byte[0], splits);
   }
 
   @Override
@@ -87,7 +72,7 @@ public final class FileRows implements RowSource {
     return new ScanStep(worker, own) {
       @Override
       protected Outcome read(Task task, TaskThread thread) throws IOException {
-        RowStore.Writer writer = store.writer(0, thread);
+        RowStore.Writer writer = store.writer(GraphFiles.precedenceOf(task.input()), thread);
         ReadSummary summary = FileRows.this.read(task, writer);
         byte[] report = Wire.encode(Found.class, new Found(writer.finish(), summary));
         return new Outcome(summary.checksum(), summary.badRecords(), report);
@@ -95,30 +80,31 @@ public final class FileRows implements RowSource {
     };
   }
 
-  private List<List<Split>> split(long splitBytes) throws IOException {
-    return List.of(
-        reader.split(edges, splitBytes),
-        vertices.isPresent() ? reader.split(vertices.get(), splitBytes) : List.of());
-  }
-
   private ReadSummary read(ScanStep.Task task, RowSink rows) throws IOException {
-    if (task.input() != EDGES) {
-      return reader.read(
-          task.split(), Columns.IDS, (ids, _, _, count) -> rows.addVertices(ids, count));
+    if (GraphFiles.isSaved(task.input())) {
+      // Its checksum is its version, which is part of the scan's fingerprint.
+      SavedGraph.read(task.split(), files.store(), input.weighted(), rows::addRows);
+      return ReadSummary.EMPTY;
+    } else if (GraphFiles.listsIds(task.input())) {
+      return files
+          .reader()
+          .read(task.split(), Columns.IDS, (ids, _, _, count) -> rows.addVertices(ids, count));
     }
-    return reader.read(
-        task.split(),
-        input.weighted() ? Columns.WEIGHTED_LINKS : Columns.LINKS,
-        new EdgeReader.Sink() {
-          @Override
-          public void accept(long[] sources, long[] targets, double[] weights, int count) {
-            rows.addEdges(sources, targets, weights, count);
-          }
+    return files
+        .reader()
+        .read(
+            task.split(),
+            input.weighted() ? Columns.WEIGHTED_LINKS : Columns.LINKS,
+            new EdgeReader.Sink() {
+              @Override
+              public void accept(long[] sources, long[] targets, double[] weights, int count) {
+                rows.addEdges(sources, targets, weights, count);
+              }
 
-          @Override
-          public void acceptVertices(long[] ids, int count) {
-            rows.addVertices(ids, count);
-          }
-        });
+              @Override
+              public void acceptVertices(long[] ids, int count) {
+                rows.addVertices(ids, count);
+              }
+            });
   }
 }

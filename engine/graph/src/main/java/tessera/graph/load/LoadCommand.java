@@ -22,6 +22,9 @@ sealed interface LoadCommand {
   /** As {@link Read}, but keep only the rows of these ascending partitions. */
   record Reread(int[] wanted, byte[] command) implements LoadCommand {}
 
+  /** Send all rows to their owners, and replace your own by the changed ones and their reverses. */
+  record Reverse(Partitioning partitioning) implements LoadCommand {}
+
   /**
    * Send the wanted partitions' rows to their owners, and draft a group of those that you own.
    *

@@ -30,6 +30,9 @@ import tessera.protocol.Wire;
  *   shuffle the rows, and build           shuffle their rows, and build
  *   exchange keys                         exchange the keys that are new
  * </pre>
+ *
+ * <p>An undirected graph's reverse edges are added while reading. But if it has changes, they must
+ * be the reverses of what the changes leave, so its rows are shuffled twice.
  */
 public final class Loader {
   /** The name, among a load's counts, of the number of vertices. */
@@ -66,9 +69,11 @@ public final class Loader {
 
   public InputTable.Loaded load() throws IOException {
     RowSource.Scanned scanned = source.scan(steps.wrapping(this::readCommand));
-    RowSummary rows = run(new LoadCommand.Summarise(), RowSummary.class);
-    if (rows.isEmpty()) {
-      throw new BadInputException(input.location() + ": holds no links");
+    RowSummary rows = summarise();
+    if (reversesLast(input)) {
+      Partitioning first = new RangePartitioner(rows, placement).cut(0, 1).partitioning();
+      run(new LoadCommand.Reverse(first), long[].class);
+      rows = summarise();
     }
     RangePartitioner.Cut cut =
         new RangePartitioner(rows, placement).cut(scanned.fingerprint(), 1.2);
@@ -78,6 +83,9 @@ public final class Loader {
     long[] groups = build(all, layout);
     IdType idType = IdType.recordedIn(scanned.counts());
     Map<String, Long> counts = exchangeKeys(new KeyExchange.Command(groups, groups, all), idType);
+    if (counts.getOrDefault(VERTICES, 0L) == 0) {
+      throw noLinks();
+    }
     counts.putAll(scanned.counts());
     return new InputTable.Loaded(counts, Wire.encode(Layout.class, layout), cut.sizes());
   }
@@ -103,6 +111,23 @@ public final class Loader {
     }
   }
 
+  /** Whether reverse edges are added in a step of their own. */
+  static boolean reversesLast(GraphInput input) {
+    return input.undirected() && !input.changes().locations().isEmpty();
+  }
+
+  private RowSummary summarise() {
+    RowSummary rows = run(new LoadCommand.Summarise(), RowSummary.class);
+    if (rows.isEmpty()) {
+      throw noLinks();
+    }
+    return rows;
+  }
+
+  private BadInputException noLinks() {
+    return new BadInputException(input.location() + ": holds no links");
+  }
+
   private byte[] readCommand(byte[] command) {
     boolean first = !begun;
     begun = true;
@@ -111,10 +136,15 @@ public final class Loader {
 
   /** Has the rows of these partitions read again, and returns the groups that they are now in. */
   private long[] rebuild(int[] missing, Layout layout) throws IOException {
+    int[] read =
+        reversesLast(input) ? IntStream.range(0, placement.partitions()).toArray() : missing;
     source.rescan(
-        steps.wrapping(command -> encode(new LoadCommand.Reread(missing, command))),
+        steps.wrapping(command -> encode(new LoadCommand.Reread(read, command))),
         layout.source(),
-        new WantedSources(layout.partitioning().ranges(), missing)::overlaps);
+        new WantedSources(layout.partitioning().ranges(), read)::overlaps);
+    if (reversesLast(input)) {
+      run(new LoadCommand.Reverse(layout.partitioning()), long[].class);
+    }
     return build(missing, layout);
   }
 

@@ -71,6 +71,7 @@ final class ShuffleStep implements Step {
     this.placement = placement;
     this.worker = worker;
     this.next = next;
+    store.seal();
     received = store.newFile();
     for (int partition : wanted) {
       if (placement.ownerOf(partition) == worker) {

@@ -3,8 +3,11 @@ package tessera.graph.load;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tessera.core.input.LocalFiles;
 import tessera.core.step.Step;
@@ -22,6 +25,7 @@ import tessera.graph.layout.LocalGraph;
 import tessera.graph.layout.PopularTarget;
 import tessera.graph.ranges.RowSummary;
 import tessera.graph.rows.PartitionRows;
+import tessera.graph.rows.RowCursor;
 import tessera.graph.rows.RowLimits;
 import tessera.graph.rows.RowStore;
 import tessera.protocol.Placement;
@@ -39,6 +43,8 @@ public final class WorkerLoader {
 
   /** What has been read and not yet built. */
   private @Nullable RowStore store;
+
+  private final Map<Integer, PartitionRows> rowsToSave = new ConcurrentHashMap<>();
 
   /** What shuffles have built. */
   private final List<GroupDraft> drafts = new ArrayList<>();
@@ -60,6 +66,11 @@ public final class WorkerLoader {
 
   public LocalGraph graph() {
     return Objects.requireNonNull(graph, "the graph has not been loaded");
+  }
+
+  /** Only if the graph was loaded to be saved. */
+  public PartitionRows rowsOf(int partition) {
+    return Objects.requireNonNull(rowsToSave.get(partition), "the rows were not kept");
   }
 
   /** The type in which the ids came. */
@@ -91,9 +102,16 @@ public final class WorkerLoader {
         RowStore rows = store(machine, wanted::contains);
         yield source.step(placement, worker, reread.command(), own, rows);
       }
+      case LoadCommand.Reverse reverse ->
+          new ShuffleStep(
+              store(machine, null),
+              reverse.partitioning().ranges(),
+              IntStream.range(0, placement.partitions()).toArray(),
+              placement,
+              worker,
+              (partitions, threads) -> addReverses(partitions, machine, threads));
       case LoadCommand.Shuffle shuffle -> {
         RowStore rows = store(machine, null);
-        rows.seal();
         Ranges ranges = under(shuffle.partitioning(), placement, machine).ranges();
         yield new ShuffleStep(
             rows,
@@ -132,15 +150,39 @@ public final class WorkerLoader {
       BuildContext context = new BuildContext(input, command.hasWeights(), sizes, graph());
       drafts.add(new GroupBuilder(context, threads).build(partitions));
     }
+    if (input.use() == GraphInput.Use.SAVE) {
+      // Their files then stay until the job ends.
+      partitions.forEach(rows -> rowsToSave.put(rows.partition(), rows));
+      store = null;
+    }
     dropRows();
     return drafts.stream().mapToLong(GroupDraft::identity).toArray();
+  }
+
+  private long[] addReverses(
+      List<PartitionRows> partitions, Placement.Machine machine, TaskThreads threads)
+      throws IOException {
+    try (RowStore _ = store) {
+      RowStore bothWays = new RowStore(files, RowLimits.of(machine), input.weighted(), true, null);
+      store = bothWays;
+      threads.forEach(
+          partitions.size(),
+          (thread, item) -> {
+            RowStore.Writer writer = bothWays.writer(0, thread);
+            for (RowCursor rows = partitions.get(item).open(thread); rows.next(); ) {
+              writer.addRows(rows.batch());
+            }
+            writer.finish();
+          });
+    }
+    return new long[0];
   }
 
   /** The store of this load, which its first step makes. */
   private RowStore store(Placement.Machine machine, @Nullable LongPredicate wanted) {
     if (store == null) {
-      store =
-          new RowStore(files, RowLimits.of(machine), input.weighted(), input.undirected(), wanted);
+      boolean reverses = input.undirected() && !Loader.reversesLast(input);
+      store = new RowStore(files, RowLimits.of(machine), input.weighted(), reverses, wanted);
     }
     return store;
   }

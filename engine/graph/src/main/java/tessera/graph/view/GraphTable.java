@@ -57,7 +57,7 @@ public final class GraphTable implements KernelInput, KeyRanges {
   /** As the other {@code attach}, for a graph whose ids are spelt otherwise in its files. */
   public Views attach(
       OwnedTables tables, Placement placement, int worker, Function<KernelRun, VertexIds> ids) {
-    return new GraphViews(graph, local(), sizes, ids, tables, placement, worker);
+    return new GraphViews(graph, local(), sizes, ids, loader::rowsOf, tables, placement, worker);
   }
 
   @Override

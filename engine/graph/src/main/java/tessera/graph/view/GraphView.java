@@ -1,5 +1,6 @@
 package tessera.graph.view;
 
+import java.io.IOException;
 import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
@@ -13,9 +14,11 @@ import tessera.graph.VertexIds;
 import tessera.graph.exchange.Scatter;
 import tessera.graph.layout.EdgePartition;
 import tessera.graph.layout.Vertices;
+import tessera.graph.rows.RowCursor;
+import tessera.graph.saved.Import;
 
 /** One partition's vertices and edges, as one run of a kernel sees them. */
-final class GraphView implements Graph.View {
+final class GraphView implements Graph.View, Import.Rows {
   /**
    * Vertices are visited so many at a time. Short calls let the compiler replace the loop early in
    * the first round, and an epoch can end between them.
@@ -55,6 +58,11 @@ final class GraphView implements Graph.View {
         visit(cursor, visitor, from, Math.min(vertices.count(), from + BATCH));
       }
     }
+  }
+
+  @Override
+  public RowCursor rows() throws IOException {
+    return views.rowsOf(run.partition()).open(run.thread());
   }
 
   @Override

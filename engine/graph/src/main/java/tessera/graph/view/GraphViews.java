@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import tessera.api.DoubleTable;
 import tessera.api.Table;
 import tessera.core.kernel.KernelInput;
@@ -31,6 +32,7 @@ import tessera.graph.layout.EdgeFold;
 import tessera.graph.layout.EdgePartition;
 import tessera.graph.layout.LocalGraph;
 import tessera.graph.layout.PartitionGroup;
+import tessera.graph.rows.PartitionRows;
 import tessera.protocol.Placement;
 
 /** A loaded graph, joined to the tables on its vertices for one epoch. */
@@ -42,6 +44,7 @@ final class GraphViews implements KernelInput.Views, PreparedExchange {
   private final LocalGraph local;
   private final BlockSizes sizes;
   private final Function<KernelRun, VertexIds> ids;
+  private final IntFunction<PartitionRows> rows;
   private final OwnedTables tables;
   private final Placement placement;
   private final int worker;
@@ -64,6 +67,7 @@ final class GraphViews implements KernelInput.Views, PreparedExchange {
       LocalGraph local,
       BlockSizes sizes,
       Function<KernelRun, VertexIds> ids,
+      IntFunction<PartitionRows> rows,
       OwnedTables tables,
       Placement placement,
       int worker) {
@@ -71,6 +75,7 @@ final class GraphViews implements KernelInput.Views, PreparedExchange {
     this.local = local;
     this.sizes = sizes;
     this.ids = ids;
+    this.rows = rows;
     this.tables = tables;
     this.placement = placement;
     this.worker = worker;
@@ -92,6 +97,10 @@ final class GraphViews implements KernelInput.Views, PreparedExchange {
     return bytesInScatters.get()
         + memory.bytes()
         + inbounds.values().stream().mapToLong(Inbound::bytes).sum();
+  }
+
+  PartitionRows rowsOf(int partition) {
+    return rows.apply(partition);
   }
 
   /** The scatter for a kernel that has sent to the table so many times before in this round. */

@@ -8,9 +8,10 @@ import tessera.api.PublishedInput;
 import tessera.api.Row;
 import tessera.formats.edges.IdType;
 import tessera.graph.VertexIds;
+import tessera.graph.saved.Import;
 
 /** Ids that are numbers, which kernels see as their 64 bits and which leave in their own type. */
-record NumericIds(IdType type) implements VertexIds {
+record NumericIds(IdType type) implements VertexIds, Import.Numbers {
   @Override
   public Output.Lines write(Output.Lines lines, long vertex) {
     return switch (type) {

@@ -32,6 +32,7 @@ import tessera.graph.layout.BlockSizes;
 import tessera.graph.layout.PartitionGroup;
 import tessera.graph.layout.TargetBlock;
 import tessera.graph.load.FileRows;
+import tessera.graph.load.GraphFiles;
 import tessera.graph.view.ListedEdges.Edge;
 
 class GraphTableTest {
@@ -364,7 +365,7 @@ class GraphTableTest {
   private GraphTable table() {
     return new GraphTable(
         new Graph(0, "links", input),
-        new FileRows(input, source),
+        new FileRows(input, GraphFiles.of(input, source, Storage.files())),
         sizes,
         files,
         tableBytesPerVertex);

@@ -19,7 +19,7 @@ import tessera.core.spi.OutputServices;
  * <p>The store fails inside a kernel's call, and the kernel may catch that. So the first failure is
  * kept, and every later write and the commit throw it again.
  */
-abstract sealed class PartFile implements Closeable permits PartLines, PartRows {
+abstract sealed class PartFile implements Closeable permits PartBytes, PartLines, PartRows {
   /** Something that a format does to the open file. */
   interface Writing {
     void to(OutputStream file) throws IOException;
@@ -61,6 +61,7 @@ abstract sealed class PartFile implements Closeable permits PartLines, PartRows 
     return switch (format) {
       case TEXT -> new PartLines(files, location, (byte) ' ', compression, services);
       case TSV -> new PartLines(files, location, (byte) '\t', compression, services);
+      case BINARY -> new PartBytes(files, location);
       case PARQUET -> new PartRows(files, location, services.parquet(), columnNames);
     };
   }

@@ -1,0 +1,94 @@
+package tessera.graph.load;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import tessera.api.FileInput;
+import tessera.core.input.Scan;
+import tessera.core.input.Split;
+import tessera.core.job.Glob;
+import tessera.core.spi.FileStore;
+import tessera.formats.edges.EdgeReader;
+import tessera.graph.GraphInput;
+import tessera.graph.rows.StoredBlock;
+import tessera.graph.saved.SavedGraph;
+
+/**
+ * Lists all the files of a graph for one scan. The scan's inputs are the saved graph, the edges,
+ * the listed vertices, the removed ones, and then each path of changes; those that are absent are
+ * empty.
+ */
+public record GraphFiles(
+    FileInput edges,
+    Optional<FileInput> vertices,
+    GraphInput.Changes changes,
+    EdgeReader reader,
+    FileStore store)
+    implements Scan.Source {
+  private static final int SAVED = 0;
+  private static final int VERTICES = 2;
+  private static final int REMOVED = 3;
+
+  public static GraphFiles of(GraphInput input, EdgeReader reader, FileStore store) {
+    return new GraphFiles(input.files(), input.vertexFiles(), input.changes(), reader, store);
+  }
+
+  /** The saved graph that {@link #edges} names, if it does. Reads its manifest. */
+  public Optional<SavedGraph> saved() throws IOException {
+    return SavedGraph.at(edges, store);
+  }
+
+  /** Whether an input of the scan is read by {@link SavedGraph#read}. */
+  public static boolean isSaved(int input) {
+    return input == SAVED;
+  }
+
+  /** Whether it has one id a line. */
+  public static boolean listsIds(int input) {
+    return input == VERTICES || input == REMOVED;
+  }
+
+  /** See {@link StoredBlock#precedence}. */
+  public static int precedenceOf(int input) {
+    return input == REMOVED ? StoredBlock.REMOVAL : Math.max(0, input - REMOVED);
+  }
+
+  @Override
+  public List<List<Split>> split(long splitBytes) throws IOException {
+    Optional<SavedGraph> saved = saved();
+    List<List<Split>> inputs = new ArrayList<>();
+    inputs.add(saved.isPresent() ? saved.get().splits(store) : List.of());
+    inputs.add(saved.isPresent() ? List.of() : split(edges, splitBytes));
+    inputs.add(vertices.isPresent() ? split(vertices.get(), splitBytes) : List.of());
+    inputs.add(
+        changes.removed().isPresent()
+            ? splitUnlessEmpty(edges.auxiliary(changes.removed().get()), splitBytes)
+            : List.of());
+    for (String path : changes.paths()) {
+      inputs.add(splitUnlessEmpty(edges.withLocations(List.of(path)), splitBytes));
+    }
+    return inputs;
+  }
+
+  private List<Split> split(FileInput input, long splitBytes) throws IOException {
+    return SavedGraph.refuseAmong(reader.split(input, splitBytes));
+  }
+
+  /** An empty input is a mistake, but a night may well have no changes or no removals. */
+  private List<Split> splitUnlessEmpty(FileInput input, long splitBytes) throws IOException {
+    String location = input.name();
+    Optional<FileStore.Entry> entry =
+        location.startsWith("generated:") ? Optional.empty() : store.describe(location);
+    boolean empty =
+        entry.isPresent()
+            && (entry.get().directory()
+                ? store.list(location).stream().allMatch(GraphFiles::holdsNothing)
+                : entry.get().bytes() == 0);
+    return empty ? List.of() : split(input, splitBytes);
+  }
+
+  private static boolean holdsNothing(FileStore.Entry child) {
+    return !child.directory() && (child.bytes() == 0 || Glob.isHidden(child.name()));
+  }
+}

@@ -1,0 +1,94 @@
+package tessera.graph.saved;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.zip.CRC32C;
+import tessera.api.BadInputException;
+import tessera.api.Codec;
+import tessera.core.spi.FileStore;
+import tessera.formats.edges.IdType;
+
+/**
+ * What a saved graph consists of. Its file holds {@link #MAGIC}, the format's version, this record
+ * in {@link Codec#ofRecord}'s encoding, and the CRC32C of all that. Any change to these records, or
+ * to the encoding of blocks or names, needs a new version.
+ *
+ * @param idType the type of the ids, if they are numbers
+ * @param parts in the order of their ids
+ */
+public record Manifest(long vertices, long edges, IdType idType, List<Part> parts) {
+  static final String FILE = "graph.manifest";
+
+  private static final byte[] MAGIC = "Tessera graph\n".getBytes(US_ASCII);
+  private static final int VERSION = 1;
+  private static final Codec<Manifest> CODEC = Codec.ofRecord(Manifest.class);
+
+  /**
+   * What one partition saved.
+   *
+   * @param file the name of its file of rows, which exists if there are any frames
+   * @param firstId its lowest vertex
+   * @param idBits the bitwise or of its vertices
+   * @param names what it takes to read its names; empty if the vertices have none
+   */
+  public record Part(String file, long firstId, long idBits, List<Frame> frames, byte[] names) {}
+
+  /**
+   * A zstd frame of blocks of rows, and the CRC32C of its stored bytes. A file is a series of them.
+   */
+  public record Frame(int bytes, int checksum) {}
+
+  public boolean hasNames() {
+    return parts.stream().anyMatch(part -> part.names.length > 0);
+  }
+
+  byte[] encode() {
+    byte[] body = CODEC.encode(this);
+    ByteBuffer file = ByteBuffer.allocate(MAGIC.length + body.length + 2 * Integer.BYTES);
+    file.put(MAGIC).putInt(VERSION).put(body);
+    return file.putInt(checksum(file.array(), file.position())).array();
+  }
+
+  /** That of the saved graph in a directory, if there is one. */
+  static Optional<Manifest> read(FileStore files, String directory) throws IOException {
+    String location = directory + "/" + FILE;
+    Optional<FileStore.Entry> entry = files.describe(location);
+    if (entry.isEmpty()) {
+      return Optional.empty();
+    }
+    byte[] bytes = new byte[Math.clamp(entry.get().bytes(), 0, 1 << 28)];
+    try (FileStore.Reader reader = files.open(location)) {
+      reader.read(0, bytes, 0, bytes.length);
+    }
+    int start = MAGIC.length + Integer.BYTES;
+    int end = bytes.length - Integer.BYTES;
+    if (end < start
+        || !Arrays.equals(bytes, 0, MAGIC.length, MAGIC, 0, MAGIC.length)
+        || ByteBuffer.wrap(bytes).getInt(end) != checksum(bytes, end)) {
+      throw damaged(location, "does not match its checksum");
+    }
+    int version = ByteBuffer.wrap(bytes).getInt(MAGIC.length);
+    if (version != VERSION) {
+      throw new BadInputException(
+          "%s: the graph was saved in format %d, and this release reads format %d; import it again"
+              .formatted(directory, version, VERSION));
+    }
+    return Optional.of(CODEC.decode(bytes, start, end - start));
+  }
+
+  static int checksum(byte[] bytes, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, 0, length);
+    return (int) checksum.getValue();
+  }
+
+  static BadInputException damaged(String file, String how) {
+    return new BadInputException(
+        "%s %s, so the saved graph is damaged or incomplete; import it again".formatted(file, how));
+  }
+}

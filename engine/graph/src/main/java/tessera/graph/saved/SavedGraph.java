@@ -1,0 +1,124 @@
+package tessera.graph.saved;
+
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import tessera.api.BadInputException;
+import tessera.api.FileInput;
+import tessera.core.input.Split;
+import tessera.core.spi.FileStore;
+import tessera.formats.compression.Compression;
+import tessera.formats.edges.ReadSummary;
+import tessera.graph.rows.RowBatch;
+import tessera.graph.rows.RowBlocks;
+
+/** A saved graph as an input. Each frame of rows is a split, whose version is its checksum. */
+public record SavedGraph(String directory, Manifest manifest) {
+  /** Reading a byte of a frame costs about as much as reading so many of text. */
+  private static final int COST_PER_BYTE = 4;
+
+  /** The saved graph that the input names, if it names just one directory and that holds one. */
+  public static Optional<SavedGraph> at(FileInput input, FileStore files) throws IOException {
+    String location = input.locations().getFirst();
+    if (input.locations().size() > 1
+        || location.startsWith("generated:")
+        || files.describe(location).filter(FileStore.Entry::directory).isEmpty()) {
+      return Optional.empty();
+    }
+    return Manifest.read(files, location).map(manifest -> new SavedGraph(location, manifest));
+  }
+
+  /** Throws if splits that are to be parsed as records come from a saved graph. */
+  public static List<Split> refuseAmong(List<Split> splits) {
+    for (Split split : splits) {
+      String file = split.location();
+      if (file.endsWith("/" + Manifest.FILE)
+          || (file.endsWith(".bin") && file.matches(".*/(rows|names)-part-\\d+\\.bin"))) {
+        throw new BadInputException(
+            ("%s belongs to a saved graph, which must be the only --input, named by its directory,"
+                    + " and have its %s; give further links with --changes")
+                .formatted(file, Manifest.FILE));
+      }
+    }
+    return splits;
+  }
+
+  /** In the order of their sources. Throws if the graph is not whole. */
+  public List<Split> splits(FileStore files) throws IOException {
+    Map<String, Long> sizes =
+        files.list(directory).stream()
+            .collect(Collectors.toMap(FileStore.Entry::name, FileStore.Entry::bytes));
+    if (!sizes.containsKey("_SUCCESS")) {
+      throw Manifest.damaged(directory + "/_SUCCESS", "is missing");
+    }
+    Map<String, List<FileStore.Block>> blocks = files.blocks(directory);
+    List<Split> splits = new ArrayList<>();
+    for (Manifest.Part part : manifest.parts()) {
+      String file = directory + "/" + part.file();
+      long start = 0;
+      for (Manifest.Frame frame : part.frames()) {
+        List<String> hosts = hostsAt(start, blocks.getOrDefault(file, List.of()));
+        long cost = (long) COST_PER_BYTE * frame.bytes();
+        String version = Integer.toString(frame.checksum());
+        splits.add(new Split(file, start, start + frame.bytes(), cost, version, hosts));
+        start += frame.bytes();
+      }
+      if (sizes.getOrDefault(part.file(), 0L) != start) {
+        throw Manifest.damaged(
+            file, sizes.containsKey(part.file()) ? "has the wrong size" : "is missing");
+      }
+    }
+    return splits;
+  }
+
+  /** What reading the ids in their first form found out about their type. */
+  public ReadSummary summary() {
+    long idBits =
+        manifest.parts().stream().mapToLong(Manifest.Part::idBits).reduce(0, (a, b) -> a | b);
+    return ReadSummary.ofIds(manifest.idType(), idBits, directory);
+  }
+
+  /**
+   * Hands over a split's rows in order.
+   *
+   * @param rows may change each batch
+   */
+  public static void read(Split split, FileStore files, boolean weighted, Consumer<RowBatch> rows)
+      throws IOException {
+    byte[] stored = new byte[Math.toIntExact(split.end() - split.start())];
+    try (FileStore.Reader reader = files.open(split.location())) {
+      reader.read(split.start(), stored, 0, stored.length);
+    } catch (NoSuchFileException _) {
+      throw Manifest.damaged(split.location(), "is missing");
+    }
+    if (Manifest.checksum(stored, stored.length) != Integer.parseInt(split.version())) {
+      throw Manifest.damaged(split.location(), "does not match its checksum");
+    }
+    RowBlocks codec = new RowBlocks();
+    RowBatch batch = new RowBatch(weighted);
+    try (var in =
+        new DataInputStream(Compression.ZSTD.decompress(new ByteArrayInputStream(stored)))) {
+      for (int length = in.readInt(); length > 0; length = in.readInt()) {
+        byte[] block = codec.buffer(length + RowBlocks.PADDING);
+        in.readFully(block, 0, length);
+        codec.decode(block, 0, batch);
+        rows.accept(batch);
+      }
+    }
+  }
+
+  private static List<String> hostsAt(long offset, List<FileStore.Block> blocks) {
+    return blocks.stream()
+        .filter(block -> block.end() > offset)
+        .findFirst()
+        .map(FileStore.Block::hosts)
+        .orElse(List.of());
+  }
+}

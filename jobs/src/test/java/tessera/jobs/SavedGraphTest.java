@@ -1,0 +1,188 @@
+package tessera.jobs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tessera.api.BadInputException;
+import tessera.api.Job;
+import tessera.api.Row;
+import tessera.graph.saved.Import;
+import tessera.jobs.components.Components;
+import tessera.jobs.pagerank.PageRank;
+import tessera.jobs.paths.Paths;
+import tessera.testkit.JobResult;
+import tessera.testkit.JobTester;
+
+/** Saved graphs, changes and removals, against runs from scratch on the equivalent input. */
+class SavedGraphTest {
+  private final JobTester tester = new JobTester().crashRuns(0).workers(3);
+
+  @ParameterizedTest
+  @CsvSource({"1, --iterations=3", "2, --undirected"})
+  void changesAndRemovalsGiveTheResultOfARunFromScratch(int seed, String option) {
+    Random random = new Random(seed);
+    Map<Long, List<Long>> pages = rows(random, 400);
+    tester.file("old", text(pages)).file("listed", "7\n5000\n5001\n");
+    save("graph", "--input=old", "--rows", "--vertices=listed");
+    Stream.of(7L, 5000L, 5001L).forEach(page -> pages.putIfAbsent(page, List.of()));
+    for (String night : List.of("monday", "tuesday")) {
+      Map<Long, List<Long>> changes = rows(random, 200);
+      tester.file(night, text(changes));
+      pages.putAll(changes);
+    }
+    List<Long> removed = new ArrayList<>(random.longs(200, 0, 900).boxed().toList());
+    removed.add(5001L);
+    pages.keySet().removeAll(removed);
+    tester.file("gone", removed.stream().map(page -> page + "\n").collect(Collectors.joining()));
+    tester.file("new", text(pages));
+    String[] changes = {"--rows", "--changes=monday", "--changes=tuesday", "--removed=gone"};
+    save("compacted", with(changes, "--input=graph"));
+
+    Supplier<Job> job = seed == 1 ? PageRank::new : Components::new;
+    List<String> expected = tester.partitions(4).run(job, "--input=new", "--rows", option).lines();
+    assertThat(tester.run(job, "--input=compacted", option).lines()).isEqualTo(expected);
+    assertThat(tester.run(job, with(changes, "--input=old", "--vertices=listed", option)).lines())
+        .isEqualTo(expected);
+    tester.workers(4).partitions(9).crashRuns(3);
+    assertThat(tester.run(job, with(changes, "--input=graph", option)).lines()).isEqualTo(expected);
+  }
+
+  @Test
+  void importWritesTheSameFilesAfterCrashes() {
+    tester.file("old", text(rows(new Random(3), 100))).partitions(1).crashRuns(5);
+    assertThat(tester.run(Import::new, "--input=old", "--rows").fileNames())
+        .containsExactly("_SUCCESS", "graph.manifest", "rows-part-00000.bin");
+  }
+
+  @Test
+  void weightsAndTheTypeOfIdsAreSaved() throws IOException {
+    tester.file("weighted", "1 3 0.5\n1 2 4\n3 2 0.25\n").file("changes", "3 2 1.5\n");
+    save("graph", "--input=weighted");
+    assertThat(tester.run(Paths::new, "--input=graph", "--source=1").lines())
+        .containsExactly("1 0.0", "2 0.75", "3 0.5");
+    assertThat(tester.run(Paths::new, "--input=graph", "--source=1", "--changes=changes").lines())
+        .containsExactly("1 0.0", "2 2.0", "3 0.5");
+
+    tester.file("signed", InputFormatsTest.parquet(Row.Type.INT64, -5, 3));
+    save("signedGraph", "--input=signed", "--columns=0,1");
+    assertThat(tester.run(Components::new, "--input=signedGraph").lines())
+        .containsExactly("-5 -5", "3 -5");
+  }
+
+  @Test
+  void aNightMayHaveNoChangesButNotRemoveEverything() {
+    tester.file("links", "1 2\n").file("none", "").file("day/_SUCCESS", "").file("all", "1\n");
+    assertThat(
+            tester.run(Components::new, "--input=links", "--changes=day", "--removed=none").lines())
+        .containsExactly("1 1", "2 1");
+    assertRefused("holds no links", "--input=links", "--removed=all");
+  }
+
+  @Test
+  void aDamagedOrIncompleteGraphIsRefused() {
+    tester.file("links", text(rows(new Random(4), 100))).partitions(2);
+    JobResult saved = tester.run(Import::new, "--input=links", "--rows");
+    int copies = 0;
+    for (String victim : saved.fileNames()) {
+      List<UnaryOperator<byte[]>> damages =
+          List.of(SavedGraphTest::flipOneBit, bytes -> Arrays.copyOf(bytes, bytes.length - 1));
+      for (int damage = victim.equals("_SUCCESS") ? 2 : 0; damage <= damages.size(); damage++) {
+        String copy = "copy" + copies++;
+        saved.fileNames().stream()
+            .filter(name -> !name.equals(victim))
+            .forEach(name -> tester.file(copy + "/" + name, saved.file(name)));
+        if (damage < damages.size()) {
+          tester.file(copy + "/" + victim, damages.get(damage).apply(saved.file(victim)));
+        }
+        assertRefused("saved graph", "--input=" + copy);
+      }
+    }
+    assertThat(copies).isEqualTo(10);
+  }
+
+  @Test
+  void aSavedGraphIsNotMixedWithOtherInputOrSavedBothWays() {
+    tester.file("links", "1 2\n");
+    save("graph", "--input=links");
+    assertRefused("must be the only --input", "--input=links", "--input=graph");
+    assertRefused("must be the only --input", "--input=links", "--changes=graph");
+    assertThatThrownBy(() -> tester.run(Import::new, "--input=links", "--undirected"))
+        .isInstanceOf(BadInputException.class);
+  }
+
+  /** If this fails, the format has changed: give it a new version, and keep reading this one. */
+  @Test
+  void formatOneStaysReadable() {
+    tester.file("graph/_SUCCESS", "");
+    tester.file(
+        "graph/graph.manifest",
+        Base64.getDecoder()
+            .decode(
+                "VGVzc2VyYSBncmFwaAoAAAABCAYDARNyb3dzLXBhcnQtMDAwMDAuYmluAt4EAZoBvLLb8QUAIV97Fw=="));
+    tester.file(
+        "graph/rows-part-00000.bin",
+        Base64.getDecoder()
+            .decode(
+                "KLUv/QRI6AEAAAAANQMAAAADAAAAAwAAABECAQgjAQEBAgEhAgIqAVMCAAAAAAAAEEAAAAAAAADgPwAAAAAAANA/AAAAAAEAALiBNLY="));
+    assertThat(tester.run(Paths::new, "--input=graph", "--source=1").lines())
+        .containsExactly("1 0.0", "2 0.75", "300 0.5", "9 Infinity");
+  }
+
+  private void save(String directory, String... options) {
+    JobResult saved = tester.partitions(5).run(Import::new, options);
+    saved.fileNames().forEach(name -> tester.file(directory + "/" + name, saved.file(name)));
+  }
+
+  private void assertRefused(String message, String... options) {
+    assertThatThrownBy(() -> tester.run(Components::new, options))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining(message);
+  }
+
+  /** Few enough that many pages are mentioned only once. Some have no links. */
+  private static Map<Long, List<Long>> rows(Random random, int count) {
+    Map<Long, List<Long>> rows = new TreeMap<>();
+    while (rows.size() < count) {
+      rows.put(random.nextLong(900), random.longs(random.nextInt(4), 0, 1500).boxed().toList());
+    }
+    return rows;
+  }
+
+  /** In no order, and with each page's first link on a line of its own. */
+  private static String text(Map<Long, List<Long>> rows) {
+    List<String> lines = new ArrayList<>();
+    rows.forEach(
+        (page, links) -> {
+          lines.add(page + (links.isEmpty() ? "" : " " + links.getFirst()));
+          lines.add(
+              page + links.stream().skip(1).map(to -> " " + to).collect(Collectors.joining()));
+        });
+    Collections.shuffle(lines, new Random(0));
+    return String.join("\n", lines);
+  }
+
+  private static String[] with(String[] options, String... more) {
+    return Stream.concat(Stream.of(options), Stream.of(more)).toArray(String[]::new);
+  }
+
+  private static byte[] flipOneBit(byte[] bytes) {
+    bytes[bytes.length / 2] ^= 4;
+    return bytes;
+  }
+}
