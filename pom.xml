@@ -35,7 +35,6 @@
     <module>verification/simulation</module>
     <module>cli</module>
     <module>verification/interop</module>
-    <module>examples/personalised</module>
     <module>examples/jobs</module>
     <module>bench/jmh</module>
   </modules>

@@ -127,6 +127,40 @@ class PageRankTest {
     }
   }
 
+  @Test
+  void aPageDividesItsRankInProportionToItsWeightsOfAnyMagnitude(JobTester tester) {
+    tester.file("repeated", "1 2\n1 3\n1 3\n1 3\n2 1\n2 4\n3 1\n").crashRuns(0);
+    Map<Long, Double> expected = new HashMap<>();
+    tester
+        .run(PageRank::new, "--input", "repeated")
+        .byKey()
+        .forEach((page, rank) -> expected.put(Long.valueOf(page), Double.valueOf(rank)));
+    for (double unit : new double[] {0.1, 7}) {
+      tester.file(
+          "weighted",
+          "1 2 %s\n1 3 %s\n2 1 5\n2 4 5\n2 3 0\n3 1\n4 1 0\n".formatted(unit, 3 * unit));
+      assertClose(tester.run(PageRank::new, "--input", "weighted", "--weighted"), expected, 1e-12);
+    }
+    tester.file("negative", "1 2 -1\n");
+    assertThatThrownBy(() -> tester.run(PageRank::new, "--input", "negative", "--weighted"))
+        .hasMessageContaining("not negative");
+  }
+
+  @Test
+  void ranksStartOnTheSeedsAndReturnToThem(JobTester tester) {
+    tester.file("links", "1 2\n2 3\n4 1\n5 4\n").file("seeds", "1\n8\n3\n1\n9\n8\n").crashRuns(2);
+    for (String ids : List.of("numbers", "text")) {
+      String options = "--input links --seeds seeds --damping 0.5 --iterations 2 --ids " + ids;
+      JobResult result = tester.run(PageRank::new, options.split(" "));
+      assertThat(result.lines())
+          .containsExactly("1 0.34375", "2 0.1875", "3 0.46875", "4 0.0", "5 0.0");
+      assertThat(result.notes()).anyMatch(note -> note.startsWith("2 of 4 seeds"));
+    }
+    tester.file("absent", "8\n");
+    assertThatThrownBy(() -> tester.run(PageRank::new, "--input", "links", "--seeds", "absent"))
+        .hasMessageContaining("none of its 1 seeds");
+  }
+
   /** With repeats, self-links, pages without links, and ids of all 64 bits. */
   private String skewedLinks(boolean bothWays) {
     Random random = new Random(1);

@@ -9,12 +9,22 @@ import tessera.api.Tables;
  * The {@code id value} results of an earlier graph job, as text or Parquet. They are not held in
  * memory: a kernel reads its share from the files, and sends what it wants to keep as updates. They
  * must not change while the job runs, but may be the output that it will replace.
+ *
+ * @param idsOnly whether the files are a list of ids, without values
  */
-public record VertexValues(int index, String name, String location)
+public record VertexValues(int index, String name, String location, boolean idsOnly)
     implements Input<VertexValues.View> {
   /** Adds earlier results to a job's tables. */
   public static VertexValues declare(Tables tables, String name, String location) {
-    return tables.input(index -> new VertexValues(index, name, location));
+    return tables.input(index -> new VertexValues(index, name, location, false));
+  }
+
+  /**
+   * Adds a list of ids, one a line. The value of each is a whole number that is a hash of the id,
+   * which tells apart text ids that the graph lacks.
+   */
+  public static VertexValues declareIds(Tables tables, String name, String location) {
+    return tables.input(index -> new VertexValues(index, name, location, true));
   }
 
   @Override
@@ -24,7 +34,7 @@ public record VertexValues(int index, String name, String location)
 
   @Override
   public boolean mayBeOutput() {
-    return true;
+    return !idsOnly;
   }
 
   /** One partition's share of the files, which has nothing to do with the ids that it owns. */

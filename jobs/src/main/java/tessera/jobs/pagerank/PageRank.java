@@ -1,5 +1,7 @@
 package tessera.jobs.pagerank;
 
+import java.util.Optional;
+import java.util.function.Predicate;
 import tessera.api.Codec;
 import tessera.api.DoubleAggregate;
 import tessera.api.DoubleTable;
@@ -17,7 +19,8 @@ import tessera.graph.VertexIds;
 
 /**
  * PageRank as LDBC Graphalytics defines it. In each round, every page divides its rank among its
- * links, and the rank of pages without links, the dangling rank, is divided among all pages.
+ * links, and the rank of pages without links, the dangling rank, is divided among all pages, or
+ * among the seeds.
  *
  * <p>Ranks add up to 1, so the dangling rank is what the other pages do not have. Until the last
  * round, pages without links can therefore be left out (Lee, Golub and Zenios, 2003).
@@ -27,52 +30,62 @@ public final class PageRank implements Job {
 
   @Override
   public Program declare(Tables tables, Options options) {
-    Graph links =
-        Graph.declare(tables, "links", GraphInput.from(options, GraphInput.Use.SEND_ALONG));
+    boolean weighted = options.flag("--weighted");
+    GraphInput input = GraphInput.from(options, GraphInput.Use.SEND_ALONG);
+    Graph links = Graph.declare(tables, "links", weighted ? input.withRelativeWeights() : input);
     DoubleTable received =
         tables.doubles("received", links.vertices(), Merge.exactSum(1), Lifetime.ROUND);
     DoubleAggregate passedOn = tables.doubleAggregate("passed-on", Merge.exactSum(1));
     Output output = tables.output();
 
     double damping = options.number("--damping", 0, 1, 0.85);
-    InitialRanks initial = InitialRanks.from(options, tables, links, received);
-    StoppingRule stop = StoppingRule.from(options, tables, links, initial.minIterations());
+    Teleport teleport = Teleport.from(options, tables, links);
+    Optional<EarlierRanks> earlier = EarlierRanks.from(options, tables, links, received);
+    // Earlier ranks are adjusted to fit the graph, so they are not a result without a round.
+    StoppingRule stop = StoppingRule.from(options, tables, links, earlier.isPresent() ? 1 : 0);
 
     Kernel<Round> spread =
         tables.kernel(
             "spread",
             Codec.ofRecord(Round.class),
-            (partition, round) ->
-                partition
-                    .of(links)
-                    .sendAlong(
-                        received,
-                        round.scope,
-                        page -> {
-                          double rank = round.ranks.of(page.get(received));
-                          stop.observe(partition, page, rank);
-                          if (page.outDegree() > 0) {
-                            partition.update(passedOn, rank);
-                          }
-                          return rank / page.outDegree();
-                        }));
+            (partition, round) -> {
+              Predicate<Graph.Vertex> inSet = teleport.pagesOf(partition);
+              partition
+                  .of(links)
+                  .sendAlong(
+                      received,
+                      round.scope,
+                      page -> {
+                        double rank = round.ranks.of(inSet.test(page), page.get(received));
+                        stop.observe(partition, page, rank);
+                        if (page.outDegree() == 0 || (weighted && page.outWeight() == 0)) {
+                          return 0;
+                        }
+                        partition.update(passedOn, rank);
+                        return rank / (weighted ? page.outWeight() : page.outDegree());
+                      });
+            });
     Kernel<Ranks> write =
         tables.kernel(
             "write",
             Ranks.CODEC,
             (partition, ranks) -> {
               Output.Lines lines = partition.of(output);
+              Predicate<Graph.Vertex> inSet = teleport.pagesOf(partition);
               VertexIds ids = partition.of(links).ids();
               partition
                   .of(links)
                   .forEachVertex(
                       page ->
-                          ids.write(lines, page.id()).add(ranks.of(page.get(received))).endLine());
+                          ids.write(lines, page.id())
+                              .add(ranks.of(inSet.test(page), page.get(received)))
+                              .endLine());
             });
 
     return controller -> {
-      long pages = links.vertexCount(controller);
-      Ranks ranks = initial.load(controller);
+      long pages = teleport.load(controller);
+      Ranks ranks =
+          earlier.flatMap(each -> each.load(controller)).orElse(new Ranks(1.0 / pages, 0));
       controller.expectRounds(stop.expectedRounds());
       for (long done = 0; !stop.isMet(controller, done); done++) {
         controller.round(spread, new Round(ranks, stop.scopeAfter(done)));

@@ -89,6 +89,15 @@ public final class TextEdges {
         && sourceEnds[index] == sourceEnds[index - 1];
   }
 
+  /** A hash of an entry's source, of 53 bits so that a double holds it. It is FNV-1a. */
+  public long sourceHash(int index) {
+    long hash = 0xcbf29ce484222325L;
+    for (int at = sourceStarts[index]; at < sourceEnds[index]; at++) {
+      hash = (hash ^ (bytes[at] & 0xff)) * 0x100000001b3L;
+    }
+    return hash >>> 11;
+  }
+
   /** The sink must not change it. */
   public byte[] bytes() {
     return bytes;

@@ -98,18 +98,21 @@ public final class TextIds implements VertexIds {
   }
 
   /** Visits the {@code id value} records of a split, with -1 for an id that the graph lacks. */
-  public void readValues(EdgeReader source, Split split, DoubleTable.Visitor visitor)
+  public void readValues(
+      EdgeReader source, Split split, EdgeReader.Columns columns, DoubleTable.Visitor visitor)
       throws IOException {
     ValueBatch batch = new ValueBatch(visitor);
     source.readText(
         split,
-        EdgeReader.Columns.VALUES,
+        columns,
         records -> {
           run.thread().checkAborted();
           for (int i = 0; i < records.count(); i++) {
             ByteString key =
                 sortKeys.toKey(records.bytes(), records.sourceStarts()[i], records.sourceEnds()[i]);
-            batch.add(key.toArray(), records.weights()[i]);
+            batch.add(
+                key.toArray(),
+                columns == EdgeReader.Columns.IDS ? records.sourceHash(i) : records.weights()[i]);
           }
         });
     batch.flush();
@@ -172,7 +175,7 @@ public final class TextIds implements VertexIds {
     ValueBatch(DoubleTable.Visitor visitor) {
       if (dictionary.isNumbered()) {
         throw new BadInputException(
-            "earlier results cannot be read when the list of vertices gives them names");
+            "seeds and earlier results cannot be read when the list of vertices gives them names");
       }
       this.visitor = visitor;
     }

@@ -17,6 +17,7 @@ import tessera.formats.edges.EdgeReader;
 import tessera.formats.edges.ReadSummary;
 import tessera.graph.VertexValues;
 import tessera.graph.dictionary.TextIds;
+import tessera.graph.ids.Bits;
 import tessera.protocol.Failure;
 import tessera.protocol.Placement;
 
@@ -37,22 +38,25 @@ public final class ValueTable implements KernelInput {
   }
 
   private VertexValues.View view(int partition, TaskThread thread) {
+    EdgeReader.Columns columns =
+        values.idsOnly() ? EdgeReader.Columns.IDS : EdgeReader.Columns.VALUES;
     return (graphIds, visitor) -> {
       for (OwnedSplits.Held<Split> held : splits.of(partition)) {
         Split split = held.split();
         try {
           if (graphIds instanceof TextIds text) {
-            text.readValues(source, split, visitor);
+            text.readValues(source, split, columns, visitor);
             continue;
           }
           ReadSummary found =
               source.read(
                   split,
-                  EdgeReader.Columns.VALUES,
+                  columns,
                   (ids, _, numbers, count) -> {
                     thread.checkAborted();
                     for (int i = 0; i < count; i++) {
-                      visitor.visit(ids[i], numbers[i]);
+                      visitor.visit(
+                          ids[i], values.idsOnly() ? Bits.fold(0, ids[i]) >>> 11 : numbers[i]);
                     }
                   });
           held.verify(found.checksum());
