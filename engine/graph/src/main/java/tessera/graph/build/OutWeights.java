@@ -18,10 +18,19 @@ final class OutWeights {
   private final long[] upperHalves;
   private final long[] lowerHalves;
 
-  OutWeights(double[] largest) {
+  private final boolean relative;
+
+  /** If weights are relative, the caller multiplies each by its source's {@link #factor}. */
+  OutWeights(double[] largest, boolean relative) {
+    this.relative = relative;
     this.largest = largest;
     upperHalves = new long[largest.length];
     lowerHalves = new long[largest.length];
+  }
+
+  /** The power of two that brings the source's largest weight near 1, if weights are relative. */
+  double factor(int slot) {
+    return relative ? Math.scalb(1.0, -Math.getExponent(largest[slot])) : 1;
   }
 
   void add(int slot, double[] weights, int from, int to) {
@@ -44,7 +53,7 @@ final class OutWeights {
 
   /** The power of two that brings the largest weight just under 2^31. */
   private double scale(int slot) {
-    int exponent = Math.max(LEAST_EXPONENT, Math.getExponent(largest[slot]));
+    int exponent = Math.max(LEAST_EXPONENT, Math.getExponent(largest[slot] * factor(slot)));
     return Double.longBitsToDouble((long) (Double.MAX_EXPONENT + HALF_BITS - 1 - exponent) << 52);
   }
 }

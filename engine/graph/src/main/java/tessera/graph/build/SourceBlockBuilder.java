@@ -53,6 +53,7 @@ final class SourceBlockBuilder {
   private final BuildContext context;
   private final BlockSizes sizes;
   private final boolean weighted;
+  private final boolean relativeWeights;
   private final int hubDegree;
   private final TargetBuckets buckets;
   private final TargetBuckets.Writer toBuckets;
@@ -75,6 +76,7 @@ final class SourceBlockBuilder {
 
   private final int[] popularNumbers;
   private final int[] handles;
+  private double[] scaledWeights = new double[0];
 
   // The distinct internal targets, with the sources first.
   private long[] rowIds = new long[0];
@@ -88,6 +90,7 @@ final class SourceBlockBuilder {
     context = group.context;
     sizes = context.sizes();
     weighted = context.weighs();
+    relativeWeights = context.input().relativeWeights();
     toBuckets = buckets.new Writer(threads);
     sorter = new RowSorter(weighted);
     long edges = group.partitions.stream().mapToLong(each -> each.sources().edges).max().orElse(0);
@@ -112,9 +115,6 @@ final class SourceBlockBuilder {
     for (RowCursor cursor = rows.open(thread); cursor.next(); ) {
       thread.checkAborted();
       RowBatch batch = cursor.batch();
-      if (partition.adjacency() != null) {
-        partition.adjacency().append(batch.targets, batch.weights, batch.edges());
-      }
       for (int row = block.add(batch, 0); row < batch.rows; row = block.add(batch, row)) {
         block.finish();
         block = new Block(partition, sinks);
@@ -126,6 +126,14 @@ final class SourceBlockBuilder {
   /** Writes the external edges that are still held. */
   void flush() {
     toBuckets.flush();
+  }
+
+  private double[] scale(double[] weights, int from, int to, double factor) {
+    scaledWeights = scaledWeights.length < to ? new double[weights.length] : scaledWeights;
+    for (int edge = from; edge < to; edge++) {
+      scaledWeights[edge] = weights[edge] * factor;
+    }
+    return scaledWeights;
   }
 
   /** The source block that is being built. */
@@ -149,7 +157,7 @@ final class SourceBlockBuilder {
       degrees = sources.degrees().read(new int[0]);
       mirrorDegree = context.sendsAlong() && !weighted ? sizes.mirrorDegree() : Integer.MAX_VALUE;
       var largest = sources.largestWeights();
-      outWeights = largest == null ? null : new OutWeights(largest.read(new double[0]));
+      outWeights = largest == null ? null : new OutWeights(largest.read(new double[0]), relativeWeights);
       int tile = group.tiles.getAndIncrement();
       int firstHandle = TargetBuckets.handle(sizes.hubBlocks() + tile, 0);
       char[] hubSlots = new char[degrees.length];
@@ -209,13 +217,18 @@ final class SourceBlockBuilder {
     }
 
     private void addEdges(RowBatch batch, int first, int end) {
+      double[] weights = batch.weights;
       if (outWeights != null) {
-        outWeights.add(slot, batch.weights, first, end);
+        weights = relativeWeights ? scale(weights, first, end, outWeights.factor(slot)) : weights;
+        outWeights.add(slot, weights, first, end);
+      }
+      if (partition.adjacency() != null) {
+        partition.adjacency().append(batch.targets, weights, first, end);
       }
       Edges leaving = mirror == null ? external : mirror.edges;
       for (int from = first, to; from < end; from = to) {
         to = from + Math.min(end - from, Math.min(uncounted.room(), leaving.room()));
-        separate(batch, from, to, leaving);
+        separate(batch.targets, weights, from, to, leaving);
         if (uncounted.room() == 0) {
           countInternal();
         }
@@ -228,20 +241,20 @@ final class SourceBlockBuilder {
     }
 
     /** Has no branch: each edge is written to both collections, and counted in one. */
-    private void separate(RowBatch batch, int from, int to, Edges leaving) {
+    private void separate(long[] ids, double[] weights, int from, int to, Edges leaving) {
       long least = partition.least();
       long span = partition.most() - least;
       int inside = uncounted.count;
       int outside = leaving.count;
       for (int edge = from; edge < to; edge++) {
-        long target = batch.targets[edge];
+        long target = ids[edge];
         uncounted.targets[inside] = target;
         uncounted.slots[inside] = (char) slot;
         leaving.targets[outside] = target;
         leaving.slots[outside] = (char) slot;
         if (weighted) {
-          uncounted.weights[inside] = batch.weights[edge];
-          leaving.weights[outside] = batch.weights[edge];
+          uncounted.weights[inside] = weights[edge];
+          leaving.weights[outside] = weights[edge];
         }
         int leaves = Bits.isBelow(span, target - least);
         inside += 1 - leaves;

@@ -48,8 +48,8 @@ public final class CsrEdges {
   }
 
   /** Adds the next edges in the order of their sources. */
-  public void append(long[] targets, double[] weights, int count) {
-    for (int edge = 0; edge < count; edge++) {
+  public void append(long[] targets, double[] weights, int from, int to) {
+    for (int edge = from; edge < to; edge++) {
       if (wideIds) {
         Bits.split(targets[edge], unwritten, unwrittenLength);
       } else {

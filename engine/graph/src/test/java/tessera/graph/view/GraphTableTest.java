@@ -1,5 +1,6 @@
 package tessera.graph.view;
 
+import tessera.graph.layout.EdgePartition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -178,6 +179,25 @@ class GraphTableTest {
     table().load(steps, Optional.of(loaded));
     assertThat(workers.getFirst().local().residentBytes()).isZero();
     new Probe(source, input).check(steps);
+  }
+
+  @Test
+  void relativeWeightsOfAnyMagnitudeAreScaledNearOne() throws IOException {
+    input = new GraphInput("links", Optional.empty(), false, true, Use.BOTH).withRelativeWeights();
+    double[] units = {Double.MIN_VALUE, 0x1p-300, 0x1p1022};
+    for (int id = 0; id < units.length; id++) {
+      source.edges.add(new Edge(id, 0, units[id]));
+      source.edges.add(new Edge(id, 1, 3 * units[id]));
+    }
+    List<GraphTable> workers = workers(1);
+    table().load(new FakeSteps(workers, evenly(1, 1), random), Optional.empty());
+    EdgePartition partition = workers.getFirst().local().partition(0);
+    for (int vertex = 0; vertex < units.length; vertex++) {
+      double sum = partition.vertices().outWeight(vertex);
+      assertThat(sum).isBetween(0x1p-51, 2.0);
+      partition.forEachEdge(
+          vertex, (target, weight) -> assertThat(weight / sum).isEqualTo(target == 0 ? 0.25 : 0.75));
+    }
   }
 
   @Test
