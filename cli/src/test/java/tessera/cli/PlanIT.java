@@ -95,18 +95,6 @@ class PlanIT {
   }
 
   @Test
-  void relaysAreCountedOnceWorkersFormAGrid() throws Exception {
-    assertThat((double) plannedTableBytes(129) / plannedTableBytes(128)).isBetween(1.05, 2.0);
-  }
-
-  private static long plannedTableBytes(int workers) throws Exception {
-    String input = "generated:rmat?links=1B&seed=3";
-    Command plan =
-        Command.start(work, "plan", "pagerank", "--input", input, "--workers", workers, "--json");
-    return Results.json(plan.succeeds().out()).get("table_bytes").asLong();
-  }
-
-  @Test
   void vectorsAreCountedAndWhatCannotBePlannedIsRefused() {
     Command.start(
             work,

@@ -20,8 +20,6 @@ import tessera.core.input.LocalFile;
 import tessera.core.table.primitive.Fold;
 import tessera.graph.exchange.BitPacking;
 import tessera.graph.exchange.DeferredTotals;
-import tessera.graph.exchange.PackedValues;
-import tessera.graph.exchange.ValueHeader;
 import tessera.graph.layout.BlockSizes;
 import tessera.graph.layout.EdgeFold;
 import tessera.graph.layout.KeyBlock;
@@ -78,9 +76,7 @@ public class ArrivingTotals {
   @Benchmark
   public void mergedBlockByBlock() {
     for (int route = 0; route < routes.size(); route++) {
-      ValueHeader header = new ValueHeader(0, route, values.length, ValueHeader.Coding.PLAIN, 0);
-      PackedValues packed = new PackedValues(header, null, message, 0);
-      deferred.get(partitionOf(route)).add(routes.get(route), packed, length);
+      deferred.get(partitionOf(route)).add(routes.get(route), message, 0, length);
     }
     for (int partition = 0; partition < PARTITIONS; partition++) {
       deferred.get(partition).mergeInto(tables[partition], BlockSizes.DEFAULT.blockVertices(), sum);

@@ -25,7 +25,6 @@ import tessera.core.input.LocalFiles;
 import tessera.core.table.primitive.Fold;
 import tessera.formats.Storage;
 import tessera.graph.exchange.BitPacking;
-import tessera.graph.exchange.PredictiveCoding;
 import tessera.graph.ids.IdCounts;
 import tessera.graph.layout.EdgeFold;
 import tessera.graph.layout.EdgePartition.InternalRows;
@@ -71,8 +70,6 @@ public class EdgeRounds {
   private final long[] bins = new long[BINNED_EDGES];
   private final long[] blockTotals = new long[SLOTS];
   private final byte[] message = new byte[BitPacking.maxBytes(KeyBlock.MAX_KEYS)];
-  private final char[] sentHistory = new char[KeyBlock.MAX_KEYS];
-  private final char[] receivedHistory = new char[KeyBlock.MAX_KEYS];
 
   @Setup
   public void build() throws IOException {
@@ -148,16 +145,6 @@ public class EdgeRounds {
   public void bitPacking() {
     BitPacking.pack(values, 0, KeyBlock.MAX_KEYS, message, 0);
     BitPacking.unpack(message, 0, blockTotals, KeyBlock.MAX_KEYS);
-  }
-
-  /** The same as differences from a history, for totals that have converged. */
-  @Benchmark
-  @OperationsPerInvocation(KeyBlock.MAX_KEYS)
-  public void predictiveCoding() {
-    PredictiveCoding.pack(values, 0, sentHistory, message, 0);
-    PredictiveCoding.remember(values, 0, KeyBlock.MAX_KEYS, sentHistory, 0);
-    PredictiveCoding.unpack(message, 0, receivedHistory, 0, blockTotals, KeyBlock.MAX_KEYS);
-    PredictiveCoding.remember(blockTotals, 0, KeyBlock.MAX_KEYS, receivedHistory, 0);
   }
 
   /** Targets further than the largest site are brought near, so that all edges are internal. */

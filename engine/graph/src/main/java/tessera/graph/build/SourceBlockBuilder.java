@@ -157,7 +157,8 @@ final class SourceBlockBuilder {
       degrees = sources.degrees().read(new int[0]);
       mirrorDegree = context.sendsAlong() && !weighted ? sizes.mirrorDegree() : Integer.MAX_VALUE;
       var largest = sources.largestWeights();
-      outWeights = largest == null ? null : new OutWeights(largest.read(new double[0]), relativeWeights);
+      outWeights =
+          largest == null ? null : new OutWeights(largest.read(new double[0]), relativeWeights);
       int tile = group.tiles.getAndIncrement();
       int firstHandle = TargetBuckets.handle(sizes.hubBlocks() + tile, 0);
       char[] hubSlots = new char[degrees.length];

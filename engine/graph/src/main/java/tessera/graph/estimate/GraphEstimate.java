@@ -79,12 +79,7 @@ public record GraphEstimate(GraphInput input, GraphSample sample) implements Inp
     double entries = Math.min(binned(workers), Math.max(2 * sources(), 4e6 * workers));
     // Besides the hubs' values, a thread has a block of values and one of totals.
     double values = sources() + workers * (BlockSizes.DEFAULT.hubBlocks() + 2) * blocks;
-    return values * Long.BYTES + entries * MemoryBudget.BIN_ENTRY_BYTES + historyBytes(workers);
-  }
-
-  /** Sender and receiver each remember the last total for a key that crosses the network. */
-  private double historyBytes(int workers) {
-    return 2 * Character.BYTES * keys(workers, workers) * (workers - 1) / workers;
+    return values * Long.BYTES + entries * MemoryBudget.BIN_ENTRY_BYTES;
   }
 
   private double external(int workers) {

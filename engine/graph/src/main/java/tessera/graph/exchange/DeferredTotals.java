@@ -23,15 +23,18 @@ public final class DeferredTotals {
   /** What is left of one message, whose values are for ascending vertices. */
   private static final class Message {
     final LocalFile.Block<int[]> route;
-    final PackedValues values;
+    final byte[] chunk;
+    int position;
+    int nextKey;
     int[] vertices = NO_BUFFER;
 
     /** Kept here, so that passing over a message reads nothing else. */
     int nextVertex;
 
-    Message(LocalFile.Block<int[]> route, PackedValues values) {
+    Message(LocalFile.Block<int[]> route, byte[] chunk, int position) {
       this.route = route;
-      this.values = values;
+      this.chunk = chunk;
+      this.position = position;
     }
 
     void readVertices() {
@@ -41,14 +44,15 @@ public final class DeferredTotals {
 
     /** Merges the next values for vertices below this one, in whole groups of eight. */
     void mergeBelow(int endVertex, long[] scratch, long[] totals, EdgeFold combiner) {
-      int first = values.nextKey();
+      int first = nextKey;
       int end = first;
-      while (end < values.endKey() && vertices[end] < endVertex) {
+      while (end < route.length() && vertices[end] < endVertex) {
         end += 8;
       }
-      nextVertex = end < values.endKey() ? vertices[end] : Integer.MAX_VALUE;
-      int count = Math.min(end, values.endKey()) - first;
-      values.unpack(scratch, count);
+      nextVertex = end < route.length() ? vertices[end] : Integer.MAX_VALUE;
+      int count = Math.min(end, route.length()) - first;
+      position = BitPacking.unpack(chunk, position, scratch, count);
+      nextKey += count;
       combiner.mergeAll(scratch, 0, count, vertices, first, totals);
     }
   }
@@ -64,19 +68,21 @@ public final class DeferredTotals {
   private int bytesInLastChunk;
   private volatile long bytes;
 
-  /** Keeps a copy of a message's values, which take so many bytes. Returns how many are held. */
-  public synchronized int add(LocalFile.Block<int[]> vertices, PackedValues values, int length) {
+  /** Keeps a copy of a message's packed values. Returns how many are held. */
+  public synchronized int add(
+      LocalFile.Block<int[]> vertices, byte[] packed, int start, int length) {
     while (chunksUsed == 0 || chunks.get(chunksUsed - 1).length - bytesInLastChunk < length) {
       if (chunksUsed == chunks.size()) {
         chunks.add(new byte[Math.max(length, (int) Math.min(bytes, MAX_CHUNK_BYTES))]);
-        countBytes();
+        bytes += chunks.getLast().length;
       }
       chunksUsed++;
       bytesInLastChunk = 0;
     }
-    values.moveTo(chunks.get(chunksUsed - 1), bytesInLastChunk, length);
+    byte[] chunk = chunks.get(chunksUsed - 1);
+    System.arraycopy(packed, start, chunk, bytesInLastChunk, length);
+    messages.add(new Message(vertices, chunk, bytesInLastChunk));
     bytesInLastChunk += length;
-    messages.add(new Message(vertices, values));
     held += vertices.length();
     return held;
   }
@@ -95,10 +101,7 @@ public final class DeferredTotals {
     }
     messages.clear();
     held = 0;
-    // Messages shrink as the values converge.
-    chunks.subList(Math.min(chunksUsed + 1, chunks.size()), chunks.size()).clear();
     chunksUsed = 0;
-    countBytes();
   }
 
   synchronized boolean isEmpty() {
@@ -116,10 +119,6 @@ public final class DeferredTotals {
         message.mergeBelow(endVertex, scratch, totals, combiner);
       }
     }
-  }
-
-  private void countBytes() {
-    bytes = chunks.stream().mapToLong(chunk -> chunk.length).sum();
   }
 
   /** Reading in order brings values into the cache far faster than scattered reads would. */

@@ -4,14 +4,11 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 import tessera.core.table.NumberTable;
 import tessera.core.table.dense.DensePartition;
-import tessera.graph.ids.Bits;
 import tessera.graph.layout.BlockSizes;
 import tessera.graph.layout.EdgeFold;
 import tessera.graph.layout.EdgePartition;
@@ -42,12 +39,6 @@ public final class Inbound {
   /** By partition. */
   private final Map<Integer, DeferredTotals> deferred = new ConcurrentSkipListMap<>();
 
-  /** By a hash of the route and the scatter. See {@link PredictiveCoding}. */
-  private final Map<Long, char[]> histories = new ConcurrentHashMap<>();
-
-  /** Counted as they are made: there are thousands, and {@link #bytes} is called often. */
-  private final AtomicLong historyBytes = new AtomicLong();
-
   /** Those that no thread is using. */
   private final Queue<Buffers> spare = new ArrayDeque<>();
 
@@ -58,29 +49,31 @@ public final class Inbound {
     combiner = new EdgeFold(table.fold(), false);
   }
 
-  /** Takes a message from just after its prefix. Callable from several threads at once. */
+  /**
+   * Takes a message of an {@link Outbound} from just after its prefix. Callable from several
+   * threads at once.
+   */
   public void receive(ByteBuffer message) {
-    ValueHeader header = ValueHeader.read(message);
-    EdgePartition partition = graph.partition(header.partition());
-    List<RoutingTable.Entry> entries = partition.routing().entriesOf(header.route());
+    EdgePartition partition = graph.partition(message.getInt());
+    List<RoutingTable.Entry> entries = partition.routing().entriesOf(message.getLong());
+    int count = Objects.checkIndex(message.getChar(), KeyBlock.MAX_KEYS + 1);
     int start = message.arrayOffset() + message.position();
-    PackedValues packed = new PackedValues(header, historyOf(header), message.array(), start);
     int vertices = partition.vertices().count();
-    if (header.count() > 1
+    if (count > 1
         && entries.getFirst().sparse()
         && vertices > CACHED_BLOCKS * sizes.blockVertices()) {
       int held =
           deferred
-              .computeIfAbsent(header.partition(), _ -> new DeferredTotals())
-              .add(entries.getFirst().vertices(), packed, message.remaining());
+              .computeIfAbsent(partition.partition(), _ -> new DeferredTotals())
+              .add(entries.getFirst().vertices(), message.array(), start, message.remaining());
       if (held > vertices / VERTICES_PER_DEFERRED_TOTAL) {
-        finish(header.partition());
+        finish(partition.partition());
       }
       return;
     }
     Buffers buffers = borrow();
-    packed.unpack(buffers.values, header.count());
-    merge(header.partition(), entries, buffers.values, 0, header.count(), buffers.read);
+    BitPacking.unpack(message.array(), start, buffers.values, count);
+    merge(partition.partition(), entries, buffers.values, 0, count, buffers.read);
     giveBack(buffers);
   }
 
@@ -98,7 +91,7 @@ public final class Inbound {
 
   /** Callable from any thread. */
   public long bytes() {
-    return deferred.values().stream().mapToLong(DeferredTotals::bytes).sum() + historyBytes.get();
+    return deferred.values().stream().mapToLong(DeferredTotals::bytes).sum();
   }
 
   /** Merges the values of a route from this worker, which begin at this position. */
@@ -137,18 +130,6 @@ public final class Inbound {
         }
       }
     }
-  }
-
-  private char @Nullable [] historyOf(ValueHeader header) {
-    if (header.coding() == ValueHeader.Coding.PLAIN) {
-      return null;
-    }
-    return histories.computeIfAbsent(
-        Bits.fold(Bits.fold(0, header.route()), header.scatter()),
-        _ -> {
-          historyBytes.addAndGet((long) Character.BYTES * header.count());
-          return new char[header.count()];
-        });
   }
 
   private synchronized Buffers borrow() {

@@ -2,7 +2,6 @@ package tessera.graph.exchange;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,15 +13,12 @@ import tessera.graph.layout.BlockSizes;
 import tessera.graph.layout.EdgePartition;
 import tessera.graph.layout.LocalGraph;
 import tessera.graph.layout.MemoryBudget;
-import tessera.protocol.Placement;
 
 /**
- * The memory of a round that would otherwise grow with the graph: bins, the sources' values, and
- * histories. All scatters on a worker share it for one epoch, within its {@link MemoryBudget}.
+ * The memory of a round that would otherwise grow with the graph: the bins and the sources' values.
+ * All scatters on a worker share it for one epoch, within its {@link MemoryBudget}.
  */
 public final class RoundMemory {
-  /** So much of a worker's heap may hold the histories of what it sends, and as much again. */
-  private static final double HISTORY_HEAP = 1.0 / 20;
 
   /** The values of one partition's sources, from its kernel until they have been sent. */
   final class KeptValues {
@@ -71,26 +67,19 @@ public final class RoundMemory {
   private final Map<Integer, Queue<long[]>> spareArrays = new TreeMap<>();
   private long roomForValues;
 
-  /** By worker. An even share for each bounds what a receiver holds as well. */
-  private final long[] roomForHistories;
-
   // Only one scatter sends at a time.
   private long[] bins = new long[0];
   private char[] slots = new char[0];
 
   private volatile long bytes;
 
-  public RoundMemory(LocalGraph graph, Placement placement, BlockSizes sizes) {
+  public RoundMemory(LocalGraph graph, BlockSizes sizes) {
     this.graph = graph;
     this.sizes = sizes;
     MemoryBudget budget = graph.budget();
     long entries = budget.binBytes() / MemoryBudget.BIN_ENTRY_BYTES;
     passEntries = Math.clamp(entries, sizes.leastBinEntries(), 1 << 30);
     roomForValues = budget.valueBytes(graph.residentBytes());
-    long leastHeap =
-        placement.machines().stream().mapToLong(Placement.Machine::heapBytes).min().orElseThrow();
-    roomForHistories = new long[placement.workers()];
-    Arrays.fill(roomForHistories, (long) (HISTORY_HEAP * leastHeap / placement.workers()));
   }
 
   /** Callable from any thread. */
@@ -121,17 +110,6 @@ public final class RoundMemory {
   /** The slot of each bin entry's source. */
   char[] slots() {
     return slots;
-  }
-
-  /** A history for so many values that go to a worker, or an empty one if there is no room. */
-  synchronized char[] newHistory(int worker, int values) {
-    long wanted = (long) Character.BYTES * values;
-    if (wanted > roomForHistories[worker]) {
-      return ValueHeader.NO_HISTORY;
-    }
-    roomForHistories[worker] -= wanted;
-    bytes += wanted;
-    return new char[values];
   }
 
   private synchronized long @Nullable [] takeArray(EdgePartition partition) {

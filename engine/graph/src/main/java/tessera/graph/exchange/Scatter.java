@@ -57,6 +57,7 @@ public final class Scatter {
   /** What one thread works in. The lengths of the arrays are powers of two. */
   private record Workspace(long[] values, long[] totals, ReadBuffers buffers) {}
 
+  private final long identity;
   private final ExternalEdges edges;
   private final boolean reachesSinks;
   private final int blockVertices;
@@ -78,17 +79,17 @@ public final class Scatter {
       BlockSizes sizes,
       EdgeFold combiner,
       Outbound outbound,
-      RoundMemory memory,
-      int threads) {
+      RoundMemory memory) {
     this.combiner = combiner;
     this.outbound = outbound;
     this.memory = memory;
+    identity = group.identity();
     edges = group.external();
     reachesSinks = scope == Graph.Scope.ALL_VERTICES;
     blockVertices = sizes.blockVertices();
-    passes = planPasses(group.identity());
+    passes = planPasses();
     int mostKeys = edges.targetBlocks().stream().mapToInt(TargetBlock::keyCount).max().orElse(0);
-    byThread = new Workspace[threads];
+    byThread = new Workspace[outbound.placement().machines().get(outbound.worker()).threads()];
     Arrays.setAll(
         byThread,
         _ ->
@@ -215,7 +216,7 @@ public final class Scatter {
     }
     int from = 0;
     for (Route route : bin.block.routes()) {
-      outbound.send(route, totals, from, thread);
+      outbound.send(identity, route, totals, from, thread);
       from += route.values();
     }
   }
@@ -229,7 +230,7 @@ public final class Scatter {
   private void sendSingle(List<Route> routes, long[] values, int index, TaskThread thread) {
     for (Route route : routes) {
       if (reachesSinks || !route.toSinks()) {
-        outbound.send(route, values, index, thread);
+        outbound.send(identity, route, values, index, thread);
       }
     }
   }
@@ -270,11 +271,11 @@ public final class Scatter {
    * keys, and otherwise on each worker, so that a round keeps all connections evenly busy and
    * threads seldom merge into one partition at once.
    */
-  private List<List<Bin>> planPasses(long seed) {
+  private List<List<Bin>> planPasses() {
     List<TargetBlock> blocks =
         IntStream.range(0, edges.targetBlocks().size())
             .boxed()
-            .sorted(Comparator.comparingLong(block -> block * Bits.GOLDEN + seed))
+            .sorted(Comparator.comparingLong(block -> block * Bits.GOLDEN + identity))
             .map(edges.targetBlocks()::get)
             .filter(block -> reachesSinks || !block.toSinks())
             .toList();

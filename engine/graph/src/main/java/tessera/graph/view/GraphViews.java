@@ -79,7 +79,7 @@ final class GraphViews implements KernelInput.Views, PreparedExchange {
     this.tables = tables;
     this.placement = placement;
     this.worker = worker;
-    memory = new RoundMemory(local, placement, sizes);
+    memory = new RoundMemory(local, sizes);
   }
 
   @Override
@@ -112,8 +112,6 @@ final class GraphViews implements KernelInput.Views, PreparedExchange {
         _ -> {
           int index = table.index();
           Fold fold = numbers(index).fold();
-          var destination =
-              new Outbound.Destination(placement, worker, prefix(index), inbound(index));
           Scatter scatter =
               new Scatter(
                   group,
@@ -121,9 +119,8 @@ final class GraphViews implements KernelInput.Views, PreparedExchange {
                   sizes,
                   new EdgeFold(
                       fold, partition.vertices().hasWeights() && table instanceof DoubleTable),
-                  new Outbound(group.identity(), scatters.size(), fold, destination, memory),
-                  memory,
-                  placement.machines().get(worker).threads());
+                  new Outbound(placement, worker, prefix(index), inbound(index)),
+                  memory);
           bytesInScatters.addAndGet(scatter.bytes());
           return scatter;
         });

@@ -1,6 +1,5 @@
 package tessera.graph.view;
 
-import tessera.graph.layout.EdgePartition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,6 +29,7 @@ import tessera.graph.GraphInput;
 import tessera.graph.GraphInput.Use;
 import tessera.graph.ids.Bits;
 import tessera.graph.layout.BlockSizes;
+import tessera.graph.layout.EdgePartition;
 import tessera.graph.layout.PartitionGroup;
 import tessera.graph.layout.TargetBlock;
 import tessera.graph.load.FileRows;
@@ -196,7 +196,8 @@ class GraphTableTest {
       double sum = partition.vertices().outWeight(vertex);
       assertThat(sum).isBetween(0x1p-51, 2.0);
       partition.forEachEdge(
-          vertex, (target, weight) -> assertThat(weight / sum).isEqualTo(target == 0 ? 0.25 : 0.75));
+          vertex,
+          (target, weight) -> assertThat(weight / sum).isEqualTo(target == 0 ? 0.25 : 0.75));
     }
   }
 

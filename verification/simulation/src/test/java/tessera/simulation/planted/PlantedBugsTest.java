@@ -49,10 +49,10 @@ class PlantedBugsTest {
               "",
               "MergedExactlyOnce"),
           new PlantedBug(
-              "a receiver that leaves plain totals out of its history",
-              "graph/exchange/PackedValues",
-              "PredictiveCoding.remember(values, 0, count, history, nextKey);",
-              "",
+              "a receiver that takes a route's first total for all of them",
+              "graph/exchange/Inbound",
+              "if (count > 1) {",
+              "if (count < 0) {",
               "CrashesLeaveResultsIdentical"),
           new PlantedBug(
               "an input channel that expects the steps that took another grid",
