@@ -78,6 +78,9 @@ final class ChunkWriter {
     int[] ranks = new int[sorted.length];
     KeyRun run = new KeyRun(file, BLOCK_BYTES);
     for (int rank = 0; rank < sorted.length; rank++) {
+      if (rank % NameInterner.GROUP == 0) {
+        names.prefetch(sorted, rank, sorted.length);
+      }
       byte[] page = names.page(sorted[rank]);
       int start = NameInterner.start(sorted[rank]);
       ranks[NameInterner.index(page, start)] = rank;

@@ -13,7 +13,7 @@ import tessera.protocol.encoding.Bytes;
  */
 final class NameInterner {
   /** So many names are looked up together, so that their cache misses overlap. */
-  private static final int GROUP = 64;
+  static final int GROUP = 64;
 
   private static final int HEADER_BYTES = 6;
   private static final int ALIGNMENT_BITS = 2;
@@ -33,6 +33,7 @@ final class NameInterner {
   private final long firstSeed;
   private final long secondSeed;
   private final int[] hashes = new int[GROUP];
+  private final int[] matches = new int[GROUP];
   private long[] slots = new long[1 << FIRST_SLOT_BITS];
   private int slotShift = Long.SIZE - FIRST_SLOT_BITS;
   private byte[][] pages = {new byte[PAGE_BYTES]};
@@ -75,7 +76,7 @@ final class NameInterner {
             ByteString.hash(bytes, starts[first + i], ends[first + i], firstSeed, secondSeed);
         hashes[i] = (int) (hash >>> 32);
       }
-      prefetch(names);
+      prefetchMatches(names);
       for (int i = 0; i < names; i++) {
         indexes[first + i] = add(bytes, starts[first + i], ends[first + i], hashes[i]);
       }
@@ -124,20 +125,27 @@ final class NameInterner {
     return Bytes.getInt(page, start - HEADER_BYTES);
   }
 
-  /** Java has no prefetch instruction, but independent loads have the same effect. */
-  private void prefetch(int names) {
+  /**
+   * Brings up to {@link #GROUP} names into the cache. Java has no prefetch instruction, but
+   * independent loads have the same effect.
+   */
+  void prefetch(int[] wanted, int from, int limit) {
     long sum = 0;
-    for (int i = 0; i < names; i++) {
-      sum += slots[(int) ((long) hashes[i] << 32 >>> slotShift)];
-    }
-    for (int i = 0; i < names; i++) {
-      long slot = slots[(int) ((long) hashes[i] << 32 >>> slotShift)];
-      int address = (int) (slot >>> 32) == hashes[i] ? (int) slot : 0;
-      byte[] page = page(address);
-      int start = start(address);
-      sum += page[start - HEADER_BYTES] + page[Math.min(start + 58, page.length - 1)];
+    for (int i = from, to = Math.min(limit, from + GROUP); i < to; i++) {
+      byte[] page = page(wanted[i]);
+      int start = start(wanted[i]);
+      sum += page[start - HEADER_BYTES] + page[Math.min(start + 58, PAGE_BYTES - 1)];
     }
     touched = sum;
+  }
+
+  private void prefetchMatches(int names) {
+    for (int i = 0; i < names; i++) {
+      long slot = slots[(int) ((long) hashes[i] << 32 >>> slotShift)];
+      // Without a branch: the address if the hashes are equal, and otherwise 0.
+      matches[i] = (int) slot & (int) ((slot >>> 32 ^ Integer.toUnsignedLong(hashes[i])) - 1 >> 63);
+    }
+    prefetch(matches, 0, names);
   }
 
   private int add(byte[] bytes, int start, int end, int hash) {

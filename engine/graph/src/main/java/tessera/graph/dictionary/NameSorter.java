@@ -1,7 +1,8 @@
 package tessera.graph.dictionary;
 
+import java.util.ArrayDeque;
 import java.util.Arrays;
-import tessera.core.table.primitive.LongList;
+import java.util.Deque;
 
 /**
  * Sorts the names of a table by their unsigned bytes, with a most-significant-digit string sort. A
@@ -12,6 +13,10 @@ final class NameSorter {
   /** For how many of a digit's bytes the name has: a name sorts before its extensions. */
   private static final int LENGTH_BITS = 3;
 
+  /** Names that agree in their first {@code known} bytes. */
+  private record Group(int from, int to, int known) {}
+
+  private final Deque<Group> unsorted = new ArrayDeque<>();
   private final NameInterner table;
   private final int[] addresses;
   private final int[] scratch;
@@ -28,24 +33,21 @@ final class NameSorter {
   /** The addresses of the table's names, in sorted order. */
   static int[] sort(NameInterner table) {
     NameSorter sorter = new NameSorter(table);
-    // Level by level, not by recursion: names of 16 KiB would be thousands of calls deep.
-    LongList groups = new LongList();
+    // Depth first, so that a group's names are still in the cache. Not by recursion: names of 16
+    // KiB
+    // would be thousands of calls deep.
     if (table.size() > 1) {
-      addGroup(groups, 0, table.size(), 0);
+      sorter.unsorted.push(new Group(0, table.size(), 0));
     }
-    while (groups.size() > 0) {
-      LongList ties = new LongList();
-      for (int i = 0; i < groups.size(); i += 2) {
-        long range = groups.get(i);
-        sorter.sortGroup((int) (range >>> 32), (int) range, (int) groups.get(i + 1), ties);
-      }
-      groups = ties;
+    while (!sorter.unsorted.isEmpty()) {
+      Group group = sorter.unsorted.pop();
+      sorter.sortGroup(group.from, group.to, group.known);
     }
     return sorter.addresses;
   }
 
-  /** Sorts names that agree in their first {@code known} bytes by one more digit. */
-  private void sortGroup(int from, int to, int known, LongList ties) {
+  /** Sorts a group by one more digit. */
+  private void sortGroup(int from, int to, int known) {
     int depth = commonPrefix(from, to, known);
     int positionBits = Integer.SIZE - Integer.numberOfLeadingZeros(to - from - 1);
     int digitBytes = (Long.SIZE - LENGTH_BITS - positionBits) / Byte.SIZE;
@@ -63,7 +65,7 @@ final class NameSorter {
       addresses[i] = scratch[from + (int) (digits[i] & (1L << positionBits) - 1)];
       if (i + 1 == to || (digits[i] ^ digits[i + 1]) >>> positionBits != 0) {
         if (i > tieStart) {
-          addGroup(ties, tieStart, i + 1, depth + digitBytes);
+          unsorted.push(new Group(tieStart, i + 1, depth + digitBytes));
         }
         tieStart = i + 1;
       }
@@ -75,6 +77,9 @@ final class NameSorter {
     int firstStart = NameInterner.start(addresses[from]);
     int common = NameInterner.length(first, firstStart);
     for (int i = from + 1; i < to && common > known; i++) {
+      if ((i - from) % NameInterner.GROUP == 1) {
+        table.prefetch(addresses, i, to);
+      }
       byte[] page = table.page(addresses[i]);
       int start = NameInterner.start(addresses[i]);
       int end = start + Math.min(common, NameInterner.length(page, start));
@@ -83,10 +88,5 @@ final class NameSorter {
       common = mismatch < 0 ? common : known + mismatch;
     }
     return common;
-  }
-
-  private static void addGroup(LongList groups, int from, int to, int known) {
-    groups.add((long) from << 32 | to);
-    groups.add(known);
   }
 }
