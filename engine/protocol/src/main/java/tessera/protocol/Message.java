@@ -88,18 +88,6 @@ public sealed interface Message {
   record SidecarJobs(long term, List<JobSpec> jobs) {}
 
   /**
-   * Asks any worker for part of a checkpoint file.
-   *
-   * @param onward the address of the worker that it is to ask in turn; empty for its own disk
-   */
-  record Fetch(
-      long id, String onward, long job, CheckpointFileName checkpointFile, long offset, int length)
-      implements Message {}
-
-  /** The bytes asked for are the payload. */
-  record Fetched(long id, boolean found) implements Message {}
-
-  /**
    * From a client, or from the leader on behalf of one. The answer comes on the same connection,
    * with the same id.
    */

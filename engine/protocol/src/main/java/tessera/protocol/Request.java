@@ -130,6 +130,15 @@ public sealed interface Request {
   record ReadReplica(byte[] read) implements OfTables {}
 
   /**
+   * To a worker or an executor, for part of a saved file. Answered by {@link Reply.Accepted} with
+   * the bytes as its payload, or refused if the holder does not have them.
+   *
+   * @param onward the address of the worker that it is to ask in turn; empty for its own disk
+   */
+  record ReadRange(String onward, long dataset, CheckpointFileName file, long offset, int length)
+      implements OfTables {}
+
+  /**
    * About a backup or a restore. Answered by {@link Reply.Transferring} until it has finished. The
    * id is chosen at random by the client.
    */

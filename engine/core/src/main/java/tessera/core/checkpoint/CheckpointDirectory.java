@@ -1,7 +1,6 @@
 package tessera.core.checkpoint;
 
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -30,16 +29,7 @@ public record CheckpointDirectory(FileStore files, String location) {
     return location + "/" + checkpointFile.fileName();
   }
 
-  /** Reads at most one payload of a file. Empty if the file is missing or too short. */
-  Optional<Payload> read(CheckpointFileName checkpointFile, long offset, int length)
-      throws IOException {
-    try (FileStore.Reader reader = files.open(locationOf(checkpointFile))) {
-      return read(reader, offset, length);
-    } catch (NoSuchFileException _) {
-      return Optional.empty();
-    }
-  }
-
+  /** Reads at most one payload of a file. Empty if the file is too short. */
   static Optional<Payload> read(FileStore.Reader reader, long offset, int length)
       throws IOException {
     Payload chunk = Payload.withRoomFor(length);

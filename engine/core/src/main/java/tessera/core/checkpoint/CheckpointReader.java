@@ -22,6 +22,8 @@ import tessera.core.task.Scope;
 import tessera.protocol.EpochPlan;
 import tessera.protocol.Member;
 import tessera.protocol.Payload;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
 
 /**
  * Reads checkpoint files for one worker: from its own disk, from shared storage, or from another
@@ -39,11 +41,14 @@ final class CheckpointReader {
    */
   private record Reader(List<String> relays, Grid grid, int self) {}
 
+  /** The address that is asked, and the holder's if that is to relay the request. */
+  private record Route(String first, String onward) {}
+
   /** An attempt that has timed out is not repeated for other segments. */
-  private record Attempt(FetchClient.Route route, boolean lastTry) {}
+  private record Attempt(Route route, boolean lastTry) {}
 
   private final Scope scope;
-  private final FetchClient fetchClient;
+  private final CheckpointStore store;
   private final CheckpointDirectory directory;
   private final long dataset;
   private final Reader reader;
@@ -54,13 +59,13 @@ final class CheckpointReader {
 
   private CheckpointReader(
       Scope scope,
-      FetchClient fetchClient,
+      CheckpointStore store,
       CheckpointDirectory directory,
       long dataset,
       Reader reader,
       Map<String, String> addresses) {
     this.scope = scope;
-    this.fetchClient = fetchClient;
+    this.store = store;
     this.directory = directory;
     this.dataset = dataset;
     this.reader = reader;
@@ -80,12 +85,7 @@ final class CheckpointReader {
     List<String> names = plan.members().stream().map(Member::name).toList();
     Reader reader = new Reader(names, Grid.of(plan), context.self());
     return new CheckpointReader(
-        context.scope(),
-        store.fetchClient(),
-        store.directoryFor(plan),
-        plan.job(),
-        reader,
-        addresses);
+        context.scope(), store, store.directoryFor(plan), plan.job(), reader, addresses);
   }
 
   /** For re-replication and backups. The addresses include this worker's own. */
@@ -98,7 +98,7 @@ final class CheckpointReader {
     List<String> names = addresses.keySet().stream().sorted().toList();
     Reader reader = new Reader(names, new Grid(names.size(), 1), names.indexOf(self));
     return new CheckpointReader(
-        scope, store.fetchClient(), store.directoryAt(place), place.dataset(), reader, addresses);
+        scope, store, store.directoryAt(place), place.dataset(), reader, addresses);
   }
 
   /** The file's holders, in the order in which to try them. */
@@ -136,7 +136,8 @@ final class CheckpointReader {
             ? reader.self
             : reader.grid.next(reader.self, members.getOrDefault(holder, reader.self));
     String via = first == reader.self ? holder : reader.relays.get(first);
-    FetchClient.Route route = new FetchClient.Route(addresses.getOrDefault(via, address), address);
+    String firstAddress = addresses.getOrDefault(via, address);
+    Route route = new Route(firstAddress, firstAddress.equals(address) ? "" : address);
     Attempt attempt = new Attempt(route, lastTry);
     if (unanswered.contains(attempt)) {
       return Optional.empty();
@@ -162,7 +163,7 @@ final class CheckpointReader {
     }
     Duration patience = OWN_DISK_PATIENCE.plusMillis(range.bytes() / OWN_DISK_BYTES_PER_MILLI);
     Optional<List<Payload>> chunks =
-        scope.await(fetchClient.readLocally(patience, () -> readHere(range, false)));
+        scope.await(store.readLocally(patience, () -> readHere(range, false)));
     if (chunks.isEmpty()) {
       ownDiskIsSlow = true;
     }
@@ -186,21 +187,27 @@ final class CheckpointReader {
     return chunks;
   }
 
-  private Optional<List<Payload>> fetch(FetchClient.Route route, FileRange range) {
+  private Optional<List<Payload>> fetch(Route route, FileRange range) {
     List<Payload> chunks = new ArrayList<>();
-    Queue<CompletableFuture<FetchClient.Outcome>> asked = new ArrayDeque<>();
+    Queue<CompletableFuture<CheckpointStore.Fetched>> asked = new ArrayDeque<>();
     for (long at = 0; at < range.bytes() || !asked.isEmpty(); ) {
       for (; at < range.bytes() && asked.size() < FETCHES_AHEAD; at += range.chunkBytes()) {
         asked.add(
-            fetchClient.ask(
-                route, dataset, range.checkpointFile(), range.offset() + at, range.lengthAt(at)));
+            store.fetch(
+                route.first,
+                new Request.ReadRange(
+                    route.onward,
+                    dataset,
+                    range.checkpointFile(),
+                    range.offset() + at,
+                    range.lengthAt(at))));
       }
-      FetchClient.Outcome outcome = scope.await(asked.remove());
-      if (!outcome.answered()) {
-
+      CheckpointStore.Fetched outcome = scope.await(asked.remove());
+      if (outcome.reply() instanceof Reply.Accepted) {
+        chunks.add(outcome.bytes());
+      } else if (outcome.reply() instanceof Reply.Busy) {
         return Optional.empty();
       }
-      outcome.bytes().ifPresent(chunks::add);
     }
     return Optional.of(chunks);
   }

@@ -1,21 +1,33 @@
 package tessera.core.checkpoint;
 
+import java.io.EOFException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.core.rpc.Peers;
+import tessera.core.rpc.RequestClient;
 import tessera.core.spi.Environment;
 import tessera.core.spi.FileStore;
 import tessera.core.task.Scope;
 import tessera.core.task.TaskQueue;
 import tessera.protocol.CheckpointFileName;
 import tessera.protocol.EpochPlan;
+import tessera.protocol.Failure;
 import tessera.protocol.Message;
 import tessera.protocol.Payload;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
 import tessera.protocol.spi.Network.Connection;
+import tessera.protocol.spi.Scheduler;
 
 /**
  * The checkpoint files on one worker's disk. It serves reads of them, during and between epochs,
@@ -31,23 +43,28 @@ public final class CheckpointStore {
   /** Keeps heartbeats small. The rest are reported once these have been replaced. */
   private static final int MAX_REPORTED_MISSING = 256;
 
+  /** The answer to a {@link Request.ReadRange}. */
+  record Fetched(Reply reply, Payload bytes) {}
+
   private final FileStore files;
   private final String root;
   private final Scope scope;
   private final TaskQueue reads;
-  private final FetchClient fetchClient;
+  private final RequestClient requests;
+  private final Scheduler scheduler;
   private List<Message.Retention> swept = List.of();
   private int directivesSinceSweep = DIRECTIVES_BETWEEN_SWEEPS;
   private boolean sweeping;
   private volatile List<Message.ReplicaReport> missing = List.of();
 
-  public CheckpointStore(Environment environment, Peers peers, String stateDirectory) {
+  public CheckpointStore(Environment environment, RequestClient requests, String stateDirectory) {
     files = environment.files();
     root = stateDirectory + "/checkpoint-files";
     scope =
         new Scope(environment.scheduler(), failure -> LOG.warn("{}: {}", root, failure.message()));
     reads = new TaskQueue(scope, "fetch", READS_AT_ONCE);
-    fetchClient = new FetchClient(environment.scheduler(), peers);
+    this.requests = requests;
+    scheduler = environment.scheduler();
   }
 
   /**
@@ -64,32 +81,57 @@ public final class CheckpointStore {
         : onDisk(place.dataset());
   }
 
-  FetchClient fetchClient() {
-    return fetchClient;
+  /** From any thread: asks another worker for part of a file. */
+  CompletableFuture<Fetched> fetch(String address, Request.ReadRange read) {
+    CompletableFuture<Fetched> fetched = new CompletableFuture<>();
+    scheduler.post(
+        () ->
+            requests.askForPayload(
+                address, read, (reply, bytes) -> fetched.complete(new Fetched(reply, bytes))));
+    return fetched;
   }
 
-  public void lost(String address) {
-    fetchClient.lost(address);
+  /**
+   * From any thread: reads on a task that no epoch waits for. The result is empty if that takes too
+   * long.
+   */
+  CompletableFuture<Optional<List<Payload>>> readLocally(
+      Duration patience, Callable<List<Payload>> read) {
+    // Emptied when the read ends, so that the timer keeps no bytes alive.
+    Queue<CompletableFuture<Optional<List<Payload>>>> waiting = new ConcurrentLinkedQueue<>();
+    CompletableFuture<Optional<List<Payload>>> outcome = new CompletableFuture<>();
+    waiting.add(outcome);
+    scheduler.schedule(patience, () -> waiting.forEach(late -> late.complete(Optional.empty())));
+    scheduler.start(
+        "read",
+        () -> {
+          try {
+            outcome.complete(Optional.of(read.call()));
+          } catch (Exception | OutOfMemoryError e) {
+            outcome.completeExceptionally(e);
+          }
+          waiting.clear();
+        });
+    return outcome;
   }
 
-  public void received(Message.Fetched answer, Payload payload) {
-    fetchClient.received(answer, payload);
-  }
-
-  public void received(Connection from, Message.Fetch fetch) {
-    if (fetch.onward().isEmpty()) {
-      reads.add(_ -> serve(from, fetch));
+  /** Answers from this worker's disk, or relays the request to the holder. */
+  public void serve(Connection asker, long id, Request.ReadRange read) {
+    BiConsumer<Reply, Payload> answer =
+        (reply, bytes) -> {
+          Peers.reply(asker, new Message.ClientReply(id, reply), bytes);
+          bytes.recycle();
+        };
+    if (read.onward().isEmpty()) {
+      reads.add(
+          _ -> {
+            Fetched found = read(read);
+            scope.post(() -> answer.accept(found.reply, found.bytes));
+          });
     } else {
-      // A timeout gets no reply: "not found" would mark a copy as bad that may be good.
-      var _ =
-          fetchClient
-              .passOn(fetch)
-              .thenAccept(
-                  outcome -> {
-                    if (outcome.answered()) {
-                      answer(from, fetch, outcome.bytes());
-                    }
-                  });
+      Request direct =
+          new Request.ReadRange("", read.dataset(), read.file(), read.offset(), read.length());
+      requests.askForPayload(read.onward(), direct, answer);
     }
   }
 
@@ -131,22 +173,6 @@ public final class CheckpointStore {
     return reports.stream().limit(MAX_REPORTED_MISSING).toList();
   }
 
-  /** On a task. It must not throw, since its queue would lose a slot for as long as it lives. */
-  private void serve(Connection asker, Message.Fetch fetch) {
-    try {
-      Optional<Payload> bytes = read(fetch);
-      scope.post(() -> answer(asker, fetch, bytes));
-    } catch (RuntimeException e) {
-      scope.fail(e);
-    }
-  }
-
-  private static void answer(Connection asker, Message.Fetch fetch, Optional<Payload> bytes) {
-    Payload payload = bytes.orElse(Payload.NONE);
-    Peers.reply(asker, new Message.Fetched(fetch.id(), bytes.isPresent()), payload);
-    payload.recycle();
-  }
-
   /** From a task: opens this worker's copy of a checkpoint file. */
   public FileStore.Reader open(long dataset, CheckpointFileName checkpointFile) throws IOException {
     return files.open(onDisk(dataset).locationOf(checkpointFile));
@@ -156,13 +182,17 @@ public final class CheckpointStore {
     return new CheckpointDirectory(files, root + "/" + Long.toHexString(job));
   }
 
-  private Optional<Payload> read(Message.Fetch fetch) {
-    try {
-      return onDisk(fetch.job()).read(fetch.checkpointFile(), fetch.offset(), fetch.length());
-    } catch (IOException | IllegalArgumentException e) {
-      LOG.warn(
-          "cannot read checkpoint file {}: {}", fetch.checkpointFile().fileName(), e.toString());
-      return Optional.empty();
+  /** On a task. It must not throw, since its queue would lose a slot for as long as it lives. */
+  private Fetched read(Request.ReadRange range) {
+    try (FileStore.Reader file = open(range.dataset(), range.file())) {
+      Payload bytes =
+          CheckpointDirectory.read(file, range.offset(), range.length())
+              .orElseThrow(EOFException::new);
+      return new Fetched(new Reply.Accepted(), bytes);
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("cannot read the file {}: {}", range.file().fileName(), e.toString());
+      return new Fetched(
+          new Reply.Refused(new Failure(Failure.Kind.STORAGE, e.toString(), "")), Payload.NONE);
     }
   }
 

@@ -18,9 +18,9 @@ import tessera.core.health.HealthLedger;
 import tessera.core.metadata.Term;
 import tessera.core.process.LogFile;
 import tessera.core.process.ProcessPool;
-import tessera.core.rpc.Forwarder;
 import tessera.core.rpc.Peers;
 import tessera.core.rpc.Permissions;
+import tessera.core.rpc.RequestClient;
 import tessera.core.shuffle.ShuffleSettings;
 import tessera.core.spi.Environment;
 import tessera.core.spi.Launcher;
@@ -53,7 +53,7 @@ public final class ControllerNode {
   private final ShuffleSettings shuffleSettings;
   private final Peers peers;
   private final LogFile log;
-  private final Forwarder forwarder;
+  private final RequestClient requestClient;
   private final TickClock clock = new TickClock();
   private final FailureDetector failureDetector = new FailureDetector();
   private final Controllers controllers;
@@ -80,7 +80,7 @@ public final class ControllerNode {
     this.shuffleSettings = shuffleSettings;
     peers = new Peers(environment.scheduler(), environment.network(), new Listener());
     log = new LogFile(environment, settings.stateDirectory());
-    forwarder = new Forwarder(environment.scheduler(), peers);
+    requestClient = new RequestClient(environment.scheduler(), peers);
     drivers = new ProcessPool(launcher, Optional.of(DriverMessage.OPTIONS), IDLE_DRIVERS);
     sidecars = new Sidecars(launcher);
     controllers =
@@ -120,7 +120,7 @@ public final class ControllerNode {
             store,
             new Catalog(term, clock, failureDetector, store),
             shuffleSettings);
-    leader = new Leader(cluster, controllers, forwarder);
+    leader = new Leader(cluster, controllers, requestClient);
   }
 
   /** This controller may no longer be the leader. */
@@ -141,6 +141,7 @@ public final class ControllerNode {
 
   private void tick() {
     clock.advance();
+    requestClient.tick();
     List<Member> silent = failureDetector.tick();
     if (failureDetector.names().size() > shuffleSettings.mostHeardDirectly()) {
       silent.forEach(worker -> peers.hangUp(worker.address()));
@@ -222,7 +223,7 @@ public final class ControllerNode {
         case Message.ClientRequest ask -> from.peer().ifPresent(asker -> asked(from, asker, ask));
         case Message.ForwardedRequest forwarded ->
             asked(from, forwarded.client(), forwarded.request());
-        case Message.ClientReply answer -> forwarder.answered(answer);
+        case Message.ClientReply answer -> requestClient.answered(answer, payload);
         case Message.ControllerHeartbeat controllerHeartbeat -> {
           controllers.heard(controllerHeartbeat.controller());
           controllerHeartbeat.sidecars().ifPresent(sidecars::follow);
@@ -238,15 +239,14 @@ public final class ControllerNode {
             Message.DetourOffer _,
             Message.Directive _,
             Message.Directives _,
-            Message.HeartbeatProbe _,
-            Message.Fetch _,
-            Message.Fetched _ ->
+            Message.HeartbeatProbe _ ->
             LOG.debug("a controller has no use for a {}", message.getClass().getSimpleName());
       }
     }
 
     @Override
     public void lost(String address, boolean refused) {
+      requestClient.lost(address);
       if (refused) {
         failureDetector.refused(address);
         controllers.refused(address);

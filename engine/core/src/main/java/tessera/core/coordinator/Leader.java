@@ -14,7 +14,7 @@ import tessera.core.coordinator.job.LeaderContext;
 import tessera.core.metadata.EventLog;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
-import tessera.core.rpc.Forwarder;
+import tessera.core.rpc.RequestClient;
 import tessera.core.task.Ticks;
 import tessera.protocol.Identity;
 import tessera.protocol.JobSpec;
@@ -49,7 +49,7 @@ final class Leader {
   private List<Processes.Request> requested = List.of();
   private long requestedStamp;
 
-  Leader(LeaderContext cluster, Controllers controllers, Forwarder forwarder) {
+  Leader(LeaderContext cluster, Controllers controllers, RequestClient requestClient) {
     this.cluster = cluster;
     requestedStamp = cluster.term().nextStamp();
     jobs = new Jobs(cluster);
@@ -59,7 +59,7 @@ final class Leader {
     backups = new Backups(cluster, jobs, submissions);
     requests =
         new Requests(
-            cluster, jobs, submissions, drains, backups, rollbackCheck, controllers, forwarder);
+            cluster, jobs, submissions, drains, backups, rollbackCheck, controllers, requestClient);
     relaySelection =
         new HeartbeatRelaySelection(
             cluster.failureDetector(),

@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 import tessera.core.coordinator.catalog.TableRequests;
 import tessera.core.coordinator.job.JobRun;
 import tessera.core.coordinator.job.LeaderContext;
-import tessera.core.rpc.Forwarder;
+import tessera.core.rpc.RequestClient;
 import tessera.protocol.Failure;
 import tessera.protocol.Identity;
 import tessera.protocol.JobSpec;
@@ -29,7 +29,7 @@ final class Requests {
   private final Backups backups;
   private final RollbackCheck rollbackCheck;
   private final Controllers controllers;
-  private final Forwarder forwarder;
+  private final RequestClient requestClient;
   private final EventSubscribers subscribers;
   private final LeadershipCheck leadershipCheck;
   private final Revocations revocations;
@@ -43,7 +43,7 @@ final class Requests {
       Backups backups,
       RollbackCheck rollbackCheck,
       Controllers controllers,
-      Forwarder forwarder) {
+      RequestClient requestClient) {
     this.cluster = cluster;
     this.jobs = jobs;
     this.submissions = submissions;
@@ -51,7 +51,7 @@ final class Requests {
     this.backups = backups;
     this.rollbackCheck = rollbackCheck;
     this.controllers = controllers;
-    this.forwarder = forwarder;
+    this.requestClient = requestClient;
     subscribers = new EventSubscribers(cluster.environment().scheduler());
     leadershipCheck = new LeadershipCheck(cluster.term());
     tables =
@@ -60,7 +60,7 @@ final class Requests {
             cluster.store(),
             cluster.term(),
             cluster.environment().scheduler(),
-            forwarder);
+            requestClient);
     revocations = new Revocations(cluster.term(), cluster.environment().network());
   }
 
@@ -178,7 +178,7 @@ final class Requests {
     Optional<String> address =
         cluster.failureDetector().addressOf(log.node()).or(() -> controllerAddress(log.node()));
     if (address.isPresent()) {
-      forwarder.ask(address.get(), log, client);
+      requestClient.ask(address.get(), log, client);
     } else {
       client.accept(
           Reply.badInput("no node named " + log.node() + " is answering; status lists them"));

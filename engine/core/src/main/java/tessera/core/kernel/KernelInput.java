@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import tessera.api.Input;
 import tessera.core.kernel.view.KernelRun;
-import tessera.core.rpc.Forwarder;
+import tessera.core.rpc.RequestClient;
 import tessera.core.step.InputTable;
 import tessera.core.table.KeyRanges;
 import tessera.core.table.OwnedTables;
@@ -22,7 +22,7 @@ public interface KernelInput extends InputTable {
   }
 
   /** How an executor reaches nodes outside its epoch. */
-  record Nodes(Forwarder requests, String leader) {}
+  record Nodes(RequestClient requests, String leader) {}
 
   /** Called on a worker at the start of each epoch, before any step. */
   default void connect(Nodes nodes) {}

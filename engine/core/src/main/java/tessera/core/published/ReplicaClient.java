@@ -11,7 +11,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
-import tessera.core.rpc.Forwarder;
+import tessera.core.rpc.RequestClient;
 import tessera.protocol.CheckpointFileName;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
@@ -31,15 +31,17 @@ public final class ReplicaClient {
   private static final Duration SCAN_PATIENCE = Duration.ofSeconds(1);
 
   private final Scheduler scheduler;
-  private final Forwarder forwarder;
+  private final RequestClient requestClient;
   private final BiConsumer<String, CheckpointFileName> onBadCopy;
   private final Map<String, Integer> unanswered = new HashMap<>();
 
   /** {@code onBadCopy} is given the address of a holder whose copy is missing or damaged. */
   public ReplicaClient(
-      Scheduler scheduler, Forwarder forwarder, BiConsumer<String, CheckpointFileName> onBadCopy) {
+      Scheduler scheduler,
+      RequestClient requestClient,
+      BiConsumer<String, CheckpointFileName> onBadCopy) {
     this.scheduler = scheduler;
-    this.forwarder = forwarder;
+    this.requestClient = requestClient;
     this.onBadCopy = onBadCopy;
   }
 
@@ -106,7 +108,7 @@ public final class ReplicaClient {
       }
       open++;
       unanswered.merge(address, 1, Integer::sum);
-      forwarder.ask(address, request, reply -> answered(address, reply));
+      requestClient.ask(address, request, reply -> answered(address, reply));
       if (!untried.isEmpty()) {
         scheduler.schedule(patience, this::askNext);
       }

@@ -9,6 +9,7 @@ import tessera.core.checkpoint.Replicator;
 import tessera.core.process.LogFile;
 import tessera.core.published.ReplicaServer;
 import tessera.core.rpc.Peers;
+import tessera.core.rpc.RequestClient;
 import tessera.core.spi.Environment;
 import tessera.core.spi.Launcher;
 import tessera.core.task.Ticks;
@@ -28,6 +29,7 @@ public final class WorkerNode {
   private final Environment environment;
   private final WorkerSettings settings;
   private final Peers peers;
+  private final RequestClient requests;
   private final CheckpointStore store;
   private final Replicator replicator;
   private final ReplicaServer tables;
@@ -42,7 +44,8 @@ public final class WorkerNode {
     this.environment = environment;
     this.settings = settings;
     peers = new Peers(environment.scheduler(), environment.network(), new Listener());
-    store = new CheckpointStore(environment, peers, settings.stateDirectory());
+    requests = new RequestClient(environment.scheduler(), peers);
+    store = new CheckpointStore(environment, requests, settings.stateDirectory());
     replicator = new Replicator(environment.scheduler(), store, settings.member().name());
     tables = new ReplicaServer(environment.scheduler(), store);
     highWaterMark = new HighWaterMark(environment, settings.stateDirectory());
@@ -69,6 +72,7 @@ public final class WorkerNode {
 
   private void tick() {
     peers.tick(settings.controllers());
+    requests.tick();
     executors.tick();
     heartbeatRelay.tick();
     if (heartbeats.tick()) {
@@ -118,8 +122,8 @@ public final class WorkerNode {
           heartbeats.probedBy(controller);
           heartbeat();
         }
-        case Message.Fetch fetch -> store.received(from, fetch);
-        case Message.Fetched fetched -> store.received(fetched, payload);
+        case Message.ClientReply answer -> requests.answered(answer, payload);
+        case Message.ClientRequest(long id, Request.ReadRange read) -> store.serve(from, id, read);
         case Message.ClientRequest(long id, Request.ReadReplica read) ->
             tables.answer(read, reply -> Peers.reply(from, new Message.ClientReply(id, reply)));
         case Message.ClientRequest(long id, Request.Log request) -> {
@@ -133,8 +137,7 @@ public final class WorkerNode {
             Message.DetourOffer _,
             Message.Heartbeats _,
             Message.ClientRequest _,
-            Message.ForwardedRequest _,
-            Message.ClientReply _ ->
+            Message.ForwardedRequest _ ->
             LOG.debug("a worker has no use for a {}", message.getClass().getSimpleName());
       }
     }
@@ -142,7 +145,7 @@ public final class WorkerNode {
     @Override
     public void lost(String address, boolean refused) {
 
-      store.lost(address);
+      requests.lost(address);
     }
 
     @Override

@@ -9,7 +9,7 @@ import tessera.core.metadata.Term;
 import tessera.core.published.LookupBatch;
 import tessera.core.published.ReplicaClient;
 import tessera.core.published.ShardLocation;
-import tessera.core.rpc.Forwarder;
+import tessera.core.rpc.RequestClient;
 import tessera.core.store.Store;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
@@ -36,10 +36,10 @@ public final class TableRequests {
   private boolean confirming;
 
   public TableRequests(
-      Catalog catalog, Store store, Term term, Scheduler scheduler, Forwarder forwarder) {
+      Catalog catalog, Store store, Term term, Scheduler scheduler, RequestClient requestClient) {
     this.catalog = catalog;
     this.term = term;
-    replicas = new ReplicaClient(scheduler, forwarder, store::suspect);
+    replicas = new ReplicaClient(scheduler, requestClient, store::suspect);
   }
 
   /** The caller confirms its leadership before it passes on any reply but rows and files. */
@@ -65,7 +65,8 @@ public final class TableRequests {
       case Request.LocateShard(long id, int shard) ->
           withVersion(
               id, client, version -> client.accept(located(catalog.locate(version, shard))));
-      case Request.ReadReplica _ -> client.accept(Reply.badInput("only workers hold copies"));
+      case Request.ReadReplica _, Request.ReadRange _ ->
+          client.accept(Reply.badInput("only workers hold copies"));
     }
   }
 

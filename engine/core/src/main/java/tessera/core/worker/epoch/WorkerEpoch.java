@@ -7,8 +7,8 @@ import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import tessera.core.checkpoint.CheckpointParticipant;
 import tessera.core.checkpoint.CheckpointStore;
-import tessera.core.rpc.Forwarder;
 import tessera.core.rpc.Peers;
+import tessera.core.rpc.RequestClient;
 import tessera.core.rpc.Streams;
 import tessera.core.shuffle.EpochContext;
 import tessera.core.shuffle.Shuffle;
@@ -50,7 +50,7 @@ public final class WorkerEpoch {
   public WorkerEpoch(
       Environment environment,
       Peers peers,
-      Forwarder requests,
+      RequestClient requests,
       CheckpointStore store,
       EpochPlan plan,
       long epoch,

@@ -16,7 +16,7 @@ import tessera.core.checkpoint.RestoreStep;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.RoundRunner;
 import tessera.core.published.RowCollector;
-import tessera.core.rpc.Forwarder;
+import tessera.core.rpc.RequestClient;
 import tessera.core.shuffle.EpochContext;
 import tessera.core.spi.Environment;
 import tessera.core.step.Snapshot;
@@ -53,7 +53,7 @@ final class WorkerTables {
       CheckpointStore store,
       EpochContext context,
       CheckpointParticipant checkpoints,
-      Forwarder requests,
+      RequestClient requests,
       CompletableFuture<Optional<CachedInputs>> inherited) {
     this.environment = environment;
     this.store = store;

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.core.checkpoint.CheckpointStore;
-import tessera.core.rpc.Forwarder;
 import tessera.core.rpc.Peers;
+import tessera.core.rpc.RequestClient;
 import tessera.core.spi.Environment;
 import tessera.core.worker.epoch.CachedInputs;
 import tessera.core.worker.epoch.WorkerEpoch;
@@ -27,7 +27,7 @@ final class ExecutorJob {
 
   private final Environment environment;
   private final Peers peers;
-  private final Forwarder requests;
+  private final RequestClient requests;
   private final CheckpointStore store;
   private final long id;
   private final Runnable onFailure;
@@ -43,7 +43,7 @@ final class ExecutorJob {
   ExecutorJob(
       Environment environment,
       Peers peers,
-      Forwarder requests,
+      RequestClient requests,
       CheckpointStore store,
       long id,
       Runnable onFailure) {

@@ -8,14 +8,15 @@ import org.slf4j.LoggerFactory;
 import tessera.core.checkpoint.CheckpointStore;
 import tessera.core.metadata.Term;
 import tessera.core.process.ChildEndpoint;
-import tessera.core.rpc.Forwarder;
 import tessera.core.rpc.Peers;
+import tessera.core.rpc.RequestClient;
 import tessera.core.spi.Environment;
 import tessera.core.spi.ParentChannel;
 import tessera.protocol.EpochMessage;
 import tessera.protocol.EpochPlan;
 import tessera.protocol.Message;
 import tessera.protocol.Payload;
+import tessera.protocol.Request;
 import tessera.protocol.Wire;
 import tessera.protocol.spi.Network.Connection;
 
@@ -45,7 +46,7 @@ public final class ExecutorNode implements ChildEndpoint.Role {
   private final Settings settings;
   private final ChildEndpoint worker;
   private final Peers peers;
-  private final Forwarder requests;
+  private final RequestClient requests;
   private final CheckpointStore store;
   private @Nullable Assignment assignment;
   private long term;
@@ -55,8 +56,8 @@ public final class ExecutorNode implements ChildEndpoint.Role {
     this.settings = settings;
     worker = new ChildEndpoint(environment.scheduler(), parent, this);
     peers = new Peers(environment.scheduler(), environment.network(), new Listener());
-    requests = new Forwarder(environment.scheduler(), peers);
-    store = new CheckpointStore(environment, peers, settings.stateDirectory());
+    requests = new RequestClient(environment.scheduler(), peers);
+    store = new CheckpointStore(environment, requests, settings.stateDirectory());
   }
 
   public void start() {
@@ -95,6 +96,7 @@ public final class ExecutorNode implements ChildEndpoint.Role {
   @Override
   public void tick() {
     peers.tick(settings.controllers);
+    requests.tick();
     if (assignment != null) {
       assignment.job.tick();
     }
@@ -133,9 +135,8 @@ public final class ExecutorNode implements ChildEndpoint.Role {
     public void received(Connection from, Message message, Payload payload) {
       switch (message) {
         case Message.Envelope envelope -> ExecutorNode.this.received(from, envelope, payload);
-        case Message.ClientReply answer -> requests.answered(answer);
-        case Message.Fetch fetch -> store.received(from, fetch);
-        case Message.Fetched fetched -> store.received(fetched, payload);
+        case Message.ClientReply answer -> requests.answered(answer, payload);
+        case Message.ClientRequest(long id, Request.ReadRange read) -> store.serve(from, id, read);
         default -> LOG.debug("an executor has no use for a {}", message.getClass().getSimpleName());
       }
     }
@@ -145,7 +146,7 @@ public final class ExecutorNode implements ChildEndpoint.Role {
       if (assignment != null) {
         assignment.job.lost(address);
       }
-      store.lost(address);
+      requests.lost(address);
     }
   }
 }
