@@ -1,5 +1,5 @@
 /*
- * Backup writes of one checkpoint file (core.checkpoint.CheckpointWriter and ReplicaWriter).
+ * Backup writes of one checkpoint file (core.checkpoint.CheckpointWriter and UploadChannel).
  *
  * The file has two slots, whose bytes differ, and there are three holders. A slot is sent as two
  * appends. The writer may at any time give an upload up, plan a hedged upload, or start again with another

@@ -11,7 +11,7 @@ import picocli.CommandLine.Parameters;
 import tessera.api.BadInputException;
 import tessera.cli.command.Action;
 import tessera.client.Client;
-import tessera.core.backup.Backup;
+import tessera.core.backup.BackupContents;
 import tessera.core.backup.BackupDirectory;
 import tessera.protocol.Request.BackUp.Kind;
 
@@ -60,7 +60,7 @@ public final class BackupCommand implements Action {
   @Override
   public void perform() throws IOException {
     if (!verify.isEmpty() && name.isEmpty() && to.isEmpty()) {
-      Backup backup = TransferOptions.directoryAt(verify).verify().backup();
+      BackupContents backup = TransferOptions.directoryAt(verify).verify().backup();
       System.err.printf(
           "The backup of %s is intact: %s.%n",
           backup.describe(), TransferOptions.megabytes(backup.bytes()));
@@ -78,7 +78,7 @@ public final class BackupCommand implements Action {
         };
     BackupDirectory directory = TransferOptions.directoryAt(to);
     try (Client client = Client.connect(cluster)) {
-      Backup backup =
+      BackupContents backup =
           transfer.clientFor(directory, client).backUp(new SecureRandom().nextLong(), name, wanted);
       System.err.printf(
           "Backed up %s to %s: %s.%n",

@@ -15,8 +15,8 @@ import tessera.cli.command.Action;
 import tessera.cli.command.ClusterOption;
 import tessera.cli.command.Numbers;
 import tessera.client.Client;
-import tessera.core.backup.Backup;
 import tessera.core.backup.BackupClient;
+import tessera.core.backup.BackupContents;
 import tessera.core.backup.BackupDirectory;
 import tessera.core.job.Arguments;
 import tessera.frontier.Endpoint;
@@ -95,7 +95,7 @@ public final class RestoreCommand implements Action {
     long id = new SecureRandom().nextLong();
     try (Client client = cluster.connect()) {
       BackupClient backups = transfer.clientFor(directory, client);
-      if (stored.backup().subject() instanceof Backup.Job job) {
+      if (stored.backup().subject() instanceof BackupContents.Job job) {
         JobSpec spec = job.spec();
         boolean frontier = spec.jar().length == 0 && spec.code().equals(Frontier.CODE);
         BackupClient.JobSettings settings = jobSettings(frontier);

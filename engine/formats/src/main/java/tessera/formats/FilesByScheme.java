@@ -49,13 +49,13 @@ final class FilesByScheme implements FileStore {
   private FileStore hdfs() {
     FileStore hdfs = OptionalLibraries.instance(FileStore.class, "tessera.formats.hdfs.HdfsFiles");
     usedHdfs = hdfs;
-    hdfs.keep(peerHosts);
+    hdfs.preferHosts(peerHosts);
     hdfs.avoid(slowHosts);
     return hdfs;
   }
 
   @Override
-  public void keep(PeerHosts peerHosts) {
+  public void preferHosts(PeerHosts peerHosts) {
     this.peerHosts = peerHosts;
   }
 

@@ -14,11 +14,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.BadInputException;
-import tessera.core.checkpoint.CheckpointDirectory;
 import tessera.core.output.Claims;
 import tessera.core.output.OutputDirectory;
 import tessera.core.output.Publication;
 import tessera.core.spi.FileStore;
+import tessera.core.store.DatasetDirectory;
 
 /** What a job leaves alone in a real output directory. */
 class OutputDirectoryTest {
@@ -112,7 +112,7 @@ class OutputDirectoryTest {
   @Test
   void removingCheckpointsLeavesWhatElseIsInTheirDirectory() throws IOException {
     put("4000000007-0", "4000000008-1/inner", "ranks/part-00000");
-    new CheckpointDirectory(FILES, location()).remove();
+    new DatasetDirectory(FILES, location()).remove();
     assertThat(directory.toFile().list()).containsOnly("4000000008-1", "ranks");
   }
 

@@ -90,15 +90,13 @@ public sealed interface EpochMessage {
   /**
    * Up the tree: every copy of a subtree's checkpoint files is durable.
    *
-   * @param reports each worker's {@link CheckpointFileReport}, encoded, so that no other worker
-   *     need read it
+   * @param reports each worker's {@link SavedFileReport}, encoded, so that no other worker need
+   *     read it
    */
   record FilesDurable(long checkpoint, List<byte[]> reports) implements EpochMessage {
     /** The worker whose report came last. */
     public int lastWriter() {
-      return Wire.decode(CheckpointFileReport.class, reports.get(reports.size() - 1))
-          .checkpointFile()
-          .writer();
+      return Wire.decode(SavedFileReport.class, reports.get(reports.size() - 1)).file().writer();
     }
   }
 
@@ -106,7 +104,7 @@ public sealed interface EpochMessage {
    * The next bytes of a copy or stripe of a checkpoint file, in the payload. Offset 0 starts it
    * afresh.
    */
-  record Append(long id, long dataset, CheckpointFileName checkpointFile, long offset, boolean last)
+  record Append(long id, long dataset, SavedFileName file, long offset, boolean last)
       implements EpochMessage {}
 
   /** An append was written, and if it was the last, is durable; or else why not. */
@@ -124,11 +122,8 @@ public sealed interface EpochMessage {
    *
    * @param cellBytes of its stripes, or 0 if every holder has it whole
    */
-  record CheckpointFileReport(
-      CheckpointFileName checkpointFile,
-      List<String> holders,
-      int cellBytes,
-      List<ChainChange> changes) {}
+  record SavedFileReport(
+      SavedFileName file, List<String> holders, int cellBytes, List<ChainChange> changes) {}
 
   /** How a checkpoint changes one chain. The new segment is absent if it has no bytes. */
   record ChainChange(

@@ -151,7 +151,7 @@ public sealed interface Message {
    * @param deletableBefore files whose names have a lower stamp may be deleted, except those in
    *     {@code keep}
    */
-  record Retention(long dataset, long deletableBefore, List<CheckpointFileName> keep) {}
+  record Retention(long dataset, long deletableBefore, List<SavedFileName> keep) {}
 
   /**
    * A checkpoint file for a worker to copy or check. It is repeated until its result has been

@@ -127,7 +127,7 @@ public sealed interface Request {
   record LocateShard(long version, int shard) implements OfTables {}
 
   /** From the leader or an executor, to a worker. Answered by {@link Reply.Rows}. */
-  record ReadReplica(byte[] read) implements OfTables {}
+  record ReadShard(byte[] read) implements OfTables {}
 
   /**
    * To a worker or an executor, for part of a saved file. Answered by {@link Reply.Accepted} with
@@ -135,7 +135,7 @@ public sealed interface Request {
    *
    * @param onward the address of the worker that it is to ask in turn; empty for its own disk
    */
-  record ReadRange(String onward, long dataset, CheckpointFileName file, long offset, int length)
+  record ReadRange(String onward, long dataset, SavedFileName file, long offset, int length)
       implements OfTables {}
 
   /**

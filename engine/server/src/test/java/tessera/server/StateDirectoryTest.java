@@ -49,11 +49,11 @@ class StateDirectoryTest {
   @Test
   void withNoOwnerLeftItIsStampedAsNewAndKeepsItsFiles() throws IOException {
     Files.writeString(directory.resolve("node.properties"), "what a failing disk returns");
-    Path checkpointFiles = Files.createDirectory(directory.resolve("checkpoint-files"));
+    Path files = Files.createDirectory(directory.resolve("checkpoint-files"));
     try (StateDirectory state = StateDirectory.lock(directory)) {
       assertThat(state.claim("ours", "worker", "given", () -> "")).isEqualTo("given");
     }
-    assertThat(checkpointFiles).exists();
+    assertThat(files).exists();
   }
 
   /** If this must change, so must the number in it. */

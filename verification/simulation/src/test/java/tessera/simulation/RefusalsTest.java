@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import tessera.core.checkpoint.Manifest;
+import tessera.core.store.Manifest;
 import tessera.jobs.pagerank.PageRank;
 import tessera.protocol.Failure;
 import tessera.protocol.Wire;
@@ -80,7 +80,7 @@ class RefusalsTest {
         workers.stream()
             .flatMap(worker -> worker.disk().filesUnder(Cluster.STATE).stream())
             .toList();
-    assertThat(saved.checkpointFiles())
+    assertThat(saved.files())
         .isNotEmpty()
         .allSatisfy(
             checkpointFile ->

@@ -13,7 +13,7 @@ import tessera.api.Job;
 import tessera.api.Output;
 import tessera.api.ServedTable;
 import tessera.api.TableRequest;
-import tessera.core.checkpoint.Manifest;
+import tessera.core.store.Manifest;
 import tessera.jobs.counters.Counters;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
@@ -63,7 +63,7 @@ class RestoreCopiesTest {
       }
       site.cluster.start(controller);
 
-      assertThat(restore(name, site).checkpointFiles())
+      assertThat(restore(name, site).files())
           .isNotEmpty()
           .allSatisfy(file -> assertThat(file.holders()).hasSize(3));
     }
@@ -74,7 +74,7 @@ class RestoreCopiesTest {
   void clusterOfTwoWorkersGetsTwoCopies(String name) {
     Site site = new Site(2);
     try (World _ = site.world) {
-      assertThat(restore(name, site).checkpointFiles())
+      assertThat(restore(name, site).files())
           .isNotEmpty()
           .allSatisfy(file -> assertThat(file.holders()).hasSize(2));
     }

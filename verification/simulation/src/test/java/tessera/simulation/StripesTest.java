@@ -21,8 +21,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Job;
 import tessera.api.Kernel;
-import tessera.core.checkpoint.Manifest;
 import tessera.core.shuffle.ShuffleSettings;
+import tessera.core.store.Manifest;
 import tessera.jobs.pagerank.PageRank;
 import tessera.protocol.Event;
 import tessera.protocol.JobSpec;
@@ -158,7 +158,7 @@ class StripesTest {
     assertThat(ending.events().stream().map(Event::kind))
         .contains("recovery")
         .doesNotContain("checkpoint_lost");
-    assertThat(recorded.getFirst().checkpointFiles())
+    assertThat(recorded.getFirst().files())
         .hasSize(workers)
         .noneMatch(checkpointFile -> checkpointFile.holders().contains("worker-1"));
   }
@@ -261,8 +261,7 @@ class StripesTest {
           (key, value) -> {
             if (key.startsWith("checkpoint-") && recorded.isEmpty()) {
               recorded.add(Wire.decode(Manifest.class, value));
-              Manifest.CheckpointFile checkpointFile =
-                  recorded.getFirst().checkpointFiles().getFirst();
+              Manifest.SavedFile checkpointFile = recorded.getFirst().files().getFirst();
               cluster
                   .world()
                   .eventQueue()
@@ -273,7 +272,7 @@ class StripesTest {
   }
 
   private static void lose(
-      Cluster cluster, Manifest.CheckpointFile checkpointFile, List<Integer> holders) {
+      Cluster cluster, Manifest.SavedFile checkpointFile, List<Integer> holders) {
     List<String> names = holders.stream().map(checkpointFile.holders()::get).toList();
     cluster.workers().stream()
         .filter(worker -> names.contains(cluster.nameOf(worker)))
@@ -315,7 +314,7 @@ class StripesTest {
   }
 
   private static List<Event> survive(
-      ClusterShape shape, long seed, BiConsumer<Cluster, Manifest.CheckpointFile> fault) {
+      ClusterShape shape, long seed, BiConsumer<Cluster, Manifest.SavedFile> fault) {
     List<Event> events = run(shape, seed, fault);
     List<String> kinds = events.stream().map(Event::kind).toList();
     assertThat(kinds).contains("recovery").doesNotContain("checkpoint_lost");
@@ -332,7 +331,7 @@ class StripesTest {
    * Strikes as the first file after a recorded checkpoint is made durable, and checks the ranks.
    */
   private static List<Event> run(
-      ClusterShape shape, long seed, BiConsumer<Cluster, Manifest.CheckpointFile> fault) {
+      ClusterShape shape, long seed, BiConsumer<Cluster, Manifest.SavedFile> fault) {
     SingleJobRun.Ending ending =
         JOB.run(
             shape,
@@ -350,10 +349,10 @@ class StripesTest {
 
   private static final class Ambush implements Observer {
     private final Cluster cluster;
-    private final BiConsumer<Cluster, Manifest.CheckpointFile> fault;
+    private final BiConsumer<Cluster, Manifest.SavedFile> fault;
     private boolean struck;
 
-    Ambush(Cluster cluster, BiConsumer<Cluster, Manifest.CheckpointFile> fault) {
+    Ambush(Cluster cluster, BiConsumer<Cluster, Manifest.SavedFile> fault) {
       this.cluster = cluster;
       this.fault = fault;
     }
@@ -365,13 +364,13 @@ class StripesTest {
       }
       cluster.ensemble().metadata().entrySet().stream()
           .filter(entry -> entry.getKey().startsWith("checkpoint-"))
-          .map(entry -> Wire.decode(Manifest.class, entry.getValue()).checkpointFiles())
+          .map(entry -> Wire.decode(Manifest.class, entry.getValue()).files())
           .forEach(this::strike);
     }
 
-    private void strike(List<Manifest.CheckpointFile> checkpointFiles) {
+    private void strike(List<Manifest.SavedFile> checkpointFiles) {
       struck = true;
-      assertThat(checkpointFiles).allMatch(Manifest.CheckpointFile::isStriped);
+      assertThat(checkpointFiles).allMatch(Manifest.SavedFile::isStriped);
       cluster
           .world()
           .eventQueue()

@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import tessera.api.BadInputException;
-import tessera.core.checkpoint.CheckpointDirectory;
+import tessera.core.store.DatasetDirectory;
 import tessera.protocol.Failure;
 import tessera.protocol.JobSpec;
 import tessera.protocol.Reply;
@@ -59,12 +59,12 @@ public final class BackupClient {
   }
 
   /** Returns once the backup is complete and durable. */
-  public Backup backUp(long id, String name, Request.BackUp.Kind kind) throws IOException {
+  public BackupContents backUp(long id, String name, Request.BackUp.Kind kind) throws IOException {
     directory.claim(id);
-    Backup backup;
+    BackupContents backup;
     try {
       Reply reply = await(id, new Request.BackUp(id, name, kind, directory.dataLocation(id)));
-      backup = Wire.decode(Backup.class, ((Reply.BackedUp) reply).backup());
+      backup = Wire.decode(BackupContents.class, ((Reply.BackedUp) reply).backup());
     } catch (RuntimeException e) {
       try {
         directory.discard(id);
@@ -100,7 +100,7 @@ public final class BackupClient {
   /** Returns once the job is recorded with its checkpoint. It then outlives this client. */
   public void restoreJob(long id, String name, BackupDirectory.Stored stored, JobSettings settings)
       throws IOException {
-    Backup.Job job = (Backup.Job) stored.backup().subject();
+    BackupContents.Job job = (BackupContents.Job) stored.backup().subject();
     JobSpec old = job.spec();
     JobSpec spec =
         new JobSpec(
@@ -115,18 +115,19 @@ public final class BackupClient {
             settings.checkpoints,
             old.partitions(),
             settings.memoryBytes.orElse(old.memoryBytes()));
-    Optional<CheckpointDirectory> shared = CheckpointDirectory.shared(directory.files(), spec);
+    Optional<DatasetDirectory> shared = DatasetDirectory.shared(directory.files(), spec);
     if (shared.isPresent()) {
       directory.files().makeDirectory(shared.get().location());
     }
-    Backup.Job changed =
-        new Backup.Job(
+    BackupContents.Job changed =
+        new BackupContents.Job(
             spec, job.inputs().filter(_ -> settings.arguments.isEmpty()), job.fixedTables());
-    restore(id, name, stored.id(), new Backup(changed, stored.backup().data()), false);
+    restore(id, name, stored.id(), new BackupContents(changed, stored.backup().data()), false);
   }
 
-  private void restore(long id, String name, long dataId, Backup backup, boolean overwrite) {
-    byte[] encoded = Wire.encode(Backup.class, backup);
+  private void restore(
+      long id, String name, long dataId, BackupContents backup, boolean overwrite) {
+    byte[] encoded = Wire.encode(BackupContents.class, backup);
     await(id, new Request.Restore(id, name, directory.dataLocation(dataId), encoded, overwrite));
   }
 

@@ -11,10 +11,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 import tessera.api.BadInputException;
-import tessera.core.checkpoint.CheckpointDirectory;
-import tessera.core.checkpoint.Manifest;
 import tessera.core.metadata.Term;
 import tessera.core.spi.FileStore;
+import tessera.core.store.DatasetDirectory;
+import tessera.core.store.Manifest;
 import tessera.protocol.Wire;
 import tessera.protocol.WireException;
 
@@ -23,7 +23,7 @@ import tessera.protocol.WireException;
  *
  * <pre>
  * data-ID/FILE   segments end to end; ID is random, so two commands never share a directory
- * _MANIFEST      written last: a signature, the format number, ID, the {@link Backup}, a CRC-32C
+ * _MANIFEST      written last: a signature, the format number, ID, the {@link BackupContents}, a CRC-32C
  * </pre>
  */
 public record BackupDirectory(FileStore files, String location) {
@@ -34,7 +34,7 @@ public record BackupDirectory(FileStore files, String location) {
   private static final int MAX_MANIFEST_BYTES = 256 << 20;
 
   /** A backup, and the id that names its data directory. */
-  public record Stored(long id, Backup backup) {}
+  public record Stored(long id, BackupContents backup) {}
 
   public String dataLocation(long id) {
     return location + "/data-" + Long.toHexString(id);
@@ -61,7 +61,7 @@ public record BackupDirectory(FileStore files, String location) {
   /** Removes what an unfinished backup has written. */
   void discard(long id) throws IOException {
     files.delete(dataLocation(id) + STARTED);
-    new CheckpointDirectory(files, dataLocation(id)).remove();
+    new DatasetDirectory(files, dataLocation(id)).remove();
   }
 
   private BadInputException occupied() {
@@ -73,7 +73,7 @@ public record BackupDirectory(FileStore files, String location) {
   void commit(Stored stored) throws IOException {
     checkSizes(stored);
     files.delete(dataLocation(stored.id) + STARTED);
-    new CheckpointDirectory(files, dataLocation(stored.id))
+    new DatasetDirectory(files, dataLocation(stored.id))
         .sweep(Long.MAX_VALUE, dataFiles(stored).stream().map(file -> file.name()).toList());
     byte[] body = Wire.encode(Stored.class, stored);
     ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + body.length + Integer.BYTES);
@@ -109,9 +109,9 @@ public record BackupDirectory(FileStore files, String location) {
   /** As {@link #open}, and also reads all the data and compares it with its checksums. */
   public Stored verify() throws IOException {
     Stored stored = open();
-    var segments = stored.backup.data().orElse(Manifest.EMPTY).segmentsByCheckpointFile();
+    var segments = stored.backup.data().orElse(Manifest.EMPTY).segmentsByFile();
     byte[] buffer = new byte[1 << 20];
-    for (Manifest.CheckpointFile file : dataFiles(stored)) {
+    for (Manifest.SavedFile file : dataFiles(stored)) {
       String path = dataLocation(stored.id) + "/" + file.name().fileName();
       try (FileStore.Reader reader = files.open(path)) {
         for (Manifest.Segment segment : segments.getOrDefault(file.name(), List.of())) {
@@ -146,7 +146,7 @@ public record BackupDirectory(FileStore files, String location) {
   private void checkSizes(Stored stored) throws IOException {
     Map<String, Long> sizes = new HashMap<>();
     files.list(dataLocation(stored.id)).forEach(entry -> sizes.put(entry.name(), entry.bytes()));
-    for (Manifest.CheckpointFile file : dataFiles(stored)) {
+    for (Manifest.SavedFile file : dataFiles(stored)) {
       String path = dataLocation(stored.id) + "/" + file.name().fileName();
       Long size = sizes.get(file.name().fileName());
       if (size == null) {
@@ -157,8 +157,8 @@ public record BackupDirectory(FileStore files, String location) {
     }
   }
 
-  private static List<Manifest.CheckpointFile> dataFiles(Stored stored) {
-    return stored.backup.data().map(Manifest::checkpointFiles).orElse(List.of());
+  private static List<Manifest.SavedFile> dataFiles(Stored stored) {
+    return stored.backup.data().map(Manifest::files).orElse(List.of());
   }
 
   private BadInputException damaged(String how) {

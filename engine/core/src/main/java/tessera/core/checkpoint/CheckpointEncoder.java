@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
 import tessera.core.step.Snapshot;
+import tessera.core.store.Stripes;
 import tessera.protocol.EpochMessage.ChainChange;
 import tessera.protocol.Payload;
 

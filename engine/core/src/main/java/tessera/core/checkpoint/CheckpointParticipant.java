@@ -10,13 +10,15 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tessera.core.shuffle.EpochContext;
 import tessera.core.step.Snapshot;
+import tessera.core.store.ReplicaSet;
+import tessera.core.store.WorkerStore;
 import tessera.core.task.Scope;
 import tessera.core.task.TaskQueue;
-import tessera.protocol.CheckpointFileName;
 import tessera.protocol.EpochMessage;
-import tessera.protocol.EpochMessage.CheckpointFileReport;
+import tessera.protocol.EpochMessage.SavedFileReport;
 import tessera.protocol.Failure;
 import tessera.protocol.Payload;
+import tessera.protocol.SavedFileName;
 import tessera.protocol.Wire;
 import tessera.protocol.spi.Scheduler;
 
@@ -35,7 +37,7 @@ public final class CheckpointParticipant {
 
   private final EpochContext context;
   private final Scheduler scheduler;
-  private final ReplicaWriter replicaWriter;
+  private final UploadChannel uploads;
   private final SpareHolders spares;
   private final TaskQueue packing;
   private final List<byte[]> reports = new ArrayList<>();
@@ -43,14 +45,11 @@ public final class CheckpointParticipant {
   private volatile String problem = "";
 
   public CheckpointParticipant(
-      EpochContext context,
-      CheckpointStore store,
-      Scheduler scheduler,
-      Consumer<Failure> onFailure) {
+      EpochContext context, WorkerStore store, Scheduler scheduler, Consumer<Failure> onFailure) {
     this.context = context;
     this.scheduler = scheduler;
     scope = new Scope(scheduler, onFailure);
-    replicaWriter = new ReplicaWriter(scope, context, store);
+    uploads = new UploadChannel(scope, context, store);
     spares =
         new SpareHolders(
             context.plan(),
@@ -88,11 +87,11 @@ public final class CheckpointParticipant {
     scope.start(
         "save",
         () -> {
-          CheckpointFileReport report =
+          SavedFileReport report =
               writeUntilDurable(
-                  new CheckpointFileName(checkpoint, context.self()), replaceable, snapshots);
+                  new SavedFileName(checkpoint, context.self()), replaceable, snapshots);
           snapshots.forEach(Snapshot::release);
-          byte[] encoded = Wire.encode(CheckpointFileReport.class, report);
+          byte[] encoded = Wire.encode(SavedFileReport.class, report);
           scope.post(() -> received(new EpochMessage.FilesDurable(checkpoint, List.of(encoded))));
         });
   }
@@ -101,22 +100,15 @@ public final class CheckpointParticipant {
    * From a step's task: writes this worker's file of a published table, and returns once it is
    * durable. It goes to the workers' disks as whole copies, wherever the job's checkpoints go.
    */
-  public CheckpointFileReport writeOnWorkers(long dataset, List<Snapshot> segments)
-      throws IOException {
+  public SavedFileReport writeOnWorkers(long dataset, List<Snapshot> segments) throws IOException {
     SpareHolders holders =
         new SpareHolders(context.plan(), context.self(), /* workersDisks= */ true, scope::nowNanos);
     CheckpointWriter.Context writing =
         new CheckpointWriter.Context(
-            scope,
-            scheduler,
-            context.plan(),
-            dataset,
-            replicaWriter,
-            holders,
-            why -> problem = why);
-    CheckpointFileName checkpointFile = new CheckpointFileName(dataset, context.self());
-    CheckpointFileReport report =
-        new CheckpointWriter(writing, checkpointFile, /* mayStripe= */ false, /* restarts= */ 0)
+            scope, scheduler, context.plan(), dataset, uploads, holders, why -> problem = why);
+    SavedFileName file = new SavedFileName(dataset, context.self());
+    SavedFileReport report =
+        new CheckpointWriter(writing, file, /* mayStripe= */ false, /* restarts= */ 0)
             .write(segments)
             .orElseThrow();
     problem = "";
@@ -138,35 +130,34 @@ public final class CheckpointParticipant {
   }
 
   public void received(int writer, EpochMessage.Append append, Payload bytes) {
-    replicaWriter.received(writer, append, bytes);
+    uploads.received(writer, append, bytes);
   }
 
   public void received(EpochMessage.Appended appended) {
-    replicaWriter.received(appended);
+    uploads.received(appended);
   }
 
   /** Stops writing. Nothing may be received afterwards. */
   public void close() {
     scope.abort();
-    var _ =
-        scope.ended().thenRun(() -> scheduler.start("discard", replicaWriter::discardUnfinished));
+    var _ = scope.ended().thenRun(() -> scheduler.start("discard", uploads::discardUnfinished));
   }
 
-  private CheckpointFileReport writeUntilDurable(
-      CheckpointFileName checkpointFile, boolean mayStripe, List<Snapshot> snapshots) {
+  private SavedFileReport writeUntilDurable(
+      SavedFileName file, boolean mayStripe, List<Snapshot> snapshots) {
     CheckpointWriter.Context writing =
         new CheckpointWriter.Context(
             scope,
             scheduler,
             context.plan(),
             context.plan().job(),
-            replicaWriter,
+            uploads,
             spares,
             why -> problem = why);
     for (int restarts = 0; ; restarts++) {
       try {
-        Optional<CheckpointFileReport> report =
-            new CheckpointWriter(writing, checkpointFile, mayStripe, restarts).write(snapshots);
+        Optional<SavedFileReport> report =
+            new CheckpointWriter(writing, file, mayStripe, restarts).write(snapshots);
         if (report.isPresent()) {
           problem = "";
           return report.get();

@@ -11,12 +11,14 @@ import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.core.step.Snapshot;
+import tessera.core.store.ReplicaSet;
+import tessera.core.store.Stripes;
 import tessera.core.task.Scope;
-import tessera.protocol.CheckpointFileName;
 import tessera.protocol.EpochMessage.ChainChange;
-import tessera.protocol.EpochMessage.CheckpointFileReport;
+import tessera.protocol.EpochMessage.SavedFileReport;
 import tessera.protocol.EpochPlan;
 import tessera.protocol.Payload;
+import tessera.protocol.SavedFileName;
 import tessera.protocol.spi.Scheduler;
 
 /**
@@ -79,7 +81,7 @@ final class CheckpointWriter {
       Scheduler scheduler,
       EpochPlan plan,
       long dataset,
-      ReplicaWriter replicaWriter,
+      UploadChannel uploads,
       SpareHolders spares,
       Consumer<String> delayed) {}
 
@@ -106,7 +108,7 @@ final class CheckpointWriter {
   private final Context context;
   private final Scope scope;
   private final SpareHolders spares;
-  private final CheckpointFileName checkpointFile;
+  private final SavedFileName file;
   private final boolean mayStripe;
   private final int restarts;
   private final ReplicaSet holders;
@@ -123,10 +125,9 @@ final class CheckpointWriter {
   private boolean striped;
   private int rowsAhead;
 
-  CheckpointWriter(
-      Context context, CheckpointFileName checkpointFile, boolean mayStripe, int restarts) {
+  CheckpointWriter(Context context, SavedFileName file, boolean mayStripe, int restarts) {
     this.context = context;
-    this.checkpointFile = checkpointFile;
+    this.file = file;
     this.mayStripe = mayStripe;
     this.restarts = restarts;
     scope = context.scope;
@@ -146,7 +147,7 @@ final class CheckpointWriter {
    *
    * @throws IOException if a holder cannot write, and no other can take its place
    */
-  Optional<CheckpointFileReport> write(List<Snapshot> snapshots) throws IOException {
+  Optional<SavedFileReport> write(List<Snapshot> snapshots) throws IOException {
     try {
       List<ChainChange> changes = pass(snapshots);
       while (true) {
@@ -181,7 +182,7 @@ final class CheckpointWriter {
       if (sending.contains(upload)) {
         for (CheckpointEncoder.Chunk chunk :
             isWhole(slot) ? row.whole() : List.of(row.cell(slot.index - 1))) {
-          upload.append(context.replicaWriter, context.dataset, checkpointFile, chunk, this::wake);
+          upload.append(context.uploads, context.dataset, file, chunk, this::wake);
         }
       }
     }
@@ -200,9 +201,7 @@ final class CheckpointWriter {
       slots.add(new Slot(slots.size(), new ArrayList<>(List.of(sending.getLast()))));
     }
     long heapChunks =
-        context.plan.executors().get(checkpointFile.writer()).heapBytes()
-            / HEAP_FRACTION
-            / Payload.CAPACITY;
+        context.plan.executors().get(file.writer()).heapBytes() / HEAP_FRACTION / Payload.CAPACITY;
     int chunks = striped ? Math.clamp(heapChunks, CHUNKS_AHEAD, MAX_CHUNKS_AHEAD) : CHUNKS_AHEAD;
     rowsAhead = chunks / slots.stream().mapToInt(this::chunksPerRow).sum();
   }
@@ -277,7 +276,7 @@ final class CheckpointWriter {
         "{} {} checkpoint file {}; looking for another holder",
         context.plan.nameOf(upload.holder()),
         reason,
-        checkpointFile.fileName());
+        file.fileName());
   }
 
   /** Each restart past the first few needs twice the wait, or a slow write might never finish. */
@@ -343,13 +342,13 @@ final class CheckpointWriter {
     news.complete(true);
   }
 
-  private CheckpointFileReport report(List<ChainChange> changes) {
+  private SavedFileReport report(List<ChainChange> changes) {
     List<Integer> winners =
         slots.stream().map(slot -> slot.winner().orElseThrow().holder()).toList();
     winners.forEach(spares::stopAvoiding);
     EpochPlan plan = context.plan;
-    return new CheckpointFileReport(
-        checkpointFile,
+    return new SavedFileReport(
+        file,
         spares.areWorkersDisks() ? winners.stream().map(plan::nameOf).toList() : List.of(),
         striped ? stripes.cellBytes() : 0,
         changes);

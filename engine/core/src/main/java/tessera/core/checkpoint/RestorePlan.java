@@ -8,22 +8,17 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import tessera.protocol.CheckpointFileName;
+import tessera.core.store.Manifest;
+import tessera.core.store.SegmentSearch.BadCopy;
 import tessera.protocol.Placement;
+import tessera.protocol.SavedFileName;
 import tessera.protocol.Wire;
 
 /** The driver's side of the step that fills every worker's tables from a checkpoint. */
 public final class RestorePlan {
   /** One worker's chains, and the addresses of the live holders of their checkpoint files. */
   record Command(
-      List<Manifest.Chain> chains,
-      List<Manifest.CheckpointFile> checkpointFiles,
-      Map<String, String> addresses) {}
-
-  /**
-   * A copy or stripe that is missing or fails its checksum. The holder is empty for shared storage.
-   */
-  public record BadCopy(CheckpointFileName checkpointFile, String holder) {}
+      List<Manifest.Chain> chains, List<Manifest.SavedFile> files, Map<String, String> addresses) {}
 
   /**
    * How a restore went.
@@ -32,7 +27,7 @@ public final class RestorePlan {
    * @param unavailable files that could not be read, but have a holder that did not answer
    */
   public record Result(
-      List<BadCopy> bad, List<CheckpointFileName> lost, List<CheckpointFileName> unavailable) {
+      List<BadCopy> bad, List<SavedFileName> lost, List<SavedFileName> unavailable) {
     public boolean isWhole() {
       return lost.isEmpty() && unavailable.isEmpty();
     }
@@ -56,26 +51,24 @@ public final class RestorePlan {
    */
   public static Map<Integer, byte[]> commands(
       Manifest manifest, Placement placement, Map<String, String> addresses) {
-    Map<CheckpointFileName, Manifest.CheckpointFile> checkpointFiles = new HashMap<>();
-    manifest
-        .checkpointFiles()
-        .forEach(checkpointFile -> checkpointFiles.put(checkpointFile.name(), checkpointFile));
+    Map<SavedFileName, Manifest.SavedFile> files = new HashMap<>();
+    manifest.files().forEach(file -> files.put(file.name(), file));
     Map<Integer, List<Manifest.Chain>> byOwner =
         manifest.chains().stream()
             .collect(Collectors.groupingBy(chain -> placement.ownerOf(chain.partition())));
     Map<Integer, byte[]> commands = new TreeMap<>();
     byOwner.forEach(
         (owner, chains) -> {
-          List<Manifest.CheckpointFile> needed =
+          List<Manifest.SavedFile> needed =
               chains.stream()
                   .flatMap(chain -> chain.segments().stream())
-                  .map(Manifest.Segment::checkpointFile)
+                  .map(Manifest.Segment::file)
                   .distinct()
-                  .map(checkpointFiles::get)
+                  .map(files::get)
                   .toList();
           Map<String, String> live = new TreeMap<>();
           needed.stream()
-              .flatMap(checkpointFile -> checkpointFile.holders().stream())
+              .flatMap(file -> file.holders().stream())
               .filter(addresses::containsKey)
               .forEach(holder -> live.put(holder, addresses.get(holder)));
           commands.put(owner, Wire.encode(Command.class, new Command(chains, needed, live)));
@@ -84,11 +77,9 @@ public final class RestorePlan {
   }
 
   /** Any file that cannot be read because too few of its holders are alive. */
-  public static Optional<Manifest.CheckpointFile> outOfReach(Manifest manifest, Set<String> alive) {
-    return manifest.checkpointFiles().stream()
-        .filter(
-            checkpointFile ->
-                !checkpointFile.holders().isEmpty() && checkpointFile.copiesAmong(alive) == 0)
+  public static Optional<Manifest.SavedFile> outOfReach(Manifest manifest, Set<String> alive) {
+    return manifest.files().stream()
+        .filter(file -> !file.holders().isEmpty() && file.copiesAmong(alive) == 0)
         .findFirst();
   }
 }

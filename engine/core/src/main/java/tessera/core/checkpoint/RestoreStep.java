@@ -10,13 +10,17 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
-import tessera.core.checkpoint.RestorePlan.BadCopy;
 import tessera.core.checkpoint.RestorePlan.Result;
 import tessera.core.shuffle.EpochContext;
 import tessera.core.step.Step;
 import tessera.core.step.TableState;
 import tessera.core.step.TaskThreads;
-import tessera.protocol.CheckpointFileName;
+import tessera.core.store.Manifest;
+import tessera.core.store.SavedFileReader;
+import tessera.core.store.SegmentSearch;
+import tessera.core.store.SegmentSearch.BadCopy;
+import tessera.core.store.WorkerStore;
+import tessera.protocol.SavedFileName;
 import tessera.protocol.Wire;
 
 /**
@@ -25,24 +29,22 @@ import tessera.protocol.Wire;
 public final class RestoreStep implements Step {
   private final TableState tableState;
   private final RestorePlan.Command command;
-  private final CheckpointReader reader;
-  private final Map<CheckpointFileName, Manifest.CheckpointFile> checkpointFiles = new HashMap<>();
+  private final SavedFileReader reader;
+  private final Map<SavedFileName, Manifest.SavedFile> files = new HashMap<>();
   private final Queue<BadCopy> bad = new ConcurrentLinkedQueue<>();
-  private final Queue<CheckpointFileName> lost = new ConcurrentLinkedQueue<>();
-  private final Queue<CheckpointFileName> unavailable = new ConcurrentLinkedQueue<>();
+  private final Queue<SavedFileName> lost = new ConcurrentLinkedQueue<>();
+  private final Queue<SavedFileName> unavailable = new ConcurrentLinkedQueue<>();
 
   /** An empty command restores nothing. */
   public RestoreStep(
-      EpochContext context, CheckpointStore store, TableState tableState, byte[] command) {
+      EpochContext context, WorkerStore store, TableState tableState, byte[] command) {
     this.tableState = tableState;
     this.command =
         command.length == 0
             ? new RestorePlan.Command(List.of(), List.of(), Map.of())
             : Wire.decode(RestorePlan.Command.class, command);
-    reader = CheckpointReader.inEpoch(context, store, this.command.addresses());
-    this.command
-        .checkpointFiles()
-        .forEach(checkpointFile -> checkpointFiles.put(checkpointFile.name(), checkpointFile));
+    reader = SavedFileReader.inEpoch(context, store, this.command.addresses());
+    this.command.files().forEach(file -> files.put(file.name(), file));
   }
 
   @Override
@@ -81,12 +83,11 @@ public final class RestoreStep implements Step {
 
   /** Returns whether the segment was found. */
   private boolean restore(Manifest.Chain chain, Manifest.Segment segment) throws IOException {
-    Manifest.CheckpointFile checkpointFile =
-        Objects.requireNonNull(checkpointFiles.get(segment.checkpointFile()));
-    SegmentSearch search = new SegmentSearch(reader, checkpointFile, segment, bad::add);
+    Manifest.SavedFile file = Objects.requireNonNull(files.get(segment.file()));
+    SegmentSearch search = new SegmentSearch(reader, file, segment, bad::add);
     Optional<InputStream> bytes = search.find();
     if (bytes.isEmpty()) {
-      (search.hasSilentHolders() ? unavailable : lost).add(checkpointFile.name());
+      (search.hasSilentHolders() ? unavailable : lost).add(file.name());
       return false;
     }
     tableState.restore(chain.table(), chain.partition(), bytes.get());

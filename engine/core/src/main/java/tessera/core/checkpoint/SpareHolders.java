@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import tessera.core.shuffle.Grid;
+import tessera.core.store.ReplicaSet;
 import tessera.protocol.EpochPlan;
 import tessera.protocol.Member;
 

@@ -2,7 +2,7 @@ package tessera.core.checkpoint;
 
 import java.util.concurrent.atomic.AtomicInteger;
 import tessera.core.task.Scope;
-import tessera.protocol.CheckpointFileName;
+import tessera.protocol.SavedFileName;
 
 /**
  * One copy or stripe that is being written to one holder. The saving task sends, and the loop takes
@@ -29,18 +29,18 @@ final class Upload {
 
   /** Sends the next bytes. The action runs on the event loop once they are answered. */
   void append(
-      ReplicaWriter replicaWriter,
+      UploadChannel uploads,
       long dataset,
-      CheckpointFileName checkpointFile,
+      SavedFileName file,
       CheckpointEncoder.Chunk chunk,
       Runnable onAnswer) {
     boolean last = chunk.last();
     sentBytes += chunk.bytes().length();
     unanswered.incrementAndGet();
-    replicaWriter.append(
+    uploads.append(
         holder,
         dataset,
-        checkpointFile,
+        file,
         chunk,
         answer -> {
           problem = problem.isEmpty() ? answer : problem;

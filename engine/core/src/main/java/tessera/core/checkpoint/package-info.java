@@ -4,18 +4,13 @@
  * files once every replica is durable, and only then are older files deleted.
  *
  * <p><b>Saving.</b> A worker's {@link tessera.core.checkpoint.CheckpointParticipant} has a {@code
- * CheckpointWriter} send its snapshots to the file's {@link tessera.core.checkpoint.ReplicaSet}, or
- * to {@code SpareHolders} if those fail or are slow. Each holder's {@code ReplicaWriter} puts them
- * on disk. From the reports, the leader's {@link
- * tessera.core.coordinator.checkpoint.CheckpointState} makes the next {@link
- * tessera.core.checkpoint.Manifest}.
+ * CheckpointWriter} send its snapshots to the file's {@link tessera.core.store.ReplicaSet}, or to
+ * {@code SpareHolders} if those fail or are slow. Each holder's {@code UploadChannel} puts them on
+ * disk. From the reports, the leader's {@link tessera.core.coordinator.checkpoint.CheckpointState}
+ * makes the next {@link tessera.core.store.Manifest}.
  *
  * <p><b>Restoring.</b> {@link tessera.core.checkpoint.RestorePlan} tells each worker its part of
  * the manifest. Its {@link tessera.core.checkpoint.RestoreStep} runs a {@code SegmentSearch} for
- * each segment, which reads through {@code CheckpointReader}: from a disk, or by {@code
- * FetchClient} from another worker's {@link tessera.core.checkpoint.CheckpointStore}.
- *
- * <p><b>Repairing.</b> The leader's {@link tessera.core.store.Store} has the workers' {@link
- * tessera.core.checkpoint.Replicator}s check and copy checkpoint files, with no job running.
+ * each segment. Reading, repairing and deleting files belong to {@link tessera.core.store}.
  */
 package tessera.core.checkpoint;

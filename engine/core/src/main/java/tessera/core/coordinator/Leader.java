@@ -42,7 +42,7 @@ final class Leader {
   private final Submissions submissions;
   private final RollbackCheck rollbackCheck;
   private final Drains drains;
-  private final Backups backups;
+  private final BackupRequests backups;
   private final Requests requests;
   private final HeartbeatRelaySelection relaySelection;
 
@@ -56,7 +56,7 @@ final class Leader {
     submissions = new Submissions(cluster, jobs, this::updateRequests);
     rollbackCheck = new RollbackCheck(cluster.term(), controllers);
     drains = new Drains(cluster, () -> requestedStamp = cluster.term().nextStamp());
-    backups = new Backups(cluster, jobs, submissions);
+    backups = new BackupRequests(cluster, jobs, submissions);
     requests =
         new Requests(
             cluster, jobs, submissions, drains, backups, rollbackCheck, controllers, requestClient);

@@ -26,7 +26,7 @@ final class Requests {
   private final Jobs jobs;
   private final Submissions submissions;
   private final Drains drains;
-  private final Backups backups;
+  private final BackupRequests backups;
   private final RollbackCheck rollbackCheck;
   private final Controllers controllers;
   private final RequestClient requestClient;
@@ -40,7 +40,7 @@ final class Requests {
       Jobs jobs,
       Submissions submissions,
       Drains drains,
-      Backups backups,
+      BackupRequests backups,
       RollbackCheck rollbackCheck,
       Controllers controllers,
       RequestClient requestClient) {

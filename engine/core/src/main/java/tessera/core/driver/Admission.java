@@ -6,7 +6,6 @@ import tessera.api.BadInputException;
 import tessera.api.Input;
 import tessera.api.Output;
 import tessera.api.Partitioner;
-import tessera.core.checkpoint.CheckpointDirectory;
 import tessera.core.job.Declarations;
 import tessera.core.job.Glob;
 import tessera.core.metadata.JobMetadata;
@@ -15,6 +14,7 @@ import tessera.core.output.OutputDirectory;
 import tessera.core.output.Publication;
 import tessera.core.spi.Environment;
 import tessera.core.spi.FileStore;
+import tessera.core.store.DatasetDirectory;
 import tessera.protocol.Failure;
 import tessera.protocol.Frames;
 import tessera.protocol.JobSpec;
@@ -122,8 +122,7 @@ public final class Admission {
               environment.files());
         }
       }
-      Optional<CheckpointDirectory> checkpoints =
-          CheckpointDirectory.shared(environment.files(), spec);
+      Optional<DatasetDirectory> checkpoints = DatasetDirectory.shared(environment.files(), spec);
       if (checkpoints.isPresent()) {
         environment.files().makeDirectory(checkpoints.get().location());
       }

@@ -60,7 +60,7 @@ public final class LookupBatch {
     return members.keySet();
   }
 
-  ReplicaRead.Keys readOf(int shard, ShardLocation location) {
+  ShardRead.Keys readOf(int shard, ShardLocation location) {
     TableInfo.Shard shape = table.shards().get(shard);
     LongList own = Objects.requireNonNull(members.get(shard));
     ByteSink probes = new ByteSink(64);
@@ -74,8 +74,8 @@ public final class LookupBatch {
       int length = key.readLength();
       probes.writeWithLength(keys, key.position(), length);
     }
-    return new ReplicaRead.Keys(
-        location.dataset(), location.segments().getFirst().checkpointFile(), probes.toArray());
+    return new ShardRead.Keys(
+        location.dataset(), location.segments().getFirst().file(), probes.toArray());
   }
 
   /** The shards' values in the order of the keys, or the reply of a shard that has none. */

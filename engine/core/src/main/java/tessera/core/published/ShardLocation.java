@@ -1,7 +1,7 @@
 package tessera.core.published;
 
 import java.util.List;
-import tessera.core.checkpoint.Manifest;
+import tessera.core.store.Manifest;
 
 /**
  * Where one shard is. A repair moves it, after which its old holders refuse to read it.

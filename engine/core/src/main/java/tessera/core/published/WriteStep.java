@@ -17,7 +17,7 @@ import tessera.core.step.Snapshot;
 import tessera.core.step.Step;
 import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
-import tessera.protocol.EpochMessage.CheckpointFileReport;
+import tessera.protocol.EpochMessage.SavedFileReport;
 import tessera.protocol.TableInfo;
 import tessera.protocol.Wire;
 import tessera.protocol.rows.ByteInput;
@@ -44,8 +44,7 @@ public final class WriteStep implements Step {
   public record Command(long dataset, List<Row.Type> columns) {}
 
   /** One shard that is durable. Its number is the rank of its writer. */
-  public record Written(
-      CheckpointFileReport checkpointFile, TableInfo.Shard shard, int maxValueBytes) {}
+  public record Written(SavedFileReport file, TableInfo.Shard shard, int maxValueBytes) {}
 
   /** The step's report, in any order. */
   public record Report(List<Written> shards) {}
@@ -125,9 +124,9 @@ public final class WriteStep implements Step {
     ShardBuilder.Built built = builder.build(threads);
     List<Snapshot> segments = new ArrayList<>();
     built.segments().forEach(chunk -> segments.add(new Segment(context.self(), chunk)));
-    CheckpointFileReport checkpointFile = checkpoints.writeOnWorkers(command.dataset, segments);
+    SavedFileReport file = checkpoints.writeOnWorkers(command.dataset, segments);
     built.store().close();
-    Written written = new Written(checkpointFile, built.shard(), built.maxValueBytes());
+    Written written = new Written(file, built.shard(), built.maxValueBytes());
     return Wire.encode(Report.class, new Report(List.of(written)));
   }
 

@@ -9,7 +9,7 @@
  *
  * <p><b>Reading.</b> {@link tessera.protocol.rows.TableLayout} says where a key lies. The leader,
  * for a client, or an executor, for a kernel, splits a {@link tessera.core.published.LookupBatch}
- * by shard. {@link tessera.core.published.ReplicaClient} asks a holder of each, whose {@link
- * tessera.core.published.ReplicaServer} reads its disk.
+ * by shard. {@link tessera.core.published.ShardClient} asks a holder of each, whose {@link
+ * tessera.core.published.ShardServer} reads its disk.
  */
 package tessera.core.published;

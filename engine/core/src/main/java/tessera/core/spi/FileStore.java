@@ -46,8 +46,11 @@ public interface FileStore {
     return location;
   }
 
-  /** Says who else uses the store from now on. It only makes it faster, and returns at once. */
-  default void keep(PeerHosts peerHosts) {}
+  /**
+   * Says which machines this process already talks to, so that a store with replicas prefers those.
+   * Returns at once.
+   */
+  default void preferHosts(PeerHosts peerHosts) {}
 
   /**
    * Names the machines that are slow, the least slow first, in place of those named before. A store

@@ -14,26 +14,23 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.Partitioner;
-import tessera.core.checkpoint.Manifest;
-import tessera.core.checkpoint.Manifest.CheckpointFile;
-import tessera.core.checkpoint.Manifest.Segment;
-import tessera.core.checkpoint.ReplicaSet;
-import tessera.core.checkpoint.Replicator;
-import tessera.core.checkpoint.Replicator.Place;
-import tessera.core.checkpoint.Replicator.Source;
 import tessera.core.health.FailureDetector;
 import tessera.core.health.HealthLedger;
+import tessera.core.store.FileCopier.Place;
+import tessera.core.store.FileCopier.Source;
+import tessera.core.store.Manifest.SavedFile;
+import tessera.core.store.Manifest.Segment;
 import tessera.core.task.TickClock;
 import tessera.core.task.Ticks;
-import tessera.protocol.CheckpointFileName;
 import tessera.protocol.Member;
 import tessera.protocol.Message.ReplicaReport;
 import tessera.protocol.Message.ReplicaReport.Outcome;
 import tessera.protocol.Message.ReplicaTask;
+import tessera.protocol.SavedFileName;
 import tessera.protocol.Wire;
 
 /**
- * Has the workers' {@link Replicator}s copy and verify files, for {@link Repair} and {@link
+ * Has the workers' {@link FileCopier}s copy and verify files, for {@link Repair} and {@link
  * Transfer}. As in HDFS, tasks go out with the replies to heartbeats, and results come back with
  * heartbeats. Runs on the event loop. Each {@link Copy} goes through these states:
  *
@@ -133,19 +130,19 @@ final class CopyScheduler {
     if (isBusy(holder, Kind.REPAIR)) {
       return false;
     }
-    submit(holder, Kind.REPAIR, new Replicator.Verify(dataset, source), source.bytes(), done);
+    submit(holder, Kind.REPAIR, new FileCopier.Verify(dataset, source), source.bytes(), done);
     return true;
   }
 
   /** Returns what withdraws the task. */
   private Runnable submit(
-      Member worker, Kind kind, Replicator.Task work, long bytes, Consumer<ReplicaReport> done) {
+      Member worker, Kind kind, FileCopier.Task work, long bytes, Consumer<ReplicaReport> done) {
     Queue queue = queueOf(worker, kind);
     if (queue.tasks.isEmpty()) {
       queue.progressTick = clock.now();
     }
     long id = store.nextStamp();
-    ReplicaTask message = new ReplicaTask(id, Wire.encode(Replicator.Task.class, work));
+    ReplicaTask message = new ReplicaTask(id, Wire.encode(FileCopier.Task.class, work));
     queue.tasks.put(id, new Task(message, bytes, done));
     return () -> queue.tasks.remove(id);
   }
@@ -174,7 +171,7 @@ final class CopyScheduler {
 
     private final List<Runnable> withdrawals = new ArrayList<>();
     private List<Member> targets = List.of();
-    private CheckpointFileName name = new CheckpointFileName(0, 0);
+    private SavedFileName name = new SavedFileName(0, 0);
     private int durableCopies;
     private long notBeforeTick;
     private int failedReads;
@@ -241,7 +238,7 @@ final class CopyScheduler {
     }
 
     /** Of the present attempt. */
-    CheckpointFileName name() {
+    SavedFileName name() {
       return name;
     }
 
@@ -283,7 +280,7 @@ final class CopyScheduler {
      * anything. Other files are large, and go to the workers that have least to do.
      */
     private List<Member> bestFirst(List<Member> candidates) {
-      CheckpointFile file = sources.getFirst().checkpointFile();
+      SavedFile file = sources.getFirst().file();
       List<String> full = file.isStriped() ? file.holders().subList(0, 1) : file.holders();
       long group = full.stream().mapToLong(String::hashCode).sum();
       boolean byGroup = kind == Kind.REPAIR && !file.isStriped();
@@ -297,14 +294,14 @@ final class CopyScheduler {
 
     private void begin(List<Member> chosen) {
       targets = chosen;
-      name = new CheckpointFileName(store.nextStamp(), 0);
+      name = new SavedFileName(store.nextStamp(), 0);
       Set<String> involved = new HashSet<>(targets.stream().map(Member::name).toList());
-      sources.forEach(source -> involved.addAll(source.checkpointFile().holders()));
+      sources.forEach(source -> involved.addAll(source.file().holders()));
       Map<String, String> addresses = new TreeMap<>();
       failureDetector.workers().stream()
           .filter(worker -> involved.contains(worker.name()))
           .forEach(worker -> addresses.put(worker.name(), worker.address()));
-      Replicator.Task work = new Replicator.Copy(from, sources, to, name, addresses, partBytes);
+      FileCopier.Task work = new FileCopier.Copy(from, sources, to, name, addresses, partBytes);
       for (Member target : targets) {
         withdrawals.add(submit(target, kind, work, bytes, report -> answered(target, report)));
       }

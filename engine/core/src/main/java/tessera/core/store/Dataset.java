@@ -11,10 +11,9 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tessera.core.checkpoint.Manifest;
-import tessera.protocol.CheckpointFileName;
 import tessera.protocol.Member;
 import tessera.protocol.Message;
+import tessera.protocol.SavedFileName;
 
 /**
  * One directory of saved files on the workers, and the rule for deleting them. Runs on the event
@@ -76,7 +75,7 @@ public final class Dataset {
 
   /** The files that are kept, by holder and the other way round. */
   private record Index(
-      Map<String, List<CheckpointFileName>> files, Map<CheckpointFileName, List<String>> holders) {}
+      Map<String, List<SavedFileName>> files, Map<SavedFileName, List<String>> holders) {}
 
   /** A cache, computed lazily so as not to delay a commit. */
   private @Nullable Index index;
@@ -170,7 +169,7 @@ public final class Dataset {
   }
 
   /** A reader has found that this copy or stripe is missing, or fails its checksum. */
-  public void reportBadCopy(String holder, CheckpointFileName file) {
+  public void reportBadCopy(String holder, SavedFileName file) {
     repair.markBad(holder, file);
   }
 
@@ -180,13 +179,13 @@ public final class Dataset {
   }
 
   /** The workers that hold a file which is being kept. */
-  public List<String> holdersOf(CheckpointFileName file) {
+  public List<String> holdersOf(SavedFileName file) {
     return index().holders.getOrDefault(file, List.of());
   }
 
   /** What a holder must keep. Shared storage is one holder. */
   public Message.Retention retentionOn(String holder) {
-    List<CheckpointFileName> keep = new ArrayList<>(neededFrom(holder));
+    List<SavedFileName> keep = new ArrayList<>(neededFrom(holder));
     keep.addAll(repair.unfinishedOn(holder));
     return new Message.Retention(id, deletableBefore, keep);
   }
@@ -210,7 +209,7 @@ public final class Dataset {
     index = null;
   }
 
-  List<CheckpointFileName> neededFrom(String holder) {
+  List<SavedFileName> neededFrom(String holder) {
     return index().files.getOrDefault(holder, List.of());
   }
 
@@ -222,7 +221,7 @@ public final class Dataset {
               .flatMap(manifests -> manifests)
               .toList();
       for (Manifest manifest : kept) {
-        for (Manifest.CheckpointFile file : manifest.checkpointFiles()) {
+        for (Manifest.SavedFile file : manifest.files()) {
           if (index.holders.put(file.name(), file.holders()) == null) {
             for (String holder : file.places()) {
               index.files.computeIfAbsent(holder, _ -> new ArrayList<>()).add(file.name());

@@ -12,20 +12,18 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.core.checkpoint.Manifest;
-import tessera.core.checkpoint.Manifest.CheckpointFile;
-import tessera.core.checkpoint.Manifest.Segment;
-import tessera.core.checkpoint.ReplicaSet;
-import tessera.core.checkpoint.Replicator.Place;
-import tessera.core.checkpoint.Replicator.Source;
 import tessera.core.health.FailureDetector;
 import tessera.core.health.HealthLedger;
 import tessera.core.store.CopyScheduler.Copy;
+import tessera.core.store.FileCopier.Place;
+import tessera.core.store.FileCopier.Source;
+import tessera.core.store.Manifest.SavedFile;
+import tessera.core.store.Manifest.Segment;
 import tessera.core.task.TickClock;
 import tessera.core.task.Ticks;
-import tessera.protocol.CheckpointFileName;
 import tessera.protocol.Member;
 import tessera.protocol.Message.ReplicaReport;
+import tessera.protocol.SavedFileName;
 
 /**
  * The re-replication protocol. It keeps the files of one dataset fully replicated, and moves them
@@ -47,7 +45,7 @@ import tessera.protocol.Message.ReplicaReport;
 final class Repair {
   private static final Logger LOG = LoggerFactory.getLogger(Repair.class);
 
-  private record Replica(Member holder, CheckpointFileName file) {}
+  private record Replica(Member holder, SavedFileName file) {}
 
   private enum Condition {
     SUSPECTED,
@@ -64,10 +62,10 @@ final class Repair {
   private final Map<Replica, Condition> conditions = new HashMap<>();
 
   /** By the name of their source. */
-  private final Map<CheckpointFileName, Copy> copies = new LinkedHashMap<>();
+  private final Map<SavedFileName, Copy> copies = new LinkedHashMap<>();
 
   /** For each degraded file, when to stop waiting for its absent holders. */
-  private Map<CheckpointFileName, Long> dueTicks = new HashMap<>();
+  private Map<SavedFileName, Long> dueTicks = new HashMap<>();
 
   private long lastWrittenTick;
   private boolean waitsForHolders = true;
@@ -83,7 +81,7 @@ final class Repair {
   }
 
   /** The copies that a worker must keep, although no manifest names them yet. */
-  List<CheckpointFileName> unfinishedOn(String holder) {
+  List<SavedFileName> unfinishedOn(String holder) {
     return copies.values().stream()
         .filter(copy -> copy.targets().stream().anyMatch(each -> each.name().equals(holder)))
         .map(Copy::name)
@@ -92,20 +90,17 @@ final class Repair {
 
   int fewestSoundCopies(Manifest manifest) {
     Map<String, Member> live = liveWorkers();
-    return manifest.checkpointFiles().stream()
-        .mapToInt(file -> soundCopies(file, live))
-        .min()
-        .orElse(0);
+    return manifest.files().stream().mapToInt(file -> soundCopies(file, live)).min().orElse(0);
   }
 
-  void suspect(Member holder, CheckpointFileName file) {
+  void suspect(Member holder, SavedFileName file) {
     conditions.merge(
         new Replica(holder, file),
         Condition.SUSPECTED,
         (known, suspected) -> known == Condition.INTACT ? suspected : known);
   }
 
-  void markBad(String holder, CheckpointFileName file) {
+  void markBad(String holder, SavedFileName file) {
     Optional.ofNullable(liveWorkers().get(holder))
         .ifPresent(member -> conditions.put(new Replica(member, file), Condition.BAD));
   }
@@ -140,7 +135,7 @@ final class Repair {
         .collect(Collectors.toMap(Member::name, worker -> worker));
   }
 
-  private int soundCopies(CheckpointFile file, Map<String, Member> live) {
+  private int soundCopies(SavedFile file, Map<String, Member> live) {
     return file.copiesAmong(
         holdersAmong(file, live).stream()
             .filter(holder -> !health.isDrained(holder))
@@ -149,7 +144,7 @@ final class Repair {
             .collect(Collectors.toSet()));
   }
 
-  private static List<Member> holdersAmong(CheckpointFile file, Map<String, Member> live) {
+  private static List<Member> holdersAmong(SavedFile file, Map<String, Member> live) {
     return file.holders().stream().filter(live::containsKey).map(live::get).toList();
   }
 
@@ -160,7 +155,7 @@ final class Repair {
     private final Map<String, Member> live = liveWorkers();
     private final List<Member> candidates;
     private final int possibleCopies;
-    private Map<CheckpointFileName, List<Segment>> segments = Map.of();
+    private Map<SavedFileName, List<Segment>> segments = Map.of();
 
     Review(Dataset.Owner owner, Manifest manifest) {
       this.owner = owner;
@@ -173,21 +168,21 @@ final class Repair {
     }
 
     void run() {
-      List<CheckpointFile> due = dueFiles();
-      Set<CheckpointFileName> dueNames = namesOf(due);
-      for (CheckpointFileName source : List.copyOf(copies.keySet())) {
+      List<SavedFile> due = dueFiles();
+      Set<SavedFileName> dueNames = namesOf(due);
+      for (SavedFileName source : List.copyOf(copies.keySet())) {
         if (!dueNames.contains(source)) {
           Objects.requireNonNull(copies.remove(source)).abandon();
         }
       }
-      Set<CheckpointFileName> current = namesOf(manifest.checkpointFiles());
+      Set<SavedFileName> current = namesOf(manifest.files());
       conditions
           .keySet()
           .removeIf(each -> !current.contains(each.file) || !failureDetector.isAlive(each.holder));
       List<Manifest.Relocation> finished = new ArrayList<>();
       due.forEach(file -> advanceCopy(file).ifPresent(finished::add));
       if (finished.isEmpty()) {
-        manifest.checkpointFiles().forEach(this::verify);
+        manifest.files().forEach(this::verify);
       } else {
         LOG.info("re-replicated {} files of {}", finished.size(), owner.name());
         owner.relocate(finished);
@@ -196,11 +191,11 @@ final class Repair {
     }
 
     /** The files to copy, first those that have fewest copies. */
-    private List<CheckpointFile> dueFiles() {
+    private List<SavedFile> dueFiles() {
       long now = clock.now();
-      Map<CheckpointFileName, Long> degraded = new HashMap<>();
-      List<CheckpointFile> due = new ArrayList<>();
-      for (CheckpointFile file : manifest.checkpointFiles()) {
+      Map<SavedFileName, Long> degraded = new HashMap<>();
+      List<SavedFile> due = new ArrayList<>();
+      for (SavedFile file : manifest.files()) {
         boolean drained = holdersAmong(file, live).stream().anyMatch(health::isDrained);
         if (drained || (!file.holders().isEmpty() && soundCopies(file, live) < possibleCopies)) {
           boolean mayReturn =
@@ -221,7 +216,7 @@ final class Repair {
     }
 
     /** Returns the file's replacement, once that is durable. */
-    private Optional<Manifest.Relocation> advanceCopy(CheckpointFile file) {
+    private Optional<Manifest.Relocation> advanceCopy(SavedFile file) {
       Copy copy = copies.computeIfAbsent(file.name(), _ -> newCopy(file));
       int sound = soundCopies(file, live);
       copy.advance(
@@ -237,14 +232,14 @@ final class Repair {
       return Optional.of(copy.relocation());
     }
 
-    private Copy newCopy(CheckpointFile file) {
+    private Copy newCopy(SavedFile file) {
       Place disks = new Place(dataset.id(), "");
       return store.scheduler
       .new Copy(disks, List.of(sourceOf(file)), disks, Repair.this::copyChanged);
     }
 
     /** What a running job has just written is not read again. */
-    private void verify(CheckpointFile file) {
+    private void verify(SavedFile file) {
       boolean atRest = clock.now() - lastWrittenTick >= Store.GRACE_TICKS;
       for (Member holder : holdersAmong(file, live)) {
         Replica replica = new Replica(holder, file.name());
@@ -261,15 +256,15 @@ final class Repair {
       }
     }
 
-    private Source sourceOf(CheckpointFile file) {
+    private Source sourceOf(SavedFile file) {
       if (segments.isEmpty()) {
-        segments = manifest.segmentsByCheckpointFile();
+        segments = manifest.segmentsByFile();
       }
       return new Source(file, segments.getOrDefault(file.name(), List.of()));
     }
 
-    private static Set<CheckpointFileName> namesOf(List<CheckpointFile> files) {
-      return files.stream().map(CheckpointFile::name).collect(Collectors.toSet());
+    private static Set<SavedFileName> namesOf(List<SavedFile> files) {
+      return files.stream().map(SavedFile::name).collect(Collectors.toSet());
     }
   }
 

@@ -10,10 +10,10 @@ import tessera.core.health.FailureDetector;
 import tessera.core.health.HealthLedger;
 import tessera.core.task.TickClock;
 import tessera.core.task.Ticks;
-import tessera.protocol.CheckpointFileName;
 import tessera.protocol.Member;
 import tessera.protocol.Message;
 import tessera.protocol.Message.ReplicaReport;
+import tessera.protocol.SavedFileName;
 
 /**
  * All saved files, as one leader knows them: the {@link Dataset} of each job, of each version of a
@@ -113,14 +113,14 @@ public final class Store {
 
   public void received(Member worker, ReplicaReport report) {
     if (report.outcome() == ReplicaReport.Outcome.MISSING) {
-      CheckpointFileName.parse(report.problem()).ifPresent(file -> suspect(worker.address(), file));
+      SavedFileName.parse(report.problem()).ifPresent(file -> suspect(worker.address(), file));
     } else {
       scheduler.received(worker, report);
     }
   }
 
   /** Has a holder verify its copy, which is then repaired if it is indeed missing or damaged. */
-  public void suspect(String address, CheckpointFileName file) {
+  public void suspect(String address, SavedFileName file) {
     for (Member holder : failureDetector.workers()) {
       if (holder.address().equals(address)) {
         datasets.values().stream()
@@ -152,7 +152,7 @@ public final class Store {
    * Whether the holder may have restarted since the file was written. A new leader cannot tell, and
    * first lets the jobs recover.
    */
-  boolean mayHaveRestartedSince(Member holder, CheckpointFileName file) {
+  boolean mayHaveRestartedSince(Member holder, SavedFileName file) {
     return clock.now() - begunTick >= GRACE_TICKS
         && file.checkpoint() < firstSeen.getOrDefault(holder, 0L);
   }

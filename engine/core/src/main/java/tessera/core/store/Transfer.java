@@ -7,15 +7,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import tessera.core.checkpoint.Manifest;
-import tessera.core.checkpoint.Manifest.CheckpointFile;
-import tessera.core.checkpoint.Manifest.Segment;
-import tessera.core.checkpoint.ReplicaSet;
-import tessera.core.checkpoint.Replicator.Place;
-import tessera.core.checkpoint.Replicator.Source;
 import tessera.core.store.CopyScheduler.Copy;
-import tessera.protocol.CheckpointFileName;
+import tessera.core.store.FileCopier.Place;
+import tessera.core.store.FileCopier.Source;
+import tessera.core.store.Manifest.SavedFile;
+import tessera.core.store.Manifest.Segment;
 import tessera.protocol.Member;
+import tessera.protocol.SavedFileName;
 
 /**
  * Copies the segments of a manifest into a backup or out of one, for as long as its user keeps
@@ -55,11 +53,11 @@ public final class Transfer {
     toDisks = !to.isShared();
     Set<Segment> copied =
         copies.stream().flatMap(copy -> copy.segments().stream()).collect(Collectors.toSet());
-    Map<CheckpointFileName, List<Segment>> live = manifest.segmentsByCheckpointFile();
-    List<CheckpointFile> byWriter = new ArrayList<>(manifest.checkpointFiles());
+    Map<SavedFileName, List<Segment>> live = manifest.segmentsByFile();
+    List<SavedFile> byWriter = new ArrayList<>(manifest.files());
     byWriter.sort(Comparator.comparing(file -> file.places().getFirst()));
     List<List<Source>> groups = new ArrayList<>();
-    for (CheckpointFile file : byWriter) {
+    for (SavedFile file : byWriter) {
       List<Segment> segments = new ArrayList<>(live.getOrDefault(file.name(), List.of()));
       segments.removeAll(copied);
       if (!segments.isEmpty()) {

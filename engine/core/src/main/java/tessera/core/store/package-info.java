@@ -1,11 +1,17 @@
 /**
- * Saved files: checkpoints, published tables and the data of backups. Files never change. A {@code
- * Manifest} in the metadata store says which of them make up a job's state or a table, and which
- * workers hold each.
+ * Saved files: checkpoints, published tables and the data of backups. Files never change. A {@link
+ * tessera.core.store.Manifest} in the metadata store says which of them make up a job's state or a
+ * table, and which workers hold each: a {@code ReplicaSet} of copies, or {@code Stripes}.
  *
  * <p><b>On the leader.</b> The {@link tessera.core.store.Store} has a {@link
  * tessera.core.store.Dataset} for each job and each version of a table, which decides what workers
  * may delete. {@code Repair} replaces lost copies, and a {@link tessera.core.store.Transfer} copies
  * files into a backup or out of one. Both work through the one {@code CopyScheduler}.
+ *
+ * <p><b>On a worker.</b> The {@link tessera.core.store.WorkerStore} serves and deletes the files on
+ * its disk, and the {@link tessera.core.store.FileCopier} runs the leader's tasks. A copy and a
+ * restore both read through a {@link tessera.core.store.SegmentSearch}, which tries the holders
+ * until the bytes pass their checksum. Only the first writing of a file is elsewhere, in {@code
+ * checkpoint}.
  */
 package tessera.core.store;

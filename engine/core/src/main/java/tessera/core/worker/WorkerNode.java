@@ -4,14 +4,14 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.core.checkpoint.CheckpointStore;
-import tessera.core.checkpoint.Replicator;
 import tessera.core.process.LogFile;
-import tessera.core.published.ReplicaServer;
+import tessera.core.published.ShardServer;
 import tessera.core.rpc.Peers;
 import tessera.core.rpc.RequestClient;
 import tessera.core.spi.Environment;
 import tessera.core.spi.Launcher;
+import tessera.core.store.FileCopier;
+import tessera.core.store.WorkerStore;
 import tessera.core.task.Ticks;
 import tessera.protocol.Message;
 import tessera.protocol.Payload;
@@ -30,9 +30,9 @@ public final class WorkerNode {
   private final WorkerSettings settings;
   private final Peers peers;
   private final RequestClient requests;
-  private final CheckpointStore store;
-  private final Replicator replicator;
-  private final ReplicaServer tables;
+  private final WorkerStore store;
+  private final FileCopier copier;
+  private final ShardServer tables;
   private final HighWaterMark highWaterMark;
   private final LogFile log;
   private final Executors executors;
@@ -45,9 +45,9 @@ public final class WorkerNode {
     this.settings = settings;
     peers = new Peers(environment.scheduler(), environment.network(), new Listener());
     requests = new RequestClient(environment.scheduler(), peers);
-    store = new CheckpointStore(environment, requests, settings.stateDirectory());
-    replicator = new Replicator(environment.scheduler(), store, settings.member().name());
-    tables = new ReplicaServer(environment.scheduler(), store);
+    store = new WorkerStore(environment, requests, settings.stateDirectory());
+    copier = new FileCopier(environment.scheduler(), store, settings.member().name());
+    tables = new ShardServer(environment.scheduler(), store);
     highWaterMark = new HighWaterMark(environment, settings.stateDirectory());
     log = new LogFile(environment, settings.stateDirectory());
     Peers side =
@@ -91,7 +91,7 @@ public final class WorkerNode {
             executors.processes(),
             highWaterMark.seen(),
             executors.progress(),
-            Stream.concat(replicator.reports().stream(), store.missing().stream()).toList(),
+            Stream.concat(copier.reports().stream(), store.missing().stream()).toList(),
             highWaterMark.writeProblem()));
   }
 
@@ -102,7 +102,7 @@ public final class WorkerNode {
     heartbeats.follow(directive);
     executors.directed(directive);
     store.sweep(directive);
-    replicator.follow(directive.replicaTasks());
+    copier.follow(directive.replicaTasks());
   }
 
   private final class Listener implements Peers.Listener {
@@ -124,7 +124,7 @@ public final class WorkerNode {
         }
         case Message.ClientReply answer -> requests.answered(answer, payload);
         case Message.ClientRequest(long id, Request.ReadRange read) -> store.serve(from, id, read);
-        case Message.ClientRequest(long id, Request.ReadReplica read) ->
+        case Message.ClientRequest(long id, Request.ReadShard read) ->
             tables.answer(read, reply -> Peers.reply(from, new Message.ClientReply(id, reply)));
         case Message.ClientRequest(long id, Request.Log request) -> {
           heartbeats.keepConnections();

@@ -49,7 +49,7 @@ record PartFiles(FileStore store, String location, int part, int parts) {
     List<FileStore.Entry> replaced = replacedFiles(directory, prefix, overwrite);
     store.makeDirectory(directory);
     if (parts > 1) {
-      store.keep(new PeerHosts.Writers(part, parts));
+      store.preferHosts(new PeerHosts.Writers(part, parts));
     }
     Map<String, String> finalNames = new LinkedHashMap<>();
     for (int file = 0; file < files; file++) {

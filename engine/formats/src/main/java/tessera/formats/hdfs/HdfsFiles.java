@@ -35,7 +35,7 @@ public final class HdfsFiles implements FileStore {
   private volatile long mayGiveUpAtNanos = System.nanoTime();
 
   @Override
-  public void keep(PeerHosts peerHosts) {
+  public void preferHosts(PeerHosts peerHosts) {
     this.peerHosts = peerHosts;
   }
 
@@ -187,7 +187,7 @@ public final class HdfsFiles implements FileStore {
       connection = HdfsConnection.open(authority, HadoopSettings.load(), () -> slowHosts);
       connections.put(authority, connection);
     }
-    connection.proxy().keep(peerHosts);
+    connection.proxy().preferHosts(peerHosts);
     return connection;
   }
 

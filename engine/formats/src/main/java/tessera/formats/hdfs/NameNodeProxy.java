@@ -48,7 +48,7 @@ final class NameNodeProxy implements InvocationHandler {
 
   @SuppressWarnings(
       "ReferenceEquality") // Called for each operation, and the list of peers can be long.
-  void keep(PeerHosts peerHosts) {
+  void preferHosts(PeerHosts peerHosts) {
     if (peerHosts != preferred.peerHosts()) {
       preferred = new PreferredDataNodes(peerHosts);
     }

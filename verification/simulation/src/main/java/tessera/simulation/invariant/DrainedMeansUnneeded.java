@@ -6,7 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import tessera.core.checkpoint.Manifest;
+import tessera.core.store.Manifest;
 import tessera.protocol.Frames;
 import tessera.protocol.Message;
 import tessera.protocol.Reply;
@@ -93,7 +93,7 @@ public final class DrainedMeansUnneeded extends Invariant implements Observer {
   }
 
   private static List<String> holdersOf(byte[] manifest) {
-    return Wire.decode(Manifest.class, manifest).checkpointFiles().stream()
+    return Wire.decode(Manifest.class, manifest).files().stream()
         .flatMap(checkpointFile -> checkpointFile.holders().stream())
         .toList();
   }

@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import tessera.core.checkpoint.Manifest;
+import tessera.core.store.Manifest;
 import tessera.protocol.JobSpec;
 import tessera.simulation.fault.Damage;
 import tessera.testkit.cluster.Cluster;
@@ -32,7 +32,7 @@ final class DurableCopies implements Observer {
     this.damage = damage;
   }
 
-  static List<Place> placesOf(long job, JobSpec spec, Manifest.CheckpointFile checkpointFile) {
+  static List<Place> placesOf(long job, JobSpec spec, Manifest.SavedFile checkpointFile) {
     String file = "/" + checkpointFile.name().fileName();
     if (spec.checkpoints().isEmpty()) {
       String location = Cluster.STATE + "/checkpoint-files/" + Long.toHexString(job) + file;

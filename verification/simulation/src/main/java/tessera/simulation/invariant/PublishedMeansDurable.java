@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import tessera.core.checkpoint.Manifest;
+import tessera.core.store.Manifest;
 import tessera.protocol.TableInfo;
 import tessera.protocol.Wire;
 import tessera.simulation.fault.Damage;
@@ -45,7 +45,7 @@ public final class PublishedMeansDurable extends Invariant implements Observer {
   public boolean isUnrecoverable(long version) {
     Manifest manifest = versions.get(version);
     if (manifest != null
-        && manifest.checkpointFiles().stream()
+        && manifest.files().stream()
             .anyMatch(
                 checkpointFile ->
                     placesOf(manifest, checkpointFile).stream().noneMatch(copies::isIntact))) {
@@ -72,7 +72,7 @@ public final class PublishedMeansDurable extends Invariant implements Observer {
     Manifest manifest = versions.get(version);
     return manifest == null
         ? 0
-        : manifest.checkpointFiles().stream()
+        : manifest.files().stream()
             .mapToLong(
                 checkpointFile ->
                     placesOf(manifest, checkpointFile).stream().filter(copies::exists).count())
@@ -126,7 +126,7 @@ public final class PublishedMeansDurable extends Invariant implements Observer {
       // The least for any file, however few workers are left.
       due = published == SavedMeansDurable.COPIES ? 2 : 1;
     }
-    for (Manifest.CheckpointFile checkpointFile : manifest.checkpointFiles()) {
+    for (Manifest.SavedFile checkpointFile : manifest.files()) {
       List<Place> places = placesOf(manifest, checkpointFile);
       if (Set.copyOf(places).size() < due) {
         broken(
@@ -149,7 +149,7 @@ public final class PublishedMeansDurable extends Invariant implements Observer {
     String holder = copies.holderOf(machine, disk);
     versions.forEach(
         (version, manifest) -> {
-          if (manifest.checkpointFiles().stream()
+          if (manifest.files().stream()
               .flatMap(checkpointFile -> placesOf(manifest, checkpointFile).stream())
               .anyMatch(place -> DurableCopies.covers(holder, location, place))) {
             broken("%s destroyed %s, which version %d needs", machine, location, version);
@@ -157,7 +157,7 @@ public final class PublishedMeansDurable extends Invariant implements Observer {
         });
   }
 
-  private static List<Place> placesOf(Manifest manifest, Manifest.CheckpointFile checkpointFile) {
+  private static List<Place> placesOf(Manifest manifest, Manifest.SavedFile checkpointFile) {
     String location =
         Cluster.STATE
             + "/checkpoint-files/"

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import tessera.core.checkpoint.Manifest;
+import tessera.core.store.Manifest;
 import tessera.simulation.fault.Damage;
 import tessera.testkit.cluster.Cluster;
 import tessera.testkit.world.Machine;
@@ -33,13 +33,13 @@ final class RepairCheck {
       Manifest before,
       Manifest after,
       int mostCopies,
-      Function<Manifest.CheckpointFile, SavedCheckpointFile> locate) {
+      Function<Manifest.SavedFile, SavedCheckpointFile> locate) {
     List<String> violations = new ArrayList<>();
     for (int i = 0; i < after.chains().size(); i++) {
       List<Manifest.Segment> old = before.chains().get(i).segments();
       List<Manifest.Segment> moved = after.chains().get(i).segments();
       for (int j = 0; j < moved.size(); j++) {
-        if (!old.get(j).checkpointFile().equals(moved.get(j).checkpointFile())) {
+        if (!old.get(j).file().equals(moved.get(j).file())) {
           SavedCheckpointFile from = locate.apply(fileOf(before, old.get(j)));
           SavedCheckpointFile to = locate.apply(fileOf(after, moved.get(j)));
           violation(leader, from, to, mostCopies).ifPresent(violations::add);
@@ -70,9 +70,9 @@ final class RepairCheck {
             .formatted(from.places(), to.places(), available));
   }
 
-  private static Manifest.CheckpointFile fileOf(Manifest manifest, Manifest.Segment segment) {
-    return manifest.checkpointFiles().stream()
-        .filter(each -> each.name().equals(segment.checkpointFile()))
+  private static Manifest.SavedFile fileOf(Manifest manifest, Manifest.Segment segment) {
+    return manifest.files().stream()
+        .filter(each -> each.name().equals(segment.file()))
         .findAny()
         .orElseThrow();
   }

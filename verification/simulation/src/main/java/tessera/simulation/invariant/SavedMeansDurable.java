@@ -7,11 +7,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
-import tessera.core.checkpoint.Manifest;
 import tessera.core.metadata.JobMetadata;
-import tessera.protocol.CheckpointFileName;
+import tessera.core.store.Manifest;
 import tessera.protocol.Event;
 import tessera.protocol.JobSpec;
+import tessera.protocol.SavedFileName;
 import tessera.protocol.Wire;
 import tessera.simulation.fault.Damage;
 import tessera.simulation.invariant.DurableCopies.Place;
@@ -145,7 +145,7 @@ public final class SavedMeansDurable extends Invariant implements Observer {
     JobSpec spec = read(JobMetadata.Submitted.class, "job-" + job).spec();
     int workers = read(JobMetadata.Owners.class, "owners-" + job).members().size();
     List<SavedCheckpointFile> checkpointFiles =
-        manifest.checkpointFiles().stream().map(file -> locate(job, spec, file)).toList();
+        manifest.files().stream().map(file -> locate(job, spec, file)).toList();
     Saved before = byJob.put(spec.name(), new Saved(job, spec, manifest, checkpointFiles));
     int due = Math.min(COPIES, workers);
     List<SavedCheckpointFile> untouched = List.of();
@@ -181,7 +181,7 @@ public final class SavedMeansDurable extends Invariant implements Observer {
     roundsRecorded.computeIfAbsent(spec.name(), _ -> new HashSet<>()).add(manifest.round());
     world.reach(
         "checkpoints built on earlier ones",
-        manifest.checkpointFiles().stream()
+        manifest.files().stream()
                 .anyMatch(checkpointFile -> checkpointFile.name().checkpoint() != manifest.id())
             ? 1
             : 0);
@@ -193,9 +193,9 @@ public final class SavedMeansDurable extends Invariant implements Observer {
     if (!contentsOf(before.manifest).equals(contentsOf(after))) {
       broken("re-replication changed the chains of %s", before.spec.name());
     }
-    Map<CheckpointFileName, List<Place>> moved = new HashMap<>();
-    after.checkpointFiles().stream()
-        .filter(checkpointFile -> !before.manifest.checkpointFiles().contains(checkpointFile))
+    Map<SavedFileName, List<Place>> moved = new HashMap<>();
+    after.files().stream()
+        .filter(checkpointFile -> !before.manifest.files().contains(checkpointFile))
         .forEach(
             checkpointFile ->
                 moved.put(
@@ -203,7 +203,7 @@ public final class SavedMeansDurable extends Invariant implements Observer {
                     DurableCopies.placesOf(before.job, before.spec, checkpointFile)));
     for (Manifest.Chain chain : after.chains()) {
       for (Manifest.Segment segment : chain.segments()) {
-        for (Place place : moved.getOrDefault(segment.checkpointFile(), List.of())) {
+        for (Place place : moved.getOrDefault(segment.file(), List.of())) {
           if (copies.contentOf(place).filter(content -> holds(content, segment)).isEmpty()) {
             broken("re-replication was recorded without a good copy at %s", place);
           }
@@ -225,7 +225,7 @@ public final class SavedMeansDurable extends Invariant implements Observer {
         .forEach(violation -> broken("%s", violation));
   }
 
-  private static SavedCheckpointFile locate(long job, JobSpec spec, Manifest.CheckpointFile file) {
+  private static SavedCheckpointFile locate(long job, JobSpec spec, Manifest.SavedFile file) {
     return new SavedCheckpointFile(DurableCopies.placesOf(job, spec, file), file.cellBytes());
   }
 

@@ -13,10 +13,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import tessera.api.BadInputException;
-import tessera.core.backup.Backup;
 import tessera.core.backup.BackupClient;
+import tessera.core.backup.BackupContents;
 import tessera.core.backup.BackupDirectory;
-import tessera.core.checkpoint.Manifest;
+import tessera.core.store.Manifest;
 import tessera.core.task.Scope;
 import tessera.jobs.counters.Counters;
 import tessera.protocol.Failure;
@@ -193,9 +193,9 @@ public final class BackupOperator {
       return new BackupClient(new BackupDirectory(process.files(), location), this, TIMEOUT);
     }
 
-    Backup restore(String location, String name) throws IOException {
+    BackupContents restore(String location, String name) throws IOException {
       BackupDirectory.Stored stored = new BackupDirectory(process.files(), location).open();
-      if (stored.backup().subject() instanceof Backup.Table) {
+      if (stored.backup().subject() instanceof BackupContents.Table) {
         clientFor(location).restoreTable(random.bits(), name, stored, false);
       } else {
         String checkpoints = random.oneIn(3) ? World.SHARED + "/restored-checkpoints" : "";
@@ -207,14 +207,14 @@ public final class BackupOperator {
     }
 
     void restoreAndCheck(Completed completed, String name) throws IOException {
-      Backup backup = restore(completed.location, name);
+      BackupContents backup = restore(completed.location, name);
       try {
         completed.check.run(backup, name, request -> ask(request, READ_TIMEOUT_NANOS));
         if (random.oneIn(3)) {
           checkRefused(completed.location, name, "already");
         }
       } finally {
-        if (backup.subject() instanceof Backup.Job) {
+        if (backup.subject() instanceof BackupContents.Job) {
           ask(new Request.Cancel(name));
         } else {
           TableInfo table =
@@ -230,7 +230,7 @@ public final class BackupOperator {
       BackupDirectory directory = new BackupDirectory(process.files(), location);
       BackupDirectory.Stored stored = directory.verify();
       List<String> files = new ArrayList<>(List.of(location + "/_MANIFEST"));
-      for (var each : stored.backup().data().orElse(Manifest.EMPTY).checkpointFiles()) {
+      for (var each : stored.backup().data().orElse(Manifest.EMPTY).files()) {
         files.add(directory.dataLocation(stored.id()) + "/" + each.name().fileName());
       }
       String file = random.among(files);

@@ -10,7 +10,7 @@ import java.util.Optional;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Row;
-import tessera.core.backup.Backup;
+import tessera.core.backup.BackupContents;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
 import tessera.protocol.Reply;
@@ -258,7 +258,7 @@ public final class PublishingWorkload implements Restorable {
   public Check beginBackup(BackupsAreExact invariant) {
     long known = latest.known();
     return (backup, copyName, cluster) -> {
-      TableInfo original = ((Backup.Table) backup.subject()).info();
+      TableInfo original = ((BackupContents.Table) backup.subject()).info();
       invariant.check(
           "the version in a backup", original.version(), Math.max(known, original.version()));
       TableInfo copy =

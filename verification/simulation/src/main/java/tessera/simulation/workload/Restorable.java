@@ -1,7 +1,7 @@
 package tessera.simulation.workload;
 
 import java.util.function.Function;
-import tessera.core.backup.Backup;
+import tessera.core.backup.BackupContents;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.simulation.invariant.BackupsAreExact;
@@ -11,7 +11,7 @@ public interface Restorable extends Workload {
   /** Checks what was restored from one backup. Runs on a task. */
   interface Check {
     /** {@code cluster} waits for a reply, and throws if there is none or it is a refusal. */
-    void run(Backup backup, String restoredName, Function<Request, Reply> cluster);
+    void run(BackupContents backup, String restoredName, Function<Request, Reply> cluster);
   }
 
   /** Whether clients have been told that the job or table exists. */

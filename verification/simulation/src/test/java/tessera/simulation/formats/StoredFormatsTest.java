@@ -28,7 +28,7 @@ import tessera.core.table.NumberTable;
 import tessera.core.table.OwnedTable;
 import tessera.core.table.ShuffleMessages;
 import tessera.core.table.log.WriteBuffer;
-import tessera.protocol.CheckpointFileName;
+import tessera.protocol.SavedFileName;
 import tessera.protocol.Wire;
 
 /**
@@ -73,7 +73,7 @@ class StoredFormatsTest {
     describeSegments();
     lines.add(
         "a checkpoint file's name: "
-            + ((CheckpointFileName) new Specimens().make(CheckpointFileName.class)).fileName());
+            + ((SavedFileName) new Specimens().make(SavedFileName.class)).fileName());
     lines.add("a key's partition: " + Partitioner.hash().partitionOf(7, 1 << 16));
     describeOnWire(BackupDirectory.Stored.class);
 

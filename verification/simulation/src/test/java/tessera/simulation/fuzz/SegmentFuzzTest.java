@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.params.provider.MethodSource;
-import tessera.core.checkpoint.Manifest;
+import tessera.core.store.Manifest;
 import tessera.core.table.OwnedTable;
 import tessera.core.table.partition.TablePartition;
 import tessera.protocol.Wire;
@@ -81,7 +81,7 @@ class SegmentFuzzTest {
 
     private void keep(Manifest.Segment segment) {
       byte[] bytes = new byte[(int) segment.bytes()];
-      ByteBuffer.wrap(checkpointFiles.get(segment.checkpointFile().fileName()))
+      ByteBuffer.wrap(checkpointFiles.get(segment.file().fileName()))
           .get((int) segment.offset(), bytes);
       byLength.putIfAbsent(segment.bytes() / 8, bytes);
     }

@@ -131,7 +131,7 @@ class PlantedBugsTest {
               Simulation.FIRST_PUBLISHING_SEED),
           new PlantedBug(
               "a backup that overlooks the checkpoint of a job that is not running",
-              "core/coordinator/Backups",
+              "core/coordinator/BackupRequests",
               "job.dataset().recorded()",
               "job.dataset().recorded().filter(_ -> job.state().name().equals(\"RUNNING\"))",
               "BackupsAreExact",
@@ -264,7 +264,7 @@ class PlantedBugsTest {
           pauseCountsAsTime("NobodyIsGivenUp", 1),
           new PlantedBug(
               "a finished job's checkpoint files kept",
-              "core/checkpoint/CheckpointStore",
+              "core/store/WorkerStore",
               "job < horizon",
               "false",
               "OldCheckpointFilesAreRemoved"),

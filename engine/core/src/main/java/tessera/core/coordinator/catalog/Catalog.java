@@ -9,13 +9,13 @@ import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import tessera.api.Row;
-import tessera.core.backup.Backup;
-import tessera.core.checkpoint.Manifest;
+import tessera.core.backup.BackupContents;
 import tessera.core.health.FailureDetector;
 import tessera.core.metadata.Term;
 import tessera.core.published.ShardLocation;
 import tessera.core.published.WriteStep;
 import tessera.core.store.Dataset;
+import tessera.core.store.Manifest;
 import tessera.core.store.Store;
 import tessera.core.task.TickClock;
 import tessera.core.task.Ticks;
@@ -99,10 +99,9 @@ public final class Catalog {
   public TableInfo publish(
       StagedVersion stagedVersion, Term.Changes changes, List<Runnable> afterWrite) {
     List<WriteStep.Written> shards = new ArrayList<>(stagedVersion.written.shards());
-    shards.sort(Comparator.comparingInt(shard -> shard.checkpointFile().checkpointFile().writer()));
+    shards.sort(Comparator.comparingInt(shard -> shard.file().file().writer()));
     Manifest manifest =
-        Manifest.of(
-            stagedVersion.dataset, shards.stream().map(WriteStep.Written::checkpointFile).toList());
+        Manifest.of(stagedVersion.dataset, shards.stream().map(WriteStep.Written::file).toList());
     TableInfo info =
         new TableInfo(
             stagedVersion.name,
@@ -125,7 +124,7 @@ public final class Catalog {
   public void restore(
       String name,
       String origin,
-      Backup.Table table,
+      BackupContents.Table table,
       Manifest manifest,
       Term.Changes changes,
       List<Runnable> afterWrite) {
@@ -144,10 +143,7 @@ public final class Catalog {
   }
 
   private static int fewestHolders(Manifest manifest) {
-    return manifest.checkpointFiles().stream()
-        .mapToInt(checkpointFile -> checkpointFile.holders().size())
-        .min()
-        .orElseThrow();
+    return manifest.files().stream().mapToInt(file -> file.holders().size()).min().orElseThrow();
   }
 
   private void add(
@@ -195,10 +191,10 @@ public final class Catalog {
   }
 
   /** A version that is latest, with its files where they now are. */
-  public Backup backupOf(long id) {
+  public BackupContents backupOf(long id) {
     TableVersion version = version(id).orElseThrow();
-    return new Backup(
-        new Backup.Table(version.info(), version.files()), Optional.of(version.manifest()));
+    return new BackupContents(
+        new BackupContents.Table(version.info(), version.files()), Optional.of(version.manifest()));
   }
 
   ShardLocation locate(TableVersion version, int shard) {

@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import tessera.core.metadata.Term;
 import tessera.core.published.LookupBatch;
-import tessera.core.published.ReplicaClient;
+import tessera.core.published.ShardClient;
 import tessera.core.published.ShardLocation;
 import tessera.core.rpc.RequestClient;
 import tessera.core.store.Store;
@@ -31,7 +31,7 @@ import tessera.protocol.spi.Scheduler;
 public final class TableRequests {
   private final Catalog catalog;
   private final Term term;
-  private final ReplicaClient replicas;
+  private final ShardClient replicas;
   private List<Runnable> unconfirmed = new ArrayList<>();
   private boolean confirming;
 
@@ -39,7 +39,7 @@ public final class TableRequests {
       Catalog catalog, Store store, Term term, Scheduler scheduler, RequestClient requestClient) {
     this.catalog = catalog;
     this.term = term;
-    replicas = new ReplicaClient(scheduler, requestClient, store::suspect);
+    replicas = new ShardClient(scheduler, requestClient, store::suspect);
   }
 
   /** The caller confirms its leadership before it passes on any reply but rows and files. */
@@ -65,7 +65,7 @@ public final class TableRequests {
       case Request.LocateShard(long id, int shard) ->
           withVersion(
               id, client, version -> client.accept(located(catalog.locate(version, shard))));
-      case Request.ReadReplica _, Request.ReadRange _ ->
+      case Request.ReadShard _, Request.ReadRange _ ->
           client.accept(Reply.badInput("only workers hold copies"));
     }
   }

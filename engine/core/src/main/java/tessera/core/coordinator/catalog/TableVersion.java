@@ -4,12 +4,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import tessera.core.checkpoint.Manifest;
-import tessera.core.checkpoint.ReplicaSet;
 import tessera.core.health.FailureDetector;
 import tessera.core.metadata.Term;
 import tessera.core.published.ShardLocation;
 import tessera.core.store.Dataset;
+import tessera.core.store.Manifest;
+import tessera.core.store.ReplicaSet;
 import tessera.protocol.TableInfo;
 import tessera.protocol.Wire;
 
@@ -98,7 +98,7 @@ final class TableVersion implements Dataset.Owner {
   ShardLocation locate(int shard, FailureDetector failureDetector) {
     List<Manifest.Segment> segments = manifest().chains().get(shard).segments();
     List<String> addresses =
-        dataset.holdersOf(segments.getFirst().checkpointFile()).stream()
+        dataset.holdersOf(segments.getFirst().file()).stream()
             .flatMap(holder -> failureDetector.addressOf(holder).stream())
             .toList();
     return new ShardLocation(dataset.id(), segments, addresses);

@@ -10,14 +10,14 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import tessera.core.checkpoint.Manifest;
-import tessera.core.checkpoint.Manifest.Chain;
-import tessera.core.checkpoint.Manifest.CheckpointFile;
-import tessera.core.checkpoint.ReplicaSet;
-import tessera.protocol.CheckpointFileName;
+import tessera.core.store.Manifest;
+import tessera.core.store.Manifest.Chain;
+import tessera.core.store.Manifest.SavedFile;
+import tessera.core.store.ReplicaSet;
 import tessera.protocol.EpochMessage.SegmentRewrite;
 import tessera.protocol.EpochPlan;
 import tessera.protocol.Member;
+import tessera.protocol.SavedFileName;
 
 /**
  * Chooses segments of lasting chains for checkpoints to rewrite, so that the old files which hold
@@ -67,19 +67,18 @@ public final class ChainCompaction {
 
   /** What each worker is to write again in the checkpoint that follows this one. */
   public Map<Integer, List<SegmentRewrite>> choose(Manifest base) {
-    Map<CheckpointFileName, List<Use>> uses = uses(base);
-    Stream<CheckpointFile> inherited =
-        base.checkpointFiles().stream()
+    Map<SavedFileName, List<Use>> uses = uses(base);
+    Stream<SavedFile> inherited =
+        base.files().stream()
             .filter(this::inherited)
-            .sorted(Comparator.comparingInt(checkpointFile -> checkpointFile.copiesAmong(members)));
+            .sorted(Comparator.comparingInt(file -> file.copiesAmong(members)));
     Map<Integer, List<SegmentRewrite>> chosen = new TreeMap<>();
     long[] spent = new long[members.size()];
-    for (CheckpointFile checkpointFile :
-        Stream.concat(inherited, wasteful(base, uses)).distinct().toList()) {
+    for (SavedFile file : Stream.concat(inherited, wasteful(base, uses)).distinct().toList()) {
       // A file with fewer copies than are now possible is rewritten at once.
       boolean urgent =
-          ownDisks && checkpointFile.holders().size() < Math.min(ReplicaSet.COPIES, members.size());
-      for (Use use : uses.getOrDefault(checkpointFile.name(), List.of())) {
+          ownDisks && file.holders().size() < Math.min(ReplicaSet.COPIES, members.size());
+      for (Use use : uses.getOrDefault(file.name(), List.of())) {
         int owner = owners[use.rewrite.partition()];
         if (urgent || spent[owner] < paceBytes) {
           spent[owner] += use.bytes;
@@ -90,25 +89,24 @@ public final class ChainCompaction {
     return chosen;
   }
 
-  private boolean inherited(CheckpointFile checkpointFile) {
-    return ownDisks && checkpointFile.name().checkpoint() < epoch;
+  private boolean inherited(SavedFile file) {
+    return ownDisks && file.name().checkpoint() < epoch;
   }
 
   /**
    * Enough files to bring the waste within its bound, best first. Older files are preferred, as in
    * a log-structured file system: the live data in a young file will soon be dropped anyway.
    */
-  private Stream<CheckpointFile> wasteful(Manifest base, Map<CheckpointFileName, List<Use>> uses) {
-    record Waste(CheckpointFile checkpointFile, long dead, double worth) {}
+  private Stream<SavedFile> wasteful(Manifest base, Map<SavedFileName, List<Use>> uses) {
+    record Waste(SavedFile file, long dead, double worth) {}
     List<Waste> wastes = new ArrayList<>();
     long excess = -CHECKPOINTS_OF_SLACK * PACE_BYTES * members.size();
-    for (CheckpointFile checkpointFile : base.checkpointFiles()) {
-      long live =
-          uses.getOrDefault(checkpointFile.name(), List.of()).stream().mapToLong(Use::bytes).sum();
+    for (SavedFile file : base.files()) {
+      long live = uses.getOrDefault(file.name(), List.of()).stream().mapToLong(Use::bytes).sum();
       if (live > 0) {
-        long dead = checkpointFile.bytes() - live;
-        double age = base.id() - checkpointFile.name().checkpoint();
-        wastes.add(new Waste(checkpointFile, dead, age * dead / live));
+        long dead = file.bytes() - live;
+        double age = base.id() - file.name().checkpoint();
+        wastes.add(new Waste(file, dead, age * dead / live));
         excess += dead - live / WASTE_FRACTION;
       }
     }
@@ -117,22 +115,22 @@ public final class ChainCompaction {
     for (; excess > 0; needed++) {
       excess -= wastes.get(needed).dead;
     }
-    return wastes.subList(0, needed).stream().map(Waste::checkpointFile);
+    return wastes.subList(0, needed).stream().map(Waste::file);
   }
 
   /** The segments of each file that only lasting chains use. No other file can be freed. */
-  private static Map<CheckpointFileName, List<Use>> uses(Manifest base) {
-    Map<CheckpointFileName, List<Use>> uses = new HashMap<>();
-    Set<CheckpointFileName> fixed = new HashSet<>();
+  private static Map<SavedFileName, List<Use>> uses(Manifest base) {
+    Map<SavedFileName, List<Use>> uses = new HashMap<>();
+    Set<SavedFileName> fixed = new HashSet<>();
     for (Chain chain : base.chains()) {
       for (int position = 0; position < chain.segments().size(); position++) {
         Manifest.Segment segment = chain.segments().get(position);
         if (chain.lasting()) {
           SegmentRewrite rewrite = new SegmentRewrite(chain.table(), chain.partition(), position);
-          uses.computeIfAbsent(segment.checkpointFile(), _ -> new ArrayList<>())
+          uses.computeIfAbsent(segment.file(), _ -> new ArrayList<>())
               .add(new Use(rewrite, segment.bytes()));
         } else {
-          fixed.add(segment.checkpointFile());
+          fixed.add(segment.file());
         }
       }
     }

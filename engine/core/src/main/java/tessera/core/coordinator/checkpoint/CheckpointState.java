@@ -3,10 +3,10 @@ package tessera.core.coordinator.checkpoint;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import tessera.core.checkpoint.Manifest;
 import tessera.core.store.Dataset;
+import tessera.core.store.Manifest;
 import tessera.protocol.EpochMessage;
-import tessera.protocol.EpochMessage.CheckpointFileReport;
+import tessera.protocol.EpochMessage.SavedFileReport;
 import tessera.protocol.JobSpec;
 import tessera.protocol.Wire;
 
@@ -165,10 +165,8 @@ public final class CheckpointState {
   public Manifest filesDurable(EpochMessage.FilesDurable durable) {
     Begun cut = saving.filter(each -> each.id == durable.checkpoint()).orElseThrow();
     saving = Optional.empty();
-    List<CheckpointFileReport> reports =
-        durable.reports().stream()
-            .map(each -> Wire.decode(CheckpointFileReport.class, each))
-            .toList();
+    List<SavedFileReport> reports =
+        durable.reports().stream().map(each -> Wire.decode(SavedFileReport.class, each)).toList();
     base = base.next(cut.id, cut.round, cut.history, reports);
     recording = true;
     dataset.record(base);

@@ -8,11 +8,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.stream.Stream;
-import tessera.core.checkpoint.Manifest;
 import tessera.core.driver.program.History;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.store.Dataset;
+import tessera.core.store.Manifest;
 import tessera.protocol.Wire;
 
 /**

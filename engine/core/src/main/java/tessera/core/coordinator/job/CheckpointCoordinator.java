@@ -7,9 +7,6 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.core.checkpoint.CheckpointDirectory;
-import tessera.core.checkpoint.Manifest;
-import tessera.core.checkpoint.RestorePlan;
 import tessera.core.coordinator.checkpoint.ChainCompaction;
 import tessera.core.coordinator.checkpoint.CheckpointState;
 import tessera.core.coordinator.checkpoint.SavedHistory;
@@ -19,6 +16,9 @@ import tessera.core.driver.program.Calls;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.store.Dataset;
+import tessera.core.store.DatasetDirectory;
+import tessera.core.store.Manifest;
+import tessera.core.store.SegmentSearch;
 import tessera.core.task.Scope;
 import tessera.protocol.EpochMessage;
 import tessera.protocol.Event.Field;
@@ -92,7 +92,7 @@ final class CheckpointCoordinator {
    * The tables are as the recorded checkpoint has them, or empty. It is not saved again: the copies
    * that went with lost workers, and the bad ones that the restore met, are repaired meanwhile.
    */
-  void restored(Barrier barrier, ChainCompaction compaction, List<RestorePlan.BadCopy> bad) {
+  void restored(Barrier barrier, ChainCompaction compaction, List<SegmentSearch.BadCopy> bad) {
     participants = Optional.of(new Participants(barrier, compaction));
     Optional<Manifest> from = metadata.checkpoint.get();
     checkpoints.resumed(from, now());
@@ -101,7 +101,7 @@ final class CheckpointCoordinator {
             .orElse(ConsistentCut.START);
     unsaved = false;
     wanted = false;
-    bad.forEach(copy -> dataset.reportBadCopy(copy.holder(), copy.checkpointFile()));
+    bad.forEach(copy -> dataset.reportBadCopy(copy.holder(), copy.file()));
     dataset.repairNow();
     maybeBegin(false);
   }
@@ -250,11 +250,11 @@ final class CheckpointCoordinator {
   }
 
   private void sweepSharedStorage() {
-    Optional<CheckpointDirectory> shared =
-        CheckpointDirectory.shared(cluster.environment().files(), metadata.spec());
+    Optional<DatasetDirectory> shared =
+        DatasetDirectory.shared(cluster.environment().files(), metadata.spec());
     if (shared.isPresent() && !sweeping) {
       sweeping = true;
-      Message.Retention retention = dataset.retentionOn(Manifest.CheckpointFile.SHARED);
+      Message.Retention retention = dataset.retentionOn(Manifest.SavedFile.SHARED);
       sweeps.start(
           "sweep",
           () -> {

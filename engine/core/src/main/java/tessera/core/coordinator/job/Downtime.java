@@ -1,9 +1,9 @@
 package tessera.core.coordinator.job;
 
 import org.jspecify.annotations.Nullable;
-import tessera.core.checkpoint.Manifest;
 import tessera.core.driver.EventFields;
 import tessera.core.metadata.JobMetadata;
+import tessera.core.store.Manifest;
 import tessera.protocol.Event.Field;
 import tessera.protocol.spi.Scheduler;
 

@@ -227,8 +227,8 @@ final class EpochSupervisor implements Epoch.Outcome {
               + result.lost().getFirst().fileName()
               + " is missing or corrupt");
     } else if (!result.unavailable().isEmpty()) {
-      String checkpointFile = result.unavailable().getFirst().fileName();
-      String why = "no good copy of checkpoint file " + checkpointFile + " is within reach";
+      String file = result.unavailable().getFirst().fileName();
+      String why = "no good copy of checkpoint file " + file + " is within reach";
       endEpoch();
       pause(missingCheckpointFiles.keepWaitingOrDiscard(why) ? RESTORE_PAUSE_TICKS : 0);
       epochFailed(why);

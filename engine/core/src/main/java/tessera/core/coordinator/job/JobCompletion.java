@@ -8,13 +8,13 @@ import java.util.Locale;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.core.checkpoint.CheckpointDirectory;
 import tessera.core.coordinator.catalog.Catalog;
 import tessera.core.coordinator.checkpoint.SavedHistory;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.output.OutputDirectory;
 import tessera.core.output.Publication;
+import tessera.core.store.DatasetDirectory;
 import tessera.core.task.Scope;
 import tessera.protocol.Event.Field;
 import tessera.protocol.Failure;
@@ -106,8 +106,8 @@ final class JobCompletion {
 
   /** The directory of the job's checkpoints, if they go to shared storage. */
   static Optional<String> sharedCheckpointFiles(LeaderContext cluster, JobMetadata metadata) {
-    return CheckpointDirectory.shared(cluster.environment().files(), metadata.spec())
-        .map(CheckpointDirectory::location);
+    return DatasetDirectory.shared(cluster.environment().files(), metadata.spec())
+        .map(DatasetDirectory::location);
   }
 
   /** Whether going on with the job would need files that it has staged. */

@@ -6,8 +6,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.core.checkpoint.Manifest;
-import tessera.core.checkpoint.ReplicaSet;
 import tessera.core.coordinator.catalog.Catalog;
 import tessera.core.driver.program.Calls;
 import tessera.core.metadata.JobMetadata;
@@ -15,6 +13,8 @@ import tessera.core.metadata.Term;
 import tessera.core.output.Lease;
 import tessera.core.output.Publication;
 import tessera.core.store.Dataset;
+import tessera.core.store.Manifest;
+import tessera.core.store.ReplicaSet;
 import tessera.protocol.Failure;
 import tessera.protocol.JobState;
 import tessera.protocol.Member;
@@ -172,9 +172,9 @@ public final class JobRun {
    */
   public Runnable erase(Term.Changes changes) {
     metadata.erase(changes);
-    Optional<String> checkpointFiles = JobCompletion.sharedCheckpointFiles(cluster, metadata);
-    return state() == JobState.FAILED && checkpointFiles.isPresent()
-        ? cluster.storageCleanup().list(changes, List.of(checkpointFiles.get()), () -> {})
+    Optional<String> files = JobCompletion.sharedCheckpointFiles(cluster, metadata);
+    return state() == JobState.FAILED && files.isPresent()
+        ? cluster.storageCleanup().list(changes, List.of(files.get()), () -> {})
         : () -> {};
   }
 

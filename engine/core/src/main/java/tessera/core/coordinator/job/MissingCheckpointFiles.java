@@ -4,11 +4,12 @@ import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.core.checkpoint.Manifest;
 import tessera.core.checkpoint.RestorePlan;
 import tessera.core.coordinator.checkpoint.CheckpointState;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
+import tessera.core.store.Manifest;
+import tessera.core.store.SegmentSearch;
 import tessera.core.task.Ticks;
 import tessera.protocol.Event.Field;
 import tessera.protocol.Failure;
@@ -50,17 +51,15 @@ final class MissingCheckpointFiles {
 
   /** Emits an event for each missing or corrupt copy that the restore skipped. */
   void noteBadCopies(RestorePlan.Result result) {
-    for (RestorePlan.BadCopy copy : result.bad()) {
+    for (SegmentSearch.BadCopy copy : result.bad()) {
       metadata.events.add(
-          "bad_copy",
-          Field.of("file", copy.checkpointFile().fileName()),
-          Field.of("holder", copy.holder()));
+          "bad_copy", Field.of("file", copy.file().fileName()), Field.of("holder", copy.holder()));
     }
   }
 
   /** Whom the next epoch must wait for, if anyone. Discards the checkpoint after the timeout. */
   Optional<String> awaitHoldersOrDiscard() {
-    Optional<Manifest.CheckpointFile> missing =
+    Optional<Manifest.SavedFile> missing =
         metadata
             .checkpoint
             .get()

@@ -1,9 +1,9 @@
 package tessera.core.coordinator.job;
 
 import java.util.Optional;
-import tessera.core.checkpoint.ReplicaSet;
 import tessera.core.health.FailureDetector;
 import tessera.core.metadata.JobMetadata;
+import tessera.core.store.ReplicaSet;
 import tessera.core.task.Ticks;
 import tessera.protocol.Member;
 

@@ -5,10 +5,10 @@ import java.time.Duration;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.core.checkpoint.CheckpointDirectory;
 import tessera.core.metadata.Term;
 import tessera.core.output.OutputDirectory;
 import tessera.core.spi.Environment;
+import tessera.core.store.DatasetDirectory;
 import tessera.core.task.Scope;
 import tessera.protocol.Wire;
 
@@ -70,7 +70,7 @@ public final class StorageCleanup {
               if (OutputDirectory.isStaged(directory)) {
                 environment.files().delete(directory);
               } else {
-                new CheckpointDirectory(environment.files(), directory).remove();
+                new DatasetDirectory(environment.files(), directory).remove();
               }
             }
             scope.post(() -> term.write(new Term.Changes().delete(key)));

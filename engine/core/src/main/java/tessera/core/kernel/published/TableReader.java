@@ -16,7 +16,7 @@ import tessera.api.PublishedInput;
 import tessera.api.Row;
 import tessera.core.kernel.KernelInput;
 import tessera.core.published.LookupBatch;
-import tessera.core.published.ReplicaClient;
+import tessera.core.published.ShardClient;
 import tessera.core.published.ShardLocation;
 import tessera.core.step.TaskThread;
 import tessera.protocol.Reply;
@@ -41,7 +41,7 @@ final class TableReader {
   private final Duration patience;
   private final KernelInput.Nodes nodes;
   private final Scheduler scheduler;
-  private final ReplicaClient replicas;
+  private final ShardClient replicas;
   private final Map<Integer, ShardLocation> locations = new HashMap<>();
 
   /**
@@ -55,7 +55,7 @@ final class TableReader {
     this.nodes = nodes;
     this.scheduler = scheduler;
     impatientUntilNanos = scheduler.nowNanos();
-    replicas = new ReplicaClient(scheduler, nodes.requests(), (_, _) -> {});
+    replicas = new ShardClient(scheduler, nodes.requests(), (_, _) -> {});
   }
 
   TableInfo table() {

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import tessera.api.BadInputException;
-import tessera.core.checkpoint.CheckpointDirectory;
 import tessera.core.input.LocalFiles;
 import tessera.core.job.Declarations;
 import tessera.core.kernel.InputProvider;
@@ -13,6 +12,7 @@ import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.output.WrittenParts;
 import tessera.core.output.OutputDirectory;
 import tessera.core.spi.Environment;
+import tessera.core.store.DatasetDirectory;
 import tessera.protocol.EpochPlan;
 
 /**
@@ -62,7 +62,7 @@ public record CachedInputs(
                 made.add(
                     new OutputDirectory(environment.files(), output.location(), plan.staging())
                         .staging()));
-    CheckpointDirectory.shared(environment.files(), plan.spec())
+    DatasetDirectory.shared(environment.files(), plan.spec())
         .ifPresent(directory -> made.add(directory.location()));
     for (String location : made) {
       if (location.startsWith("/") && environment.files().describe(location).isEmpty()) {

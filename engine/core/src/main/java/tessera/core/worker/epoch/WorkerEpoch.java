@@ -6,7 +6,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import tessera.core.checkpoint.CheckpointParticipant;
-import tessera.core.checkpoint.CheckpointStore;
 import tessera.core.rpc.Peers;
 import tessera.core.rpc.RequestClient;
 import tessera.core.rpc.Streams;
@@ -16,6 +15,7 @@ import tessera.core.shuffle.StepShuffle;
 import tessera.core.spi.Environment;
 import tessera.core.spi.FileStore;
 import tessera.core.step.Step;
+import tessera.core.store.WorkerStore;
 import tessera.core.task.Scope;
 import tessera.core.task.TaskQueue;
 import tessera.protocol.Activity;
@@ -51,7 +51,7 @@ public final class WorkerEpoch {
       Environment environment,
       Peers peers,
       RequestClient requests,
-      CheckpointStore store,
+      WorkerStore store,
       EpochPlan plan,
       long epoch,
       int self,
@@ -130,7 +130,7 @@ public final class WorkerEpoch {
   }
 
   private void begin() throws IOException {
-    files.keep(StorageNeighbours.of(context.plan(), context.self()));
+    files.preferHosts(StorageNeighbours.of(context.plan(), context.self()));
     tables.takeOver();
     report(new Report(0, new byte[0], 0, 0, context.self(), 0, 0), (own, _) -> own);
   }

@@ -11,7 +11,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.core.checkpoint.CheckpointParticipant;
-import tessera.core.checkpoint.CheckpointStore;
 import tessera.core.checkpoint.RestoreStep;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.RoundRunner;
@@ -22,6 +21,7 @@ import tessera.core.spi.Environment;
 import tessera.core.step.Snapshot;
 import tessera.core.step.Step;
 import tessera.core.step.TableState;
+import tessera.core.store.WorkerStore;
 import tessera.protocol.Activity;
 import tessera.protocol.EpochMessage;
 import tessera.protocol.HotKey;
@@ -36,7 +36,7 @@ import tessera.protocol.Placement;
  */
 final class WorkerTables {
   private final Environment environment;
-  private final CheckpointStore store;
+  private final WorkerStore store;
   private final EpochContext context;
   private final CheckpointParticipant checkpoints;
   private final KernelInput.Nodes nodes;
@@ -50,7 +50,7 @@ final class WorkerTables {
 
   WorkerTables(
       Environment environment,
-      CheckpointStore store,
+      WorkerStore store,
       EpochContext context,
       CheckpointParticipant checkpoints,
       RequestClient requests,

@@ -7,10 +7,10 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.core.checkpoint.CheckpointStore;
 import tessera.core.rpc.Peers;
 import tessera.core.rpc.RequestClient;
 import tessera.core.spi.Environment;
+import tessera.core.store.WorkerStore;
 import tessera.core.worker.epoch.CachedInputs;
 import tessera.core.worker.epoch.WorkerEpoch;
 import tessera.protocol.Activity;
@@ -28,7 +28,7 @@ final class ExecutorJob {
   private final Environment environment;
   private final Peers peers;
   private final RequestClient requests;
-  private final CheckpointStore store;
+  private final WorkerStore store;
   private final long id;
   private final Runnable onFailure;
   private String name = "";
@@ -44,7 +44,7 @@ final class ExecutorJob {
       Environment environment,
       Peers peers,
       RequestClient requests,
-      CheckpointStore store,
+      WorkerStore store,
       long id,
       Runnable onFailure) {
     this.environment = environment;

@@ -5,13 +5,13 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.core.checkpoint.CheckpointStore;
 import tessera.core.metadata.Term;
 import tessera.core.process.ChildEndpoint;
 import tessera.core.rpc.Peers;
 import tessera.core.rpc.RequestClient;
 import tessera.core.spi.Environment;
 import tessera.core.spi.ParentChannel;
+import tessera.core.store.WorkerStore;
 import tessera.protocol.EpochMessage;
 import tessera.protocol.EpochPlan;
 import tessera.protocol.Message;
@@ -47,7 +47,7 @@ public final class ExecutorNode implements ChildEndpoint.Role {
   private final ChildEndpoint worker;
   private final Peers peers;
   private final RequestClient requests;
-  private final CheckpointStore store;
+  private final WorkerStore store;
   private @Nullable Assignment assignment;
   private long term;
 
@@ -57,7 +57,7 @@ public final class ExecutorNode implements ChildEndpoint.Role {
     worker = new ChildEndpoint(environment.scheduler(), parent, this);
     peers = new Peers(environment.scheduler(), environment.network(), new Listener());
     requests = new RequestClient(environment.scheduler(), peers);
-    store = new CheckpointStore(environment, requests, settings.stateDirectory());
+    store = new WorkerStore(environment, requests, settings.stateDirectory());
   }
 
   public void start() {

@@ -7,11 +7,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import tessera.core.checkpoint.Manifest;
-import tessera.protocol.CheckpointFileName;
+import tessera.core.store.Manifest;
 import tessera.protocol.EpochMessage.ChainChange;
-import tessera.protocol.EpochMessage.CheckpointFileReport;
+import tessera.protocol.EpochMessage.SavedFileReport;
 import tessera.protocol.EpochMessage.SegmentRewrite;
+import tessera.protocol.SavedFileName;
 
 /** One partition, with a table that grows and one that is replaced by every checkpoint. */
 class ChainCompactionTest {
@@ -77,12 +77,11 @@ class ChainCompactionTest {
     changes.add(new ChainChange(0, 0, true, Optional.empty(), 0, 0, 0, grown, 0));
     changes.add(new ChainChange(1, 0, true, Optional.empty(), 1, 0, 0, replaced, 0));
     long id = manifest.id() + 1;
-    CheckpointFileReport report =
-        new CheckpointFileReport(new CheckpointFileName(id, 0), holders, 0, changes);
+    SavedFileReport report = new SavedFileReport(new SavedFileName(id, 0), holders, 0, changes);
     manifest = manifest.next(id, id, new byte[0], List.of(report));
   }
 
   private long onDisk() {
-    return manifest.checkpointFiles().stream().mapToLong(Manifest.CheckpointFile::bytes).sum();
+    return manifest.files().stream().mapToLong(Manifest.SavedFile::bytes).sum();
   }
 }

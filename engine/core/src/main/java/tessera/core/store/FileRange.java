@@ -1,15 +1,14 @@
-package tessera.core.checkpoint;
+package tessera.core.store;
 
 import java.util.List;
-import tessera.protocol.CheckpointFileName;
 import tessera.protocol.Payload;
+import tessera.protocol.SavedFileName;
 
 /** A byte range of one holder's copy or stripe of a checkpoint file, read in equal chunks. */
-record FileRange(CheckpointFileName checkpointFile, long offset, long bytes, int chunkBytes) {
+record FileRange(SavedFileName file, long offset, long bytes, int chunkBytes) {
   /** A segment in a whole copy. */
   static FileRange of(Manifest.Segment segment) {
-    return new FileRange(
-        segment.checkpointFile(), segment.offset(), segment.bytes(), Payload.CAPACITY);
+    return new FileRange(segment.file(), segment.offset(), segment.bytes(), Payload.CAPACITY);
   }
 
   /** The length of the chunk that starts this far in. */

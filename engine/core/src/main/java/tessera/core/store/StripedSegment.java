@@ -1,4 +1,4 @@
-package tessera.core.checkpoint;
+package tessera.core.store;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -24,22 +24,19 @@ final class StripedSegment {
 
   private final Map<Integer, List<Payload>> cellsByStripe = new TreeMap<>();
 
-  StripedSegment(Manifest.CheckpointFile checkpointFile, Manifest.Segment segment) {
+  StripedSegment(Manifest.SavedFile file, Manifest.Segment segment) {
     this.segment = segment;
-    stripes = Stripes.across(checkpointFile.holders().size(), checkpointFile.cellBytes());
+    stripes = Stripes.across(file.holders().size(), file.cellBytes());
     long rowBytes = stripes.rowBytes();
     start = segment.offset() / rowBytes * rowBytes;
-    end = Math.min(checkpointFile.bytes(), Math.ceilDiv(segment.end(), rowBytes) * rowBytes);
+    end = Math.min(file.bytes(), Math.ceilDiv(segment.end(), rowBytes) * rowBytes);
   }
 
   /** What is needed of a stripe's file, to be read a cell at a time. */
   FileRange rangeOf(int stripe) {
     long from = stripes.stripeBytes(stripe, start);
     return new FileRange(
-        segment.checkpointFile(),
-        from,
-        stripes.stripeBytes(stripe, end) - from,
-        stripes.cellBytes());
+        segment.file(), from, stripes.stripeBytes(stripe, end) - from, stripes.cellBytes());
   }
 
   /**

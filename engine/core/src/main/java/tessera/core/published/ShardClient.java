@@ -12,9 +12,9 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import tessera.core.rpc.RequestClient;
-import tessera.protocol.CheckpointFileName;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
+import tessera.protocol.SavedFileName;
 import tessera.protocol.Wire;
 import tessera.protocol.spi.Scheduler;
 
@@ -25,21 +25,21 @@ import tessera.protocol.spi.Scheduler;
  *
  * <p>A read ends with {@link Reply.Rows}, or with {@link Reply.Busy} if no holder could answer.
  */
-public final class ReplicaClient {
+public final class ShardClient {
   private static final Duration LOOKUP_PATIENCE = Duration.ofMillis(50);
   private static final int PATIENCE_NANOS_PER_PROBE_BYTE = 1000;
   private static final Duration SCAN_PATIENCE = Duration.ofSeconds(1);
 
   private final Scheduler scheduler;
   private final RequestClient requestClient;
-  private final BiConsumer<String, CheckpointFileName> onBadCopy;
+  private final BiConsumer<String, SavedFileName> onBadCopy;
   private final Map<String, Integer> unanswered = new HashMap<>();
 
   /** {@code onBadCopy} is given the address of a holder whose copy is missing or damaged. */
-  public ReplicaClient(
+  public ShardClient(
       Scheduler scheduler,
       RequestClient requestClient,
-      BiConsumer<String, CheckpointFileName> onBadCopy) {
+      BiConsumer<String, SavedFileName> onBadCopy) {
     this.scheduler = scheduler;
     this.requestClient = requestClient;
     this.onBadCopy = onBadCopy;
@@ -47,8 +47,7 @@ public final class ReplicaClient {
 
   /** Reads a segment's first rows. */
   public void readRows(ShardLocation shard, int segment, int maxRows, Consumer<Reply> done) {
-    ReplicaRead read =
-        new ReplicaRead.Rows(shard.dataset(), shard.segments().get(segment), maxRows);
+    ShardRead read = new ShardRead.Rows(shard.dataset(), shard.segments().get(segment), maxRows);
     new Read(shard, read, SCAN_PATIENCE, done).askNext();
   }
 
@@ -61,7 +60,7 @@ public final class ReplicaClient {
     Map<Integer, Reply> replies = new TreeMap<>();
     for (int shard : batch.shards()) {
       ShardLocation location = locations.apply(shard);
-      ReplicaRead.Keys read = batch.readOf(shard, location);
+      ShardRead.Keys read = batch.readOf(shard, location);
       Duration patience =
           LOOKUP_PATIENCE.plusNanos((long) PATIENCE_NANOS_PER_PROBE_BYTE * read.probes().length);
       Consumer<Reply> gather =
@@ -77,7 +76,7 @@ public final class ReplicaClient {
 
   /** One read, until a holder has answered it or all have failed. */
   private final class Read {
-    private final CheckpointFileName checkpointFile;
+    private final SavedFileName file;
     private final Duration patience;
     private final Queue<String> untried = new ArrayDeque<>();
     // Cleared at the end, so that timers and late answers keep no bytes alive.
@@ -85,11 +84,11 @@ public final class ReplicaClient {
     private @Nullable Consumer<Reply> done;
     private int open;
 
-    Read(ShardLocation shard, ReplicaRead read, Duration patience, Consumer<Reply> done) {
+    Read(ShardLocation shard, ShardRead read, Duration patience, Consumer<Reply> done) {
       this.patience = patience;
       this.done = done;
-      checkpointFile = read.checkpointFile();
-      request = new Request.ReadReplica(Wire.encode(ReplicaRead.class, read));
+      file = read.file();
+      request = new Request.ReadShard(Wire.encode(ShardRead.class, read));
       shard.addresses().stream()
           .sorted(Comparator.comparingInt(address -> unanswered.getOrDefault(address, 0)))
           .forEach(untried::add);
@@ -122,7 +121,7 @@ public final class ReplicaClient {
         return;
       }
       if (reply instanceof Reply.Refused) {
-        onBadCopy.accept(address, checkpointFile);
+        onBadCopy.accept(address, file);
       }
       askNext();
     }

@@ -2,8 +2,8 @@ package tessera.core.backup;
 
 import java.util.Map;
 import java.util.Optional;
-import tessera.core.checkpoint.Manifest;
 import tessera.core.metadata.JobMetadata;
+import tessera.core.store.Manifest;
 import tessera.protocol.JobSpec;
 import tessera.protocol.TableInfo;
 
@@ -13,7 +13,7 @@ import tessera.protocol.TableInfo;
  * @param data where each segment lies in the data files, with its checksum; empty for a job that
  *     has saved nothing yet
  */
-public record Backup(Subject subject, Optional<Manifest> data) {
+public record BackupContents(Subject subject, Optional<Manifest> data) {
   /** What was backed up. */
   public sealed interface Subject {}
 
@@ -33,8 +33,8 @@ public record Backup(Subject subject, Optional<Manifest> data) {
   /** The size of the data files. */
   public long bytes() {
     return data.stream()
-        .flatMap(manifest -> manifest.checkpointFiles().stream())
-        .mapToLong(Manifest.CheckpointFile::bytes)
+        .flatMap(manifest -> manifest.files().stream())
+        .mapToLong(Manifest.SavedFile::bytes)
         .sum();
   }
 

@@ -1,4 +1,4 @@
-package tessera.core.checkpoint;
+package tessera.core.store;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,11 +12,11 @@ import java.util.stream.Collectors;
 import tessera.core.spi.FileStore;
 import tessera.core.task.Scope;
 import tessera.core.task.TaskQueue;
-import tessera.protocol.CheckpointFileName;
 import tessera.protocol.Message.ReplicaReport;
 import tessera.protocol.Message.ReplicaReport.Outcome;
 import tessera.protocol.Message.ReplicaTask;
 import tessera.protocol.Payload;
+import tessera.protocol.SavedFileName;
 import tessera.protocol.Wire;
 import tessera.protocol.spi.Scheduler;
 
@@ -25,7 +25,7 @@ import tessera.protocol.spi.Scheduler;
  * has. It also copies files into and out of backups. It does one task of each kind at a time, and
  * each holds a bounded part of one segment in memory. Runs on the event loop.
  */
-public final class Replicator {
+public final class FileCopier {
   /** What the leader asks for. */
   public sealed interface Task {}
 
@@ -37,7 +37,7 @@ public final class Replicator {
   }
 
   /** Some segments of one checkpoint file, in order. */
-  public record Source(Manifest.CheckpointFile checkpointFile, List<Manifest.Segment> segments) {
+  public record Source(Manifest.SavedFile file, List<Manifest.Segment> segments) {
     public long bytes() {
       return segments.stream().mapToLong(Manifest.Segment::bytes).sum();
     }
@@ -52,7 +52,7 @@ public final class Replicator {
       Place from,
       List<Source> sources,
       Place to,
-      CheckpointFileName name,
+      SavedFileName name,
       Map<String, String> addresses,
       int partBytes)
       implements Task {}
@@ -60,7 +60,7 @@ public final class Replicator {
   /** Compares this worker's copy of a file with its checksums. */
   public record Verify(long dataset, Source source) implements Task {}
 
-  private final CheckpointStore store;
+  private final WorkerStore store;
   private final String self;
   private final Scope scope;
   private final TaskQueue repairs;
@@ -72,7 +72,7 @@ public final class Replicator {
   private volatile Set<Long> wanted = Set.of();
   private long latestTask;
 
-  public Replicator(Scheduler scheduler, CheckpointStore store, String self) {
+  public FileCopier(Scheduler scheduler, WorkerStore store, String self) {
     this.store = store;
     this.self = self;
     scope = new Scope(scheduler, _ -> {});
@@ -125,10 +125,10 @@ public final class Replicator {
 
   /** Returns why a source cannot be read, and throws if the copy cannot be written. */
   private Optional<String> copy(Copy work) throws IOException {
-    CheckpointDirectory from = store.directoryAt(work.from);
-    CheckpointDirectory to = store.directoryAt(work.to);
-    CheckpointReader reader =
-        CheckpointReader.outsideAnEpoch(scope, store, work.from, self, work.addresses);
+    DatasetDirectory from = store.directoryAt(work.from);
+    DatasetDirectory to = store.directoryAt(work.to);
+    SavedFileReader reader =
+        SavedFileReader.outsideAnEpoch(scope, store, work.from, self, work.addresses);
     // A shared directory must exist, or a path that is not shared would silently take the file.
     if (!work.to.isShared()) {
       to.files().makeDirectory(to.location());
@@ -136,11 +136,10 @@ public final class Replicator {
     try (FileStore.Writer file = to.files().createUncached(to.locationOf(work.name))) {
       for (Source source : work.sources) {
         for (Manifest.Segment segment : source.segments) {
-          if (!append(reader, source.checkpointFile, segment, work.partBytes, file)) {
+          if (!append(reader, source.file, segment, work.partBytes, file)) {
             return Optional.of(
                 work.from.isShared()
-                    ? from.locationOf(segment.checkpointFile())
-                        + " is missing or fails its checksum"
+                    ? from.locationOf(segment.file()) + " is missing or fails its checksum"
                     : "no good copy is within reach");
           }
         }
@@ -152,8 +151,8 @@ public final class Replicator {
 
   /** Returns whether all of the segment was found. */
   private static boolean append(
-      CheckpointReader reader,
-      Manifest.CheckpointFile source,
+      SavedFileReader reader,
+      Manifest.SavedFile source,
       Manifest.Segment segment,
       int partBytes,
       OutputStream file)
@@ -174,16 +173,14 @@ public final class Replicator {
 
   /** Returns what is wrong. A stripe has no checksum of its own, so only its length is checked. */
   private Optional<String> verify(Verify work) {
-    CheckpointDirectory directory = store.onDisk(work.dataset);
-    Manifest.CheckpointFile checkpointFile = work.source.checkpointFile;
-    int stripe = checkpointFile.isStriped() ? checkpointFile.holders().indexOf(self) - 1 : -1;
-    try (FileStore.Reader file =
-        directory.files().open(directory.locationOf(checkpointFile.name()))) {
+    DatasetDirectory directory = store.onDisk(work.dataset);
+    Manifest.SavedFile savedFile = work.source.file;
+    int stripe = savedFile.isStriped() ? savedFile.holders().indexOf(self) - 1 : -1;
+    try (FileStore.Reader file = directory.files().open(directory.locationOf(savedFile.name()))) {
       boolean intact = true;
       if (stripe >= 0) {
-        Stripes stripes =
-            Stripes.across(checkpointFile.holders().size(), checkpointFile.cellBytes());
-        long bytes = stripes.stripeBytes(stripe, checkpointFile.bytes());
+        Stripes stripes = Stripes.across(savedFile.holders().size(), savedFile.cellBytes());
+        long bytes = stripes.stripeBytes(stripe, savedFile.bytes());
         intact = bytes == 0 || file.read(bytes - 1, new byte[1], 0, 1) == 1;
       } else {
         byte[] buffer = new byte[Payload.CAPACITY];

@@ -1,4 +1,4 @@
-package tessera.core.checkpoint;
+package tessera.core.store;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -11,48 +11,50 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import tessera.core.checkpoint.RestorePlan.BadCopy;
 import tessera.protocol.Payload;
+import tessera.protocol.SavedFileName;
 
 /**
  * Fetches one segment from the holders of its file. It takes the first full copy that passes the
  * checksum, or else rebuilds the segment from stripes. It never returns unverified bytes. Used by
  * one task.
  */
-final class SegmentSearch {
-  private final CheckpointReader reader;
-  private final Manifest.CheckpointFile checkpointFile;
+public final class SegmentSearch {
+  /**
+   * A copy or stripe that is missing or fails its checksum. The holder is empty for shared storage.
+   */
+  public record BadCopy(SavedFileName file, String holder) {}
+
+  private final SavedFileReader reader;
+  private final Manifest.SavedFile file;
   private final Manifest.Segment segment;
   private final Consumer<BadCopy> onBad;
   private final Optional<StripedSegment> striped;
   private final List<String> unheard;
   private final List<Payload> held = new ArrayList<>();
 
-  SegmentSearch(
-      CheckpointReader reader,
-      Manifest.CheckpointFile checkpointFile,
+  public SegmentSearch(
+      SavedFileReader reader,
+      Manifest.SavedFile file,
       Manifest.Segment segment,
       Consumer<BadCopy> onBad) {
     this.reader = reader;
-    this.checkpointFile = checkpointFile;
+    this.file = file;
     this.segment = segment;
     this.onBad = onBad;
-    striped =
-        checkpointFile.isStriped()
-            ? Optional.of(new StripedSegment(checkpointFile, segment))
-            : Optional.empty();
-    unheard = new ArrayList<>(reader.bestFirst(checkpointFile));
+    striped = file.isStriped() ? Optional.of(new StripedSegment(file, segment)) : Optional.empty();
+    unheard = new ArrayList<>(reader.bestFirst(file));
   }
 
   /** The segment's bytes, which are valid until {@link #release}. */
-  Optional<InputStream> find() throws IOException {
+  public Optional<InputStream> find() throws IOException {
     // The only good copy may lie beyond a path that is still being repaired, or on a slow disk.
     for (boolean lastTry : List.of(false, true)) {
       for (String holder : List.copyOf(unheard)) {
         // The first holder is the writer, which has a full copy even of a striped file.
-        int stripe = checkpointFile.holders().indexOf(holder) - 1;
+        int stripe = file.holders().indexOf(holder) - 1;
         Optional<List<ByteBuffer>> bytes =
-            checkpointFile.isStriped() && stripe >= 0
+            file.isStriped() && stripe >= 0
                 ? askForStripe(stripe, lastTry)
                 : askForCopy(holder, lastTry);
         if (bytes.isPresent()) {
@@ -64,11 +66,11 @@ final class SegmentSearch {
   }
 
   /** After a search that failed: whether some holder did not answer, and so may yet have it. */
-  boolean hasSilentHolders() {
+  public boolean hasSilentHolders() {
     return !unheard.isEmpty();
   }
 
-  void release() {
+  public void release() {
     held.forEach(Payload::recycle);
   }
 
@@ -104,11 +106,11 @@ final class SegmentSearch {
   }
 
   private String holderOf(int stripe) {
-    return checkpointFile.holders().get(1 + stripe);
+    return file.holders().get(1 + stripe);
   }
 
   private void blame(String holder) {
-    onBad.accept(new BadCopy(checkpointFile.name(), holder));
+    onBad.accept(new BadCopy(file.name(), holder));
   }
 
   private static List<ByteBuffer> contentsOf(List<Payload> chunks) {

@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import tessera.api.encoding.ByteSink;
-import tessera.core.checkpoint.CheckpointStore;
 import tessera.core.spi.FileStore;
+import tessera.core.store.WorkerStore;
 import tessera.core.task.Scope;
 import tessera.core.task.TaskQueue;
 import tessera.protocol.Failure;
@@ -19,7 +19,7 @@ import tessera.protocol.spi.Scheduler;
  * Answers reads of published tables from a worker's disk. It keeps nothing between reads, and
  * leaves caching to the operating system. Runs on the event loop.
  */
-public final class ReplicaServer {
+public final class ShardServer {
   private static final int LOOKUPS_AT_ONCE = 8;
   private static final int SCANS_AT_ONCE = 2;
   private static final int MAX_WAITING_BYTES = 16 << 20;
@@ -27,13 +27,13 @@ public final class ReplicaServer {
   /** Counted for each read, so that their number is bounded too. */
   private static final int READ_BYTES = 4 << 10;
 
-  private final CheckpointStore store;
+  private final WorkerStore store;
   private final Scope scope;
   private final TaskQueue lookups;
   private final TaskQueue scans;
   private long waitingBytes;
 
-  public ReplicaServer(Scheduler scheduler, CheckpointStore store) {
+  public ShardServer(Scheduler scheduler, WorkerStore store) {
     this.store = store;
     scope = new Scope(scheduler, _ -> {});
     lookups = new TaskQueue(scope, "lookup", LOOKUPS_AT_ONCE);
@@ -41,15 +41,15 @@ public final class ReplicaServer {
   }
 
   /** A refusal means that this worker's copy is missing or damaged. */
-  public void answer(Request.ReadReplica request, Consumer<Reply> asker) {
+  public void answer(Request.ReadShard request, Consumer<Reply> asker) {
     if (waitingBytes > MAX_WAITING_BYTES) {
       asker.accept(new Reply.Busy());
       return;
     }
     int bytes = READ_BYTES + request.read().length;
     waitingBytes += bytes;
-    ReplicaRead read = Wire.decode(ReplicaRead.class, request.read());
-    TaskQueue queue = read instanceof ReplicaRead.Keys ? lookups : scans;
+    ShardRead read = Wire.decode(ShardRead.class, request.read());
+    TaskQueue queue = read instanceof ShardRead.Keys ? lookups : scans;
     queue.add(
         _ -> {
           Reply reply = run(read);
@@ -62,12 +62,12 @@ public final class ReplicaServer {
   }
 
   /** It must not throw, since its queue would lose a slot. */
-  private Reply run(ReplicaRead read) {
-    try (FileStore.Reader file = store.open(read.dataset(), read.checkpointFile())) {
+  private Reply run(ShardRead read) {
+    try (FileStore.Reader file = store.open(read.dataset(), read.file())) {
       return new Reply.Rows(
           switch (read) {
-            case ReplicaRead.Keys keys -> lookUp(file, new ByteInput(keys.probes()));
-            case ReplicaRead.Rows rows ->
+            case ShardRead.Keys keys -> lookUp(file, new ByteInput(keys.probes()));
+            case ShardRead.Rows rows ->
                 SegmentFormat.readRows(file, rows.segment(), rows.maxRows());
           });
     } catch (IOException | RuntimeException e) {

@@ -10,10 +10,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.core.backup.Backup;
-import tessera.core.checkpoint.CheckpointDirectory;
-import tessera.core.checkpoint.Manifest;
-import tessera.core.checkpoint.Replicator.Place;
+import tessera.core.backup.BackupContents;
 import tessera.core.coordinator.assignment.Assignment;
 import tessera.core.coordinator.checkpoint.SavedHistory;
 import tessera.core.coordinator.job.JobRun;
@@ -22,6 +19,9 @@ import tessera.core.driver.program.History;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.store.Dataset;
+import tessera.core.store.DatasetDirectory;
+import tessera.core.store.FileCopier.Place;
+import tessera.core.store.Manifest;
 import tessera.core.store.Transfer;
 import tessera.core.task.Ticks;
 import tessera.protocol.JobSpec;
@@ -50,8 +50,8 @@ import tessera.protocol.WireException;
  * checkpoint holds all that were acknowledged before a backup began, provided that this controller
  * still led after it began. A write to the metadata store proves that.
  */
-final class Backups {
-  private static final Logger LOG = LoggerFactory.getLogger(Backups.class);
+final class BackupRequests {
+  private static final Logger LOG = LoggerFactory.getLogger(BackupRequests.class);
   private static final int MAX_OPEN_TRANSFERS = 16;
   private static final int IDLE_TICKS = 60 * Ticks.PER_SECOND;
 
@@ -60,7 +60,7 @@ final class Backups {
   private final Submissions submissions;
   private final Map<Long, Operation> transfers = new LinkedHashMap<>();
 
-  Backups(LeaderContext cluster, Jobs jobs, Submissions submissions) {
+  BackupRequests(LeaderContext cluster, Jobs jobs, Submissions submissions) {
     this.cluster = cluster;
     this.jobs = jobs;
     this.submissions = submissions;
@@ -115,7 +115,7 @@ final class Backups {
   }
 
   private static Place placeOf(long dataset, JobSpec spec) {
-    return new Place(dataset, CheckpointDirectory.sharedLocation(spec).orElse(""));
+    return new Place(dataset, DatasetDirectory.sharedLocation(spec).orElse(""));
   }
 
   private abstract class Operation {
@@ -158,7 +158,7 @@ final class Backups {
 
   private final class Export extends Operation {
     private final Request.BackUp request;
-    private Optional<Backup> state = Optional.empty();
+    private Optional<BackupContents> state = Optional.empty();
 
     Export(Request.BackUp request) {
       this.request = request;
@@ -179,7 +179,7 @@ final class Backups {
       } else if (job.isPresent()) {
         takeJob(job.get());
       } else if (table.isPresent()) {
-        Backup backup = cluster.catalog().backupOf(table.get().version());
+        BackupContents backup = cluster.catalog().backupOf(table.get().version());
         start(backup, new Place(backup.data().orElseThrow().id(), ""));
       } else {
         String what =
@@ -209,28 +209,33 @@ final class Backups {
       Map<String, Long> fixedTables =
           metadata.pins.get().map(JobMetadata.Pins::fixed).orElse(Map.of());
 
-      Backup.Job subject =
-          new Backup.Job(spec.withPartitions(partitions), metadata.inputs.get(), fixedTables);
-      start(new Backup(subject, checkpoint), placeOf(metadata.id, spec));
+      BackupContents.Job subject =
+          new BackupContents.Job(
+              spec.withPartitions(partitions), metadata.inputs.get(), fixedTables);
+      start(new BackupContents(subject, checkpoint), placeOf(metadata.id, spec));
     }
 
     /** A table's shard is one file, so only a job's files are merged. */
-    private void start(Backup backup, Place source) {
+    private void start(BackupContents backup, Place source) {
       state = Optional.of(backup);
       Manifest data = backup.data().orElse(Manifest.EMPTY);
       unpin = cluster.store().dataset(source.dataset()).pin(data);
       copies.copy(
-          data, source, new Place(0, request.location()), backup.subject() instanceof Backup.Job);
+          data,
+          source,
+          new Place(0, request.location()),
+          backup.subject() instanceof BackupContents.Job);
     }
 
     @Override
     void advance() {
-      Backup source = state.orElseThrow();
+      BackupContents source = state.orElseThrow();
       Optional<Manifest> copied = copies.result(0);
       if (copied.isPresent()) {
         LOG.info("copied {} to {}", source.describe(), request.location());
-        Backup backup = new Backup(source.subject(), copied.filter(_ -> source.data().isPresent()));
-        finish(new Reply.BackedUp(Wire.encode(Backup.class, backup)));
+        BackupContents backup =
+            new BackupContents(source.subject(), copied.filter(_ -> source.data().isPresent()));
+        finish(new Reply.BackedUp(Wire.encode(BackupContents.class, backup)));
       } else if (copies.unreadableSource().isPresent()) {
         // Its holders have gone or been replaced. The latest state has been repaired since.
         takeLatestState();
@@ -240,17 +245,17 @@ final class Backups {
 
   private final class Import extends Operation {
     private final Request.Restore request;
-    private final Backup backup;
+    private final BackupContents backup;
 
     /** Its id becomes that of a restored job. */
     private final Dataset dataset;
 
     Import(Request.Restore request) {
       this.request = request;
-      backup = Wire.decode(Backup.class, request.backup());
+      backup = Wire.decode(BackupContents.class, request.backup());
       dataset = cluster.store().create();
       Place destination =
-          backup.subject() instanceof Backup.Job job
+          backup.subject() instanceof BackupContents.Job job
               ? placeOf(dataset.id(), job.spec())
               : new Place(dataset.id(), "");
       copies.copy(
@@ -264,8 +269,8 @@ final class Backups {
     void advance() {
       Optional<Reply> early =
           switch (backup.subject()) {
-            case Backup.Job job -> checkJob(job);
-            case Backup.Table _ -> checkTable();
+            case BackupContents.Job job -> checkJob(job);
+            case BackupContents.Table _ -> checkTable();
           };
 
       if (early.isPresent()) {
@@ -277,16 +282,16 @@ final class Backups {
                     + copies.unreadableSource().get()));
       } else if (lackOfWorkers().isEmpty()) {
         switch (backup.subject()) {
-          case Backup.Job job ->
+          case BackupContents.Job job ->
               copies.result(cluster.term().nextStamp()).ifPresent(saved -> recordJob(job, saved));
-          case Backup.Table table ->
+          case BackupContents.Table table ->
               copies.result(dataset.id()).ifPresent(saved -> recordTable(table, saved));
         }
       }
     }
 
     /** The reply, if the restore is done already or cannot be done. */
-    private Optional<Reply> checkJob(Backup.Job job) {
+    private Optional<Reply> checkJob(BackupContents.Job job) {
       return submissions
           .checkName(job.spec())
           .or(
@@ -326,7 +331,7 @@ final class Backups {
     }
 
     private Optional<String> lackOfWorkers() {
-      int needed = backup.subject() instanceof Backup.Job job ? job.spec().minWorkers() : 1;
+      int needed = backup.subject() instanceof BackupContents.Job job ? job.spec().minWorkers() : 1;
       int present = cluster.health().eligible().size();
       return present >= Math.max(1, needed)
           ? Optional.empty()
@@ -338,7 +343,7 @@ final class Backups {
       return lackOfWorkers().orElseGet(copies::problem);
     }
 
-    private void recordJob(Backup.Job job, Manifest checkpoint) {
+    private void recordJob(BackupContents.Job job, Manifest checkpoint) {
       JobMetadata.Owners owners =
           Assignment.first(cluster.health().eligible(), job.spec().partitions());
       writing = true;
@@ -363,7 +368,7 @@ final class Backups {
           });
     }
 
-    private void restoreInputs(Backup.Job job, JobMetadata metadata, Term.Changes changes) {
+    private void restoreInputs(BackupContents.Job job, JobMetadata metadata, Term.Changes changes) {
       long epoch = cluster.term().nextStamp();
       job.inputs()
           .ifPresent(
@@ -374,7 +379,7 @@ final class Backups {
       metadata.pins.set(new JobMetadata.Pins(versions), changes);
     }
 
-    private void recordTable(Backup.Table table, Manifest manifest) {
+    private void recordTable(BackupContents.Table table, Manifest manifest) {
       writing = true;
       Term.Changes changes = new Term.Changes();
       List<Runnable> afterWrite = new ArrayList<>();

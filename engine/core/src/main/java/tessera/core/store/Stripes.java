@@ -1,4 +1,4 @@
-package tessera.core.checkpoint;
+package tessera.core.store;
 
 import java.util.Arrays;
 import java.util.List;
@@ -19,24 +19,24 @@ import tessera.protocol.encoding.Bytes;
  *
  * <p>After two disks are lost, either the writer's copy remains or at most one stripe is missing.
  */
-record Stripes(int width, int cellBytes) {
+public record Stripes(int width, int cellBytes) {
   /**
    * The stripes of a checkpoint file with this many holders, its writer and its parity among them.
    */
-  static Stripes across(int holders, int cellBytes) {
+  public static Stripes across(int holders, int cellBytes) {
     return new Stripes(holders - 2, cellBytes);
   }
 
-  int rowBytes() {
+  public int rowBytes() {
     return width * cellBytes;
   }
 
   /**
    * How much a stripe holds of a checkpoint file's first bytes. The parity is stripe number width.
    */
-  long stripeBytes(int stripe, long checkpointFileBytes) {
-    long intoCell = checkpointFileBytes % rowBytes() - (long) (stripe % width) * cellBytes;
-    return checkpointFileBytes / rowBytes() * cellBytes + Math.clamp(intoCell, 0, cellBytes);
+  public long stripeBytes(int stripe, long fileBytes) {
+    long intoCell = fileBytes % rowBytes() - (long) (stripe % width) * cellBytes;
+    return fileBytes / rowBytes() * cellBytes + Math.clamp(intoCell, 0, cellBytes);
   }
 
   /** The first bytes of the exclusive or of some cells. A short one counts as ending in zeros. */
@@ -51,7 +51,7 @@ record Stripes(int width, int cellBytes) {
     return result;
   }
 
-  static void addInto(byte[] sum, byte[] cells, int from, int bytes) {
+  public static void addInto(byte[] sum, byte[] cells, int from, int bytes) {
     // By words: the compiler does not vectorise a loop over two arrays at different offsets.
     int i = 0;
     for (; i <= bytes - Long.BYTES; i += Long.BYTES) {

@@ -1,4 +1,4 @@
-package tessera.core.checkpoint;
+package tessera.core.store;
 
 import java.io.EOFException;
 import java.io.IOException;
@@ -19,13 +19,13 @@ import tessera.core.spi.Environment;
 import tessera.core.spi.FileStore;
 import tessera.core.task.Scope;
 import tessera.core.task.TaskQueue;
-import tessera.protocol.CheckpointFileName;
 import tessera.protocol.EpochPlan;
 import tessera.protocol.Failure;
 import tessera.protocol.Message;
 import tessera.protocol.Payload;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
+import tessera.protocol.SavedFileName;
 import tessera.protocol.spi.Network.Connection;
 import tessera.protocol.spi.Scheduler;
 
@@ -33,8 +33,8 @@ import tessera.protocol.spi.Scheduler;
  * The checkpoint files on one worker's disk. It serves reads of them, during and between epochs,
  * and deletes those that the leader no longer needs (a <em>sweep</em>). Runs on the event loop.
  */
-public final class CheckpointStore {
-  private static final Logger LOG = LoggerFactory.getLogger(CheckpointStore.class);
+public final class WorkerStore {
+  private static final Logger LOG = LoggerFactory.getLogger(WorkerStore.class);
   private static final int READS_AT_ONCE = 4;
 
   /** A stale writer can leave a checkpoint file after the sweep that was meant for it. */
@@ -57,7 +57,7 @@ public final class CheckpointStore {
   private boolean sweeping;
   private volatile List<Message.ReplicaReport> missing = List.of();
 
-  public CheckpointStore(Environment environment, RequestClient requests, String stateDirectory) {
+  public WorkerStore(Environment environment, RequestClient requests, String stateDirectory) {
     files = environment.files();
     root = stateDirectory + "/checkpoint-files";
     scope =
@@ -71,14 +71,12 @@ public final class CheckpointStore {
    * Where this worker reads and writes a job's checkpoint files: in shared storage, or else on its
    * disk.
    */
-  CheckpointDirectory directoryFor(EpochPlan plan) {
-    return CheckpointDirectory.shared(files, plan.spec()).orElseGet(() -> onDisk(plan.job()));
+  public DatasetDirectory directoryFor(EpochPlan plan) {
+    return DatasetDirectory.shared(files, plan.spec()).orElseGet(() -> onDisk(plan.job()));
   }
 
-  CheckpointDirectory directoryAt(Replicator.Place place) {
-    return place.isShared()
-        ? new CheckpointDirectory(files, place.shared())
-        : onDisk(place.dataset());
+  DatasetDirectory directoryAt(FileCopier.Place place) {
+    return place.isShared() ? new DatasetDirectory(files, place.shared()) : onDisk(place.dataset());
   }
 
   /** From any thread: asks another worker for part of a file. */
@@ -165,7 +163,7 @@ public final class CheckpointStore {
   private List<Message.ReplicaReport> findMissing(List<Message.Retention> kept) throws IOException {
     List<Message.ReplicaReport> reports = new ArrayList<>();
     for (Message.Retention dataset : kept) {
-      for (CheckpointFileName absent : onDisk(dataset.dataset()).absentAmong(dataset.keep())) {
+      for (SavedFileName absent : onDisk(dataset.dataset()).absentAmong(dataset.keep())) {
         reports.add(
             new Message.ReplicaReport(0, Message.ReplicaReport.Outcome.MISSING, absent.fileName()));
       }
@@ -174,19 +172,19 @@ public final class CheckpointStore {
   }
 
   /** From a task: opens this worker's copy of a checkpoint file. */
-  public FileStore.Reader open(long dataset, CheckpointFileName checkpointFile) throws IOException {
-    return files.open(onDisk(dataset).locationOf(checkpointFile));
+  public FileStore.Reader open(long dataset, SavedFileName savedFile) throws IOException {
+    return files.open(onDisk(dataset).locationOf(savedFile));
   }
 
-  CheckpointDirectory onDisk(long job) {
-    return new CheckpointDirectory(files, root + "/" + Long.toHexString(job));
+  public DatasetDirectory onDisk(long job) {
+    return new DatasetDirectory(files, root + "/" + Long.toHexString(job));
   }
 
   /** On a task. It must not throw, since its queue would lose a slot for as long as it lives. */
   private Fetched read(Request.ReadRange range) {
     try (FileStore.Reader file = open(range.dataset(), range.file())) {
       Payload bytes =
-          CheckpointDirectory.read(file, range.offset(), range.length())
+          DatasetDirectory.read(file, range.offset(), range.length())
               .orElseThrow(EOFException::new);
       return new Fetched(new Reply.Accepted(), bytes);
     } catch (IOException | RuntimeException e) {

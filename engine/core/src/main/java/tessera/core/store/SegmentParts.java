@@ -1,4 +1,4 @@
-package tessera.core.checkpoint;
+package tessera.core.store;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.zip.CRC32C;
-import tessera.core.checkpoint.Manifest.Segment;
+import tessera.core.store.Manifest.Segment;
 import tessera.protocol.Payload;
 
 /**
@@ -20,13 +20,13 @@ final class SegmentParts {
     Optional<List<ByteBuffer>> read(Segment part) throws IOException;
   }
 
-  private final CheckpointReader reader;
-  private final Manifest.CheckpointFile checkpointFile;
+  private final SavedFileReader reader;
+  private final Manifest.SavedFile file;
   private final int partBytes;
 
-  SegmentParts(CheckpointReader reader, Manifest.CheckpointFile checkpointFile, int partBytes) {
+  SegmentParts(SavedFileReader reader, Manifest.SavedFile file, int partBytes) {
     this.reader = reader;
-    this.checkpointFile = checkpointFile;
+    this.file = file;
     this.partBytes = partBytes;
   }
 
@@ -47,14 +47,12 @@ final class SegmentParts {
   /** Each whole copy, and then the stripes without each one in turn. */
   private List<Source> candidates() {
     List<Source> candidates = new ArrayList<>();
-    if (!checkpointFile.isStriped()) {
-      reader
-          .bestFirst(checkpointFile)
-          .forEach(holder -> candidates.add(part -> fromCopy(holder, part)));
+    if (!file.isStriped()) {
+      reader.bestFirst(file).forEach(holder -> candidates.add(part -> fromCopy(holder, part)));
       return candidates;
     }
-    candidates.add(part -> fromCopy(checkpointFile.holders().getFirst(), part));
-    for (int stripe = checkpointFile.holders().size() - 2; stripe >= 0; stripe--) {
+    candidates.add(part -> fromCopy(file.holders().getFirst(), part));
+    for (int stripe = file.holders().size() - 2; stripe >= 0; stripe--) {
       int leftOut = stripe;
       candidates.add(part -> fromStripes(leftOut, part));
     }
@@ -66,8 +64,7 @@ final class SegmentParts {
     CRC32C ofWhole = new CRC32C();
     for (long at = segment.offset(); at < segment.end(); at += partBytes) {
       long bytes = Math.min(partBytes, segment.end() - at);
-      Optional<List<ByteBuffer>> content =
-          source.read(new Segment(checkpointFile.name(), at, bytes, 0));
+      Optional<List<ByteBuffer>> content = source.read(new Segment(file.name(), at, bytes, 0));
       if (content.isEmpty()) {
         return Optional.empty();
       }
@@ -76,7 +73,7 @@ final class SegmentParts {
         ofWhole.update(buffer.duplicate());
         ofPart.update(buffer);
       }
-      parts.add(new Segment(checkpointFile.name(), at, bytes, (int) ofPart.getValue()));
+      parts.add(new Segment(file.name(), at, bytes, (int) ofPart.getValue()));
     }
     return (int) ofWhole.getValue() == segment.crc() ? Optional.of(parts) : Optional.empty();
   }
@@ -87,11 +84,11 @@ final class SegmentParts {
   }
 
   private Optional<List<ByteBuffer>> fromStripes(int leftOut, Segment part) throws IOException {
-    StripedSegment striped = new StripedSegment(checkpointFile, part);
-    for (int stripe = 0; stripe < checkpointFile.holders().size() - 1; stripe++) {
+    StripedSegment striped = new StripedSegment(file, part);
+    for (int stripe = 0; stripe < file.holders().size() - 1; stripe++) {
       if (stripe != leftOut) {
         Optional<List<Payload>> cells =
-            read(checkpointFile.holders().get(1 + stripe), striped.rangeOf(stripe));
+            read(file.holders().get(1 + stripe), striped.rangeOf(stripe));
         if (cells.isEmpty()) {
           return Optional.empty();
         }

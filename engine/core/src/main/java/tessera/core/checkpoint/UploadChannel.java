@@ -11,24 +11,26 @@ import org.slf4j.LoggerFactory;
 import tessera.core.rpc.Streams;
 import tessera.core.shuffle.EpochContext;
 import tessera.core.spi.FileStore;
+import tessera.core.store.DatasetDirectory;
+import tessera.core.store.WorkerStore;
 import tessera.core.task.Scope;
 import tessera.core.task.TaskQueue;
-import tessera.protocol.CheckpointFileName;
 import tessera.protocol.EpochMessage.Append;
 import tessera.protocol.EpochMessage.Appended;
 import tessera.protocol.EpochPlan;
 import tessera.protocol.Payload;
+import tessera.protocol.SavedFileName;
 
 /**
  * Transfers replicas of checkpoint files during one epoch. It sends this worker's files to their
  * holders, and writes other workers' files to the local disk. The last append is acknowledged only
  * once the replica is durable. Runs on the event loop.
  */
-final class ReplicaWriter {
-  private static final Logger LOG = LoggerFactory.getLogger(ReplicaWriter.class);
+final class UploadChannel {
+  private static final Logger LOG = LoggerFactory.getLogger(UploadChannel.class);
   private final Scope scope;
   private final Streams streams;
-  private final CheckpointStore store;
+  private final WorkerStore store;
   private final EpochPlan plan;
   private final int self;
   private final Map<Source, Copy> byWriter = new LinkedHashMap<>();
@@ -39,7 +41,7 @@ final class ReplicaWriter {
   private record Source(int writer, long dataset) {}
 
   /** The scope is the {@link CheckpointParticipant}'s, not the epoch's. */
-  ReplicaWriter(Scope scope, EpochContext context, CheckpointStore store) {
+  UploadChannel(Scope scope, EpochContext context, WorkerStore store) {
     this.scope = scope;
     this.store = store;
     streams = context.streams();
@@ -54,14 +56,13 @@ final class ReplicaWriter {
   void append(
       int holder,
       long dataset,
-      CheckpointFileName checkpointFile,
+      SavedFileName savedFile,
       CheckpointEncoder.Chunk chunk,
       Consumer<String> answer) {
     Payload bytes = chunk.bytes();
     scope.post(
         () -> {
-          Append append =
-              new Append(++nextId, dataset, checkpointFile, chunk.offset(), chunk.last());
+          Append append = new Append(++nextId, dataset, savedFile, chunk.offset(), chunk.last());
           unanswered.put(append.id(), answer);
           if (holder == self) {
             received(self, append, bytes);
@@ -99,7 +100,7 @@ final class ReplicaWriter {
   private final class Copy {
     final TaskQueue tasks = new TaskQueue(scope, "copy", 1);
     private final boolean checkpoint;
-    private final CheckpointDirectory directory;
+    private final DatasetDirectory directory;
     private FileStore.@Nullable Writer file;
     private String location = "";
     private String problem = "";
@@ -117,7 +118,7 @@ final class ReplicaWriter {
     String write(Append append, Payload bytes) {
       try {
         if (append.offset() == 0) {
-          start(append.checkpointFile());
+          start(append.file());
         }
         if (file != null) {
           file.write(bytes.array(), 0, bytes.length());
@@ -128,22 +129,21 @@ final class ReplicaWriter {
         }
       } catch (IOException e) {
         problem = e.toString();
-        LOG.warn(
-            "cannot write checkpoint file {}: {}", append.checkpointFile().fileName(), problem);
+        LOG.warn("cannot write checkpoint file {}: {}", append.file().fileName(), problem);
         directoryMade = false;
         discard();
       }
       return problem;
     }
 
-    private void start(CheckpointFileName checkpointFile) throws IOException {
+    private void start(SavedFileName savedFile) throws IOException {
       discard();
       // Workers never create a shared directory: a stale one could re-create it after removal.
       if ((!checkpoint || plan.spec().savesOnWorkers()) && !directoryMade) {
         directory.files().makeDirectory(directory.location());
         directoryMade = true;
       }
-      location = directory.locationOf(checkpointFile);
+      location = directory.locationOf(savedFile);
       file =
           checkpoint
               ? directory.files().createUncached(location)

@@ -1,4 +1,4 @@
-package tessera.core.checkpoint;
+package tessera.core.store;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -14,32 +14,26 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import tessera.core.spi.FileStore;
-import tessera.protocol.CheckpointFileName;
 import tessera.protocol.EpochMessage;
+import tessera.protocol.SavedFileName;
 
 /**
  * Describes one checkpoint: where every partition's bytes are, and how far the program had run.
  *
  * @param round the last numbered round that it includes
  * @param history what the program had observed, encoded
- * @param checkpointFiles all that the chains refer to, some perhaps from earlier checkpoints
+ * @param files all that the chains refer to, some perhaps from earlier checkpoints
  * @param bytes written by this checkpoint, not counting replicas
  */
 public record Manifest(
-    long id,
-    long round,
-    byte[] history,
-    List<CheckpointFile> checkpointFiles,
-    List<Chain> chains,
-    long bytes) {
+    long id, long round, byte[] history, List<SavedFile> files, List<Chain> chains, long bytes) {
   /**
    * A file, and the workers on whose disks it is, its writer first; none if it is in shared
    * storage.
    *
    * @param cellBytes 0 if every holder has a whole copy; otherwise see {@link Stripes}
    */
-  public record CheckpointFile(
-      CheckpointFileName name, List<String> holders, int cellBytes, long bytes) {
+  public record SavedFile(SavedFileName name, List<String> holders, int cellBytes, long bytes) {
     /** The holder name that means shared storage. */
     public static final String SHARED = "";
 
@@ -73,7 +67,7 @@ public record Manifest(
   public record Chain(int table, int partition, boolean lasting, List<Segment> segments) {}
 
   /** A byte range of a checkpoint file, with its CRC-32C. */
-  public record Segment(CheckpointFileName checkpointFile, long offset, long bytes, int crc) {
+  public record Segment(SavedFileName file, long offset, long bytes, int crc) {
     long end() {
       return offset + bytes;
     }
@@ -104,16 +98,16 @@ public record Manifest(
    *
    * @param segments where each segment of the source that was still in use now lies
    */
-  public record Relocation(CheckpointFile checkpointFile, Map<Segment, Segment> segments) {
+  public record Relocation(SavedFile file, Map<Segment, Segment> segments) {
     /** Concatenates the segments in a new file, of which each holder has a full copy. */
-    public static Relocation of(List<Segment> live, CheckpointFileName name, List<String> holders) {
+    public static Relocation of(List<Segment> live, SavedFileName name, List<String> holders) {
       Map<Segment, Segment> moved = new HashMap<>();
       long bytes = 0;
       for (Segment segment : live) {
         moved.put(segment, new Segment(name, bytes, segment.bytes, segment.crc));
         bytes += segment.bytes;
       }
-      return new Relocation(new CheckpointFile(name, holders, 0, bytes), moved);
+      return new Relocation(new SavedFile(name, holders, 0, bytes), moved);
     }
   }
 
@@ -121,58 +115,51 @@ public record Manifest(
   public static final Manifest EMPTY = new Manifest(0, 0, new byte[0], List.of(), List.of(), 0);
 
   /** The files of a published table, in which each shard is one partition's chain. */
-  public static Manifest of(long id, List<EpochMessage.CheckpointFileReport> saved) {
+  public static Manifest of(long id, List<EpochMessage.SavedFileReport> saved) {
     return EMPTY.next(id, 0, new byte[0], saved);
   }
 
   /** What the first checkpoint of an epoch that restored this one builds on. */
   public Manifest lastingPart() {
     List<Chain> lasting = chains.stream().filter(Chain::lasting).toList();
-    return new Manifest(id, round, history, neededBy(lasting, checkpointFiles), lasting, 0);
+    return new Manifest(id, round, history, neededBy(lasting, files), lasting, 0);
   }
 
   /** The checkpoint that follows this one, from what the workers saved. */
   public Manifest next(
-      long nextId,
-      long nextRound,
-      byte[] nextHistory,
-      List<EpochMessage.CheckpointFileReport> saved) {
+      long nextId, long nextRound, byte[] nextHistory, List<EpochMessage.SavedFileReport> saved) {
     Map<Long, Chain> nextChains = new TreeMap<>();
     chains.forEach(chain -> nextChains.put(key(chain.table, chain.partition), chain));
-    List<CheckpointFile> nextCheckpointFiles = new ArrayList<>(checkpointFiles);
+    List<SavedFile> nextFiles = new ArrayList<>(files);
     long written = 0;
-    for (EpochMessage.CheckpointFileReport report : saved) {
-      long checkpointFileBytes = 0;
+    for (EpochMessage.SavedFileReport report : saved) {
+      long fileBytes = 0;
       for (EpochMessage.ChainChange change : report.changes()) {
-        checkpointFileBytes += change.bytes();
+        fileBytes += change.bytes();
         nextChains.compute(
             key(change.table(), change.partition()),
             (_, chain) ->
-                changed(
-                    chain == null ? List.of() : chain.segments, report.checkpointFile(), change));
+                changed(chain == null ? List.of() : chain.segments, report.file(), change));
       }
-      nextCheckpointFiles.add(
-          new CheckpointFile(
-              report.checkpointFile(), report.holders(), report.cellBytes(), checkpointFileBytes));
-      written += checkpointFileBytes;
+      nextFiles.add(new SavedFile(report.file(), report.holders(), report.cellBytes(), fileBytes));
+      written += fileBytes;
     }
     nextChains.values().removeIf(chain -> chain.segments.isEmpty());
     List<Chain> kept = List.copyOf(nextChains.values());
-    return new Manifest(
-        nextId, nextRound, nextHistory, neededBy(kept, nextCheckpointFiles), kept, written);
+    return new Manifest(nextId, nextRound, nextHistory, neededBy(kept, nextFiles), kept, written);
   }
 
   public Manifest withHistory(byte[] other) {
-    return new Manifest(id, round, other, checkpointFiles, chains, bytes);
+    return new Manifest(id, round, other, files, chains, bytes);
   }
 
   /** The same checkpoint, with some of its files replaced. */
   public Manifest relocated(List<Relocation> relocations) {
     Map<Segment, Segment> moved = new HashMap<>();
-    List<CheckpointFile> all = new ArrayList<>(checkpointFiles);
+    List<SavedFile> all = new ArrayList<>(files);
     for (Relocation relocation : relocations) {
       moved.putAll(relocation.segments);
-      all.add(relocation.checkpointFile);
+      all.add(relocation.file);
     }
     List<Chain> next = new ArrayList<>();
     for (Chain chain : chains) {
@@ -184,36 +171,33 @@ public record Manifest(
   }
 
   /** The segments that are in use, in the order in which they lie in their checkpoint files. */
-  public Map<CheckpointFileName, List<Segment>> segmentsByCheckpointFile() {
+  public Map<SavedFileName, List<Segment>> segmentsByFile() {
     return chains.stream()
         .flatMap(chain -> chain.segments.stream())
         .sorted(Comparator.comparingLong(Segment::offset))
-        .collect(Collectors.groupingBy(Segment::checkpointFile));
+        .collect(Collectors.groupingBy(Segment::file));
   }
 
-  private static List<CheckpointFile> neededBy(
-      List<Chain> chains, List<CheckpointFile> checkpointFiles) {
-    Set<CheckpointFileName> needed = new HashSet<>();
-    chains.forEach(chain -> chain.segments.forEach(each -> needed.add(each.checkpointFile)));
-    return checkpointFiles.stream()
-        .filter(checkpointFile -> needed.contains(checkpointFile.name))
-        .toList();
+  private static List<SavedFile> neededBy(List<Chain> chains, List<SavedFile> files) {
+    Set<SavedFileName> needed = new HashSet<>();
+    chains.forEach(chain -> chain.segments.forEach(each -> needed.add(each.file)));
+    return files.stream().filter(file -> needed.contains(file.name)).toList();
   }
 
   /** How many of these workers' disks can be lost without losing this, if it is on their disks. */
   public OptionalInt survivableDiskLosses(Set<String> workers) {
-    return checkpointFiles.stream()
-        .filter(checkpointFile -> !checkpointFile.holders.isEmpty())
-        .mapToInt(checkpointFile -> Math.max(0, checkpointFile.copiesAmong(workers) - 1))
+    return files.stream()
+        .filter(file -> !file.holders.isEmpty())
+        .mapToInt(file -> Math.max(0, file.copiesAmong(workers) - 1))
         .min();
   }
 
   private static Chain changed(
-      List<Segment> before, CheckpointFileName checkpointFile, EpochMessage.ChainChange change) {
+      List<Segment> before, SavedFileName file, EpochMessage.ChainChange change) {
     int from = Math.min(before.size(), change.dropsOldest());
     int to = Math.max(from, before.size() - change.dropsNewest());
     List<Segment> segments = new ArrayList<>(before.subList(from, to));
-    Segment added = new Segment(checkpointFile, change.offset(), change.bytes(), change.crc());
+    Segment added = new Segment(file, change.offset(), change.bytes(), change.crc());
     if (change.rewrites().isPresent()) {
       segments.set(change.rewrites().get(), added);
     } else if (change.bytes() > 0) {

@@ -1,4 +1,4 @@
-package tessera.core.checkpoint;
+package tessera.core.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

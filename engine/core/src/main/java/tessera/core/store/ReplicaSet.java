@@ -1,4 +1,4 @@
-package tessera.core.checkpoint;
+package tessera.core.store;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,7 +30,7 @@ public record ReplicaSet(List<Integer> copies, List<Integer> striped) {
   /** The writer, four stripes and their parity. Six stripes would send only 7% less. */
   private static final int MAX_STRIPED = 6;
 
-  static ReplicaSet of(List<Member> members, Grid grid, int self) {
+  public static ReplicaSet of(List<Member> members, Grid grid, int self) {
     List<Integer> all = IntStream.range(0, members.size()).boxed().toList();
     List<Integer> near = neighbours(all, grid.columns(), self);
     List<Integer> nearCopies = choose(members, near, self, COPIES);
@@ -47,7 +47,7 @@ public record ReplicaSet(List<Integer> copies, List<Integer> striped) {
   }
 
   /** Whether a large checkpoint file goes to this worker. */
-  boolean uses(int holder) {
+  public boolean uses(int holder) {
     return (striped.isEmpty() ? copies : striped).contains(holder);
   }
 
@@ -55,7 +55,7 @@ public record ReplicaSet(List<Integer> copies, List<Integer> striped) {
    * The spare holders: the worker's neighbours, and then a few others. Each writer starts after its
    * own rank, so that writers which share a holder choose different spares.
    */
-  static List<Integer> spares(int workers, Grid grid, int self) {
+  public static List<Integer> spares(int workers, Grid grid, int self) {
     List<Integer> all = IntStream.range(0, workers).mapToObj(i -> (self + i) % workers).toList();
     return Stream.concat(
             neighbours(all, grid.columns(), self).stream(), all.stream().limit(2 * MAX_STRIPED))
@@ -117,7 +117,7 @@ public record ReplicaSet(List<Integer> copies, List<Integer> striped) {
     return group;
   }
 
-  static int racks(List<Member> members, List<Integer> some) {
+  public static int racks(List<Member> members, List<Integer> some) {
     return (int) some.stream().map(member -> rack(members.get(member))).distinct().count();
   }
 

@@ -1,4 +1,4 @@
-package tessera.core.checkpoint;
+package tessera.core.store;
 
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -29,7 +29,7 @@ import tessera.protocol.Request;
  * Reads checkpoint files for one worker: from its own disk, from shared storage, or from another
  * worker. Safe to use from any task.
  */
-final class CheckpointReader {
+public final class SavedFileReader {
   private static final int FETCHES_AHEAD = 16;
   private static final Duration OWN_DISK_PATIENCE = Duration.ofSeconds(2);
   private static final int OWN_DISK_BYTES_PER_MILLI = 20_000;
@@ -48,8 +48,8 @@ final class CheckpointReader {
   private record Attempt(Route route, boolean lastTry) {}
 
   private final Scope scope;
-  private final CheckpointStore store;
-  private final CheckpointDirectory directory;
+  private final WorkerStore store;
+  private final DatasetDirectory directory;
   private final long dataset;
   private final Reader reader;
   private final Map<String, String> addresses;
@@ -57,10 +57,10 @@ final class CheckpointReader {
   private final Set<Attempt> unanswered = ConcurrentHashMap.newKeySet();
   private volatile boolean ownDiskIsSlow;
 
-  private CheckpointReader(
+  private SavedFileReader(
       Scope scope,
-      CheckpointStore store,
-      CheckpointDirectory directory,
+      WorkerStore store,
+      DatasetDirectory directory,
       long dataset,
       Reader reader,
       Map<String, String> addresses) {
@@ -74,8 +74,8 @@ final class CheckpointReader {
   }
 
   /** For a restore. The addresses are those of the holders that are alive, by name. */
-  static CheckpointReader inEpoch(
-      EpochContext context, CheckpointStore store, Map<String, String> holders) {
+  public static SavedFileReader inEpoch(
+      EpochContext context, WorkerStore store, Map<String, String> holders) {
     EpochPlan plan = context.plan();
     Map<String, String> addresses = new HashMap<>(holders);
     // A member's executor reads its worker's disk too, and has the connections already.
@@ -84,27 +84,27 @@ final class CheckpointReader {
     }
     List<String> names = plan.members().stream().map(Member::name).toList();
     Reader reader = new Reader(names, Grid.of(plan), context.self());
-    return new CheckpointReader(
+    return new SavedFileReader(
         context.scope(), store, store.directoryFor(plan), plan.job(), reader, addresses);
   }
 
   /** For re-replication and backups. The addresses include this worker's own. */
-  static CheckpointReader outsideAnEpoch(
+  static SavedFileReader outsideAnEpoch(
       Scope scope,
-      CheckpointStore store,
-      Replicator.Place place,
+      WorkerStore store,
+      FileCopier.Place place,
       String self,
       Map<String, String> addresses) {
     List<String> names = addresses.keySet().stream().sorted().toList();
     Reader reader = new Reader(names, new Grid(names.size(), 1), names.indexOf(self));
-    return new CheckpointReader(
+    return new SavedFileReader(
         scope, store, store.directoryAt(place), place.dataset(), reader, addresses);
   }
 
   /** The file's holders, in the order in which to try them. */
-  List<String> bestFirst(Manifest.CheckpointFile checkpointFile) {
-    List<String> places = new ArrayList<>(checkpointFile.places());
-    if (!checkpointFile.isStriped()) {
+  List<String> bestFirst(Manifest.SavedFile savedFile) {
+    List<String> places = new ArrayList<>(savedFile.places());
+    if (!savedFile.isStriped()) {
       // Readers spread over the copies, but one's own is best.
       Collections.rotate(places, reader.self);
       places.sort(Comparator.comparing(holder -> !isSelf(holder)));
@@ -120,7 +120,7 @@ final class CheckpointReader {
    * @param lastTry whether every holder has been tried once already
    */
   Optional<List<Payload>> read(String holder, boolean lastTry, FileRange range) throws IOException {
-    if (holder.equals(Manifest.CheckpointFile.SHARED)) {
+    if (holder.equals(Manifest.SavedFile.SHARED)) {
       return Optional.of(readHere(range, true));
     }
     if (isSelf(holder)) {
@@ -172,11 +172,9 @@ final class CheckpointReader {
 
   private List<Payload> readHere(FileRange range, boolean shared) throws IOException {
     List<Payload> chunks = new ArrayList<>();
-    try (FileStore.Reader file =
-        directory.files().open(directory.locationOf(range.checkpointFile()))) {
+    try (FileStore.Reader file = directory.files().open(directory.locationOf(range.file()))) {
       for (long at = 0; at < range.bytes(); at += range.chunkBytes()) {
-        CheckpointDirectory.read(file, range.offset() + at, range.lengthAt(at))
-            .ifPresent(chunks::add);
+        DatasetDirectory.read(file, range.offset() + at, range.lengthAt(at)).ifPresent(chunks::add);
       }
     } catch (IOException e) {
       // A worker's failing disk is one bad copy of several, but shared storage may yet come back.
@@ -189,20 +187,16 @@ final class CheckpointReader {
 
   private Optional<List<Payload>> fetch(Route route, FileRange range) {
     List<Payload> chunks = new ArrayList<>();
-    Queue<CompletableFuture<CheckpointStore.Fetched>> asked = new ArrayDeque<>();
+    Queue<CompletableFuture<WorkerStore.Fetched>> asked = new ArrayDeque<>();
     for (long at = 0; at < range.bytes() || !asked.isEmpty(); ) {
       for (; at < range.bytes() && asked.size() < FETCHES_AHEAD; at += range.chunkBytes()) {
         asked.add(
             store.fetch(
                 route.first,
                 new Request.ReadRange(
-                    route.onward,
-                    dataset,
-                    range.checkpointFile(),
-                    range.offset() + at,
-                    range.lengthAt(at))));
+                    route.onward, dataset, range.file(), range.offset() + at, range.lengthAt(at))));
       }
-      CheckpointStore.Fetched outcome = scope.await(asked.remove());
+      WorkerStore.Fetched outcome = scope.await(asked.remove());
       if (outcome.reply() instanceof Reply.Accepted) {
         chunks.add(outcome.bytes());
       } else if (outcome.reply() instanceof Reply.Busy) {

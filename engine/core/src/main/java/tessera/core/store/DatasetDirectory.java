@@ -1,4 +1,4 @@
-package tessera.core.checkpoint;
+package tessera.core.store;
 
 import java.io.IOException;
 import java.util.Collection;
@@ -8,15 +8,15 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import tessera.core.spi.FileStore;
-import tessera.protocol.CheckpointFileName;
 import tessera.protocol.JobSpec;
 import tessera.protocol.Payload;
+import tessera.protocol.SavedFileName;
 
 /** One job's checkpoint files, on a worker's disk or in shared storage. Methods block. */
-public record CheckpointDirectory(FileStore files, String location) {
+public record DatasetDirectory(FileStore files, String location) {
   /** The job's directory under its {@code --checkpoints}, if it has that. */
-  public static Optional<CheckpointDirectory> shared(FileStore files, JobSpec spec) {
-    return sharedLocation(spec).map(location -> new CheckpointDirectory(files, location));
+  public static Optional<DatasetDirectory> shared(FileStore files, JobSpec spec) {
+    return sharedLocation(spec).map(location -> new DatasetDirectory(files, location));
   }
 
   /** Where that directory is. */
@@ -25,8 +25,8 @@ public record CheckpointDirectory(FileStore files, String location) {
     return spec.savesOnWorkers() ? Optional.empty() : Optional.of(spec.checkpoints() + "/" + name);
   }
 
-  String locationOf(CheckpointFileName checkpointFile) {
-    return location + "/" + checkpointFile.fileName();
+  public String locationOf(SavedFileName file) {
+    return location + "/" + file.fileName();
   }
 
   /** Reads at most one payload of a file. Empty if the file is too short. */
@@ -40,7 +40,7 @@ public record CheckpointDirectory(FileStore files, String location) {
   }
 
   /** Those of these checkpoint files that are not in the directory. */
-  List<CheckpointFileName> absentAmong(List<CheckpointFileName> expected) throws IOException {
+  List<SavedFileName> absentAmong(List<SavedFileName> expected) throws IOException {
     if (expected.isEmpty()) {
       return expected;
     }
@@ -54,15 +54,12 @@ public record CheckpointDirectory(FileStore files, String location) {
    * This is safe however late it runs, because later manifests refer only to kept files and newer
    * ones.
    */
-  public void sweep(long deletableBefore, Collection<CheckpointFileName> keep) throws IOException {
-    Set<CheckpointFileName> kept = new HashSet<>(keep);
+  public void sweep(long deletableBefore, Collection<SavedFileName> keep) throws IOException {
+    Set<SavedFileName> kept = new HashSet<>(keep);
     for (FileStore.Entry entry : files.list(location)) {
       if (!entry.directory()
-          && CheckpointFileName.parse(entry.name())
-              .filter(
-                  checkpointFile ->
-                      checkpointFile.checkpoint() < deletableBefore
-                          && !kept.contains(checkpointFile))
+          && SavedFileName.parse(entry.name())
+              .filter(file -> file.checkpoint() < deletableBefore && !kept.contains(file))
               .isPresent()) {
         files.delete(entry.location());
       }
@@ -71,7 +68,7 @@ public record CheckpointDirectory(FileStore files, String location) {
 
   /** Deletes all checkpoint files, and the directory too unless somebody has put more into it. */
   public void remove() throws IOException {
-    if (files.list(location).stream().allMatch(CheckpointDirectory::isCheckpointFile)) {
+    if (files.list(location).stream().allMatch(DatasetDirectory::isCheckpointFile)) {
       files.delete(location);
     } else {
       sweep(Long.MAX_VALUE, List.of());
@@ -79,6 +76,6 @@ public record CheckpointDirectory(FileStore files, String location) {
   }
 
   private static boolean isCheckpointFile(FileStore.Entry entry) {
-    return !entry.directory() && CheckpointFileName.parse(entry.name()).isPresent();
+    return !entry.directory() && SavedFileName.parse(entry.name()).isPresent();
   }
 }

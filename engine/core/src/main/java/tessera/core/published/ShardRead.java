@@ -1,15 +1,15 @@
 package tessera.core.published;
 
-import tessera.core.checkpoint.Manifest;
-import tessera.protocol.CheckpointFileName;
+import tessera.core.store.Manifest;
+import tessera.protocol.SavedFileName;
 
 /**
  * What a worker is to read from its copy of a shard. It needs to know nothing else of the table.
  */
-sealed interface ReplicaRead {
+sealed interface ShardRead {
   long dataset();
 
-  CheckpointFileName checkpointFile();
+  SavedFileName file();
 
   /**
    * Answered with each key's value, in order: its length plus one and its bytes, or 0 if it is
@@ -17,14 +17,13 @@ sealed interface ReplicaRead {
    *
    * @param probes for each key, its segment's offset, its block, and the key with its length
    */
-  record Keys(long dataset, CheckpointFileName checkpointFile, byte[] probes)
-      implements ReplicaRead {}
+  record Keys(long dataset, SavedFileName file, byte[] probes) implements ShardRead {}
 
   /** Answered with the segment's first rows. */
-  record Rows(long dataset, Manifest.Segment segment, int maxRows) implements ReplicaRead {
+  record Rows(long dataset, Manifest.Segment segment, int maxRows) implements ShardRead {
     @Override
-    public CheckpointFileName checkpointFile() {
-      return segment.checkpointFile();
+    public SavedFileName file() {
+      return segment.file();
     }
   }
 }
