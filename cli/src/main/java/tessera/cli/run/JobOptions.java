@@ -48,7 +48,7 @@ final class JobOptions {
       names = "--memory",
       paramLabel = "SIZE",
       description =
-          "Reserves so much on each worker, such as 12g, and waits until it is free. By default the job may use what other jobs leave.")
+          "Bounds the job's process on each worker, heap and native, such as 12g, and waits until that is free. Input may exceed it, in files. By default the job may use what other jobs leave.")
   String memory = "";
 
   /**

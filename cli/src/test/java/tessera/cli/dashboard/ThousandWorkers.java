@@ -112,6 +112,7 @@ final class ThousandWorkers implements ClusterSource {
             List.of(new Message.Timing(1, micros, 300_000, 9_000_000)),
             Health.UNKNOWN,
             Map.of("links", 400_000_000L, "a \"table\"", 72_000_000L),
+            0,
             List.of(new HotKey("links", "7", 9000), new HotKey("links", MARKUP, 3000)),
             List.of(),
             "",

@@ -56,6 +56,15 @@ public record Failure(Kind kind, String message, String stack) {
     }
   }
 
+  /** The job's tables would not fit in memory. Its message is shown alone. */
+  public static final class TooLarge extends IllegalStateException {
+    private static final long serialVersionUID = 1;
+
+    public TooLarge(String message) {
+      super(message);
+    }
+  }
+
   public boolean isViolation() {
     return kind == Kind.VIOLATION;
   }
@@ -77,6 +86,8 @@ public record Failure(Kind kind, String message, String stack) {
       return new Failure(Kind.BAD_INPUT, message, "");
     } else if (thrown instanceof Expected) {
       return new Failure(Kind.ERROR, message, "");
+    } else if (thrown instanceof TooLarge) {
+      return new Failure(Kind.MEMORY, message, "");
     } else if (thrown instanceof Violation) {
       return new Failure(Kind.VIOLATION, message, stack.toString());
     } else if (thrown instanceof IOException || thrown instanceof UncheckedIOException) {

@@ -179,6 +179,7 @@ public sealed interface Message {
    * How one job stands on one worker.
    *
    * @param health the latest sample of its machine
+   * @param mutableBytes the part of its tables that must be in memory; input tables may be in files
    * @param hotKeys the few that this worker sends most updates to
    * @param unreachable workers, by name, that have long acknowledged nothing; the controller is ""
    * @param saveProblem why the checkpoint in flight is delayed here, or empty
@@ -191,6 +192,7 @@ public sealed interface Message {
       List<Timing> timings,
       Health health,
       Map<String, Long> tableBytes,
+      long mutableBytes,
       List<HotKey> hotKeys,
       List<String> unreachable,
       String saveProblem,

@@ -215,6 +215,10 @@ public final class Cluster {
       ParentChannel parent,
       List<String> controllerAddresses) {
     Environment environment = environmentOf(process, this::load);
+    // Simulated inputs are so small that they would otherwise never reach a disk.
+    if (workers().indexOf(process.machine()) % 2 == 1) {
+      process.localDisk().keepNothingOnTheHeap();
+    }
     switch (options.role()) {
       case DRIVER -> new DriverNode(environment, parent).start();
       case EXECUTOR ->

@@ -13,6 +13,7 @@ public final class SimulatedLocalDisk implements LocalDisk {
   private final World world;
   private final DiskHealth health;
   private final List<Content> open = new ArrayList<>();
+  private long maxHeapBytes = Long.MAX_VALUE;
 
   SimulatedLocalDisk(World world, DiskHealth health) {
     this.world = world;
@@ -35,6 +36,16 @@ public final class SimulatedLocalDisk implements LocalDisk {
   @Override
   public long freeBytes() {
     return Long.MAX_VALUE;
+  }
+
+  /** From now on new files keep nothing on the heap, as on a worker that is short of memory. */
+  public void keepNothingOnTheHeap() {
+    maxHeapBytes = 0;
+  }
+
+  @Override
+  public long maxHeapBytes() {
+    return maxHeapBytes;
   }
 
   @Override

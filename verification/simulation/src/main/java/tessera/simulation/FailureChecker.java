@@ -12,6 +12,7 @@ import tessera.simulation.invariant.LostCopiesAreMadeAgain;
 import tessera.simulation.invariant.NothingReportsAViolation;
 import tessera.simulation.invariant.OldCheckpointFilesAreRemoved;
 import tessera.simulation.invariant.SavedMeansDurable;
+import tessera.simulation.invariant.TemporaryFilesAreRemoved;
 import tessera.simulation.workload.Workload;
 import tessera.testkit.cluster.Cluster;
 import tessera.testkit.cluster.Submission;
@@ -137,6 +138,7 @@ final class FailureChecker {
   /** Then gives whatever is stale a little longer to do harm. */
   void awaitCleanDisks() {
     new OldCheckpointFilesAreRemoved(cluster).await();
+    new TemporaryFilesAreRemoved(cluster).await();
     world.eventQueue().runFor(SECOND);
   }
 }

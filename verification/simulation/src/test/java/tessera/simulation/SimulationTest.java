@@ -33,6 +33,7 @@ public class SimulationTest {
           "a serving job stopped for want of its checkpoint",
           "a serving job waited for disks that were gone",
           "a task was interrupted in I/O",
+          "a temporary file was damaged",
           "a worker relied on heartbeat relays alone",
           "a worker was probed",
           "a write landed without its leader knowing",

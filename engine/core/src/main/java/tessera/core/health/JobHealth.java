@@ -14,6 +14,7 @@ import tessera.core.health.HealthLedger.Finding;
 import tessera.core.health.Judge.Action;
 import tessera.core.health.Judge.Suspect;
 import tessera.core.task.Ticks;
+import tessera.protocol.ExecutorMemory;
 import tessera.protocol.Health;
 import tessera.protocol.JobSpec;
 import tessera.protocol.Member;
@@ -254,13 +255,9 @@ public final class JobHealth {
         failureDetector
             .jobsOn(worker)
             .filter(each -> each.job() == job)
-            .mapToLong(JobHealth::tableBytes)
+            .mapToLong(Message.JobProgress::mutableBytes)
             .sum();
     return (double) bytes / Math.max(1, heapBytesOf(worker));
-  }
-
-  private static long tableBytes(Message.JobProgress progress) {
-    return progress.tableBytes().values().stream().mapToLong(Long::longValue).sum();
   }
 
   private List<Member> named() {
@@ -273,14 +270,16 @@ public final class JobHealth {
         failureDetector.workers().stream()
             .flatMap(failureDetector::jobsOn)
             .filter(each -> each.job() == job || budgetBytes == JobSpec.DEFAULT_MEMORY)
-            .mapToLong(JobHealth::tableBytes)
+            .mapToLong(Message.JobProgress::mutableBytes)
             .sum();
     peakTableBytes = Math.max(peakTableBytes, tableBytes);
     return peakTableBytes <= MAX_MEMORY_SHARE * workers.stream().mapToLong(this::heapBytesOf).sum();
   }
 
   private long heapBytesOf(Member worker) {
-    return budgetBytes == JobSpec.DEFAULT_MEMORY ? worker.heapBytes() : budgetBytes;
+    return budgetBytes == JobSpec.DEFAULT_MEMORY
+        ? worker.heapBytes()
+        : new ExecutorMemory(budgetBytes, worker.threads()).heapBytes();
   }
 
   /** For how much of its latest sample the job's median executor had nothing to compute. */

@@ -3,6 +3,7 @@ package tessera.core.input;
 import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +39,7 @@ public final class LocalFiles implements AutoCloseable {
 
   /** An empty file whose first blocks stay on the heap instead, up to this many bytes. */
   public synchronized LocalFile create(long heapBytes) {
-    LocalFile file = new LocalFile(this, disk, heapBytes);
+    LocalFile file = new LocalFile(this, disk, Math.min(heapBytes, disk.maxHeapBytes()));
     open.add(file);
     return file;
   }
@@ -66,16 +67,9 @@ public final class LocalFiles implements AutoCloseable {
     }
   }
 
-  /** Whether a block could not be written, or was not read back as it was written. */
-  public boolean hasFailed() {
-    return failure != null;
-  }
-
-  public void throwIfFailed() {
-    LocalFile.DiskException thrown = failure;
-    if (thrown != null) {
-      throw thrown;
-    }
+  /** Why a block could not be written, or was not read back as it was written. */
+  public Optional<LocalFile.DiskException> failure() {
+    return Optional.ofNullable(failure);
   }
 
   /** Deletes every file that is still open. */

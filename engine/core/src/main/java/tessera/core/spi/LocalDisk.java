@@ -11,6 +11,11 @@ public interface LocalDisk {
 
   long freeBytes();
 
+  /** The most that a new file may keep on the heap. The simulator lowers it, to test the disk. */
+  default long maxHeapBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /** The directory, for messages. */
   String location();
 

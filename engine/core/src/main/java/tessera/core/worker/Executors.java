@@ -14,6 +14,7 @@ import tessera.core.spi.Launcher;
 import tessera.core.task.Ticks;
 import tessera.core.worker.executor.ExecutorMessage;
 import tessera.protocol.EpochPlan;
+import tessera.protocol.ExecutorMemory;
 import tessera.protocol.JobSpec;
 import tessera.protocol.Member;
 import tessera.protocol.Message;
@@ -38,7 +39,7 @@ import tessera.protocol.spi.Scheduler;
 final class Executors {
   private static final Logger LOG = LoggerFactory.getLogger(Executors.class);
 
-  /** What a JVM may take besides its heap: this, and a tenth of a budget for the collector. */
+  /** What the JVM of a job without a budget may take besides its heap. */
   private static final long JVM_BYTES = 256 << 20;
 
   private static final int RESTART_TICKS = Ticks.PER_SECOND;
@@ -227,7 +228,7 @@ final class Executors {
     }
 
     void start() {
-      long budget = request.budgetBytes();
+      ExecutorMemory budget = new ExecutorMemory(request.budgetBytes(), worker.threads());
       reserved = true;
       id = ++lastId;
       average = 0;
@@ -235,9 +236,10 @@ final class Executors {
           pool.acquire(
               new ProcessPool.Demand(
                   request.name(),
-                  options(hasBudget() ? budget : worker.heapBytes(), request.vectorApi()),
+                  options(
+                      hasBudget() ? budget.heapBytes() : worker.heapBytes(), request.vectorApi()),
                   request.code(),
-                  hasBudget() ? budget / 10 + JVM_BYTES : Long.MAX_VALUE),
+                  hasBudget() ? budget.offHeapBytes() : Long.MAX_VALUE),
               this);
       send(new ExecutorMessage.Assign(worker, request.job(), id));
       directed.ifPresent(this::send);

@@ -63,6 +63,7 @@ class BrokenPathsTest {
             List.of(),
             Health.UNKNOWN,
             Map.of(),
+            0,
             List.of(),
             List.of(unreachable),
             "",

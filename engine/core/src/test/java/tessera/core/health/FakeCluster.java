@@ -71,6 +71,7 @@ final class FakeCluster {
             List.of(),
             health,
             Map.of("table", tableBytes),
+            tableBytes,
             List.of(),
             List.of(),
             "",

@@ -93,7 +93,7 @@ class UnlinkedFilesTest {
       onDisk.write(50, ByteBuffer.wrap(new byte[] {1}));
 
       assertThrows(LocalFile.DiskException.class, () -> block.read(new byte[100]));
-      assertThrows(LocalFile.DiskException.class, files::throwIfFailed);
+      assertTrue(files.failure().isPresent());
     }
   }
 }

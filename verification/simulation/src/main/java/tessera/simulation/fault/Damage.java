@@ -15,6 +15,7 @@ public final class Damage {
   final Map<Machine, String> slowForLong = new HashMap<>();
   int childrenAffected;
   int childrenCrashed;
+  int temporaryFilesDamaged;
   boolean answersDelayed;
   boolean storeFailed;
   boolean pathBrokenForGood;

@@ -17,6 +17,7 @@ final class DiskFaults {
           new Fault("slow disk", DiskFaults::slowDown),
           new Fault("hung disk", fault -> anyDisk(fault).stall(fault.nanos())),
           new Fault("corrupt disk", DiskFaults::corrupt),
+          new Fault("corrupt temporary file", DiskFaults::corruptTemporaryFile),
           new Fault("corrupt store", DiskFaults::corruptStore),
           new Fault("empty disk", DiskFaults::empty),
           new Fault("old disk", DiskFaults::rewind));
@@ -48,6 +49,15 @@ final class DiskFaults {
     fault.world().log("  the disk of " + worker + " is corrupt");
     worker.disk().filesUnder(Cluster.STATE).forEach(worker.disk()::corrupt);
     fault.restart(fault.random().among(fault.cluster().workers()), Machine::kill);
+  }
+
+  /** A job may fail if this happens again and again, so it happens only twice. */
+  private static void corruptTemporaryFile(FaultInstance fault) {
+    if (fault.damage().temporaryFilesDamaged++ < 2) {
+      fault.worker().process().stream()
+          .flatMap(node -> node.children().stream())
+          .forEach(child -> child.process().localDisk().corruptOne());
+    }
   }
 
   private static void corruptStore(FaultInstance fault) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import tessera.api.BadInputException;
 import tessera.core.input.LocalFiles;
 import tessera.core.job.Declarations;
@@ -38,17 +39,19 @@ public record CachedInputs(
             .orElseGet(() -> Declarations.of(plan.spec(), environment.jobs()));
     checkSameDirectories(job, plan, environment);
     LocalFiles localFiles = new LocalFiles(environment.disk());
-    List<KernelInput> inputs = InputProvider.openAll(job, environment, localFiles);
+    List<KernelInput> inputs =
+        new CopyOnWriteArrayList<>(InputProvider.openAll(job, environment, localFiles));
     earlier.ifPresent(CachedInputs::release);
     return new CachedInputs(job, plan.loadEpoch(), inputs, localFiles, new WrittenParts());
   }
 
   boolean canBeKeptFor(EpochPlan plan) {
-    return loadEpoch == plan.loadEpoch() && !localFiles.hasFailed();
+    return loadEpoch == plan.loadEpoch() && localFiles.failure().isEmpty();
   }
 
-  /** Deletes the inputs' files, once no task can touch them. */
+  /** Frees the inputs' memory and deletes their files, once no task can touch them. */
   public void release() {
+    inputs.clear();
     localFiles.close();
   }
 

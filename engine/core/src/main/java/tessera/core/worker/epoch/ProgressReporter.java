@@ -83,6 +83,7 @@ final class ProgressReporter {
         List.copyOf(timings),
         health.latest(),
         tables.bytes(),
+        tables.mutableBytes(),
         hotKeys,
         context.streams().unreachable(),
         saveProblem,

@@ -58,7 +58,7 @@ public final class WorkerEpoch {
       CompletableFuture<Optional<CachedInputs>> inherited,
       Consumer<Failure> onFailure) {
     files = environment.files();
-    Scope scope = new Scope(environment.scheduler(), onFailure);
+    Scope scope = new Scope(environment.scheduler(), failure -> onFailure.accept(causeOf(failure)));
     context =
         new EpochContext(scope, new Streams(peers, plan, epoch, self, this::receive), plan, self);
     commands = new TaskQueue(scope, "step", 1);
@@ -158,7 +158,10 @@ public final class WorkerEpoch {
 
     progressReporter.doing(() -> stepShuffle.activity(activity));
     byte[] result = step.finish(stepShuffle.threads());
-    tables.checkLocalFiles();
+    // A kernel may have caught the exception, and gone on without part of its input.
+    if (tables.diskFailure().isPresent()) {
+      throw tables.diskFailure().get();
+    }
     long computeMicros = (nowNanos() - startNanos) / 1000 - exchangeMicros;
 
     progressReporter.finished(
@@ -196,6 +199,11 @@ public final class WorkerEpoch {
 
   private void save(EpochMessage.Save save) {
     checkpoints.save(save.checkpoint(), tables.snapshotsFor(save), tables.areReplaceable());
+  }
+
+  /** Whatever a kernel threw after a local file failed, it is the file that is at fault. */
+  private Failure causeOf(Failure failure) {
+    return failure.isViolation() ? failure : tables.diskFailure().map(Failure::of).orElse(failure);
   }
 
   private long nowNanos() {

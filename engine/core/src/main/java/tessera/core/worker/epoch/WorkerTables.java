@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.core.checkpoint.CheckpointParticipant;
 import tessera.core.checkpoint.RestoreStep;
+import tessera.core.input.LocalFile;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.RoundRunner;
 import tessera.core.published.RowCollector;
@@ -97,9 +98,9 @@ final class WorkerTables {
     };
   }
 
-  /** A kernel may have caught the exception, and gone on without part of its input. */
-  void checkLocalFiles() {
-    Objects.requireNonNull(cached).localFiles().throwIfFailed();
+  /** How one of the inputs' local files has failed, if any has. */
+  Optional<LocalFile.DiskException> diskFailure() {
+    return Optional.ofNullable(cached).flatMap(held -> held.localFiles().failure());
   }
 
   /** What the worker is doing in a step that cannot say so itself. */
@@ -144,6 +145,11 @@ final class WorkerTables {
     Optional.ofNullable(tableState).map(TableState::bytes).ifPresent(bytes::putAll);
     inputs().forEach(input -> bytes.merge(input.name(), input.bytes(), Long::sum));
     return bytes;
+  }
+
+  long mutableBytes() {
+    TableState state = tableState;
+    return state == null ? 0 : state.bytes().values().stream().mapToLong(Long::longValue).sum();
   }
 
   /** The keys that this worker updates most, directly and through input tables. */

@@ -138,6 +138,7 @@ final class ExecutorJob {
             List.of(),
             Health.UNKNOWN,
             Map.of(),
+            0,
             List.of(),
             List.of(),
             "",

@@ -1,0 +1,84 @@
+package tessera.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.cli.Command.eventually;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An input that is larger than the executors' memory, and the files that then hold it. */
+@EnabledOnOs(OS.LINUX)
+class LocalFilesIT {
+  /** 146 MiB, for two heaps of 64. */
+  private static final List<String> KMEANS =
+      List.of("--input", "generated:vectors?count=300K", "--k", "4", "--iterations", "4");
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path work;
+
+  @Test
+  void aDamagedFileIsRebuiltAndAllFilesGoWithTheJob() throws Exception {
+    try (TestCluster cluster = TestCluster.withUserJar(work, 2, 1)) {
+      cluster.start("run", "kmeans", KMEANS, "--output", "ample").succeeds();
+      Path bait = Files.createFile(work.resolve("bait"));
+      Command run =
+          cluster.start(
+              "run",
+              UserJar.held("tessera.jobs.kmeans.KMeans", "assign", 2, bait),
+              KMEANS,
+              List.of("--memory", "128m", "--output", "scarce", "--events", "events"));
+      long worker = run.awaitTrap(bait);
+
+      assertThat(temporaryFilesOf(worker)).isNotEmpty();
+      for (Path open : temporaryFilesOf(worker)) {
+        try (RandomAccessFile file = new RandomAccessFile(open.toFile(), "rw")) {
+          file.seek(file.length() / 2);
+          file.writeLong(-1);
+        }
+      }
+      Files.delete(bait);
+      run.succeeds();
+
+      assertThat(Files.readString(work.resolve("events"))).contains("does not match its checksum");
+      assertThat(Results.lines(work.resolve("scarce")))
+          .isEqualTo(Results.lines(work.resolve("ample")));
+      assertThat(work.resolve("scarce/centroids.fvecs"))
+          .hasSameBinaryContentAs(work.resolve("ample/centroids.fvecs"));
+      eventually().until(() -> temporaryFilesOf(worker).isEmpty());
+    }
+  }
+
+  private static List<Path> temporaryFilesOf(long worker) {
+    return ProcessHandle.of(worker)
+        .orElseThrow()
+        .children()
+        .flatMap(child -> temporaryFilesIn(child.pid()).stream())
+        .toList();
+  }
+
+  /** They have no names, so only the process's descriptors lead to them. */
+  private static List<Path> temporaryFilesIn(long pid) {
+    try (Stream<Path> open = Files.list(Path.of("/proc/" + pid + "/fd"))) {
+      return open.filter(LocalFilesIT::isTemporary).toList();
+    } catch (IOException _) {
+      return List.of();
+    }
+  }
+
+  private static boolean isTemporary(Path descriptor) {
+    try {
+      return Files.readSymbolicLink(descriptor).toString().endsWith(".tmp (deleted)");
+    } catch (IOException _) {
+      return false;
+    }
+  }
+}

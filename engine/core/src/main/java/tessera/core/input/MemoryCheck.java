@@ -1,0 +1,51 @@
+package tessera.core.input;
+
+import java.util.Locale;
+import tessera.protocol.Failure;
+import tessera.protocol.Placement;
+
+/**
+ * Refuses a job whose mutable tables cannot fit on a worker's heap. Each worker makes this check
+ * before it creates its tables, so after every load and every change of membership. A table that
+ * knows its keys sooner can make it in the driver too.
+ */
+public final class MemoryCheck {
+  /** The rest is for buffers and the collector. */
+  private static final double USABLE_HEAP = 0.85;
+
+  /**
+   * What an input holds for each key and cannot keep in files: its id, and its totals in flight.
+   */
+  private static final int INPUT_BYTES_PER_KEY = 6;
+
+  /** The advice leaves room for the loss of this many workers. */
+  private static final int SPARE_WORKERS = 2;
+
+  private MemoryCheck() {}
+
+  /** What dense tables and their input need for so many keys. */
+  public static long bytesFor(long keys, long denseBytesPerKey) {
+    return keys * (denseBytesPerKey + INPUT_BYTES_PER_KEY);
+  }
+
+  /** Throws unless the worker has room for so many bytes. */
+  public static void require(Placement placement, int worker, long neededBytes) {
+    Placement.Machine machine = placement.machines().get(worker);
+    double room = USABLE_HEAP * machine.heapBytes();
+    if (neededBytes > room) {
+      long workers = (long) Math.ceil(placement.workers() * (neededBytes / room));
+      throw new Failure.TooLarge(
+          String.format(
+              Locale.ROOT,
+              "the job's tables do not fit in memory: they need %,d MiB on %s, whose heap has room"
+                  + " for %,d. It has %d workers and needs about %d, or %d to survive two failures;"
+                  + " add workers, or give the job more memory on each",
+              Math.ceilDiv(neededBytes, 1 << 20),
+              machine.host(),
+              (long) room >> 20,
+              placement.workers(),
+              workers,
+              workers + SPARE_WORKERS));
+    }
+  }
+}

@@ -1,0 +1,163 @@
+package tessera.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.testkit.world.EventQueue.SECOND;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.Codec;
+import tessera.api.FileInput;
+import tessera.api.Job;
+import tessera.api.Lifetime;
+import tessera.api.Merge;
+import tessera.api.Records;
+import tessera.graph.Graph;
+import tessera.graph.GraphInput;
+import tessera.protocol.Event;
+import tessera.protocol.Failure;
+import tessera.protocol.JobSpec;
+import tessera.protocol.JobState;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.ClusterShape;
+import tessera.testkit.cluster.Submission;
+import tessera.testkit.world.Latencies;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.SeededRandom;
+import tessera.testkit.world.World;
+
+/** Input tables in workers' files, when those fail; and mutable tables that cannot fit. */
+class LocalFilesTest {
+  private static final String INPUT = World.SHARED + "/input";
+  private static final int LINES = 2000;
+
+  @AutoClose private final World world = new World(new SeededRandom(1), Latencies.USUAL);
+
+  private final Cluster cluster = new Cluster(world, ClusterShape.plain(4));
+
+  /** Its executors keep nothing on the heap. */
+  private final Machine second = cluster.workers().get(1);
+
+  private boolean kernelWrapsErrors;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDamagedFileIsRebuiltWhateverTheKernelDoesWithTheError(boolean wraps) {
+    kernelWrapsErrors = wraps;
+    Submission job = submit(countingLines(20));
+    await(() -> kinds(job).contains("checkpoint"));
+
+    second
+        .process()
+        .orElseThrow()
+        .children()
+        .forEach(child -> child.process().localDisk().corruptOne());
+
+    await(() -> job.state().stopped());
+    assertThat(job.state()).isEqualTo(JobState.DONE);
+    assertThat(kinds(job)).containsOnlyOnce("recovery");
+  }
+
+  @Test
+  void aJobGoesOnWithoutAWorkerWhoseDiskIsFull() {
+    var _ = second.disk().health().fill();
+    Submission job = submit(countingLines(3));
+
+    await(() -> job.state().stopped());
+    assertThat(job.state()).isEqualTo(JobState.DONE);
+  }
+
+  @Test
+  void aJobFailsAndSaysWhyIfAllDisksAreFull() {
+    cluster.workers().forEach(worker -> worker.disk().health().fill());
+    Submission job =
+        submit(
+            (tables, options) -> {
+              world
+                  .currentMachine()
+                  .process()
+                  .orElseThrow()
+                  .children()
+                  .forEach(child -> child.process().localDisk().keepNothingOnTheHeap());
+              return countingLines(3).declare(tables, options);
+            });
+
+    await(() -> job.state().stopped());
+    assertThat(job.failure().orElseThrow().message()).contains("temporary file", "No space left");
+  }
+
+  @Test
+  void tablesThatCannotFitAreRefusedWithTheWorkersNeeded() {
+    Submission job =
+        submit(
+            (tables, options) -> {
+              Graph graph =
+                  Graph.declare(
+                      tables, "links", GraphInput.from(options, GraphInput.Use.SEND_ALONG));
+              tables.vectors("wide", graph.vertices(), 1_000_000, Merge.sum(), Lifetime.JOB);
+              return _ -> {};
+            },
+            "--input",
+            INPUT);
+
+    await(() -> job.state().stopped());
+    assertThat(job.failure().map(Failure::kind)).contains(Failure.Kind.MEMORY);
+    assertThat(job.failure().orElseThrow().message())
+        .containsPattern("has 4 workers and needs about 1\\d,");
+  }
+
+  /** Fails if any round that ends has missed a line. */
+  private Job countingLines(int rounds) {
+    return (tables, _) -> {
+      Records<String> lines =
+          Records.lines(FileInput.of(INPUT), line -> line.getString(0))
+              .cache(tables, "lines", Codec.STRING);
+      var seen = tables.longAggregate("seen", Merge.sum());
+      var count =
+          tables.kernel(
+              "count",
+              partition -> {
+                try {
+                  partition.of(lines).forEach(_ -> partition.update(seen, 1));
+                } catch (RuntimeException e) {
+                  if (kernelWrapsErrors) {
+                    throw new IllegalStateException(e);
+                  }
+                }
+              });
+      return controller -> {
+        for (int round = 0; round < rounds; round++) {
+          controller.round(count);
+          assertThat(controller.get(seen)).isEqualTo(LINES);
+        }
+      };
+    };
+  }
+
+  private Submission submit(Job job, String... arguments) {
+    StringBuilder text = new StringBuilder();
+    for (int line = 0; line < LINES; line++) {
+      text.append(line).append(" 0\n");
+    }
+    world.shared().put(INPUT, text.toString().getBytes(StandardCharsets.UTF_8));
+    cluster.offer("job", () -> job);
+    Submission submission =
+        new Submission(
+            cluster,
+            new JobSpec("job", 1, "job", new byte[0], List.of(arguments), "/", 4, 2, "", 4));
+    submission.submit();
+    return submission;
+  }
+
+  private void await(BooleanSupplier condition) {
+    assertThat(world.eventQueue().runUntil(condition, 300 * SECOND)).isTrue();
+  }
+
+  private static List<String> kinds(Submission job) {
+    return job.events().stream().map(Event::kind).toList();
+  }
+}
