@@ -3,8 +3,10 @@ package tessera.api;
 /**
  * A column of an {@link Output}. Its name and type go into Parquet files. In any format, a line
  * whose fields are not of the declared types fails the job.
+ *
+ * @param list whether it holds all the fields of a line that remain, if any. Only the last may
  */
-public record Column(String name, Type type) {
+public record Column(String name, Type type, boolean list) {
   /** Each is written by one method of {@link Output.Lines}. */
   public enum Type {
     /** By {@code add(long)}. */
@@ -28,6 +30,18 @@ public record Column(String name, Type type) {
       throw new IllegalArgumentException(
           "a column's name is letters, digits and underscores, not \"" + name + "\"");
     }
+    if (list && type == Type.ID) {
+      throw new IllegalArgumentException(name + ": a list needs a definite type, which ID is not");
+    }
+  }
+
+  public Column(String name, Type type) {
+    this(name, type, false);
+  }
+
+  /** A last column for lines of varying length. In Parquet it is a list of this column's type. */
+  public Column asList() {
+    return new Column(name, type, true);
   }
 
   public static Column int64(String name) {
@@ -48,6 +62,6 @@ public record Column(String name, Type type) {
 
   @Override
   public String toString() {
-    return name + " " + type;
+    return name + " " + type + (list ? "..." : "");
   }
 }

@@ -49,7 +49,8 @@ public record Output(
     TSV,
     /**
      * A row for each line, in the declared columns, or else in columns named {@code id}, {@code
-     * value}, {@code value2} and so on. Every line must then have fields of the same types.
+     * value}, {@code value2} and so on. Every line must then have fields of the same types, unless
+     * the last column is {@linkplain Column#asList a list}.
      */
     PARQUET,
     /** The bytes of text fields, with nothing between them. See {@link Tables#binaryOutput}. */

@@ -172,9 +172,10 @@ class InputFormatsTest {
   /** Two columns, given row by row. */
   static byte[] parquet(Row.Type type, long... ids) throws IOException {
     ByteArrayOutputStream file = new ByteArrayOutputStream();
-    ColumnFormat.Encoder rows = Storage.output().parquet().begin(file, List.of(type, type));
+    ColumnFormat.Encoder rows =
+        Storage.output().parquet().begin(file, List.of(type, type), List.of(), false);
     for (int i = 0; i < ids.length; i += 2) {
-      rows.add(new long[] {ids[i], ids[i + 1]}, new byte[2][0]);
+      rows.add(new long[] {ids[i], ids[i + 1]}, new byte[2][0], 2);
     }
     rows.finish();
     return file.toByteArray();

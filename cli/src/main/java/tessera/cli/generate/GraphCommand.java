@@ -9,6 +9,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
+import tessera.api.BadInputException;
 import tessera.cli.command.Action;
 import tessera.cli.command.Numbers;
 import tessera.formats.Storage;
@@ -116,6 +117,9 @@ final class GraphCommand implements Action {
   @Option(names = "--rows", description = "Writes each page once, followed by all its targets.")
   boolean rows;
 
+  @Option(names = "--output-format", paramLabel = "text|parquet", description = "Default: text.")
+  String outputFormat = "text";
+
   @Spec CommandSpec command = CommandSpec.create();
 
   @Option(names = "--compression", paramLabel = "none|gzip|zstd", description = "Default: none.")
@@ -143,10 +147,17 @@ final class GraphCommand implements Action {
     if (shape.equals("crawl")) {
       System.err.println("This crawl's traits: " + recipe.traits());
     }
-    new GraphFiles(Storage.files(), recipe, rows)
-        .write(
-            destination.location(),
-            new GraphFiles.Layout(part.index(), part.count(), files, uneven, format),
-            destination.overwrite);
+    GraphFiles graph = new GraphFiles(Storage.files(), recipe, rows);
+    GraphFiles.Layout layout =
+        new GraphFiles.Layout(part.index(), part.count(), files, uneven, format);
+    switch (outputFormat) {
+      case "text" -> graph.write(destination.location(), layout, destination.overwrite);
+      case "parquet" ->
+          graph.writeParquet(
+              destination.location(), layout, destination.overwrite, Storage.output().parquet());
+      default ->
+          throw new BadInputException(
+              "--output-format: expected text or parquet, found \"" + outputFormat + "\"");
+    }
   }
 }

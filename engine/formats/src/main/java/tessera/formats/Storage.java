@@ -46,9 +46,9 @@ public final class Storage {
     return new OutputServices() {
       @Override
       public ColumnFormat parquet() {
-        return (file, columns, names) ->
+        return (file, columns, names, endsInList) ->
             OptionalLibraries.instance(ColumnFormat.class, "tessera.formats.parquet.ParquetResults")
-                .begin(file, columns, names);
+                .begin(file, columns, names, endsInList);
       }
 
       @Override

@@ -86,12 +86,14 @@ class RowsTest {
   @Test
   void generatedRowsHoldTheSameLinksAsPairs() throws IOException {
     String name = "generated:crawl?links=140K&ids=urls";
-    new GraphFiles(Storage.files(), GraphRecipe.parse(name), /* rows= */ true)
-        .write(directory.toString(), GraphFiles.Layout.WHOLE, false);
-    assertThat(
-            read(Read.input(directory), ROWS, 1 << 20)
-                .equals(read(Read.input(name), ROWS, 1 << 20)))
-        .isTrue();
+    GraphFiles graph = new GraphFiles(Storage.files(), GraphRecipe.parse(name), /* rows= */ true);
+    graph.write(directory + "/text", GraphFiles.Layout.WHOLE, false);
+    graph.writeParquet(
+        directory + "/parquet", GraphFiles.Layout.WHOLE, false, Storage.output().parquet());
+    List<String> pairs = read(Read.input(name), ROWS, 1 << 20);
+    for (String format : List.of("text", "parquet")) {
+      assertThat(read(Read.input(directory.resolve(format)), ROWS, 1 << 20).equals(pairs)).isTrue();
+    }
   }
 
   /** The layouts of Spark and Arrow, Hive, Avro, Thrift and Protocol Buffers. */

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tessera.api.BadInputException;
 import tessera.api.Column;
+import tessera.api.Fields;
 import tessera.api.FileInput;
 import tessera.api.Job;
 import tessera.api.Output;
@@ -132,6 +133,48 @@ class ParquetListsIT {
         Files.write(directory.resolve("part.parquet"), result.file("scores-part-00001.parquet"));
     assertThat(DuckDb.run("SELECT concat_ws('/', url, page, typeof(page), score) FROM '%s'", part))
         .containsExactly("a b/-7/INTEGER/0.5");
+  }
+
+  @Test
+  void listsAndFieldsOfStructsAreReadAndLinesOfVaryingLengthAreWrittenAsAList() throws Exception {
+    Path pages =
+        write(
+            "pages.parquet",
+            "SELECT {'id': i} page, i % 2 = 0 even, [{'url': 'u' || j, 'ok': j <> 1} FOR j IN range(i)] out FROM range(4) t(i)",
+            "V2");
+    Job job =
+        (tables, options) -> {
+          Records<Fields> rows =
+              Records.columns(
+                      FileInput.from(options),
+                      List.of("page.id", "even", "out.url", "out.ok"),
+                      row -> row)
+                  .scan(tables, "pages");
+          Output kept = tables.output(List.of(Column.int64("id"), Column.text("urls").asList()));
+          var write =
+              tables.kernel("write", p -> p.of(rows).forEach(row -> writeKept(row, p.of(kept))));
+          return controller -> controller.pass(write);
+        };
+    JobResult result =
+        new JobTester()
+            .workers(1)
+            .partitions(1)
+            .crashRuns(0)
+            .file("pages.parquet", Files.readAllBytes(pages))
+            .run(() -> job, "--input=pages.parquet", "--output-format=parquet");
+    Path part = Files.write(directory.resolve("part.parquet"), result.file("part-00000.parquet"));
+    assertThat(DuckDb.run("SELECT concat(id, ' ', urls::VARCHAR) FROM '%s'", part))
+        .containsExactly("0 []", "-1 [u0]", "2 [u0]", "-3 [u0, u2]");
+  }
+
+  private static void writeKept(Fields row, Output.Lines line) {
+    line.add(row.getBoolean(1) ? row.getLong(0) : -row.getLong(0));
+    for (int i = 0; i < row.getList(2).size(); i++) {
+      if (row.getList(3).getBoolean(i)) {
+        line.add(row.getList(2).getString(i));
+      }
+    }
+    line.endLine();
   }
 
   private Path write(String name, String query, String version) throws Exception {

@@ -252,6 +252,10 @@ final class Declarer implements Tables {
         < columns.size()) {
       throw new IllegalArgumentException("two of the columns " + columns + " have the same name");
     }
+    if (columns.reversed().stream().skip(1).anyMatch(Column::list)) {
+      throw new IllegalArgumentException(
+          "only the last of the columns " + columns + " may be a list");
+    }
     Output main = output();
     return new Output(
         main.location(), main.overwrite(), main.format(), main.compression(), index, name, columns);

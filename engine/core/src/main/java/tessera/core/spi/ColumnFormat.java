@@ -11,17 +11,15 @@ public interface ColumnFormat {
    * Begins a file with these columns. The stream is never closed.
    *
    * @param names one for each column, or none for the usual names
+   * @param endsInList whether the last column is a list, of all the fields of a row that remain
    */
-  Encoder begin(OutputStream file, List<Row.Type> columns, List<String> names) throws IOException;
-
-  default Encoder begin(OutputStream file, List<Row.Type> columns) throws IOException {
-    return begin(file, columns, List.of());
-  }
+  Encoder begin(OutputStream file, List<Row.Type> columns, List<String> names, boolean endsInList)
+      throws IOException;
 
   /** One file being written. */
   interface Encoder {
-    /** Adds a row. Each column's value is at its index in one array; a double is given as bits. */
-    void add(long[] numbers, byte[][] texts) throws IOException;
+    /** Adds a row. Each field's value is at its index in one array; a double is given as bits. */
+    void add(long[] numbers, byte[][] texts, int fields) throws IOException;
 
     /** Writes the rest of the file. */
     void finish() throws IOException;

@@ -36,7 +36,7 @@ final class OutputFiles implements FileStore, OutputServices {
 
   @Override
   public ColumnFormat parquet() {
-    return (_, _, _) -> {
+    return (_, _, _, _) -> {
       throw new UnsupportedOperationException();
     };
   }

@@ -44,7 +44,10 @@ public final class Codecs implements CodecLibraries {
           new BZip2CompressorInputStream(buffered(compressed), /* decompressConcatenated= */ true);
       case LZ4 -> new Lz4Frames(buffered(compressed));
       case HADOOP_LZ4 -> new HadoopBlocks(buffered(compressed), Codecs::lz4Chunk);
-      case HADOOP_SNAPPY -> new HadoopBlocks(buffered(compressed), Codecs::snappyChunk);
+      case HADOOP_SNAPPY -> {
+        SnappyLibrary.load();
+        yield new HadoopBlocks(buffered(compressed), Codecs::snappyChunk);
+      }
       case NONE, GZIP -> throw new IllegalArgumentException(format + " needs no library");
     };
   }

@@ -209,7 +209,7 @@ record ColumnChoice(
           !parquet
               || type.isNumber()
               || type == ValueType.NESTED
-              || type.isList()
+              || type == ValueType.LIST
               || WEIGHT_LIKE.matcher(name).matches();
       // pandas adds its row numbers under such a name.
       if (possible

@@ -13,10 +13,14 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import tessera.core.spi.ColumnFormat;
 import tessera.core.spi.FileStore;
 import tessera.formats.compression.Compression;
 
-/** Writes a generated graph as text. Read in name order, the files hold its links in order. */
+/**
+ * Writes a generated graph as text or Parquet. Read in name order, the files hold its links in
+ * order.
+ */
 public final class GraphFiles {
   private final FileStore store;
   private final GraphRecipe recipe;
@@ -76,6 +80,26 @@ public final class GraphFiles {
                 }
               });
     }
+  }
+
+  /**
+   * As {@link #write}, in the columns {@code src} and {@code dst}. With rows, the second is a list.
+   */
+  public void writeParquet(String location, Layout layout, boolean overwrite, ColumnFormat parquet)
+      throws IOException {
+    require(
+        layout.compression() == Compression.NONE,
+        "compression",
+        "none, since Parquet compresses its own pages",
+        layout.compression());
+    long[] bounds = bounds(layout);
+    new PartFiles(store, location, layout.part(), layout.parts())
+        .write(
+            bounds.length - 1,
+            ".parquet",
+            overwrite,
+            (out, file) ->
+                new EdgeColumns(recipe, rows).write(parquet, out, bounds[file], bounds[file + 1]));
   }
 
   /** The number of each file's first link, and of the link after the last. */

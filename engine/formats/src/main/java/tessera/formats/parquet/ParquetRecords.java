@@ -16,6 +16,7 @@ import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.apache.parquet.schema.MessageType;
 import tessera.api.BadInputException;
+import tessera.formats.codecs.SnappyLibrary;
 import tessera.formats.records.BadRecordLog;
 import tessera.formats.records.Footer;
 import tessera.formats.records.OpenSplit;
@@ -41,7 +42,7 @@ public final class ParquetRecords implements RecordFormat {
           wanted.stream()
               .map(column -> all.getColumnDescription(column.path().toArray(String[]::new)))
               .toList();
-      refuseMissingCodecs(location, reader.getRowGroups(), wanted);
+      prepareCodecs(location, reader.getRowGroups(), wanted);
       RecordBatch batch = new RecordBatch(batchTypes(wanted, selection, sink), log, sink);
       if (sink.explodesLists() && wanted.stream().anyMatch(column -> column.elementLevel() > 0)) {
         batch.explode();
@@ -171,11 +172,14 @@ public final class ParquetRecords implements RecordFormat {
     return types;
   }
 
-  private static void refuseMissingCodecs(
+  private static void prepareCodecs(
       String location, List<BlockMetaData> rowGroups, List<ParquetColumns.Column> wanted) {
     for (BlockMetaData rowGroup : rowGroups) {
       for (ColumnChunkMetaData chunk : rowGroup.getColumns()) {
         CompressionCodecName codec = chunk.getCodec();
+        if (codec == CompressionCodecName.SNAPPY) {
+          SnappyLibrary.load();
+        }
         if ((codec == CompressionCodecName.BROTLI || codec == CompressionCodecName.LZO)
             && wanted.stream().anyMatch(column -> column.path().equals(chunk.getPath().toList()))) {
           throw new BadInputException(

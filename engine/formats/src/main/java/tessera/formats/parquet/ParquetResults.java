@@ -1,151 +1,220 @@
 package tessera.formats.parquet;
 
+import com.github.luben.zstd.Zstd;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import org.apache.hadoop.conf.Configuration;
-import org.apache.parquet.conf.ParquetConfiguration;
-import org.apache.parquet.conf.PlainParquetConfiguration;
-import org.apache.parquet.hadoop.ParquetWriter;
-import org.apache.parquet.hadoop.api.WriteSupport;
+import org.apache.parquet.bytes.BytesInput;
+import org.apache.parquet.bytes.HeapByteBufferAllocator;
+import org.apache.parquet.column.ColumnDescriptor;
+import org.apache.parquet.column.ColumnWriteStore;
+import org.apache.parquet.column.ColumnWriter;
+import org.apache.parquet.column.ParquetProperties;
+import org.apache.parquet.column.values.ValuesWriter;
+import org.apache.parquet.column.values.delta.DeltaBinaryPackingValuesWriterForInteger;
+import org.apache.parquet.column.values.delta.DeltaBinaryPackingValuesWriterForLong;
+import org.apache.parquet.column.values.factory.ValuesWriterFactory;
+import org.apache.parquet.column.values.plain.PlainValuesWriter;
+import org.apache.parquet.compression.CompressionCodecFactory.BytesInputCompressor;
+import org.apache.parquet.hadoop.ColumnChunkPageWriteStore;
+import org.apache.parquet.hadoop.ParquetFileWriter;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
-import org.apache.parquet.io.OutputFile;
 import org.apache.parquet.io.api.Binary;
-import org.apache.parquet.io.api.RecordConsumer;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
+import org.apache.parquet.schema.Type;
 import org.apache.parquet.schema.Types;
-import org.jspecify.annotations.Nullable;
 import tessera.api.Row;
 import tessera.core.spi.ColumnFormat;
 
 /**
  * Results as Parquet, in the declared columns or else in {@code id}, {@code value}, {@code value2}
- * and so on.
+ * and so on. Values go straight to the columns' writers. Integers are delta-encoded, and all pages
+ * are compressed with zstd. Doubles would be smaller as split byte streams, which Spark cannot
+ * read.
  */
 public final class ParquetResults implements ColumnFormat {
   /** Each thread that writes holds one in memory. */
   private static final long ROW_GROUP_BYTES = 32 << 20;
 
-  private record Line(long[] numbers, byte[][] texts) {}
+  private static final int PAGE_BYTES = 1 << 20;
+  private static final int FIELDS_BETWEEN_SIZE_CHECKS = 1 << 10;
 
   @Override
-  public Encoder begin(OutputStream file, List<Row.Type> columns, List<String> names)
+  public Encoder begin(
+      OutputStream file, List<Row.Type> columns, List<String> names, boolean endsInList)
       throws IOException {
-    MessageType schema = schema(columns, names);
-    OutputStreamFile part = new OutputStreamFile(file);
-    ParquetWriter<Line> writer =
-        new Builder(part, new RowWriter(columns, schema))
-            .withConf(new PlainParquetConfiguration())
-            .withCompressionCodec(CompressionCodecName.SNAPPY)
-            .withDictionaryEncoding(schema.getFieldName(0), false)
-            .withRowGroupSize(ROW_GROUP_BYTES)
-            .build();
-    return new Encoder() {
-      @Override
-      public void add(long[] numbers, byte[][] texts) throws IOException {
-        writer.write(new Line(numbers, texts));
-      }
-
-      @Override
-      public void finish() throws IOException {
-        writer.close();
-      }
-    };
-  }
-
-  private static MessageType schema(List<Row.Type> columns, List<String> names) {
     Types.MessageTypeBuilder schema = Types.buildMessage();
     for (int column = 0; column < columns.size(); column++) {
-      var field =
-          switch (columns.get(column)) {
-            case INT64 -> Types.required(PrimitiveTypeName.INT64);
-            case UINT64 ->
-                Types.required(PrimitiveTypeName.INT64)
-                    .as(LogicalTypeAnnotation.intType(64, false));
-            case INT32 -> Types.required(PrimitiveTypeName.INT32);
-            case UINT32 ->
-                Types.required(PrimitiveTypeName.INT32)
-                    .as(LogicalTypeAnnotation.intType(32, false));
-            case DOUBLE -> Types.required(PrimitiveTypeName.DOUBLE);
-            case TEXT ->
-                Types.required(PrimitiveTypeName.BINARY).as(LogicalTypeAnnotation.stringType());
-          };
       String usual = column == 0 ? "id" : column == 1 ? "value" : "value" + column;
-      schema.addField(field.named(names.isEmpty() ? usual : names.get(column)));
+      String name = names.isEmpty() ? usual : names.get(column);
+      schema.addField(
+          endsInList && column == columns.size() - 1
+              ? Types.requiredList().element(field(columns.get(column), "element")).named(name)
+              : field(columns.get(column), name));
     }
-    return schema.named("results");
+    return new FileEncoder(file, schema.named("results"), columns, endsInList);
   }
 
-  private static final class RowWriter extends WriteSupport<Line> {
-    private final List<Row.Type> columns;
+  private static Type field(Row.Type type, String name) {
+    var field =
+        switch (type) {
+          case INT64 -> Types.required(PrimitiveTypeName.INT64);
+          case UINT64 ->
+              Types.required(PrimitiveTypeName.INT64).as(LogicalTypeAnnotation.intType(64, false));
+          case INT32 -> Types.required(PrimitiveTypeName.INT32);
+          case UINT32 ->
+              Types.required(PrimitiveTypeName.INT32).as(LogicalTypeAnnotation.intType(32, false));
+          case DOUBLE -> Types.required(PrimitiveTypeName.DOUBLE);
+          case TEXT ->
+              Types.required(PrimitiveTypeName.BINARY).as(LogicalTypeAnnotation.stringType());
+        };
+    return field.named(name);
+  }
+
+  private static final class FileEncoder implements Encoder {
+    private final ParquetProperties properties =
+        ParquetProperties.builder()
+            .withValuesWriterFactory(new Encodings())
+            .withPageSize(PAGE_BYTES)
+            .withPageRowCountLimit(Integer.MAX_VALUE)
+            .withSizeStatisticsEnabled(false)
+            .build();
     private final MessageType schema;
-    private @Nullable RecordConsumer consumer;
+    private final Row.Type[] types;
+    private final ColumnWriter[] writers;
 
-    RowWriter(List<Row.Type> columns, MessageType schema) {
-      this.columns = columns;
+    /** How many columns are not a list. */
+    private final int scalars;
+
+    private final ParquetFileWriter file;
+
+    // The current row group.
+    private ColumnChunkPageWriteStore pages;
+    private ColumnWriteStore columns;
+    private long rows;
+    private long uncheckedFields;
+
+    FileEncoder(OutputStream out, MessageType schema, List<Row.Type> types, boolean endsInList)
+        throws IOException {
       this.schema = schema;
+      this.types = types.toArray(Row.Type[]::new);
+      writers = new ColumnWriter[types.size()];
+      scalars = types.size() - (endsInList ? 1 : 0);
+      file =
+          new ParquetFileWriter(
+              new OutputStreamFile(out),
+              schema,
+              ParquetFileWriter.Mode.CREATE,
+              ROW_GROUP_BYTES,
+              0,
+              null,
+              properties);
+      file.start();
+      beginRowGroup();
     }
 
     @Override
-    @SuppressWarnings("deprecation") // Deprecated, but abstract.
-    public WriteContext init(Configuration settings) {
-      return new WriteContext(schema, Map.of());
-    }
-
-    @Override
-    public WriteContext init(ParquetConfiguration settings) {
-      return new WriteContext(schema, Map.of());
-    }
-
-    @Override
-    public void prepareForWrite(RecordConsumer next) {
-      consumer = next;
-    }
-
-    @Override
-    public void write(Line row) {
-      RecordConsumer out = Objects.requireNonNull(consumer);
-      out.startMessage();
-      for (int column = 0; column < columns.size(); column++) {
-        out.startField(schema.getFieldName(column), column);
-        switch (columns.get(column)) {
-          case INT64, UINT64 -> out.addLong(row.numbers()[column]);
-          case INT32, UINT32 -> out.addInteger((int) row.numbers()[column]);
-          case DOUBLE -> out.addDouble(Double.longBitsToDouble(row.numbers()[column]));
-          case TEXT -> out.addBinary(Binary.fromConstantByteArray(row.texts()[column]));
-        }
-        out.endField(schema.getFieldName(column), column);
+    public void add(long[] numbers, byte[][] texts, int fields) throws IOException {
+      for (int field = 0; field < scalars; field++) {
+        write(field, numbers[field], texts[field], 0, 0);
       }
-      out.endMessage();
+      for (int field = scalars; field < fields; field++) {
+        write(scalars, numbers[field], texts[field], field == scalars ? 0 : 1, 1);
+      }
+      if (fields < writers.length) {
+        // An empty list.
+        writers[scalars].writeNull(0, 0);
+      }
+      columns.endRecord();
+      rows++;
+      uncheckedFields += fields;
+      if (uncheckedFields >= FIELDS_BETWEEN_SIZE_CHECKS) {
+        uncheckedFields = 0;
+        if (columns.getBufferedSize() >= ROW_GROUP_BYTES) {
+          endRowGroup();
+          beginRowGroup();
+        }
+      }
+    }
+
+    private void write(int column, long number, byte[] text, int repetition, int definition) {
+      ColumnWriter writer = writers[column];
+      switch (types[column]) {
+        case INT64, UINT64 -> writer.write(number, repetition, definition);
+        case INT32, UINT32 -> writer.write((int) number, repetition, definition);
+        case DOUBLE -> writer.write(Double.longBitsToDouble(number), repetition, definition);
+        case TEXT -> writer.write(Binary.fromConstantByteArray(text), repetition, definition);
+      }
+    }
+
+    @Override
+    public void finish() throws IOException {
+      endRowGroup();
+      file.end(Map.of());
+    }
+
+    private void beginRowGroup() {
+      pages =
+          new ColumnChunkPageWriteStore(
+              new ZstdPages(),
+              schema,
+              properties.getAllocator(),
+              properties.getColumnIndexTruncateLength());
+      columns = properties.newColumnWriteStore(schema, pages);
+      for (int column = 0; column < writers.length; column++) {
+        writers[column] = columns.getColumnWriter(schema.getColumns().get(column));
+      }
+      rows = 0;
+    }
+
+    private void endRowGroup() throws IOException {
+      if (rows > 0) {
+        file.startBlock(rows);
+        columns.flush();
+        pages.flushToFileWriter(file);
+        file.endBlock();
+      }
     }
   }
 
-  private static final class Builder extends ParquetWriter.Builder<Line, Builder> {
-    private final RowWriter rows;
+  private static final class Encodings implements ValuesWriterFactory {
+    private static final int FIRST_BUFFER_BYTES = 1 << 12;
 
-    Builder(OutputFile file, RowWriter rows) {
-      super(file);
-      this.rows = rows;
+    @Override
+    public void initialize(ParquetProperties properties) {}
+
+    @Override
+    public ValuesWriter newValuesWriter(ColumnDescriptor column) {
+      HeapByteBufferAllocator heap = HeapByteBufferAllocator.getInstance();
+      return switch (column.getPrimitiveType().getPrimitiveTypeName()) {
+        case INT64 ->
+            new DeltaBinaryPackingValuesWriterForLong(FIRST_BUFFER_BYTES, PAGE_BYTES, heap);
+        case INT32 ->
+            new DeltaBinaryPackingValuesWriterForInteger(FIRST_BUFFER_BYTES, PAGE_BYTES, heap);
+        default -> new PlainValuesWriter(FIRST_BUFFER_BYTES, PAGE_BYTES, heap);
+      };
+    }
+  }
+
+  /** Parquet's own compressors load much of Hadoop first. */
+  private static final class ZstdPages implements BytesInputCompressor {
+    @Override
+    public BytesInput compress(BytesInput page) throws IOException {
+      ByteArrayOutputStream bytes = new ByteArrayOutputStream(Math.toIntExact(page.size()));
+      page.writeAllTo(bytes);
+      return BytesInput.from(Zstd.compress(bytes.toByteArray(), /* level= */ 1));
     }
 
     @Override
-    protected Builder self() {
-      return this;
+    public CompressionCodecName getCodecName() {
+      return CompressionCodecName.ZSTD;
     }
 
     @Override
-    @SuppressWarnings("deprecation") // Deprecated, but abstract.
-    protected WriteSupport<Line> getWriteSupport(Configuration settings) {
-      return rows;
-    }
-
-    @Override
-    protected WriteSupport<Line> getWriteSupport(ParquetConfiguration settings) {
-      return rows;
-    }
+    public void release() {}
   }
 }

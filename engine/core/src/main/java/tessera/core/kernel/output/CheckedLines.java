@@ -10,6 +10,7 @@ final class CheckedLines implements Output.Lines {
   private final Output.Lines lines;
   private final KernelRun run;
   private final Column.Type[] types;
+  private final boolean endsInList;
   private int fields;
 
   CheckedLines(Output output, Output.Lines lines, KernelRun run) {
@@ -17,6 +18,7 @@ final class CheckedLines implements Output.Lines {
     this.lines = lines;
     this.run = run;
     types = output.columns().stream().map(Column::type).toArray(Column.Type[]::new);
+    endsInList = output.columns().getLast().list();
   }
 
   @Override
@@ -77,19 +79,20 @@ final class CheckedLines implements Output.Lines {
   }
 
   private void requireWholeLine() {
-    if (fields < types.length) {
+    if (fields < types.length - (endsInList ? 1 : 0)) {
       throw mismatch("a line ended without " + output.columns().get(fields).name());
     }
   }
 
   private Output.Lines next(Column.Type type) {
     run.checkRunning();
-    if (fields == types.length) {
+    if (fields == types.length && !endsInList) {
       throw mismatch("a line has more fields");
     }
-    Column.Type declared = types[fields];
+    int column = Math.min(fields, types.length - 1);
+    Column.Type declared = types[column];
     if (declared == Column.Type.ID ? type == Column.Type.DOUBLE : type != declared) {
-      throw mismatch(output.columns().get(fields).name() + " was written as " + type);
+      throw mismatch(output.columns().get(column).name() + " was written as " + type);
     }
     fields++;
     return lines;

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import tessera.api.Column;
 import tessera.api.Output;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.OutputServices;
@@ -56,13 +57,13 @@ abstract sealed class PartFile implements Closeable permits PartBytes, PartLines
       String location,
       Output.Format format,
       Output.Compression compression,
-      List<String> columnNames,
+      List<Column> columns,
       OutputServices services) {
     return switch (format) {
       case TEXT -> new PartLines(files, location, (byte) ' ', compression, services);
       case TSV -> new PartLines(files, location, (byte) '\t', compression, services);
       case BINARY -> new PartBytes(files, location);
-      case PARQUET -> new PartRows(files, location, services.parquet(), columnNames);
+      case PARQUET -> new PartRows(files, location, services.parquet(), columns);
     };
   }
 

@@ -6,16 +6,21 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tessera.api.Column;
 import tessera.api.Row;
 import tessera.core.spi.ColumnFormat;
 import tessera.core.spi.FileStore;
 
-/** A part in typed columns. Its first line decides what they are. */
+/** A part in typed columns. Its first line decides what they are, apart from a declared list. */
 final class PartRows extends PartFile {
   private static final byte[] NO_TEXT = {};
 
   private final ColumnFormat format;
-  private final List<String> names;
+  private final List<Column> declared;
+
+  /** Where the fields of a declared list begin in a line, if there is one. */
+  private final int listStart;
+
   private final List<Row.Type> columns = new ArrayList<>();
   private long[] numbers = {};
   private byte[][] texts = {};
@@ -25,12 +30,14 @@ final class PartRows extends PartFile {
   private ColumnFormat.@Nullable Encoder encoder;
 
   /** Made once, so that a row allocates nothing. */
-  private final Writing addRow = file -> encoder(file).add(numbers, texts);
+  private final Writing addRow = file -> encoder(file).add(numbers, texts, fields);
 
-  PartRows(FileStore files, String location, ColumnFormat format, List<String> names) {
+  PartRows(FileStore files, String location, ColumnFormat format, List<Column> declared) {
     super(files, location);
     this.format = format;
-    this.names = names;
+    this.declared = declared;
+    listStart =
+        !declared.isEmpty() && declared.getLast().list() ? declared.size() - 1 : Integer.MAX_VALUE;
   }
 
   @Override
@@ -64,12 +71,14 @@ final class PartRows extends PartFile {
   }
 
   private void add(Row.Type type, long number, byte[] text) {
-    if (rows == 0) {
+    if (fields < listStart && rows == 0) {
       columns.add(type);
-      numbers = Arrays.copyOf(numbers, columns.size());
-      texts = Arrays.copyOf(texts, columns.size());
-    } else if (fields == columns.size() || columns.get(fields) != type) {
+    } else if (fields < listStart && (fields == columns.size() || columns.get(fields) != type)) {
       throw unlikeTheFirst();
+    }
+    if (fields == numbers.length) {
+      numbers = Arrays.copyOf(numbers, 2 * fields + 1);
+      texts = Arrays.copyOf(texts, numbers.length);
     }
     numbers[fields] = number;
     texts[fields++] = text;
@@ -77,12 +86,12 @@ final class PartRows extends PartFile {
 
   @Override
   void endLine() {
-    if (fields == 0 || fields < columns.size()) {
+    if ((fields == 0 && listStart > 0) || fields < columns.size()) {
       throw unlikeTheFirst();
     }
-    fields = 0;
     rows++;
     write(addRow);
+    fields = 0;
   }
 
   @Override
@@ -97,13 +106,20 @@ final class PartRows extends PartFile {
 
   private ColumnFormat.Encoder encoder(OutputStream file) throws IOException {
     if (encoder == null) {
-      encoder = format.begin(file, List.copyOf(columns), names);
+      List<Row.Type> types = new ArrayList<>(columns);
+      boolean endsInList = listStart < declared.size();
+      if (endsInList) {
+        types.add(Row.Type.valueOf(declared.getLast().type().name()));
+      }
+      encoder = format.begin(file, types, declared.stream().map(Column::name).toList(), endsInList);
     }
     return encoder;
   }
 
   private IllegalStateException unlikeTheFirst() {
     return new IllegalStateException(
-        "Parquet needs fields of the same types in every line, and the first had " + columns);
+        "Parquet needs fields of the same types in every line, and the first had "
+            + columns
+            + "; for lines of varying length, declare the last column with Column.asList");
   }
 }

@@ -46,7 +46,6 @@ public record Parts(
 
   private PartFile fresh(RoundCommand command, int number, List<Column> columns) {
     String location = command.partPrefix() + RoundCommand.digitsOf(number) + command.partSuffix();
-    List<String> names = columns.stream().map(Column::name).toList();
-    return PartFile.of(files, location, format, compression, names, services);
+    return PartFile.of(files, location, format, compression, columns, services);
   }
 }

@@ -1,0 +1,73 @@
+package tessera.formats.generate;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Row;
+import tessera.core.spi.ColumnFormat;
+
+/**
+ * Writes a run of a graph's links as one file of columns: a record for each link, or each source.
+ */
+final class EdgeColumns {
+  private final GeneratedGraph graph;
+  private final @Nullable Urls urls;
+  private final Row.Type type;
+  private final boolean rows;
+  private final byte[] url = new byte[Urls.MAX_BYTES];
+
+  // The record that is being filled: its source, and then its targets.
+  private long[] ids = new long[2];
+  private byte[][] texts = new byte[2][];
+  private int fields;
+
+  EdgeColumns(GraphRecipe recipe, boolean rows) {
+    this.rows = rows;
+    graph = new GeneratedGraph(recipe);
+    urls = recipe.ids() == GraphRecipe.Ids.URLS ? graph.urls() : null;
+    type =
+        switch (recipe.ids()) {
+          case DENSE, SPARSE -> Row.Type.INT64;
+          case HASHED -> Row.Type.UINT64;
+          case URLS -> Row.Type.TEXT;
+        };
+  }
+
+  void write(ColumnFormat format, OutputStream out, long start, long end) throws IOException {
+    ColumnFormat.Encoder file = format.begin(out, List.of(type, type), List.of("src", "dst"), rows);
+    long[] sources = new long[GeneratedGraph.BATCH_LINKS];
+    long[] targets = new long[sources.length];
+    for (long first = start; first < end; first += sources.length) {
+      int count = graph.fill(first, (int) Math.min(sources.length, end - first), sources, targets);
+      for (int i = 0; i < count; i++) {
+        if (fields == 0 || !rows || sources[i] != ids[0]) {
+          endRecord(file);
+          add(sources[i]);
+        }
+        add(targets[i]);
+      }
+    }
+    endRecord(file);
+    file.finish();
+  }
+
+  private void add(long id) {
+    if (fields == ids.length) {
+      ids = Arrays.copyOf(ids, 2 * fields);
+      texts = Arrays.copyOf(texts, ids.length);
+    }
+    if (urls != null) {
+      texts[fields] = Arrays.copyOf(url, urls.append(id, url, 0));
+    }
+    ids[fields++] = id;
+  }
+
+  private void endRecord(ColumnFormat.Encoder file) throws IOException {
+    if (fields > 0) {
+      file.add(ids, texts, fields);
+    }
+    fields = 0;
+  }
+}
