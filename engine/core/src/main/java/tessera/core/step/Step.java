@@ -56,8 +56,8 @@ public interface Step {
 
   /**
    * Answers another worker's {@link TaskThread#ask} during loading. Called on several threads at
-   * once, until this worker begins its next step. So a request that overtakes its own step's
-   * command gets the answer of the step before, or an empty one.
+   * once, until this worker has made its next step. So a request that overtakes its own step's
+   * command gets the answer of the step before, or an empty one if the epoch has had none.
    */
   default byte[] answer(byte[] request) {
     return new byte[0];

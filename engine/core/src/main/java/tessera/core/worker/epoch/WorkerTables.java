@@ -85,7 +85,7 @@ final class WorkerTables {
     byte[] own = command.own().getOrDefault(context.self(), new byte[0]);
     return switch (command.kind()) {
       case LOAD -> {
-        loading = null;
+        // The step before goes on answering meanwhile: a request may have overtaken this command.
         Step step =
             inputs().get(command.input()).step(placement, context.self(), command.common(), own);
         loading = step;
