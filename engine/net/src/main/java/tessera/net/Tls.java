@@ -5,6 +5,8 @@ import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
+import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslClosedEngineException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -22,6 +24,9 @@ public final class Tls {
 
   /** A controller that has just started may have a thousand handshakes queued on one core. */
   private static final long HANDSHAKE_TIMEOUT_MILLIS = 15_000;
+
+  /** The end that dials also waits for its turn to be accepted. */
+  private static final long DIALLER_TIMEOUT_MILLIS = 3 * HANDSHAKE_TIMEOUT_MILLIS;
 
   static {
     NettySettings.apply();
@@ -72,6 +77,10 @@ public final class Tls {
     return builder
         .sslProvider(provider())
         .protocols(PROTOCOL)
+        // Compressing one small certificate costs more than sending it.
+        .option(
+            OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
+            OpenSslCertificateCompressionConfig.newBuilder().build())
         .trustManager(trust)
         .endpointIdentificationAlgorithm(null)
         .build();
@@ -93,7 +102,8 @@ public final class Tls {
 
   static SslHandler handler(SslContext context, ByteBufAllocator allocator) {
     SslHandler handler = context.newHandler(allocator);
-    handler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MILLIS);
+    handler.setHandshakeTimeoutMillis(
+        context.isClient() ? DIALLER_TIMEOUT_MILLIS : HANDSHAKE_TIMEOUT_MILLIS);
     // OutgoingFrames has gathered frames into segments; gathering them again would copy them.
     handler.setWrapDataSize(0);
     handler.setCloseNotifyFlushTimeoutMillis(1_000);

@@ -61,6 +61,20 @@ class CongestionTest {
     assertThat(ending.events()).noneMatch(event -> event.kind().equals("fault"));
   }
 
+  /** As when hundreds of workers start together, and the controller has one core. */
+  @Test
+  void workerJoinsThoughItsHandshakeWaitsLongInTheControllersQueue() {
+    LedgerWorkload.Size size = new LedgerWorkload.Size(2, WORKERS, 3, 100);
+
+    new SingleJobRun(Ledger::new, size.options(), Map.of())
+        .run(
+            WORKERS,
+            WORKERS,
+            1,
+            stage -> stage.cluster().workers().getLast().setHandshakeDelay(5000 * MILLISECOND))
+        .requireDone();
+  }
+
   /** TCP's handshake and TLS's take a round trip each. */
   private static void congest(List<Machine> workers, int roundTripMillis) {
     for (Machine worker : workers) {

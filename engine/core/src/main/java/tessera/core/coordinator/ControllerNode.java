@@ -140,7 +140,7 @@ public final class ControllerNode {
   }
 
   private void tick() {
-    clock.advance();
+    clock.advance(environment.scheduler().nowNanos());
     requestClient.tick();
     List<Member> silent = failureDetector.tick();
     if (failureDetector.names().size() > shuffleSettings.mostHeardDirectly()) {

@@ -79,7 +79,7 @@ final class Leader {
     if (rollbackCheck.halt().isPresent()) {
       return;
     }
-    cluster.health().tick(cluster.environment().scheduler().nowNanos());
+    cluster.health().tick();
     cluster
         .catalog()
         .tick(version -> jobs.all().stream().anyMatch(job -> job.metadata().hasPinned(version)));
@@ -132,7 +132,7 @@ final class Leader {
         cluster.environment().network().address(),
         cluster.term().version(),
         cluster.store().horizon(),
-        cluster.failureDetector().heartbeatTicks(),
+        cluster.failureDetector().heartbeatTicks(cluster.clock().slowdown()),
         relaySelection.routeFor(heartbeat),
         jobs.all().stream().flatMap(job -> job.directiveFor(heartbeat.worker()).stream()).toList(),
         cluster.store().retentionOn(heartbeat.worker()),

@@ -176,7 +176,18 @@ public final class FailureDetector {
     return Optional.ofNullable(byName.get(name)).map(entry -> entry.heartbeat.worker().address());
   }
 
-  public int heartbeatTicks() {
+  /**
+   * The interval to ask of workers. A starved controller asks for a longer one, which sheds load,
+   * but never for one that a standby would take for death.
+   *
+   * @param slowdown how many times their length this controller's ticks take
+   */
+  public int heartbeatTicks(double slowdown) {
+    int extra = (int) (byName.size() * (slowdown * slowdown - 1) / WORKERS_PER_EXTRA_TICK);
+    return heartbeatTicks() + Math.min(extra, SilenceLimit.MAX_TICKS / 2);
+  }
+
+  int heartbeatTicks() {
     return 2 + byName.size() / WORKERS_PER_EXTRA_TICK;
   }
 

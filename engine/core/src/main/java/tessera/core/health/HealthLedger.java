@@ -53,9 +53,7 @@ public final class HealthLedger {
   private static final int FRESH_TICKS = 15;
   private static final long FIRST_BACKOFF_TICKS = 15 * Ticks.PER_SECOND;
 
-  /** After a gap this long between two ticks, the cluster is catching up with this controller. */
-  private static final long PAUSE_NANOS = 1_000_000_000;
-
+  /** For this long after its pause or its election, the cluster is catching up with the leader. */
   private static final int CATCHING_UP_TICKS = 3 * Ticks.PER_SECOND;
 
   /** If the median worker gets only a tenth of the processor time that it asks for, all do. */
@@ -119,21 +117,16 @@ public final class HealthLedger {
   private final TickClock clock;
   private final Map<Member, Machine> machines = new LinkedHashMap<>();
   private List<Machine> avoided = List.of();
-  private long tickNanos;
-  private long caughtUpTick;
+  private final long electedTick;
 
   public HealthLedger(FailureDetector failureDetector, TickClock clock) {
     this.failureDetector = failureDetector;
     this.clock = clock;
-    caughtUpTick = now() + CATCHING_UP_TICKS;
+    electedTick = now();
   }
 
   /** Takes the samples that heartbeats have brought since the last tick. */
-  public void tick(long nowNanos) {
-    if (tickNanos != 0 && nowNanos - tickNanos > PAUSE_NANOS) {
-      caughtUpTick = now() + CATCHING_UP_TICKS;
-    }
-    tickNanos = nowNanos;
+  public void tick() {
     machines.values().forEach(machine -> machine.inEpoch = false);
     failureDetector.heartbeats().forEach(this::take);
     weighSamples(machines.values().stream().filter(each -> each.inEpoch).toList());
@@ -282,7 +275,7 @@ public final class HealthLedger {
 
   private void weighSamples(List<Machine> working) {
     // To the few that are left, a cluster that has fallen silent looks like their own slow link.
-    if (now() < caughtUpTick
+    if (now() < Math.max(electedTick, clock.pauseTick()) + CATCHING_UP_TICKS
         || 2 * working.stream().filter(this::isFresh).count() <= working.size()) {
       working.forEach(machine -> machine.outlier = false);
       return;

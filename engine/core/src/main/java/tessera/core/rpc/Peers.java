@@ -105,6 +105,11 @@ public final class Peers {
     return connections.isOpen(address);
   }
 
+  /** Whether a direct connection has been dialled, and has yet to be answered or to fail. */
+  public boolean isDialling(String address) {
+    return connections.has(address) && !isOpen(address);
+  }
+
   /** Gives up on a connection that has gone silent. The next message makes a new one. */
   public void reset(String address) {
     repair.reconnect(address);

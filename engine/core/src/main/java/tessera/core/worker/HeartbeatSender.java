@@ -20,10 +20,14 @@ import tessera.protocol.Message;
  *
  * <p>Every heartbeat goes to all the worker's heartbeat relays, so nothing has to be noticed or
  * opened when one of them fails. A silent leader is no reason to go direct at once: a thousand
- * handshakes are the last thing that it, or its successor, needs.
+ * handshakes are the last thing that it, or its successor, needs. A controller that does not answer
+ * may be overloaded, so it gets fewer heartbeats, and time for its handshakes.
  */
 final class HeartbeatSender {
   private static final int RECONNECT_TICKS = 4 * Ticks.PER_SECOND;
+  private static final int REDIAL_TICKS = 30 * Ticks.PER_SECOND;
+  private static final int UNANSWERED_TICKS = Ticks.PER_SECOND;
+  private static final int UNANSWERED_INTERVAL_TICKS = 5;
   private static final int PROBED_TICKS = 3 * Ticks.PER_SECOND;
 
   /** The least; each worker adds up to half as much again, so that they do not all call at once. */
@@ -33,6 +37,8 @@ final class HeartbeatSender {
 
   /** The direct path to one controller. Each number counts ticks. */
   private static final class DirectPath {
+
+    long sentTick;
     int silent;
     int probed;
     int untilHangUp;
@@ -75,7 +81,8 @@ final class HeartbeatSender {
     sentDirectly = isDirect();
     paths.forEach(
         (controller, path) -> {
-          if (sentDirectly || path.probed > 0) {
+          if ((sentDirectly || path.probed > 0) && isDue(controller, path)) {
+            path.sentTick = tick;
             send(controller, heartbeat);
           }
         });
@@ -143,13 +150,21 @@ final class HeartbeatSender {
   private void tick(String controller, DirectPath path, boolean direct) {
     if (direct || path.probed > 0) {
       path.probed = Math.max(0, path.probed - 1);
-      if (++path.silent % (RECONNECT_TICKS + heartbeatTicks) == 0) {
+      // A new dial would go to the back of the controller's queue, so the last is given longer.
+      int patience = peers.isDialling(controller) ? REDIAL_TICKS : RECONNECT_TICKS + heartbeatTicks;
+      if (++path.silent % patience == 0) {
         peers.reset(controller);
       }
     } else if (path.untilHangUp > 0 && --path.untilHangUp == 0) {
       path.silent = 0;
       peers.hangUp(controller);
     }
+  }
+
+  /** Heartbeats that wait for a handshake are stale when they arrive, and all are answered. */
+  private boolean isDue(String controller, DirectPath path) {
+    int interval = peers.isDialling(controller) ? RECONNECT_TICKS : UNANSWERED_INTERVAL_TICKS;
+    return path.silent < UNANSWERED_TICKS || tick - path.sentTick >= interval;
   }
 
   private void send(String controller, Message message) {

@@ -71,6 +71,16 @@ class FailureDetectorTest {
     assertThat(ticksUntilRemoved(1)).isEqualTo(LONGEST);
   }
 
+  @Test
+  void starvedControllerAsksALargeClusterForFewerHeartbeats() {
+    workers = workers(600);
+    run(1);
+
+    assertThat(detector.heartbeatTicks(1)).isEqualTo(6);
+    assertThat(detector.heartbeatTicks(1.5)).isEqualTo(12);
+    assertThat(detector.heartbeatTicks(10)).isEqualTo(21);
+  }
+
   /** Silences these workers, and waits for the first of them to be removed. */
   private int ticksUntilRemoved(int... silent) {
     int ticks = 1;

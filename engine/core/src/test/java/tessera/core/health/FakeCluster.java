@@ -52,9 +52,9 @@ final class FakeCluster {
   }
 
   void tick() {
-    clock.advance();
     nowNanos += Ticks.LENGTH.toNanos();
-    ledger.tick(nowNanos);
+    clock.advance(nowNanos);
+    ledger.tick();
   }
 
   void pauseLeader(long nanos) {
