@@ -42,5 +42,8 @@ out of the metadata store altogether, but the leader needs it to decide whether 
 
 ## What failed
 
-Seed 6000000044 broke `SavedMeansDurable` in the first version. A job had saved on one worker, and others then joined. Repair recorded some of its files on more disks while one file
+The first version copied a running job's files only to that job's workers, as had been done for serving jobs. A batch job that was down to two workers then had
+a drained worker's files moved from three disks to two, although a third worker was alive. Other workers now take copies when the job has fewer than three.
+
+Seed 6000000044 broke `SavedMeansDurable` too. A job had saved on one worker, and others then joined. Repair recorded some of its files on more disks while one file
 still had its single copy, and the checker held that file against the repair. Saving again at once used to hide this. The checker now applies its least number of copies to the files that a repair makes.

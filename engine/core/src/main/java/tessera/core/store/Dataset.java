@@ -46,7 +46,7 @@ public final class Dataset {
     /** False while its manifest must not be written again, as when it is being erased. */
     boolean mayRepair();
 
-    /** The workers of a job's epoch, if it has one. Copies then go only to these. */
+    /** The workers of a job's epoch, if it has one. Copies then go to these, if they are enough. */
     default Optional<List<Member>> writers() {
       return Optional.empty();
     }

@@ -94,10 +94,11 @@ final class Repair {
   }
 
   void suspect(Member holder, SavedFileName file) {
-    conditions.merge(
-        new Replica(holder, file),
-        Condition.SUSPECTED,
-        (known, suspected) -> known == Condition.INTACT ? suspected : known);
+    Replica replica = new Replica(holder, file);
+    if (conditions.getOrDefault(replica, Condition.INTACT) == Condition.INTACT) {
+      conditions.put(replica, Condition.SUSPECTED);
+      changed = true;
+    }
   }
 
   void markBad(String holder, SavedFileName file) {
@@ -117,17 +118,26 @@ final class Repair {
 
   void tick() {
     Optional<Dataset.Owner> owner = dataset.ownerForRepair();
-    if (owner.isEmpty() || owner.get().writers().isPresent()) {
+    boolean running = owner.flatMap(Dataset.Owner::writers).isPresent();
+    if (owner.isEmpty() || running) {
       lastWrittenTick = clock.now();
     }
+    // A running job's files are mostly new, and a look at all of them would delay its light rounds.
+    int intervalTicks = running && dueTicks.isEmpty() ? Store.GRACE_TICKS : Ticks.PER_SECOND;
     if (owner.isEmpty()) {
       copies.values().forEach(Copy::abandon);
       copies.clear();
-    } else if (changed || clock.now() % Ticks.PER_SECOND == 0) {
+    } else if (changed || clock.now() % intervalTicks == 0) {
       changed = false;
       new Review(owner.get(), dataset.latest().orElseThrow()).run();
     }
     waitsForHolders = true;
+  }
+
+  private List<Member> staying(List<Member> workers) {
+    return workers.stream()
+        .filter(each -> failureDetector.isAlive(each) && !health.isDrained(each))
+        .toList();
   }
 
   private Map<String, Member> liveWorkers() {
@@ -154,16 +164,19 @@ final class Repair {
     private final Manifest manifest;
     private final Map<String, Member> live = liveWorkers();
     private final List<Member> candidates;
+    private final int expectedCopies;
     private final int possibleCopies;
     private Map<SavedFileName, List<Segment>> segments = Map.of();
 
     Review(Dataset.Owner owner, Manifest manifest) {
       this.owner = owner;
       this.manifest = manifest;
-      candidates =
-          owner.writers().orElseGet(failureDetector::workers).stream()
-              .filter(worker -> failureDetector.isAlive(worker) && !health.isDrained(worker))
-              .toList();
+      List<Member> all = staying(failureDetector.workers());
+      List<Member> writers = owner.writers().map(Repair.this::staying).orElse(all);
+      // A job on one or two workers makes no more copies itself, so its files are not degraded for
+      // that.
+      expectedCopies = Math.min(ReplicaSet.COPIES, writers.size());
+      candidates = expectedCopies == ReplicaSet.COPIES ? writers : all;
       possibleCopies = Math.min(ReplicaSet.COPIES, candidates.size());
     }
 
@@ -197,7 +210,7 @@ final class Repair {
       List<SavedFile> due = new ArrayList<>();
       for (SavedFile file : manifest.files()) {
         boolean drained = holdersAmong(file, live).stream().anyMatch(health::isDrained);
-        if (drained || (!file.holders().isEmpty() && soundCopies(file, live) < possibleCopies)) {
+        if (drained || (!file.holders().isEmpty() && soundCopies(file, live) < expectedCopies)) {
           boolean mayReturn =
               waitsForHolders && !drained && !live.keySet().containsAll(file.holders());
           long dueTick =

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import tessera.core.health.FailureDetector;
@@ -77,23 +78,13 @@ public final class Store {
   }
 
   public void tick() {
-    long now = clock.now();
-    boolean changed = firstSeen.keySet().removeIf(worker -> !failureDetector.isAlive(worker));
-    for (Member worker : failureDetector.workers()) {
-      if (!firstSeen.containsKey(worker)) {
-        firstSeen.put(worker, nextStamp());
-        changed = true;
-      }
-    }
-    joinedOrLeftTick = changed ? now : joinedOrLeftTick;
-    if (now % SCRUB_TICKS == 0) {
-      firstSeen.replaceAll((_, _) -> nextStamp());
-      datasets.values().forEach(dataset -> dataset.repair.forgetIntactCopies());
+    if (clock.now() % Ticks.PER_SECOND == 0) {
+      followWorkers();
+      scheduler.tick();
     }
     if (datasets.values().removeIf(Dataset::isUnused)) {
       horizon = nextStamp();
     }
-    scheduler.tick();
     List.copyOf(datasets.values()).forEach(dataset -> dataset.repair.tick());
   }
 
@@ -138,6 +129,19 @@ public final class Store {
         .findFirst();
   }
 
+  private void followWorkers() {
+    List<Member> live = failureDetector.workers();
+    if (!firstSeen.keySet().equals(Set.copyOf(live))) {
+      joinedOrLeftTick = clock.now();
+      firstSeen.keySet().removeIf(worker -> !failureDetector.isAlive(worker));
+      live.forEach(worker -> firstSeen.computeIfAbsent(worker, _ -> nextStamp()));
+    }
+    if (clock.now() % SCRUB_TICKS == 0) {
+      firstSeen.replaceAll((_, _) -> nextStamp());
+      datasets.values().forEach(dataset -> dataset.repair.forgetIntactCopies());
+    }
+  }
+
   long nextStamp() {
     return stamps.getAsLong();
   }
@@ -154,6 +158,6 @@ public final class Store {
    */
   boolean mayHaveRestartedSince(Member holder, SavedFileName file) {
     return clock.now() - begunTick >= GRACE_TICKS
-        && file.checkpoint() < firstSeen.getOrDefault(holder, 0L);
+        && file.checkpoint() < firstSeen.getOrDefault(holder, Long.MAX_VALUE);
   }
 }
