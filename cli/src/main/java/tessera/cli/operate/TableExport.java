@@ -11,7 +11,7 @@ import tessera.api.Output;
 import tessera.client.PublishedTable;
 import tessera.client.TableSnapshot;
 import tessera.core.job.RoundCommand;
-import tessera.core.kernel.output.PartWriter;
+import tessera.core.kernel.output.PartFile;
 import tessera.core.output.Claims;
 import tessera.core.output.Lease;
 import tessera.core.output.OutputDirectory;
@@ -69,8 +69,14 @@ final class TableExport {
       for (int shard = 0; shard < version.info().shards().size(); shard++) {
         String part = "part-" + RoundCommand.digitsOf(shard);
         String staged = part + "-" + attempts;
-        try (PartWriter lines =
-            new PartWriter(files, directory.staging() + "/" + staged, output, Storage.output())) {
+        try (PartFile lines =
+            PartFile.of(
+                files,
+                directory.staging() + "/" + staged,
+                output.format(),
+                output.compression(),
+                List.of(),
+                Storage.output())) {
           version.scanShard(shard, row -> row.writeTo(lines));
           if (lines.commit()) {
             winners.put(

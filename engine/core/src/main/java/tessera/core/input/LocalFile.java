@@ -77,7 +77,7 @@ public final class LocalFile implements AutoCloseable {
    * disk. No other thread may use the file meanwhile.
    */
   public synchronized void limitHeap(long bytes) {
-    heapLimitBytes = bytes;
+    heapLimitBytes = Math.min(bytes, disk.maxHeapBytes());
     while (heapBytes > bytes) {
       Block<?> block = heapBlocks.removeLast();
       MemorySegment source = bytesOf(Objects.requireNonNull(block.onHeap), 0, block.length);

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import tessera.api.BadInputException;
-import tessera.api.Output;
 import tessera.api.Row;
 import tessera.api.encoding.ByteSink;
 import tessera.core.checkpoint.CheckpointParticipant;
@@ -15,6 +14,7 @@ import tessera.core.spi.LocalDisk;
 import tessera.core.step.Step;
 import tessera.core.step.TaskThread;
 import tessera.protocol.Wire;
+import tessera.protocol.rows.TypedLines;
 
 /**
  * The rows that one executor's kernels have written in one epoch. They are not part of checkpoints,
@@ -59,7 +59,7 @@ public final class RowCollector {
   /**
    * Lines for one run of a kernel. They also go to the file, if the job has an output directory.
    */
-  public RowEncoder lines(Optional<Output.Lines> file, Runnable checkThread, TaskThread thread) {
+  public RowEncoder lines(Optional<TypedLines> file, Runnable checkThread, TaskThread thread) {
     return new RowEncoder(this, file.orElse(null), checkThread, thread);
   }
 

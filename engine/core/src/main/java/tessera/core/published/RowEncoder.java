@@ -1,30 +1,28 @@
 package tessera.core.published;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
-import tessera.api.Output;
 import tessera.api.Row.Type;
 import tessera.api.encoding.ByteSink;
 import tessera.core.input.LocalFile;
 import tessera.core.step.TaskThread;
 import tessera.protocol.Failure;
 import tessera.protocol.rows.EncodedRow;
+import tessera.protocol.rows.TypedLines;
 
 /**
  * Turns the lines of one run of a kernel into rows, and passes them on to the output's file if
  * there is one. A kernel may catch what this throws, so the first failure is thrown again by {@link
  * #finish}.
  */
-public final class RowEncoder implements Output.Lines {
+public final class RowEncoder extends TypedLines {
   private static final int CHUNK_BYTES = 1 << 20;
 
   private final RowCollector collector;
-  private final Output.@Nullable Lines file;
+  private final @Nullable TypedLines file;
   private final Runnable checkThread;
   private final TaskThread thread;
   private final List<Type> columns = new ArrayList<>();
@@ -36,10 +34,7 @@ public final class RowEncoder implements Output.Lines {
   private @Nullable RuntimeException failure;
 
   RowEncoder(
-      RowCollector collector,
-      Output.@Nullable Lines file,
-      Runnable checkThread,
-      TaskThread thread) {
+      RowCollector collector, @Nullable TypedLines file, Runnable checkThread, TaskThread thread) {
     this.collector = collector;
     this.file = file;
     this.checkThread = checkThread;
@@ -47,68 +42,23 @@ public final class RowEncoder implements Output.Lines {
   }
 
   @Override
-  public Output.Lines add(long number) {
-    field(Type.INT64).writeLittleEndianLong(number);
+  public void addNumber(Type type, long bits) {
+    field(type).writeLittleEndianLong(bits);
     if (file != null) {
-      file.add(number);
+      file.addNumber(type, bits);
     }
-    return this;
   }
 
   @Override
-  public Output.Lines addUnsigned(long number) {
-    field(Type.UINT64).writeLittleEndianLong(number);
-    if (file != null) {
-      file.addUnsigned(number);
-    }
-    return this;
-  }
-
-  @Override
-  public Output.Lines addInt32(int number) {
-    field(Type.INT32).writeLittleEndianLong(number);
-    if (file != null) {
-      file.addInt32(number);
-    }
-    return this;
-  }
-
-  @Override
-  public Output.Lines addUnsignedInt32(int number) {
-    field(Type.UINT32).writeLittleEndianLong(Integer.toUnsignedLong(number));
-    if (file != null) {
-      file.addUnsignedInt32(number);
-    }
-    return this;
-  }
-
-  @Override
-  public Output.Lines add(double number) {
-    field(Type.DOUBLE).writeLittleEndianLong(Double.doubleToLongBits(number));
-    if (file != null) {
-      file.add(number);
-    }
-    return this;
-  }
-
-  @Override
-  public Output.Lines add(String text) {
-    byte[] utf8 = text.getBytes(UTF_8);
-    return add(utf8, 0, utf8.length);
-  }
-
-  @Override
-  public Output.Lines add(byte[] utf8, int offset, int length) {
-    Objects.checkFromIndexSize(offset, length, utf8.length);
+  public void addText(byte[] utf8, int offset, int length) {
     ByteSink out = field(Type.TEXT);
     if (fields > 1) {
       out.writeVarint(length);
     }
     out.write(utf8, offset, length);
     if (file != null) {
-      file.add(utf8, offset, length);
+      file.addText(utf8, offset, length);
     }
-    return this;
   }
 
   @Override

@@ -125,13 +125,7 @@ public final class EncodedRow implements Row {
       return Arrays.copyOfRange(bytes, from, in.position());
     }
     byte[] text = new byte[Decimal.ROOM_BYTES];
-    int length =
-        switch (type(column)) {
-          case DOUBLE -> Decimal.writeDouble(text, 0, getDouble(column));
-          case UINT64 -> Decimal.writeUnsigned(text, 0, bits(column));
-          default -> Decimal.writeSigned(text, 0, bits(column));
-        };
-    return Arrays.copyOf(text, length);
+    return Arrays.copyOf(text, TypedLines.format(type(column), bits(column), text, 0));
   }
 
   @Override

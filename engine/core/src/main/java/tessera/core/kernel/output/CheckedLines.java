@@ -1,19 +1,27 @@
 package tessera.core.kernel.output;
 
+import java.util.stream.Stream;
 import tessera.api.Column;
 import tessera.api.Output;
+import tessera.api.Row;
 import tessera.core.kernel.view.KernelRun;
+import tessera.protocol.rows.TypedLines;
 
 /** Fails the job if a line does not have the columns that its output declared. */
-final class CheckedLines implements Output.Lines {
+final class CheckedLines extends TypedLines {
+  private static final Column.Type[] DECLARED_AS =
+      Stream.of(Row.Type.values())
+          .map(type -> Column.Type.valueOf(type.name()))
+          .toArray(Column.Type[]::new);
+
   private final Output output;
-  private final Output.Lines lines;
+  private final TypedLines lines;
   private final KernelRun run;
   private final Column.Type[] types;
   private final boolean endsInList;
   private int fields;
 
-  CheckedLines(Output output, Output.Lines lines, KernelRun run) {
+  CheckedLines(Output output, TypedLines lines, KernelRun run) {
     this.output = output;
     this.lines = lines;
     this.run = run;
@@ -22,45 +30,13 @@ final class CheckedLines implements Output.Lines {
   }
 
   @Override
-  public Output.Lines add(long value) {
-    next(Column.Type.INT64).add(value);
-    return this;
+  public void addNumber(Row.Type type, long bits) {
+    next(type).addNumber(type, bits);
   }
 
   @Override
-  public Output.Lines addUnsigned(long value) {
-    next(Column.Type.UINT64).addUnsigned(value);
-    return this;
-  }
-
-  @Override
-  public Output.Lines addInt32(int value) {
-    next(Column.Type.INT32).addInt32(value);
-    return this;
-  }
-
-  @Override
-  public Output.Lines addUnsignedInt32(int value) {
-    next(Column.Type.UINT32).addUnsignedInt32(value);
-    return this;
-  }
-
-  @Override
-  public Output.Lines add(double value) {
-    next(Column.Type.DOUBLE).add(value);
-    return this;
-  }
-
-  @Override
-  public Output.Lines add(String text) {
-    next(Column.Type.TEXT).add(text);
-    return this;
-  }
-
-  @Override
-  public Output.Lines add(byte[] utf8, int offset, int length) {
-    next(Column.Type.TEXT).add(utf8, offset, length);
-    return this;
+  public void addText(byte[] utf8, int offset, int length) {
+    next(Row.Type.TEXT).addText(utf8, offset, length);
   }
 
   @Override
@@ -84,7 +60,8 @@ final class CheckedLines implements Output.Lines {
     }
   }
 
-  private Output.Lines next(Column.Type type) {
+  private TypedLines next(Row.Type written) {
+    Column.Type type = DECLARED_AS[written.ordinal()];
     run.checkRunning();
     if (fields == types.length && !endsInList) {
       throw mismatch("a line has more fields");

@@ -3,17 +3,16 @@ package tessera.core.kernel.output;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import tessera.api.Output;
 import tessera.api.Partitioner;
+import tessera.api.Row;
 import tessera.core.input.LocalFile;
 import tessera.core.kernel.output.WrittenParts.Fingerprint;
 import tessera.core.kernel.view.KernelRun;
 import tessera.core.spi.LocalDisk;
 import tessera.protocol.encoding.Bytes;
+import tessera.protocol.rows.TypedLines;
 
 /**
  * A part that is written only if an earlier epoch has not written the same. The kernel always runs,
@@ -21,15 +20,13 @@ import tessera.protocol.encoding.Bytes;
  * kernels being deterministic, or on the tables being bit for bit what they were. The order of
  * lines does not count, because a restored table visits its keys in another.
  */
-public final class ComparedPart implements Output.Lines, Closeable {
-  private static final byte SIGNED = 0;
-  private static final byte UNSIGNED = 1;
-  private static final byte DOUBLE = 2;
-  private static final byte TEXT = 3;
-  private static final byte END = 4;
+public final class ComparedPart extends TypedLines implements Closeable {
   private static final int LINES_BETWEEN_CHECKS = 4096;
-  private static final byte INT32 = 5;
-  private static final byte UNSIGNED_INT32 = 6;
+
+  // A held field starts with the ordinal of its type, and the end of a line with one more.
+  private static final Row.Type[] TYPES = Row.Type.values();
+  private static final int TEXT = Row.Type.TEXT.ordinal();
+  private static final int END = TYPES.length;
 
   private final PartFile file;
   private final KernelRun run;
@@ -56,62 +53,24 @@ public final class ComparedPart implements Output.Lines, Closeable {
   }
 
   @Override
-  public Output.Lines add(long value) {
-    if (!hold(SIGNED, value)) {
-      file.add(value);
+  public void addNumber(Row.Type type, long bits) {
+    ByteBuffer room = begin(type.ordinal(), bits, Long.BYTES);
+    if (room == null) {
+      file.addNumber(type, bits);
+    } else {
+      room.putLong(bits);
     }
-    return this;
   }
 
   @Override
-  public Output.Lines addUnsigned(long value) {
-    if (!hold(UNSIGNED, value)) {
-      file.addUnsigned(value);
-    }
-    return this;
-  }
-
-  @Override
-  public Output.Lines addInt32(int value) {
-    if (!hold(INT32, value)) {
-      file.addInt32(value);
-    }
-    return this;
-  }
-
-  @Override
-  public Output.Lines addUnsignedInt32(int value) {
-    if (!hold(UNSIGNED_INT32, value)) {
-      file.addUnsignedInt32(value);
-    }
-    return this;
-  }
-
-  @Override
-  public Output.Lines add(double value) {
-    if (!hold(DOUBLE, Double.doubleToRawLongBits(value))) {
-      file.add(value);
-    }
-    return this;
-  }
-
-  @Override
-  public Output.Lines add(String text) {
-    byte[] utf8 = text.getBytes(StandardCharsets.UTF_8);
-    return add(utf8, 0, utf8.length);
-  }
-
-  @Override
-  public Output.Lines add(byte[] text, int offset, int length) {
-    Objects.checkFromIndexSize(offset, length, text.length);
+  public void addText(byte[] text, int offset, int length) {
     file.checkField(text, offset, length);
     ByteBuffer room = begin(TEXT, hash(text, offset, length), Integer.BYTES + length);
     if (room == null) {
-      file.add(text, offset, length);
+      file.addText(text, offset, length);
     } else {
       room.putInt(length).put(text, offset, length);
     }
-    return this;
   }
 
   @Override
@@ -148,23 +107,15 @@ public final class ComparedPart implements Output.Lines, Closeable {
     }
   }
 
-  private boolean hold(byte kind, long bits) {
-    ByteBuffer room = begin(kind, bits, Long.BYTES);
-    if (room != null) {
-      room.putLong(bits);
-    }
-    return room != null;
-  }
-
   /** Adds a field to the fingerprint, and returns where its value is to be held, if anywhere. */
-  private @Nullable ByteBuffer begin(byte kind, long bits, int valueBytes) {
+  private @Nullable ByteBuffer begin(int kind, long bits, int valueBytes) {
     run.checkRunning();
     lineHash = Partitioner.mix(lineHash + bits) + kind + 1;
     if (held == null) {
       return null;
     }
     try {
-      return held.roomFor(1 + valueBytes).put(kind);
+      return held.roomFor(1 + valueBytes).put((byte) kind);
     } catch (LocalFile.DiskException _) {
       // With no room on this machine's disk, the part is simply written again.
       release();
@@ -200,18 +151,15 @@ public final class ComparedPart implements Output.Lines, Closeable {
   private void write(ByteBuffer fields) {
     run.thread().checkAborted();
     while (fields.hasRemaining()) {
-      switch (fields.get()) {
-        case SIGNED -> file.add(fields.getLong());
-        case UNSIGNED -> file.addUnsigned(fields.getLong());
-        case INT32 -> file.addInt32((int) fields.getLong());
-        case UNSIGNED_INT32 -> file.addUnsignedInt32((int) fields.getLong());
-        case DOUBLE -> file.add(fields.getDouble());
-        case TEXT -> {
-          int length = fields.getInt();
-          file.add(fields.array(), fields.position(), length);
-          fields.position(fields.position() + length);
-        }
-        default -> file.endLine();
+      int kind = fields.get();
+      if (kind == END) {
+        file.endLine();
+      } else if (kind == TEXT) {
+        int length = fields.getInt();
+        file.addText(fields.array(), fields.position(), length);
+        fields.position(fields.position() + length);
+      } else {
+        file.addNumber(TYPES[kind], fields.getLong());
       }
     }
   }

@@ -1,5 +1,6 @@
 package tessera.core.kernel.output;
 
+import tessera.api.Row;
 import tessera.core.spi.FileStore;
 
 /** A part of a binary output. */
@@ -9,27 +10,17 @@ final class PartBytes extends PartFile {
   }
 
   @Override
-  void add(byte[] bytes, int offset, int length) {
+  public void addText(byte[] bytes, int offset, int length) {
     write(file -> file.write(bytes, offset, length));
   }
 
   @Override
-  void add(long value) {
+  public void addNumber(Row.Type type, long bits) {
     throw new IllegalArgumentException("a binary output takes bytes, not numbers");
   }
 
   @Override
-  void add(double value) {
-    add(0L);
-  }
-
-  @Override
-  void addUnsigned(long value) {
-    add(0L);
-  }
-
-  @Override
-  void endLine() {}
+  public void endLine() {}
 
   @Override
   void finish() {}

@@ -12,6 +12,7 @@ import tessera.api.Column;
 import tessera.api.Output;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.OutputServices;
+import tessera.protocol.rows.TypedLines;
 
 /**
  * A partition's output file for one round, which exists only if a line is written. Closing it
@@ -20,7 +21,8 @@ import tessera.core.spi.OutputServices;
  * <p>The store fails inside a kernel's call, and the kernel may catch that. So the first failure is
  * kept, and every later write and the commit throw it again.
  */
-abstract sealed class PartFile implements Closeable permits PartBytes, PartLines, PartRows {
+public abstract sealed class PartFile extends TypedLines implements Closeable
+    permits PartBytes, PartLines, PartRows {
   /** Something that a format does to the open file. */
   interface Writing {
     void to(OutputStream file) throws IOException;
@@ -52,7 +54,7 @@ abstract sealed class PartFile implements Closeable permits PartBytes, PartLines
     this.location = location;
   }
 
-  static PartFile of(
+  public static PartFile of(
       FileStore files,
       String location,
       Output.Format format,
@@ -67,26 +69,8 @@ abstract sealed class PartFile implements Closeable permits PartBytes, PartLines
     };
   }
 
-  abstract void add(long value);
-
-  void addInt32(int value) {
-    add(value);
-  }
-
-  void addUnsignedInt32(int value) {
-    addUnsigned(Integer.toUnsignedLong(value));
-  }
-
-  abstract void add(double value);
-
-  abstract void add(byte[] text, int offset, int length);
-
   /** Throws if these bytes would not stay within their line. */
   void checkField(byte[] text, int offset, int length) {}
-
-  abstract void addUnsigned(long value);
-
-  abstract void endLine();
 
   /** Writes all that the format still holds, an unfinished line included. */
   abstract void finish();
@@ -110,7 +94,7 @@ abstract sealed class PartFile implements Closeable permits PartBytes, PartLines
   }
 
   /** Makes the file durable, and says whether there is one. */
-  final boolean commit() {
+  public final boolean commit() {
     checkSound();
     finish();
     FileStore.Writer whole = writer;

@@ -5,6 +5,7 @@ import java.io.OutputStream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
 import tessera.api.Output;
+import tessera.api.Row;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.OutputServices;
 import tessera.protocol.encoding.Decimal;
@@ -39,25 +40,13 @@ final class PartLines extends PartFile {
   }
 
   @Override
-  void add(long value) {
+  public void addNumber(Row.Type type, long bits) {
     int at = beginField();
-    length = Decimal.writeSigned(buffer, at, value);
+    length = format(type, bits, buffer, at);
   }
 
   @Override
-  void addUnsigned(long value) {
-    int at = beginField();
-    length = Decimal.writeUnsigned(buffer, at, value);
-  }
-
-  @Override
-  void add(double value) {
-    int at = beginField();
-    length = Decimal.writeDouble(buffer, at, value);
-  }
-
-  @Override
-  void add(byte[] text, int offset, int count) {
+  public void addText(byte[] text, int offset, int count) {
     length = beginField();
     for (int done = 0; done < count; ) {
       makeRoom(1);
@@ -94,7 +83,7 @@ final class PartLines extends PartFile {
   }
 
   @Override
-  void endLine() {
+  public void endLine() {
     makeRoom(1);
     buffer[length++] = '\n';
     inLine = false;

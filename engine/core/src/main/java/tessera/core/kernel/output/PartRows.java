@@ -41,32 +41,12 @@ final class PartRows extends PartFile {
   }
 
   @Override
-  void add(long value) {
-    add(Row.Type.INT64, value, NO_TEXT);
+  public void addNumber(Row.Type type, long bits) {
+    add(type, bits, NO_TEXT);
   }
 
   @Override
-  void addUnsigned(long value) {
-    add(Row.Type.UINT64, value, NO_TEXT);
-  }
-
-  @Override
-  void addInt32(int value) {
-    add(Row.Type.INT32, value, NO_TEXT);
-  }
-
-  @Override
-  void addUnsignedInt32(int value) {
-    add(Row.Type.UINT32, Integer.toUnsignedLong(value), NO_TEXT);
-  }
-
-  @Override
-  void add(double value) {
-    add(Row.Type.DOUBLE, Double.doubleToLongBits(value), NO_TEXT);
-  }
-
-  @Override
-  void add(byte[] text, int offset, int length) {
+  public void addText(byte[] text, int offset, int length) {
     add(Row.Type.TEXT, 0, Arrays.copyOfRange(text, offset, offset + length));
   }
 
@@ -85,7 +65,7 @@ final class PartRows extends PartFile {
   }
 
   @Override
-  void endLine() {
+  public void endLine() {
     if ((fields == 0 && listStart > 0) || fields < columns.size()) {
       throw unlikeTheFirst();
     }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Output;
 import tessera.core.job.RoundCommand;
 import tessera.core.kernel.view.KernelRun;
+import tessera.protocol.rows.TypedLines;
 
 /**
  * The files that one run of a kernel writes: at most one for each output. Closing abandons those
@@ -23,7 +24,7 @@ public final class PartitionParts implements Closeable {
   private final KernelRun run;
   private final int partitions;
   private final List<Output> outputs;
-  private final Output.@Nullable Lines[] linesByOutput;
+  private final @Nullable TypedLines[] linesByOutput;
   private final Map<Integer, ComparedPart> byNumber = new TreeMap<>();
   private final List<CheckedLines> checked = new ArrayList<>();
 
@@ -34,12 +35,12 @@ public final class PartitionParts implements Closeable {
     this.run = run;
     this.partitions = partitions;
     this.outputs = outputs;
-    linesByOutput = new Output.Lines[Math.max(1, outputs.size())];
+    linesByOutput = new TypedLines[Math.max(1, outputs.size())];
   }
 
   /** Cheap enough for a kernel's innermost loop. */
-  public Output.Lines of(Output handle) {
-    Output.Lines lines = linesByOutput[handle.index()];
+  public TypedLines of(Output handle) {
+    TypedLines lines = linesByOutput[handle.index()];
     if (lines == null) {
       // A handle on the main output may be older than the declaration of its columns.
       lines = open(outputs.isEmpty() ? handle : outputs.get(handle.index()));
@@ -48,7 +49,7 @@ public final class PartitionParts implements Closeable {
     return lines;
   }
 
-  private Output.Lines open(Output output) {
+  private TypedLines open(Output output) {
     int number = output.index() * partitions + run.partition();
     ComparedPart part = parts.of(command, run, number, output.columns());
     byNumber.put(number, part);

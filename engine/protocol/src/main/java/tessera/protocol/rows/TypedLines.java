@@ -1,0 +1,71 @@
+package tessera.protocol.rows;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import tessera.api.Output;
+import tessera.api.Row;
+import tessera.protocol.encoding.Decimal;
+
+/**
+ * The engine's side of {@link Output.Lines}. Every field becomes text, or a {@link Row.Type} with
+ * 64 bits: an integer's value, or a double's encoding. Files and published tables take that one
+ * form.
+ */
+public abstract class TypedLines implements Output.Lines {
+  public abstract void addNumber(Row.Type type, long bits);
+
+  /** The range has been checked. */
+  public abstract void addText(byte[] utf8, int offset, int length);
+
+  @Override
+  public final Output.Lines add(long value) {
+    addNumber(Row.Type.INT64, value);
+    return this;
+  }
+
+  @Override
+  public final Output.Lines addUnsigned(long value) {
+    addNumber(Row.Type.UINT64, value);
+    return this;
+  }
+
+  @Override
+  public final Output.Lines addInt32(int value) {
+    addNumber(Row.Type.INT32, value);
+    return this;
+  }
+
+  @Override
+  public final Output.Lines addUnsignedInt32(int value) {
+    addNumber(Row.Type.UINT32, Integer.toUnsignedLong(value));
+    return this;
+  }
+
+  @Override
+  public final Output.Lines add(double value) {
+    addNumber(Row.Type.DOUBLE, Double.doubleToLongBits(value));
+    return this;
+  }
+
+  @Override
+  public final Output.Lines add(String text) {
+    byte[] utf8 = text.getBytes(StandardCharsets.UTF_8);
+    return add(utf8, 0, utf8.length);
+  }
+
+  @Override
+  public final Output.Lines add(byte[] utf8, int offset, int length) {
+    addText(utf8, Objects.checkFromIndexSize(offset, length, utf8.length), length);
+    return this;
+  }
+
+  /** Spells a number as a text file does, and returns where it ends. See {@link Decimal}. */
+  public static int format(Row.Type type, long bits, byte[] into, int at) {
+    if (type == Row.Type.DOUBLE) {
+      return Decimal.writeDouble(into, at, Double.longBitsToDouble(bits));
+    }
+    return type == Row.Type.UINT64
+        ? Decimal.writeUnsigned(into, at, bits)
+        : Decimal.writeSigned(into, at, bits);
+  }
+}
