@@ -14,6 +14,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -23,7 +24,9 @@ import tessera.api.BadInputException;
 import tessera.api.Job;
 import tessera.api.Row;
 import tessera.graph.saved.Import;
+import tessera.jobs.cdlp.LabelPropagation;
 import tessera.jobs.components.Components;
+import tessera.jobs.harmonic.HarmonicCentrality;
 import tessera.jobs.pagerank.PageRank;
 import tessera.jobs.paths.Paths;
 import tessera.testkit.JobResult;
@@ -63,6 +66,72 @@ class SavedGraphTest {
     assertThat(tester.run(job, with(changes, "--input=graph", option)).lines()).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "pagerank, --iterations=3",
+    "pagerank, --by=host",
+    "components, --undirected",
+    "cdlp, --by=host",
+    "harmonic, --registers=16"
+  })
+  void withUrlsTooAndLabelsAndSketchesAreTheSame(String name, String option) {
+    Random random = new Random(option.length());
+    Map<Long, List<Long>> pages = rows(random, 300);
+    tester.file("old", urls(text(pages))).file("listed", urls("5000\n"));
+    save("graph", "--input=old", "--ids=text", "--rows", "--vertices=listed");
+    pages.put(5000L, List.of());
+    for (String night : List.of("monday", "tuesday")) {
+      Map<Long, List<Long>> changes = rows(random, 100);
+      tester.file(night, urls(text(changes)));
+      pages.putAll(changes);
+    }
+    List<Long> removed = random.longs(200, 0, 900).boxed().toList();
+    pages.keySet().removeAll(removed);
+    String gone = removed.stream().map(page -> page + "\n").collect(Collectors.joining());
+    tester.file("gone", urls(gone) + "no-url\n").file("new", urls(text(pages)));
+    String[] changes = {"--rows", "--changes=monday", "--changes=tuesday", "--removed=gone"};
+    save("compacted", with(changes, "--input=graph"));
+
+    Supplier<Job> job =
+        switch (name) {
+          case "pagerank" -> PageRank::new;
+          case "components" -> Components::new;
+          case "cdlp" -> LabelPropagation::new;
+          default -> HarmonicCentrality::new;
+        };
+    List<String> expected =
+        tester.partitions(4).run(job, "--input=new", "--ids=text", "--rows", option).lines();
+    assertThat(tester.run(job, "--input=compacted", option).lines()).isEqualTo(expected);
+    String[] unsaved = with(changes, "--input=old", "--ids=text", "--vertices=listed", option);
+    assertThat(tester.run(job, unsaved).lines()).isEqualTo(expected);
+    tester.workers(4).partitions(9).crashRuns(name.equals("pagerank") ? 3 : 0);
+    assertThat(tester.run(job, with(changes, "--input=graph", option)).lines()).isEqualTo(expected);
+  }
+
+  @Test
+  void aSavedGraphKnowsWhatItsIdsAre() {
+    tester.file("text", "007 b 2\nb http://c/ 3\nhttp://c/ http://d/ 1\n").file("numbers", "1 2\n");
+    save("named", "--input=text", "--ids=text");
+    assertThat(tester.run(Paths::new, "--input=named", "--source=007").lines())
+        .containsExactly("007 0.0", "b 2.0", "http://c/ 5.0", "http://d/ 6.0");
+    assertRefused("without a group: expected a URL", "--input=named", "--by=host");
+    assertThat(
+            tester
+                .run(Components::new, "--input=named", "--by=host", "--max-bad-records=2")
+                .lines())
+        .containsExactly("c c", "d c");
+
+    save("numbered", "--input=numbers");
+    assertRefused("has numbers as ids", "--input=numbered", "--ids=text");
+
+    tester.file("cc/host-edges.txt", "5 1\n").file("cc/host-vertices.txt", "1 org.b\n5 org.a\n");
+    save("listed", "--input=cc");
+    assertThat(tester.run(Components::new, "--input=listed").lines())
+        .containsExactly("org.a org.b", "org.b org.b");
+    tester.file("more", "5 6\n");
+    assertRefused("has no name for the vertex 6", "--input=listed", "--changes=more");
+  }
+
   @Test
   void importWritesTheSameFilesAfterCrashes() {
     tester.file("old", text(rows(new Random(3), 100))).partitions(1).crashRuns(5);
@@ -94,10 +163,11 @@ class SavedGraphTest {
     assertRefused("holds no links", "--input=links", "--removed=all");
   }
 
-  @Test
-  void aDamagedOrIncompleteGraphIsRefused() {
+  @ParameterizedTest
+  @CsvSource({"numbers, 10", "text, 16"})
+  void aDamagedOrIncompleteGraphIsRefused(String ids, int damagedCopies) {
     tester.file("links", text(rows(new Random(4), 100))).partitions(2);
-    JobResult saved = tester.run(Import::new, "--input=links", "--rows");
+    JobResult saved = tester.run(Import::new, "--input=links", "--rows", "--ids=" + ids);
     int copies = 0;
     for (String victim : saved.fileNames()) {
       List<UnaryOperator<byte[]>> damages =
@@ -113,7 +183,7 @@ class SavedGraphTest {
         assertRefused("saved graph", "--input=" + copy);
       }
     }
-    assertThat(copies).isEqualTo(10);
+    assertThat(copies).isEqualTo(damagedCopies);
   }
 
   @Test
@@ -175,6 +245,17 @@ class SavedGraphTest {
         });
     Collections.shuffle(lines, new Random(0));
     return String.join("\n", lines);
+  }
+
+  /** Replaces each number by a URL. A host's pages are not all adjacent in the order of the ids. */
+  private static String urls(String text) {
+    return Pattern.compile("\\d+")
+        .matcher(text)
+        .replaceAll(
+            number -> {
+              int page = Integer.parseInt(number.group());
+              return (page % 7 == 0 ? "http://SITE" : "https://site") + page / 20 + ".com/" + page;
+            });
   }
 
   private static String[] with(String[] options, String... more) {

@@ -1,6 +1,5 @@
 package tessera.graph;
 
-import java.math.BigInteger;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -200,17 +199,12 @@ public record GraphInput(
         .map(list -> list.withColumns(vertexColumn.stream().toList()));
   }
 
-  /** Reads an option that names a vertex, for {@link VertexIds#parse}, and checks its form. */
+  /**
+   * Reads an option that names a vertex, for {@link VertexIds#parse}. Any text may be an id, since
+   * only the files say whether a saved graph or a list of vertices has names.
+   */
   public String idOption(Options options, String name) {
-    String id = options.text(name);
-    if (ids == Ids.TEXT) {
-      return id;
-    }
-    // Whether the ids are signed is known only once the files have been read.
-    boolean negative = id.matches("-[1-9][0-9]*") && new BigInteger(id).bitLength() < Long.SIZE;
-    // So is whether the vertices have host names.
-    boolean hostName = id.matches("(?s)[\\p{L}_].*\\..*");
-    return negative || hostName ? id : Long.toUnsignedString(options.id(name));
+    return options.text(name);
   }
 
   /** The same edges with their weights. */
@@ -236,6 +230,22 @@ public record GraphInput(
   public GraphInput bothWays() {
     return new GraphInput(
         files, vertices, vertexColumn, true, weighted, use, ids, edgeOptions, changes);
+  }
+
+  /**
+   * For the engine: the edges before they are grouped or reversed, as {@code import} loads them.
+   */
+  public GraphInput asSaved() {
+    return new GraphInput(
+        files,
+        vertices,
+        vertexColumn,
+        false,
+        weighted,
+        Use.SAVE,
+        ids,
+        edgeOptions.ungrouped(),
+        changes);
   }
 
   private GraphInput with(boolean weights, EdgeOptions options) {

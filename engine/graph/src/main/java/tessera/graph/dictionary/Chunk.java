@@ -20,7 +20,7 @@ final class Chunk {
 
   private final List<LocalFile.Block<byte[]>> rows;
   private final LocalFile file;
-  private volatile @Nullable AscendingList ids;
+  private volatile @Nullable DeltaList ids;
 
   Chunk(int precedence, KeyRun names, List<LocalFile.Block<byte[]>> rows, LocalFile file) {
     this.precedence = precedence;
@@ -35,7 +35,7 @@ final class Chunk {
   }
 
   void resolve(long[] idOfName) {
-    AscendingList list = new AscendingList(file);
+    DeltaList list = new DeltaList(file);
     Arrays.stream(idOfName).forEach(list::add);
     list.finish();
     ids = list;
@@ -44,7 +44,7 @@ final class Chunk {
   /** Hands over the rows of a resolved chunk with their ids, in the order of their sources. */
   void translate(RowSink sink, boolean weighted, TaskThread thread) {
     long[] idOfName = new long[Math.toIntExact(names.size())];
-    AscendingList.decode(Objects.requireNonNull(ids).encoded(), 0, idOfName, 0);
+    DeltaList.decode(Objects.requireNonNull(ids).encoded(), 0, idOfName, 0);
     RowBlocks coding = new RowBlocks();
     RowBatch batch = new RowBatch(weighted);
     byte[] buffer = new byte[0];

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import tessera.core.input.LocalFile;
 import tessera.formats.edges.TextEdges;
-import tessera.protocol.encoding.Bytes;
 
 /**
  * Turns what one thread reads into {@link Chunk}s. A chunk stores each distinct name once. In a
@@ -19,7 +18,6 @@ final class ChunkWriter {
   private final NameInterner names;
   private final ChunkRows rows;
   private final List<Chunk> written = new ArrayList<>();
-  private final ByteString numberedKey = new ByteString();
   private int precedence;
 
   // For one batch of edges: the names to look up, their indexes, and which edges begin a row.
@@ -29,7 +27,7 @@ final class ChunkWriter {
   private final boolean[] beginsRow = new boolean[TextEdges.CAPACITY];
 
   /**
-   * @param numbered whether it will be given {@linkplain #addNumbered numbered names}, not edges
+   * @param numbered whether it will be given {@link SortKeys#numbered} keys, not names
    */
   ChunkWriter(LocalFile file, long budgetBytes, boolean weighted, boolean numbered, long seed) {
     this.file = file;
@@ -57,13 +55,11 @@ final class ChunkWriter {
     endChunkIfFull();
   }
 
-  /** Adds a key that is a vertex's number, most significant byte first, and then its name. */
-  void addNumbered(long vertex, byte[] name, int start, int end) {
-    byte[] key = numberedKey.resize(Long.BYTES + end - start);
-    Bytes.putLong(key, 0, Long.reverseBytes(vertex));
-    System.arraycopy(name, start, key, Long.BYTES, end - start);
-    ends[0] = numberedKey.length();
-    names.addAll(key, starts, ends, 1, indexes);
+  /** Adds a name without rows, or in a list of numbered names, a {@link SortKeys#numbered} key. */
+  void addName(ByteString name) {
+    starts[0] = 0;
+    ends[0] = name.length();
+    names.addAll(name.array(), starts, ends, 1, indexes);
     endChunkIfFull();
   }
 

@@ -13,7 +13,6 @@ import java.util.stream.IntStream;
 import tessera.core.step.TaskThread;
 import tessera.core.table.dense.DenseKeys;
 import tessera.protocol.Wire;
-import tessera.protocol.encoding.Bytes;
 
 /** Looks up ids and names in the shards, wherever those are, in batches. For one thread. */
 final class Dictionary {
@@ -95,7 +94,7 @@ final class Dictionary {
   private final SortKeys sortKeys = new SortKeys();
 
   /**
-   * @param numbered whether the keys are those of {@link ChunkWriter#addNumbered}
+   * @param numbered whether the keys are those of {@link SortKeys#numbered}
    * @param envelope prepares a request for {@link TaskThread#ask}
    */
   Dictionary(
@@ -121,10 +120,6 @@ final class Dictionary {
     long[] ids = new long[Math.min(count, vertices.count() - from)];
     Arrays.setAll(ids, i -> vertices.id(from + i));
     return ids;
-  }
-
-  ShardLayout layout() {
-    return layout;
   }
 
   boolean isNumbered() {
@@ -198,7 +193,7 @@ final class Dictionary {
         throw new NoSuchId(id);
       }
       at = key.readNext(answer, at);
-      if (numbered && Long.reverseBytes(Bytes.getLong(key.array(), 0)) != id) {
+      if (numbered && SortKeys.numberOf(key) != id) {
         throw new NoSuchId(id);
       }
       ByteString name = numbered ? key : sortKeys.toName(key);

@@ -1,7 +1,6 @@
 package tessera.graph.dictionary;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -9,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -51,12 +51,16 @@ final class DictionaryLoader {
 
     record Read(long hashSeed, boolean numbered) implements Command {}
 
+    /** In place of Read: takes the names of groups from {@link Groups}. */
+    record Collect(long hashSeed) implements Command {}
+
     record Sample(List<KeyRange> ranges, int count, boolean numbered) implements Command {}
 
     /** Each worker is also told its {@link Assigned}. The location is the input's. */
     record Merge(List<Run> runs, String location, boolean numbered) implements Command {}
 
-    record Resolve(ShardLayout layout, int shifts, long savedNumbers) implements Command {}
+    /** With the shifts from a saved graph's numbers to ids, if they may differ. */
+    record Resolve(ShardLayout layout, Optional<StepFunction.Parts> shifts) implements Command {}
 
     record Serve() implements Command {}
 
@@ -67,7 +71,7 @@ final class DictionaryLoader {
   }
 
   /** What the first load found. The ids follow from the input, and the shards may change. */
-  record Recorded(Scan.Fingerprint splits, long keys, long badRecords) {}
+  record Recorded(Scan.Fingerprint splits, long loadId, long keys, long badRecords) {}
 
   /** The names of a chunk, given by its index on its worker. */
   record Run(int worker, int chunk, boolean resolved) {}
@@ -78,13 +82,24 @@ final class DictionaryLoader {
   /** A worker's shards, by their index in the layout, and the saved names that each overlaps. */
   record Assigned(Map<Integer, KeyRange> shards, Map<Integer, List<SavedNames.Block>> saved) {}
 
-  record Merged(int shard, long keys, int shifts) {}
+  record Merged(int shard, long keys, int breakpoints) {}
 
-  /** Each step fills the lists that concern it. */
+  /** Each step fills the lists that concern it. The last two are for {@link Groups}. */
   record Report(
-      List<Batch> batches, List<Placed> shards, List<Sample> samples, List<Merged> merged) {
+      List<Batch> batches,
+      List<Placed> shards,
+      List<Sample> samples,
+      List<Merged> merged,
+      List<String> rejected,
+      List<Long> skipped) {
     static Report empty() {
-      return new Report(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+      return new Report(
+          new ArrayList<>(),
+          new ArrayList<>(),
+          new ArrayList<>(),
+          new ArrayList<>(),
+          new ArrayList<>(),
+          new ArrayList<>());
     }
 
     static byte[] combine(byte[] one, byte[] other) {
@@ -95,6 +110,8 @@ final class DictionaryLoader {
         both.shards.addAll(part.shards);
         both.samples.addAll(part.samples);
         both.merged.addAll(part.merged);
+        both.rejected.addAll(part.rejected);
+        both.skipped.addAll(part.skipped);
       }
       return Wire.encode(Report.class, both);
     }
@@ -103,16 +120,16 @@ final class DictionaryLoader {
   private final Steps steps;
   private final String location;
   private final boolean numbered;
-  private final List<SavedNames.Block> saved;
+  private final SavedNames saved;
   private final List<Batch> batches = new ArrayList<>();
   private final List<Placed> shards = new ArrayList<>();
 
   /**
    * @param location the input's
    * @param numbered whether the input is a list of numbered names, as in Common Crawl's graphs
-   * @param saved the names of the saved graph at that location, if it is one, in order
+   * @param saved the names of the saved graph at that location, if it is one
    */
-  DictionaryLoader(Steps steps, String location, boolean numbered, List<SavedNames.Block> saved) {
+  DictionaryLoader(Steps steps, String location, boolean numbered, SavedNames saved) {
     this.steps = steps;
     this.location = location;
     this.numbered = numbered;
@@ -122,23 +139,35 @@ final class DictionaryLoader {
   /** The steps up to Resolve, in the first load. */
   Recorded load(Scan.Source source) throws IOException {
     Scan scan = Scan.list(source, steps.placement());
-    long loadId = scan.fingerprint().files();
+    long loadId = scan.fingerprint().files() + saved.fingerprint();
     survey(loadId, true);
-    read(scan, unread(scan.splits().size()), loadId);
-    return new Recorded(scan.fingerprint(), number(), scan.badRecords().count());
+    if (!scan.splits().isEmpty()) {
+      read(scan, unread(scan.splits().size()), loadId);
+    }
+    return new Recorded(scan.fingerprint(), loadId, number(), scan.badRecords().count());
   }
 
   /** The same in a later epoch. */
   Recorded reload(Scan.Source source, Recorded recorded) throws IOException {
-    survey(recorded.splits.files(), false);
+    if (recorded.splits.files() + saved.fingerprint() != recorded.loadId) {
+      throw Scan.changed(location);
+    }
+    survey(recorded.loadId, false);
     int[] lost = unread(recorded.splits.checksums().length);
     if (lost.length > 0) {
-      read(Scan.listAgain(source, recorded.splits, location), lost, recorded.splits.files());
+      read(Scan.listAgain(source, recorded.splits, location), lost, recorded.loadId);
     }
     if (number() != recorded.keys) {
       throw Scan.changed(location);
     }
     return recorded;
+  }
+
+  /** The same for the names of groups, which are few enough to be numbered anew in each epoch. */
+  void collect(long loadId) {
+    survey(loadId, true);
+    batches.addAll(run(new Command.Collect(loadId), Map.of()).batches);
+    number();
   }
 
   /** The steps after the graph's loader. See {@link Command.Label}. */
@@ -191,7 +220,7 @@ final class DictionaryLoader {
     for (int shard = 0; shard < all.size(); shard++) {
       Assigned its = Objects.requireNonNull(assigned.get(all.get(shard).worker()));
       its.shards.put(shard, all.get(shard).range());
-      its.saved.put(shard, SavedNames.overlapping(saved, all.get(shard).range()));
+      its.saved.put(shard, saved.overlapping(all.get(shard).range()));
     }
     Map<Integer, byte[]> own = new TreeMap<>();
     assigned.forEach((worker, its) -> own.put(worker, Wire.encode(Assigned.class, its)));
@@ -202,18 +231,30 @@ final class DictionaryLoader {
     merged.forEach(each -> sizes[each.shard] = each.keys);
     long[] firstIds = new long[all.size()];
     for (int shard = 1; shard < all.size(); shard++) {
-      byte[] number = Arrays.copyOf(all.get(shard).range().lower(), Long.BYTES);
+      ByteString lower = ByteString.of(all.get(shard).range().lower());
       firstIds[shard] =
-          numbered ? ByteBuffer.wrap(number).getLong() : firstIds[shard - 1] + sizes[shard - 1];
+          numbered ? SortKeys.numberOf(lower) : firstIds[shard - 1] + sizes[shard - 1];
     }
     ShardLayout layout =
         new ShardLayout(
             all.stream().map(shard -> shard.range().lower()).toList(),
             all.stream().mapToInt(Placed::worker).toArray(),
             firstIds);
-    int shifts = Math.toIntExact(merged.stream().mapToLong(Merged::shifts).sum());
-    long savedNumbers = saved.isEmpty() ? 0 : saved.getLast().lastNumber() + 1;
-    run(new Command.Resolve(layout, shifts, savedNumbers), Map.of());
+    long breakpoints = merged.stream().mapToLong(Merged::breakpoints).sum();
+    Optional<StepFunction.Parts> shifts =
+        breakpoints == 0
+            ? Optional.empty()
+            : Optional.of(
+                new StepFunction.Parts(
+                    layout.workers(),
+                    firstIds,
+                    breakpoints,
+                    saved.blocks().getLast().lastNumber() + 1));
+    run(new Command.Resolve(layout, shifts), Map.of());
+    if (numbered) {
+      // The scan of the edges is next, and its requests must not reach a step that answers ours.
+      run(new Command.Release(), Map.of());
+    }
     return Arrays.stream(sizes).sum();
   }
 
@@ -234,9 +275,12 @@ final class DictionaryLoader {
     int count = Math.min(SAMPLES_PER_THREAD * threads, MAX_SAMPLES) / workers;
     List<Sample> samples =
         new ArrayList<>(run(new Command.Sample(missing, count, numbered), Map.of()).samples);
-    saved.stream()
-        .filter(block -> missing.stream().anyMatch(range -> range.contains(block.firstKey())))
-        .forEach(block -> samples.add(new Sample(block.firstKey(), block.keys())));
+    for (SavedNames.Block block : saved.blocks()) {
+      byte[] key = numbered ? Arrays.copyOf(block.firstKey(), Long.BYTES) : block.firstKey();
+      if (missing.stream().anyMatch(range -> range.contains(key))) {
+        samples.add(new Sample(key, block.keys()));
+      }
+    }
     long[] keysRead = new long[workers];
     for (Batch batch : batches) {
       batch.runs.stream().limit(1).forEach(run -> keysRead[run.worker] += batch.keys);

@@ -14,7 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.LongUnaryOperator;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ import tessera.graph.dictionary.DictionaryLoader.Command;
 import tessera.graph.dictionary.DictionaryLoader.Merged;
 import tessera.graph.dictionary.DictionaryLoader.Report;
 import tessera.graph.dictionary.DictionaryLoader.Run;
+import tessera.graph.rows.RowBatch;
 import tessera.graph.rows.RowStore;
 import tessera.protocol.Activity;
 import tessera.protocol.Placement;
@@ -58,6 +60,10 @@ final class DictionaryWorker {
         ScanStep.Task task, boolean numbered, ChunkWriter writer, TaskThread thread)
         throws IOException;
 
+    /** See {@link Command.Collect}. */
+    default void collect(Function<TaskThread, ChunkWriter> writers, TaskThreads threads)
+        throws IOException {}
+
     /** See {@link Command.Label}. */
     void label(Dictionary dictionary, int[] checkedPartitions, String location);
   }
@@ -77,12 +83,13 @@ final class DictionaryWorker {
 
   // What this epoch's steps have settled.
   private final Map<Integer, Shard> shardsInLayout = new ConcurrentSkipListMap<>();
-  private final Map<Integer, Map<Integer, AscendingList>> positions = new ConcurrentSkipListMap<>();
+  private final Map<Integer, Map<Integer, DeltaList>> positions = new ConcurrentSkipListMap<>();
   private final List<LocalFile> unfinished = new CopyOnWriteArrayList<>();
   private final Map<Integer, Chunk> ownRuns = new TreeMap<>();
   private volatile boolean numbered;
   private volatile @Nullable ShardLayout layout;
-  private volatile LongUnaryOperator renumbering = LongUnaryOperator.identity();
+  private final Map<Integer, StepFunction.Part> offered = new ConcurrentSkipListMap<>();
+  private volatile @Nullable StepFunction shifts;
 
   DictionaryWorker(Graph graph, FileStore store, LocalFiles files) {
     this.graph = graph;
@@ -96,6 +103,14 @@ final class DictionaryWorker {
     return switch (Wire.decode(Command.class, common)) {
       case Command.Survey survey -> work((_, report) -> survey(survey, worker, report));
       case Command.Read read -> new Read(read, worker, own, budget);
+      case Command.Collect collect ->
+          work(
+              (threads, report) -> {
+                Writers writers = new Writers(budget, false, collect.hashSeed());
+                graph.collect(writers::of, threads);
+                writers.flush(threads);
+                report.batches().add(writers.keep(new int[0], worker));
+              });
       case Command.Sample sample -> answering((_, report) -> sample(sample, worker, report));
       case Command.Merge merge ->
           answering(
@@ -131,14 +146,29 @@ final class DictionaryWorker {
                 }));
   }
 
-  /** Once resolved: maps a saved graph's numbers to ids. */
-  LongUnaryOperator renumbering() {
-    return renumbering;
+  /** Once resolved: replaces a saved graph's numbers by ids. */
+  void renumber(RowBatch rows) {
+    Objects.requireNonNull(shifts).addTo(rows);
+  }
+
+  /** Once resolved. */
+  ShardLayout layout() {
+    return Objects.requireNonNull(layout);
+  }
+
+  /** Once merged: this worker's shards, by their index in the layout. */
+  Map<Integer, Shard> shards() {
+    return shardsInLayout;
+  }
+
+  /** Lets other workers fetch a part, until the load ends. */
+  void offer(int index, StepFunction.Part part) {
+    offered.put(index, part);
   }
 
   /** Once resolved: see {@link Dictionary#Dictionary}. */
   Dictionary dictionary(TaskThread thread, UnaryOperator<byte[]> envelope) {
-    return new Dictionary(Objects.requireNonNull(layout), numbered, thread, envelope);
+    return new Dictionary(layout(), numbered, thread, envelope);
   }
 
   /** Answers an encoded {@link Request}. Called on several threads at once. */
@@ -148,10 +178,9 @@ final class DictionaryWorker {
           chunks.get(keys.chunk()).names.read(keys.range(), keys.fromBlock(), keys.wantedBytes());
       case Request.Positions(int shard, int run) ->
           Objects.requireNonNull(positions.getOrDefault(shard, Map.of()).get(run)).encoded();
-      case Request.Shifts(int shard) ->
-          Wire.encode(Renumbering.Encoded.class, shard(shard).shifts().encoded());
+      case Request.Breakpoints(int index) -> Objects.requireNonNull(offered.get(index)).encoded();
       case Request.KeysOf(int shard, long[] ids) -> {
-        long first = Objects.requireNonNull(layout).firstIds()[shard];
+        long first = layout().firstIds()[shard];
         yield shard(shard)
             .keysAt(
                 numbered
@@ -263,8 +292,9 @@ final class DictionaryWorker {
             size = merge.lookUp(shard);
           }
           shardsInLayout.put(index, shard);
+          offer(index, shard.shifts());
           positions.put(index, merge.positions());
-          merged[item] = new Merged(index, size, shard.shifts().count());
+          merged[item] = new Merged(index, size, shard.shifts().breakpoints());
         });
     report.merged().addAll(List.of(merged));
   }
@@ -287,29 +317,13 @@ final class DictionaryWorker {
           long[] ids = new long[Math.toIntExact(chunk.names.size())];
           for (int shard = 0, at = 0; shard < answers.size(); shard++) {
             byte[] answer = thread.await(answers.get(shard));
-            at = AscendingList.decode(answer, shardLayout.firstIds()[shard], ids, at);
+            at = DeltaList.decode(answer, shardLayout.firstIds()[shard], ids, at);
           }
           chunk.resolve(ids);
         });
-    if (command.savedNumbers() > 0) {
-      threads.forEach(1, (thread, _) -> renumbering = fetchRenumbering(command, thread));
+    if (command.shifts().isPresent()) {
+      threads.forEach(1, (thread, _) -> shifts = new StepFunction(command.shifts().get(), thread));
     }
-  }
-
-  private Renumbering fetchRenumbering(Command.Resolve command, TaskThread thread) {
-    Dictionary dictionary = dictionary(thread, request -> request);
-    List<CompletableFuture<byte[]>> answers =
-        IntStream.range(0, command.layout().shards())
-            .mapToObj(shard -> dictionary.ask(shard, new Request.Shifts(shard)))
-            .toList();
-    Renumbering map = new Renumbering(command.shifts(), command.savedNumbers());
-    for (int shard = 0; shard < answers.size(); shard++) {
-      map.add(
-          Wire.decode(Renumbering.Encoded.class, thread.await(answers.get(shard))),
-          command.layout().firstIds()[shard]);
-    }
-    map.finish();
-    return map;
   }
 
   private void release() {
@@ -317,26 +331,27 @@ final class DictionaryWorker {
     unfinished.clear();
     positions.clear();
     ownRuns.clear();
-    renumbering = LongUnaryOperator.identity();
+    offered.clear();
+    shifts = null;
   }
 
   /** A file that is deleted when the load ends or the next begins, unless it is kept before. */
-  private LocalFile newFile() {
+  LocalFile newFile() {
     LocalFile file = files.create();
     unfinished.add(file);
     return file;
   }
 
-  private interface Body {
+  interface Body {
     void run(TaskThreads threads, Report report) throws IOException;
   }
 
   /** A step that a scan may follow, and that must therefore not answer that scan's requests. */
-  private static Step work(Body body) {
+  static Step work(Body body) {
     return new Work(body, _ -> new byte[0]);
   }
 
-  private Step answering(Body body) {
+  Step answering(Body body) {
     return new Work(body, this::answer);
   }
 
@@ -377,47 +392,63 @@ final class DictionaryWorker {
     }
   }
 
+  /** The chunks that one step writes. */
+  private final class Writers {
+    private final Map<Integer, ChunkWriter> byThread = new ConcurrentSkipListMap<>();
+    private final Supplier<ChunkWriter> create;
+
+    Writers(long budget, boolean numberedNames, long hashSeed) {
+      create = () -> new ChunkWriter(newFile(), budget, graph.weighted(), numberedNames, hashSeed);
+    }
+
+    ChunkWriter of(TaskThread thread) {
+      return byThread.computeIfAbsent(thread.index(), _ -> create.get());
+    }
+
+    void flush(TaskThreads threads) throws IOException {
+      List<ChunkWriter> all = List.copyOf(byThread.values());
+      threads.forEach(all.size(), (_, item) -> all.get(item).endChunk());
+    }
+
+    /** Adds the chunks to what this worker holds. */
+    Batch keep(int[] splits, int worker) {
+      int from = chunks.size();
+      byThread.values().forEach(writer -> chunks.addAll(writer.chunks()));
+      byThread.clear();
+      unfinished.clear();
+      batches.add(new Held(splits, from, chunks.size()));
+      return describe(batches.getLast(), worker);
+    }
+  }
+
   private final class Read extends ScanStep {
-    private final Command.Read command;
+    private final boolean numberedNames;
     private final int worker;
-    private final long budget;
-    private final Map<Integer, ChunkWriter> writers = new ConcurrentSkipListMap<>();
+    private final Writers writers;
     private final Set<Integer> splits = new ConcurrentSkipListSet<>();
 
     Read(Command.Read command, int worker, byte[] own, long budget) {
       super(worker, own);
-      this.command = command;
       this.worker = worker;
-      this.budget = budget;
+      numberedNames = command.numbered();
+      writers = new Writers(budget, numberedNames, command.hashSeed());
     }
 
     @Override
     protected Outcome read(Task task, TaskThread thread) throws IOException {
-      ChunkWriter writer =
-          writers.computeIfAbsent(
-              thread.index(),
-              _ ->
-                  new ChunkWriter(
-                      newFile(), budget, graph.weighted(), command.numbered(), command.hashSeed()));
       splits.add(task.index());
-      return graph.read(task, command.numbered(), writer, thread);
+      return graph.read(task, numberedNames, writers.of(thread), thread);
     }
 
     @Override
     protected void flush(TaskThreads threads) throws IOException {
-      List<ChunkWriter> all = List.copyOf(writers.values());
-      threads.forEach(all.size(), (_, item) -> all.get(item).endChunk());
+      writers.flush(threads);
     }
 
     @Override
     protected byte[] complete(TaskThreads threads) {
-      int from = chunks.size();
-      writers.values().forEach(writer -> chunks.addAll(writer.chunks()));
-      writers.clear();
-      unfinished.clear();
-      batches.add(
-          new Held(splits.stream().mapToInt(split -> split).toArray(), from, chunks.size()));
-      return Wire.encode(Batch.class, describe(batches.getLast(), worker));
+      int[] read = splits.stream().mapToInt(split -> split).toArray();
+      return Wire.encode(Batch.class, writers.keep(read, worker));
     }
   }
 }

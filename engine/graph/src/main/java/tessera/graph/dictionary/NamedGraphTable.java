@@ -4,14 +4,14 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
+import tessera.api.FileInput;
 import tessera.core.input.BadRecords;
 import tessera.core.input.LocalFiles;
 import tessera.core.input.Scan;
@@ -23,6 +23,7 @@ import tessera.core.spi.FileStore;
 import tessera.core.step.Step;
 import tessera.core.step.Steps;
 import tessera.core.step.TaskThread;
+import tessera.core.step.TaskThreads;
 import tessera.core.table.KeyRanges;
 import tessera.core.table.OwnedTables;
 import tessera.core.table.dense.DenseKeys;
@@ -37,6 +38,7 @@ import tessera.graph.load.FileRows;
 import tessera.graph.load.GraphFiles;
 import tessera.graph.load.RowSource;
 import tessera.graph.rows.RowStore;
+import tessera.graph.saved.SavedGraph;
 import tessera.graph.view.GraphTable;
 import tessera.protocol.HotKey;
 import tessera.protocol.Placement;
@@ -50,27 +52,39 @@ public final class NamedGraphTable implements KernelInput {
   /** Text makes an input ten times as large. With more splits than this, they are made larger. */
   private static final int MANY_SPLITS = 1 << 14;
 
-  /** The first byte of a command says whose step it is. */
+  /** Where the ids come from. It is the first byte of the commands that load the edges. */
   private enum Kind {
     /** The files have numbers, and that is all. */
     NUMBERS,
     /** The files have numbers, and a list gives each a name, as in Common Crawl's graphs. */
     NUMBERED_NAMES,
     /** The files have names, which the dictionary numbers. */
-    TEXT
+    TEXT,
+    /** The dictionary numbers the {@link Groups} of another graph's names. */
+    GROUPS
   }
 
+  // The first bytes of the other commands.
   private static final byte DICTIONARY_STEP = -1;
+  private static final byte GROUPS_STEP = -2;
+  private static final byte PAGES_STEP = -3;
 
-  private record Recorded(Kind kind, Optional<DictionaryLoader.Recorded> names, byte[] edges) {}
+  /** {@code pages} is the load of the graph that {@link Groups} starts from. */
+  private record Recorded(
+      Kind kind, Optional<DictionaryLoader.Recorded> names, Optional<Loaded> pages, byte[] edges) {
+    static Recorded in(Loaded loaded) {
+      return Wire.decode(Recorded.class, loaded.layout());
+    }
+  }
 
   private final Graph graph;
   private final GraphInput input;
   private final EdgeReader reader;
   private final FileStore store;
   private final NamedVertexFiles namedVertices;
-  private final Function<RowSource, GraphTable> tableOf;
+  private final BiFunction<GraphInput, RowSource, GraphTable> tableOf;
   private final DictionaryWorker dictionary;
+  private final Optional<Groups> groups;
   private final GraphTable fromNumbers;
   private final GraphTable fromText;
 
@@ -80,16 +94,26 @@ public final class NamedGraphTable implements KernelInput {
   private volatile List<HotKey> namedHotKeys = List.of();
 
   public NamedGraphTable(
-      Graph graph, FileStore store, LocalFiles files, Function<RowSource, GraphTable> tableOf) {
+      Graph graph,
+      GraphInput input,
+      FileStore store,
+      LocalFiles files,
+      BiFunction<GraphInput, RowSource, GraphTable> tableOf) {
     this.graph = graph;
+    this.input = input;
     this.store = store;
     this.tableOf = tableOf;
-    input = graph.input();
     reader = Storage.links(store, input.edgeOptions());
     namedVertices = new NamedVertexFiles(store);
     dictionary = new DictionaryWorker(new ForDictionary(), store, files);
-    fromNumbers = tableOf.apply(new FileRows(input, GraphFiles.of(input, reader, store)));
-    fromText = tableOf.apply(new TranslatedRows(null));
+    groups =
+        input
+            .edgeOptions()
+            .grouping()
+            .map(_ -> new NamedGraphTable(graph, input.asSaved(), store, files, tableOf))
+            .map(pages -> new Groups(input, pages, dictionary));
+    fromNumbers = tableOf.apply(input, new FileRows(input, GraphFiles.of(input, reader, store)));
+    fromText = tableOf.apply(input, new TranslatedRows(0, Source.CHUNKS, 0));
   }
 
   /** The input as it is, or only its numbered edges if its files give the vertices names. */
@@ -110,59 +134,21 @@ public final class NamedGraphTable implements KernelInput {
 
   @Override
   public Loaded load(Steps steps, Optional<Loaded> before) throws IOException {
-    Optional<Recorded> recorded = before.map(each -> Wire.decode(Recorded.class, each.layout()));
-    Optional<NamedVertexFiles.Layout> parts =
-        recorded.filter(each -> each.kind != Kind.NUMBERED_NAMES).isPresent()
-            ? Optional.empty()
-            : namedVertices.detect(input.files(), input.vertices());
-    Kind found =
-        parts.isPresent()
-            ? Kind.NUMBERED_NAMES
-            : input.ids() == GraphInput.Ids.TEXT ? Kind.TEXT : Kind.NUMBERS;
-    Steps edgeSteps = steps.tagged((byte) found.ordinal());
-    Optional<Loaded> edgesBefore =
-        before.map(each -> new Loaded(each.counts(), recorded.orElseThrow().edges, each.sizes()));
-    if (found == Kind.NUMBERS) {
-      return record(found, Optional.empty(), fromNumbers.load(edgeSteps, edgesBefore));
-    }
-
-    Steps nameSteps = steps.tagged(DICTIONARY_STEP);
-    DictionaryLoader loader =
-        parts.isPresent()
-            ? new DictionaryLoader(nameSteps, parts.get().vertices().name(), true, List.of())
-            : new DictionaryLoader(nameSteps, input.location(), false, List.of());
-    Scan.Source source =
-        parts.isPresent()
-            ? splitBytes -> List.of(reader.split(parts.get().vertices(), splitBytes))
-            : this::splitText;
-    DictionaryLoader.Recorded names =
-        recorded.isEmpty()
-            ? loader.load(source)
-            : loader.reload(source, recorded.get().names.orElseThrow());
-    RowSource rows =
-        parts.isPresent()
-            ? new FileRows(
-                input,
-                new GraphFiles(
-                    parts.get().edges(),
-                    Optional.of(parts.get().vertices()),
-                    input.changes(),
-                    reader,
-                    store))
-            : new TranslatedRows(names);
-    Loaded edges = tableOf.apply(rows).load(edgeSteps, edgesBefore);
-    loader.finish(parts.isPresent() && edges.counts().getOrDefault("vertices", 0L) != names.keys());
-    return record(found, Optional.of(names), edges);
+    return new Load(steps, before).run();
   }
 
   @Override
   public Step step(Placement placement, int worker, byte[] common, byte[] own) throws IOException {
     byte[] command = Arrays.copyOfRange(common, 1, common.length);
-    if (common[0] == DICTIONARY_STEP) {
-      return dictionary.step(placement, worker, command, own);
-    }
-    kind = Kind.values()[common[0]];
-    return edges().step(placement, worker, command, own);
+    return switch (common[0]) {
+      case DICTIONARY_STEP -> dictionary.step(placement, worker, command, own);
+      case GROUPS_STEP -> groups.orElseThrow().step(command);
+      case PAGES_STEP -> groups.orElseThrow().pages().step(placement, worker, command, own);
+      default -> {
+        kind = Kind.values()[common[0]];
+        yield edges().step(placement, worker, command, own);
+      }
+    };
   }
 
   @Override
@@ -200,8 +186,12 @@ public final class NamedGraphTable implements KernelInput {
     return edges().bytes();
   }
 
-  private GraphTable edges() {
-    return kind == Kind.TEXT ? fromText : fromNumbers;
+  DictionaryWorker dictionary() {
+    return dictionary;
+  }
+
+  GraphTable edges() {
+    return kind == Kind.TEXT || kind == Kind.GROUPS ? fromText : fromNumbers;
   }
 
   private TextIds idsFor(KernelRun run) {
@@ -211,47 +201,205 @@ public final class NamedGraphTable implements KernelInput {
         dictionary.dictionary(run.thread(), envelope), edges().keysOf(run.partition()), run);
   }
 
-  private static Loaded record(Kind kind, Optional<DictionaryLoader.Recorded> names, Loaded edges) {
-    byte[] layout = Wire.encode(Recorded.class, new Recorded(kind, names, edges.layout()));
-    return new Loaded(edges.counts(), layout, edges.sizes());
+  /** The driver's work in one epoch. */
+  private final class Load {
+    private final Steps steps;
+    private final Optional<Loaded> before;
+    private final Optional<Recorded> recorded;
+    private final GraphFiles files = GraphFiles.of(input, reader, store);
+    private Optional<DictionaryLoader.Recorded> names = Optional.empty();
+    private Optional<Loaded> pages = Optional.empty();
+
+    Load(Steps steps, Optional<Loaded> before) {
+      this.steps = steps;
+      this.before = before;
+      recorded = before.map(Recorded::in);
+    }
+
+    Loaded run() throws IOException {
+      if (recorded.filter(each -> each.kind == Kind.NUMBERS).isPresent()) {
+        return loadEdges(Kind.NUMBERS, new FileRows(input, files));
+      }
+      Optional<SavedGraph> saved = files.saved();
+      SavedNames savedNames =
+          saved.map(each -> SavedNames.of(each.manifest())).orElse(SavedNames.NONE);
+      boolean hasNames = !savedNames.blocks().isEmpty();
+      Optional<NamedVertexFiles.Layout> parts =
+          hasNames ? Optional.empty() : namedVertices.detect(input.files(), input.vertices());
+      if (parts.isPresent() || savedNames.numbered()) {
+        return loadNumberedNames(parts, savedNames);
+      } else if (input.ids() == GraphInput.Ids.NUMBERS && !hasNames) {
+        return loadEdges(Kind.NUMBERS, new FileRows(input, files));
+      } else if (saved.isPresent() && !hasNames) {
+        throw new BadInputException(
+            input.location()
+                + ": this saved graph has numbers as ids; leave out --ids text and --by");
+      } else if (groups.isPresent() && (hasNames || !input.changes().locations().isEmpty())) {
+        return loadGroups(groups.get());
+      }
+      return loadText(savedNames);
+    }
+
+    private Loaded loadNumberedNames(Optional<NamedVertexFiles.Layout> parts, SavedNames saved)
+        throws IOException {
+      if (groups.isPresent()) {
+        throw new BadInputException(
+            input.location() + ": --by needs URLs as ids, and this graph has numbers with names");
+      }
+      Optional<FileInput> list = parts.map(NamedVertexFiles.Layout::vertices);
+      String location = list.map(FileInput::name).orElse(input.location());
+      DictionaryLoader loader = loader(location, true, saved);
+      long keys =
+          number(
+                  loader,
+                  bytes -> list.isPresent() ? List.of(reader.split(list.get(), bytes)) : List.of())
+              .keys();
+      GraphFiles numbered =
+          parts.isPresent()
+              ? new GraphFiles(parts.get().edges(), list, input.changes(), reader, store)
+              : files;
+      Loaded loaded = loadEdges(Kind.NUMBERED_NAMES, new FileRows(input, numbered));
+      // Changes may add as many vertices as they drop.
+      loader.finish(
+          loaded.counts().getOrDefault("vertices", 0L) != keys
+              || !input.changes().locations().isEmpty());
+      return loaded;
+    }
+
+    private Loaded loadText(SavedNames saved) throws IOException {
+      DictionaryLoader loader = loader(input.location(), false, saved);
+      DictionaryLoader.Recorded read = number(loader, this::splitText);
+      Source source = saved.blocks().isEmpty() ? Source.CHUNKS : Source.SAVED_GRAPH;
+      Loaded loaded =
+          loadEdges(Kind.TEXT, new TranslatedRows(read.loadId(), source, read.badRecords()));
+      loader.finish(false);
+      return loaded;
+    }
+
+    private Loaded loadGroups(Groups grouping) throws IOException {
+      pages =
+          Optional.of(
+              grouping.pages().load(steps.tagged(PAGES_STEP), recorded.flatMap(Recorded::pages)));
+      DictionaryLoader.Recorded ofPages = Recorded.in(pages.get()).names.orElseThrow();
+      DictionaryLoader loader = loader(input.location(), false, SavedNames.NONE);
+      loader.collect(ofPages.loadId());
+      grouping.distribute(steps.tagged(GROUPS_STEP), ofPages.keys());
+      Loaded loaded =
+          loadEdges(
+              Kind.GROUPS,
+              new TranslatedRows(~ofPages.loadId(), Source.GROUPS, ofPages.badRecords()));
+      loader.finish(false);
+      return loaded;
+    }
+
+    private DictionaryLoader loader(String location, boolean numbered, SavedNames saved) {
+      return new DictionaryLoader(steps.tagged(DICTIONARY_STEP), location, numbered, saved);
+    }
+
+    private DictionaryLoader.Recorded number(DictionaryLoader loader, Scan.Source source)
+        throws IOException {
+      names =
+          Optional.of(
+              recorded.isEmpty()
+                  ? loader.load(source)
+                  : loader.reload(
+                      source,
+                      recorded.get().names.orElseThrow(() -> Scan.changed(input.location()))));
+      return names.get();
+    }
+
+    private Loaded loadEdges(Kind found, RowSource rows) throws IOException {
+      if (recorded.filter(each -> each.kind != found).isPresent()) {
+        throw Scan.changed(input.location());
+      }
+      Loaded edges =
+          tableOf
+              .apply(input, rows)
+              .load(
+                  steps.tagged((byte) found.ordinal()),
+                  before.map(
+                      each -> new Loaded(each.counts(), Recorded.in(each).edges, each.sizes())));
+      Recorded all = new Recorded(found, names, pages, edges.layout());
+      return new Loaded(edges.counts(), Wire.encode(Recorded.class, all), edges.sizes());
+    }
+
+    /** All files but a saved graph's, whose rows are read once its names have their ids. */
+    private List<List<Split>> splitText(long splitBytes) throws IOException {
+      List<List<Split>> usual = files.split(splitBytes);
+      List<List<Split>> inputs =
+          usual.stream().mapToInt(List::size).sum() > MANY_SPLITS
+              ? files.split(4 * splitBytes)
+              : usual;
+      return IntStream.range(0, inputs.size())
+          .mapToObj(each -> GraphFiles.isSaved(each) ? List.<Split>of() : inputs.get(each))
+          .toList();
+    }
   }
 
-  private List<List<Split>> splitText(long splitBytes) throws IOException {
-    List<Split> edges = reader.split(input.files(), splitBytes);
-    return List.of(
-        edges.size() > MANY_SPLITS ? reader.split(input.files(), 4 * splitBytes) : edges,
-        input.vertexFiles().isPresent()
-            ? reader.split(input.vertexFiles().get(), splitBytes)
-            : List.of());
+  /** Where rows with the dictionary's ids come from. It is the first byte of their command. */
+  private enum Source {
+    CHUNKS,
+    /** Which comes with the chunks of its changes. */
+    SAVED_GRAPH,
+    GROUPS
   }
 
-  /** The rows of the dictionary's chunks. Workers keep those, so no file is read again here. */
+  /** Gives the graph's loader rows with the dictionary's ids. Its fields are for the driver. */
   private final class TranslatedRows implements RowSource {
-    /** Null on workers. */
-    private final DictionaryLoader.@Nullable Recorded names;
+    private final long fingerprint;
+    private final Source source;
+    private final long badRecords;
+    private final FileRows savedRows =
+        new FileRows(
+            input,
+            new GraphFiles(input.files(), Optional.empty(), GraphInput.Changes.NONE, reader, store),
+            dictionary::renumber);
 
-    TranslatedRows(DictionaryLoader.@Nullable Recorded names) {
-      this.names = names;
+    TranslatedRows(long fingerprint, Source source, long badRecords) {
+      this.fingerprint = fingerprint;
+      this.source = source;
+      this.badRecords = badRecords;
     }
 
     @Override
-    public Scanned scan(Steps steps) {
-      DictionaryLoader.Recorded read = Objects.requireNonNull(names);
-      ReadSummary.EMPTY.notes(input.files(), input.weighted()).forEach(steps::note);
-      steps.run(new byte[0], Map.of());
-      return new Scanned(
-          new byte[0], read.splits().files(), Map.of("bad_records", read.badRecords()));
+    public Scanned scan(Steps steps) throws IOException {
+      byte[] report = translate(steps);
+      byte[] recorded = new byte[0];
+      long skipped = badRecords;
+      switch (source) {
+        case CHUNKS ->
+            ReadSummary.EMPTY.notes(input.files(), input.weighted()).forEach(steps::note);
+        case SAVED_GRAPH ->
+            recorded = savedRows.scan(steps.tagged((byte) source.ordinal())).recorded();
+        case GROUPS -> skipped += groups.orElseThrow().checkBadRecords(report, steps);
+      }
+      return new Scanned(recorded, fingerprint, Map.of("bad_records", skipped));
     }
 
     @Override
-    public void rescan(Steps steps, byte[] recorded, Predicate<RowStore.Extent> wanted) {
+    public void rescan(Steps steps, byte[] recorded, Predicate<RowStore.Extent> wanted)
+        throws IOException {
       // A chunk's sites lie all over the order of the ids, so any chunk may feed any partition.
-      steps.run(new byte[0], Map.of());
+      translate(steps);
+      if (source == Source.SAVED_GRAPH) {
+        savedRows.rescan(steps.tagged((byte) source.ordinal()), recorded, wanted);
+      }
     }
 
     @Override
-    public Step step(Placement placement, int worker, byte[] common, byte[] own, RowStore store) {
-      return dictionary.translate(store);
+    public Step step(Placement placement, int worker, byte[] common, byte[] own, RowStore rows) {
+      return switch (Source.values()[common[0]]) {
+        case CHUNKS -> dictionary.translate(rows);
+        case SAVED_GRAPH ->
+            savedRows.step(
+                placement, worker, Arrays.copyOfRange(common, 1, common.length), own, rows);
+        case GROUPS -> groups.orElseThrow().translate(placement, worker, rows);
+      };
+    }
+
+    private byte[] translate(Steps steps) {
+      Source first = source == Source.GROUPS ? source : Source.CHUNKS;
+      return steps.run(new byte[] {(byte) first.ordinal()}, Map.of());
     }
   }
 
@@ -266,12 +414,13 @@ public final class NamedGraphTable implements KernelInput {
         ScanStep.Task task, boolean numbered, ChunkWriter writer, TaskThread thread)
         throws IOException {
       if (numbered) {
+        SortKeys sortKeys = new SortKeys();
         int checksum =
             namedVertices.readNames(
                 task.split(),
                 (vertex, name, start, end) -> {
                   thread.checkAborted();
-                  writer.addNumbered(vertex, name, start, end);
+                  writer.addName(sortKeys.numbered(vertex, name, start, end));
                 });
         // The graph's loader reads the same list, and counts its bad records.
         return new ScanStep.Outcome(checksum, BadRecords.NONE, new byte[0]);
@@ -280,16 +429,23 @@ public final class NamedGraphTable implements KernelInput {
       ReadSummary summary =
           reader.readText(
               task.split(),
-              task.input() == 0 ? ofEdges : Columns.IDS,
+              GraphFiles.listsIds(task.input()) ? Columns.IDS : ofEdges,
               edges -> {
                 thread.checkAborted();
-                writer.add(edges, 0);
+                writer.add(edges, GraphFiles.precedenceOf(task.input()));
               });
       return new ScanStep.Outcome(summary.checksum(), summary.badRecords(), new byte[0]);
     }
 
     @Override
+    public void collect(Function<TaskThread, ChunkWriter> writers, TaskThreads threads)
+        throws IOException {
+      groups.orElseThrow().collect(writers, threads);
+    }
+
+    @Override
     public void label(Dictionary names, int[] checkedPartitions, String location) {
+      groups.ifPresent(Groups::release);
       try {
         for (int partition : checkedPartitions) {
           DenseKeys vertices = edges().keysOf(partition);

@@ -7,11 +7,11 @@ sealed interface Request {
   /** While merging: see {@link KeyRun#read}. */
   record Keys(int chunk, KeyRange range, int fromBlock, int wantedBytes) implements Request {}
 
-  /** After merging: the positions in a shard of a chunk's keys, as an {@link AscendingList}. */
+  /** After merging: the positions in a shard of a chunk's keys, as a {@link DeltaList}. */
   record Positions(int shard, int run) implements Request {}
 
-  /** After merging: a shard's {@link Renumbering.Encoded}. */
-  record Shifts(int shard) implements Request {}
+  /** After merging: a shard's {@link StepFunction.Part}. */
+  record Breakpoints(int shard) implements Request {}
 
   /** The keys of ascending ids, front-coded. */
   record KeysOf(int shard, long[] ids) implements Request {}

@@ -6,21 +6,27 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.zip.CRC32C;
-import tessera.api.BadInputException;
+import tessera.api.Codec;
 import tessera.core.spi.FileStore;
 import tessera.formats.compression.Compression;
+import tessera.graph.saved.Manifest;
 
 /**
  * The names in a saved graph: one more sorted run of keys, in files of the store. A file is a
  * series of blocks, each a zstd frame of front-coded keys. Before each key is its number, as a
  * varint difference from the one before.
+ *
+ * @param numbered whether the keys are {@link SortKeys#numbered}
+ * @param blocks in the order of their keys
  */
-public final class SavedNames {
+record SavedNames(boolean numbered, List<Block> blocks) {
+  static final SavedNames NONE = new SavedNames(false, List.of());
+
   private static final int BLOCK_BYTES = 8 << 20;
 
   /**
@@ -29,7 +35,7 @@ public final class SavedNames {
    * @param file its name in the graph's directory
    * @param checksum the CRC32C of its stored bytes
    */
-  public record Block(
+  record Block(
       String file,
       long offset,
       int bytes,
@@ -38,7 +44,30 @@ public final class SavedNames {
       int keys,
       long lastNumber) {}
 
-  private SavedNames() {}
+  private static final Codec<SavedNames> CODEC = Codec.ofRecord(SavedNames.class);
+
+  /** Those of all the parts that a manifest lists. */
+  static SavedNames of(Manifest manifest) {
+    List<SavedNames> parts =
+        manifest.parts().stream()
+            .map(Manifest.Part::names)
+            .filter(bytes -> bytes.length > 0)
+            .map(bytes -> CODEC.decode(bytes, 0, bytes.length))
+            .toList();
+    return new SavedNames(
+        parts.stream().anyMatch(SavedNames::numbered),
+        parts.stream().flatMap(part -> part.blocks.stream()).toList());
+  }
+
+  /** For {@link Manifest.Part#names}. */
+  byte[] encode() {
+    return CODEC.encode(this);
+  }
+
+  /** Changes if the names or their numbers do. */
+  int fingerprint() {
+    return blocks.stream().map(Block::checksum).toList().hashCode();
+  }
 
   /** Reads some blocks, which are in the order of their keys. */
   static KeyCursor open(FileStore files, String directory, List<Block> blocks) {
@@ -50,7 +79,7 @@ public final class SavedNames {
   }
 
   /** Those of the blocks that may hold keys of a range. */
-  static List<Block> overlapping(List<Block> blocks, KeyRange range) {
+  List<Block> overlapping(KeyRange range) {
     int first = 0;
     int end = 0;
     for (; end < blocks.size(); end++) {
@@ -68,26 +97,21 @@ public final class SavedNames {
     byte[] stored = new byte[block.bytes];
     try (FileStore.Reader reader = files.open(location)) {
       if (reader.read(block.offset, stored, 0, stored.length) < stored.length
-          || checksum(stored) != block.checksum) {
-        throw new BadInputException(location + ": is damaged; import the graph again");
+          || Manifest.checksum(stored, stored.length) != block.checksum) {
+        throw Manifest.damaged(location, "does not match its checksum");
       }
+    } catch (NoSuchFileException _) {
+      throw Manifest.damaged(location, "is missing");
     }
     try (InputStream in = Compression.ZSTD.decompress(new ByteArrayInputStream(stored))) {
       return in.readAllBytes();
     }
   }
 
-  private static int checksum(byte[] bytes) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes);
-    return (int) checksum.getValue();
-  }
-
-  /** Writes one file, of names in the order of their numbers. */
+  /** Writes one file, of keys in the order of their numbers. */
   static final class Writer {
     private final String file;
     private final OutputStream out;
-    private final SortKeys sortKeys = new SortKeys();
     private final FrontCoder pending = new FrontCoder();
     private final List<Block> blocks = new ArrayList<>();
     private byte[] firstKey = {};
@@ -99,8 +123,7 @@ public final class SavedNames {
       this.out = out;
     }
 
-    void add(long number, byte[] name, int start, int end) throws IOException {
-      ByteString key = sortKeys.toKey(name, start, end);
+    void add(long number, ByteString key) throws IOException {
       if (pending.count() == 0) {
         firstKey = key.toArray();
         lastNumber = 0;
@@ -132,7 +155,7 @@ public final class SavedNames {
               file,
               offset,
               stored.length,
-              checksum(stored),
+              Manifest.checksum(stored, stored.length),
               firstKey,
               pending.count(),
               lastNumber));

@@ -9,9 +9,9 @@ import tessera.core.input.LocalFile;
  * All of a graph's keys in one range, on a worker's disk. A key's id is the number of keys in
  * earlier shards plus its position here. Any thread may read it.
  *
- * @param shifts where the numbers of a saved graph and the positions here move apart
+ * @param shifts for each number of a saved graph, its key's position here less that number
  */
-record Shard(KeyRange range, KeyRun keys, Renumbering.Part shifts, LocalFile file) {
+record Shard(KeyRange range, KeyRun keys, StepFunction.Part shifts, LocalFile file) {
   static final long ABSENT = -1;
 
   /** The keys at ascending positions, front-coded, as far as there are any. */

@@ -14,7 +14,6 @@ import tessera.core.input.LocalFile;
 import tessera.core.step.TaskThread;
 import tessera.graph.dictionary.DictionaryLoader.Run;
 import tessera.protocol.Wire;
-import tessera.protocol.encoding.Bytes;
 
 /**
  * Merges the keys that all chunks of the cluster have in one range, as a reducer does in MapReduce,
@@ -33,9 +32,9 @@ final class ShardMerge {
   private final List<KeyCursor> inputs = new ArrayList<>();
 
   /** By input; null where nobody wants to know. */
-  private final List<@Nullable AscendingList> positions = new ArrayList<>();
+  private final List<@Nullable DeltaList> positions = new ArrayList<>();
 
-  private final Map<Integer, AscendingList> positionsByRun = new TreeMap<>();
+  private final Map<Integer, DeltaList> positionsByRun = new TreeMap<>();
 
   /**
    * @param all whether to read all runs, or only those that are not resolved
@@ -55,7 +54,7 @@ final class ShardMerge {
     for (int index = 0; index < runs.size(); index++) {
       Run run = runs.get(index);
       if (!run.resolved()) {
-        positionsByRun.put(index, new AscendingList(scratch));
+        positionsByRun.put(index, new DeltaList(scratch));
       }
       if (all || !run.resolved()) {
         inputs.add(new KeyCursor(new Pieces(from -> ask(run, from)), false));
@@ -68,21 +67,20 @@ final class ShardMerge {
    * Builds the shard.
    *
    * @param saved the keys of a saved graph, with their numbers there
-   * @param numberedList if the keys are those of {@link ChunkWriter#addNumbered}, where they are
-   *     from
+   * @param numberedList if the keys are those of {@link SortKeys#numbered}, where they are from
    */
   Shard build(KeyCursor saved, @Nullable String numberedList, LocalFile file) throws IOException {
     Shard shard =
-        new Shard(range, new KeyRun(file, SHARD_BLOCK_BYTES), new Renumbering.Part(file), file);
+        new Shard(range, new KeyRun(file, SHARD_BLOCK_BYTES), new StepFunction.Part(file), file);
     long[] lastNumber = {0};
     merge(
         saved,
         (key, position, isNew, isSaved) -> {
-          if (isSaved) {
-            shard.shifts().add(saved.id(), position);
+          if (isSaved && numberedList == null) {
+            shard.shifts().add(saved.id(), position - saved.id());
           }
           if (isNew && numberedList != null) {
-            long number = Long.reverseBytes(Bytes.getLong(key.array(), 0));
+            long number = SortKeys.numberOf(key);
             if (position > 0 && number == lastNumber[0]) {
               throw new BadInputException(
                   "%s: names the vertex %s twice"
@@ -112,7 +110,7 @@ final class ShardMerge {
   }
 
   /** After merging: for each run that is not resolved, the positions of its keys. */
-  Map<Integer, AscendingList> positions() {
+  Map<Integer, DeltaList> positions() {
     return positionsByRun;
   }
 
@@ -134,7 +132,7 @@ final class ShardMerge {
       }
       size += isNew ? 1 : 0;
       visitor.visit(key, size - 1, isNew, merge.input() == inputs.size() - 1);
-      AscendingList list = positions.get(merge.input());
+      DeltaList list = positions.get(merge.input());
       if (list != null) {
         list.add(size - 1);
       }
@@ -142,7 +140,7 @@ final class ShardMerge {
         thread.checkAborted();
       }
     }
-    positionsByRun.values().forEach(AscendingList::finish);
+    positionsByRun.values().forEach(DeltaList::finish);
     return size;
   }
 

@@ -52,6 +52,22 @@ final class SortKeys {
     return toKey(name.array(), 0, name.length());
   }
 
+  /**
+   * The key in a list of numbered names: the number, most significant byte first, and then the
+   * name. The result is overwritten by the next call.
+   */
+  ByteString numbered(long number, byte[] name, int start, int end) {
+    byte[] key = result.resize(Long.BYTES + end - start);
+    Bytes.putLong(key, 0, Long.reverseBytes(number));
+    System.arraycopy(name, start, key, Long.BYTES, end - start);
+    return result;
+  }
+
+  /** The number that such a key begins with. */
+  static long numberOf(ByteString key) {
+    return ByteString.prefix(key.array(), 0, key.length());
+  }
+
   /** The name that has this key. The result is overwritten by the next call. */
   ByteString toName(ByteString key) {
     byte[] bytes = key.array();

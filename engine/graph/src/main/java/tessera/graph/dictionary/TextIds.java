@@ -3,6 +3,7 @@ package tessera.graph.dictionary;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,12 +22,13 @@ import tessera.core.table.dense.DenseKeys;
 import tessera.formats.edges.EdgeReader;
 import tessera.graph.VertexIds;
 import tessera.graph.dictionary.Dictionary.Names;
+import tessera.graph.saved.Import;
 
 /**
  * A graph's names, as one run of a kernel uses them. Those of the partition's own vertices are
  * fetched a page at a time, with read-ahead.
  */
-public final class TextIds implements VertexIds {
+public final class TextIds implements VertexIds, Import.Names {
   private static final int PAGE = Dictionary.KEYS_PER_REQUEST;
   private static final int PAGES_AHEAD = 16;
   private static final int KEY_BYTES_PER_BATCH = 8 << 20;
@@ -123,6 +125,21 @@ public final class TextIds implements VertexIds {
     ValueBatch batch = new ValueBatch(visitor);
     table.forEach(row -> batch.add(keyOf(row.getBytes(0)), row.getDouble(1)));
     batch.flush();
+  }
+
+  @Override
+  public byte[] save(String file, OutputStream out) throws IOException {
+    SavedNames.Writer writer = new SavedNames.Writer(file, out);
+    for (int i = 0; i < own.count(); i++) {
+      long vertex = own.id(i);
+      int index = find(vertex);
+      writer.add(
+          vertex,
+          dictionary.isNumbered()
+              ? sortKeys.numbered(vertex, found.bytes(), found.start(index), found.end(index))
+              : sortKeys.toKey(found.bytes(), found.start(index), found.end(index)));
+    }
+    return new SavedNames(dictionary.isNumbered(), writer.finish()).encode();
   }
 
   private byte[] keyOf(byte[] name) {

@@ -2,6 +2,7 @@ package tessera.graph.load;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import tessera.core.input.Scan;
@@ -13,6 +14,7 @@ import tessera.formats.edges.EdgeReader;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.edges.ReadSummary;
 import tessera.graph.GraphInput;
+import tessera.graph.rows.RowBatch;
 import tessera.graph.rows.RowSink;
 import tessera.graph.rows.RowStore;
 import tessera.graph.saved.SavedGraph;
@@ -31,8 +33,15 @@ public final class FileRows implements RowSource {
 
   private final GraphInput input;
   private final GraphFiles files;
+  private final Consumer<RowBatch> renumber;
 
   public FileRows(GraphInput input, GraphFiles files) {
+    this(input, files, _ -> {});
+  }
+
+  /** {@code renumber} may change each batch of a saved graph's rows, but must keep their order. */
+  public FileRows(GraphInput input, GraphFiles files, Consumer<RowBatch> renumber) {
+    this.renumber = renumber;
     this.input = input;
     this.files = files;
   }
@@ -83,7 +92,8 @@ public final class FileRows implements RowSource {
   private ReadSummary read(ScanStep.Task task, RowSink rows) throws IOException {
     if (GraphFiles.isSaved(task.input())) {
       // Its checksum is its version, which is part of the scan's fingerprint.
-      SavedGraph.read(task.split(), files.store(), input.weighted(), rows::addRows);
+      SavedGraph.read(
+          task.split(), files.store(), input.weighted(), renumber.andThen(rows::addRows));
       return ReadSummary.EMPTY;
     } else if (GraphFiles.listsIds(task.input())) {
       return files

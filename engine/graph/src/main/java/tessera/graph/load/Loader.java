@@ -14,7 +14,6 @@ import tessera.graph.GraphInput;
 import tessera.graph.build.KeyExchange;
 import tessera.graph.ids.Bits;
 import tessera.graph.ids.Partitioning;
-import tessera.graph.ids.Ranges;
 import tessera.graph.ranges.RangePartitioner;
 import tessera.graph.ranges.RowSummary;
 import tessera.protocol.Placement;
@@ -60,11 +59,6 @@ public final class Loader {
     this.source = source;
     this.steps = steps;
     placement = steps.placement();
-  }
-
-  /** The ranges of ids that a load gave the partitions. */
-  public static Ranges rangesOf(InputTable.Loaded loaded) {
-    return Wire.decode(Layout.class, loaded.layout()).partitioning().ranges();
   }
 
   public InputTable.Loaded load() throws IOException {

@@ -81,13 +81,13 @@ public record Manifest(long vertices, long edges, IdType idType, List<Part> part
     return Optional.of(CODEC.decode(bytes, start, end - start));
   }
 
-  static int checksum(byte[] bytes, int length) {
+  public static int checksum(byte[] bytes, int length) {
     CRC32C checksum = new CRC32C();
     checksum.update(bytes, 0, length);
     return (int) checksum.getValue();
   }
 
-  static BadInputException damaged(String file, String how) {
+  public static BadInputException damaged(String file, String how) {
     return new BadInputException(
         "%s %s, so the saved graph is damaged or incomplete; import it again".formatted(file, how));
   }

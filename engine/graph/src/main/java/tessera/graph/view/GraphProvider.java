@@ -2,7 +2,7 @@ package tessera.graph.view;
 
 import java.io.IOException;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import tessera.api.Input;
 import tessera.core.input.LocalFiles;
 import tessera.core.job.Declarations;
@@ -34,11 +34,17 @@ public final class GraphProvider implements InputProvider {
       case Graph graph -> {
         // Workers would otherwise be idle while the driver lists the input.
         environment.files().prepare(graph.input().files().locations().getFirst());
-        Function<RowSource, GraphTable> numeric =
-            edges ->
+        BiFunction<GraphInput, RowSource, GraphTable> numeric =
+            (input, edges) ->
                 new GraphTable(
-                    graph, edges, BlockSizes.DEFAULT, localFiles, job.denseBytesPerKey(graph));
-        yield Optional.of(new NamedGraphTable(graph, environment.files(), localFiles, numeric));
+                    graph,
+                    input,
+                    edges,
+                    BlockSizes.DEFAULT,
+                    localFiles,
+                    job.denseBytesPerKey(graph));
+        yield Optional.of(
+            new NamedGraphTable(graph, graph.input(), environment.files(), localFiles, numeric));
       }
       case VertexValues values -> Optional.of(new ValueTable(values, source));
       default -> Optional.empty();

@@ -12,36 +12,39 @@ import tessera.core.step.Steps;
 import tessera.core.table.KeyRanges;
 import tessera.core.table.OwnedTables;
 import tessera.graph.Graph;
+import tessera.graph.GraphInput;
 import tessera.graph.VertexIds;
-import tessera.graph.ids.Ranges;
 import tessera.graph.layout.BlockSizes;
 import tessera.graph.layout.LocalGraph;
 import tessera.graph.layout.Vertices;
 import tessera.graph.load.Loader;
 import tessera.graph.load.RowSource;
 import tessera.graph.load.WorkerLoader;
+import tessera.graph.rows.PartitionRows;
 import tessera.protocol.HotKey;
 import tessera.protocol.Placement;
 
 /** A job's graph on one node. The instance that directs the load holds no edges. */
 public final class GraphTable implements KernelInput, KeyRanges {
   private final Graph graph;
+  private final GraphInput input;
   private final RowSource source;
   private final BlockSizes sizes;
   private final WorkerLoader loader;
 
   /** The job's tables on the vertices take so many bytes for each, which the graph leaves free. */
   public GraphTable(
-      Graph graph, RowSource source, BlockSizes sizes, LocalFiles files, long tableBytesPerVertex) {
+      Graph graph,
+      GraphInput input,
+      RowSource source,
+      BlockSizes sizes,
+      LocalFiles files,
+      long tableBytesPerVertex) {
     this.graph = graph;
+    this.input = input;
     this.source = source;
     this.sizes = sizes;
-    loader = new WorkerLoader(graph.input(), sizes, source, files, tableBytesPerVertex);
-  }
-
-  /** The ranges of ids that a load gave the partitions. */
-  public static Ranges rangesOf(Loaded loaded) {
-    return Loader.rangesOf(loaded);
+    loader = new WorkerLoader(input, sizes, source, files, tableBytesPerVertex);
   }
 
   @Override
@@ -72,7 +75,7 @@ public final class GraphTable implements KernelInput, KeyRanges {
 
   @Override
   public Loaded load(Steps steps, Optional<Loaded> recorded) throws IOException {
-    Loader director = new Loader(graph.input(), source, steps);
+    Loader director = new Loader(input, source, steps);
     if (recorded.isEmpty()) {
       return director.load();
     }
@@ -100,6 +103,11 @@ public final class GraphTable implements KernelInput, KeyRanges {
   @Override
   public long bytes() {
     return loader.bytes();
+  }
+
+  /** Only with {@link GraphInput.Use#SAVE}. */
+  public PartitionRows rowsOf(int partition) {
+    return loader.rowsOf(partition);
   }
 
   LocalGraph local() {

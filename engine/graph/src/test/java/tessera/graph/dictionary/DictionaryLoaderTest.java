@@ -94,7 +94,7 @@ class DictionaryLoaderTest {
     heapBytes = 1 << 20;
     addWorkers(3);
     epoch(Optional.empty());
-    ShardLayout layout = workers.getFirst().layout;
+    ShardLayout layout = workers.getFirst().dictionary.layout();
     long[] held = new long[3];
     LongStream.range(0, expectedNames.size())
         .forEach(id -> held[layout.workers()[layout.shardOf(id)]]++);
@@ -182,7 +182,7 @@ class DictionaryLoaderTest {
     addWorkers(2);
     assertThatThrownBy(() -> epoch(Optional.empty()))
         .isInstanceOf(BadInputException.class)
-        .hasMessageContaining("names-0: is damaged");
+        .hasMessageContaining("names-0 does not match its checksum");
   }
 
   /** Sorted by source, with ten edges a page and ten pages a site. */
@@ -213,7 +213,7 @@ class DictionaryLoaderTest {
         for (String name : names.subList(from, Math.min(names.size(), from + 200))) {
           number += random.nextInt(20) == 0 ? 1 + random.nextInt(600) : 1;
           savedNames.put(number, name);
-          writer.add(number, Names.bytes(name).array(), 0, name.length());
+          writer.add(number, Names.bytes(Names.keyOf(name)));
         }
         saved.addAll(writer.finish());
       }
@@ -243,7 +243,8 @@ class DictionaryLoaderTest {
     FakeSteps steps =
         steps(workers.stream().<FakeSteps.Participant>map(each -> each.dictionary::step).toList());
     steps.itemsLeft = itemsLeft;
-    DictionaryLoader loader = new DictionaryLoader(steps, directory.toString(), false, saved);
+    DictionaryLoader loader =
+        new DictionaryLoader(steps, directory.toString(), false, new SavedNames(false, saved));
     Recorded recorded =
         earlier.isEmpty() ? loader.load(this::split) : loader.reload(this::split, earlier.get());
 
@@ -254,8 +255,10 @@ class DictionaryLoaderTest {
     assertThat(count(translatedEdges())).isEqualTo(count(edges));
     savedNames.forEach(
         (number, name) -> {
-          long id = workers.getLast().dictionary.renumbering().applyAsLong(number);
-          assertThat(expectedNames.get((int) id)).isEqualTo(name);
+          RowBatch row = new RowBatch(false);
+          row.addVertex(number);
+          workers.getLast().dictionary.renumber(row);
+          assertThat(expectedNames.get((int) row.sources[0])).isEqualTo(name);
         });
     loader.finish(false);
     return recorded;
@@ -305,7 +308,6 @@ class DictionaryLoaderTest {
 
     final DictionaryWorker dictionary = new DictionaryWorker(this, Storage.files(), files);
     final List<Integer> splitsRead = new ArrayList<>();
-    ShardLayout layout = new ShardLayout(List.of(), new int[0], new long[0]);
 
     @Override
     public boolean weighted() {
@@ -340,7 +342,6 @@ class DictionaryLoaderTest {
       if (this != workers.getFirst()) {
         return;
       }
-      layout = names.layout();
       long[] ids = LongStream.range(0, expectedNames.size()).toArray();
       Dictionary.Names found = names.namesOf(ids).get();
       assertThat(

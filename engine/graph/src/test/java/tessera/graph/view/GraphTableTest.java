@@ -386,6 +386,7 @@ class GraphTableTest {
   private GraphTable table() {
     return new GraphTable(
         new Graph(0, "links", input),
+        input,
         new FileRows(input, GraphFiles.of(input, source, Storage.files())),
         sizes,
         files,

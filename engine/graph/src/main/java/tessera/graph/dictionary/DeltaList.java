@@ -6,8 +6,10 @@ import java.util.List;
 import tessera.api.encoding.Varints;
 import tessera.core.input.LocalFile;
 
-/** Ascending numbers in a local file, as varint differences. One thread writes it. */
-final class AscendingList {
+/**
+ * Numbers in a local file, each as a varint difference from the one before. One thread writes it.
+ */
+final class DeltaList {
   private static final int FIRST_BUFFER_BYTES = 64;
   private static final int BLOCK_BYTES = 8 << 10;
 
@@ -16,7 +18,7 @@ final class AscendingList {
   private ByteBuffer pending = ByteBuffer.allocate(0);
   private long last;
 
-  AscendingList(LocalFile file) {
+  DeltaList(LocalFile file) {
     this.file = file;
   }
 
@@ -30,7 +32,7 @@ final class AscendingList {
         flush();
       }
     }
-    Varints.write(value - last, pending);
+    Varints.write(Varints.zigzag(value - last), pending);
     last = value;
   }
 
@@ -55,7 +57,7 @@ final class AscendingList {
     ByteBuffer in = ByteBuffer.wrap(encoded);
     int at = from;
     for (long value = base; in.hasRemaining(); ) {
-      value += Varints.read(in);
+      value += Varints.unzigzag(Varints.read(in));
       into[at++] = value;
     }
     return at;

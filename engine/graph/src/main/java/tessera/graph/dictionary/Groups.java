@@ -1,0 +1,240 @@
+package tessera.graph.dictionary;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import tessera.api.BadInputException;
+import tessera.api.BadRecordException;
+import tessera.api.ByteSlice;
+import tessera.core.step.Step;
+import tessera.core.step.Steps;
+import tessera.core.step.TaskThread;
+import tessera.core.step.TaskThreads;
+import tessera.core.table.primitive.LongList;
+import tessera.formats.edges.TextEdges;
+import tessera.formats.records.Printable;
+import tessera.graph.GraphInput;
+import tessera.graph.dictionary.DictionaryLoader.Report;
+import tessera.graph.rows.RowBatch;
+import tessera.graph.rows.RowCursor;
+import tessera.graph.rows.RowStore;
+import tessera.protocol.Placement;
+import tessera.protocol.Wire;
+
+/**
+ * Applies {@code --by host} to a saved graph, or to one with changes. A reader cannot group those,
+ * as changes replace the rows of pages. So the graph of pages is loaded first, as for {@code
+ * import}.
+ *
+ * <pre>
+ * Collect    each shard of the pages' names is scanned for the runs of pages that share a group,
+ *            and a second dictionary numbers the groups
+ * LookUp     the runs and their groups' ids become the parts of a {@link StepFunction}
+ * Fetch      every worker fetches the whole function
+ * Translate  owners of pages' rows give the graph's loader the edges between groups
+ * </pre>
+ */
+final class Groups {
+  private static final int NO_GROUP = -1;
+
+  /** The first page of each run in one shard, and its group's key; null if the pages have none. */
+  private record Runs(LongList firstPages, List<byte @Nullable []> keys) {}
+
+  private sealed interface Command {
+    record LookUp() implements Command {}
+
+    record Fetch(long breakpoints, long pages) implements Command {}
+  }
+
+  private final GraphInput input;
+  private final NamedGraphTable pages;
+  private final DictionaryWorker groups;
+  private final Map<Integer, Runs> runs = new ConcurrentSkipListMap<>();
+  private volatile @Nullable StepFunction groupOfPage;
+
+  /** On the driver, an id that has no group; on a worker, the first that it has met. */
+  private volatile String rejected = "";
+
+  Groups(GraphInput input, NamedGraphTable pages, DictionaryWorker groups) {
+    this.input = input;
+    this.pages = pages;
+    this.groups = groups;
+  }
+
+  NamedGraphTable pages() {
+    return pages;
+  }
+
+  /** On the driver, once the groups are numbered: LookUp and Fetch. */
+  void distribute(Steps steps, long pageNumbers) {
+    Report parts = run(steps, new Command.LookUp());
+    rejected = parts.rejected().stream().sorted().findFirst().orElse("");
+    long breakpoints = parts.merged().stream().mapToLong(each -> each.breakpoints()).sum();
+    run(steps, new Command.Fetch(breakpoints, pageNumbers));
+  }
+
+  /** On the driver: takes the report of Translate, and returns how many rows and edges were bad. */
+  long checkBadRecords(byte[] report, Steps steps) {
+    long count = Wire.decode(Report.class, report).skipped().stream().mapToLong(each -> each).sum();
+    String problem =
+        "%,d pages and links have an id without a group: %s".formatted(count, rejected);
+    if (count > input.files().maxBadRecords()) {
+      throw new BadInputException(
+          "%s: %s; --max-bad-records skips them".formatted(input.location(), problem));
+    } else if (count > 0) {
+      steps.note("Skipped, since " + problem);
+    }
+    return count;
+  }
+
+  Step step(byte[] command) {
+    return groups.answering(
+        switch (Wire.decode(Command.class, command)) {
+          case Command.LookUp _ -> this::lookUp;
+          case Command.Fetch(long breakpoints, long pageNumbers) -> {
+            int[] workers = pages.dictionary().layout().workers();
+            var parts =
+                new StepFunction.Parts(workers, new long[workers.length], breakpoints, pageNumbers);
+            yield (threads, _) ->
+                threads.forEach(1, (thread, _) -> groupOfPage = new StepFunction(parts, thread));
+          }
+        });
+  }
+
+  void collect(Function<TaskThread, ChunkWriter> writers, TaskThreads threads) throws IOException {
+    runs.clear();
+    List<Integer> shards = List.copyOf(pages.dictionary().shards().keySet());
+    threads.forEach(
+        shards.size(),
+        (thread, item) ->
+            runs.put(shards.get(item), scan(shards.get(item), writers.apply(thread), thread)));
+  }
+
+  Step translate(Placement placement, int worker, RowStore store) {
+    int[] partitions = placement.partitionsOf(worker);
+    return DictionaryWorker.work(
+        (threads, report) -> {
+          long[] skipped = new long[partitions.length];
+          threads.forEach(
+              partitions.length,
+              (thread, item) -> {
+                RowStore.Writer writer = store.writer(0, thread);
+                RowBatch grouped = new RowBatch(store.weighted());
+                RowCursor rows = pages.edges().rowsOf(partitions[item]).open(thread);
+                while (rows.next()) {
+                  skipped[item] += group(rows.batch(), grouped);
+                  writer.addRows(grouped);
+                }
+                writer.finish();
+              });
+          report.skipped().add(Arrays.stream(skipped).sum());
+        });
+  }
+
+  /** When the load has ended. */
+  void release() {
+    groupOfPage = null;
+  }
+
+  private Runs scan(int shard, ChunkWriter writer, TaskThread thread) {
+    UnaryOperator<ByteSlice> grouping = input.edgeOptions().grouping().orElseThrow();
+    KeyRun keys = Objects.requireNonNull(pages.dictionary().shards().get(shard)).keys();
+    long firstId = pages.dictionary().layout().firstIds()[shard];
+    KeyRun.Reader reader = keys.new Reader();
+    SortKeys sortKeys = new SortKeys();
+    ByteSlice slice = new ByteSlice();
+    ByteString last = new ByteString();
+    Runs found = new Runs(new LongList(), new ArrayList<>());
+    for (long position = 0; position < keys.size(); position++) {
+      thread.checkAborted();
+      ByteString name = sortKeys.toName(reader.keyAt(position));
+      try {
+        ByteSlice group = grouping.apply(slice.set(name.array(), 0, name.length()));
+        int end = group.offset() + group.length();
+        if (group.length() > TextEdges.LONGEST_ID_BYTES) {
+          throw new BadRecordException("ids of at most 16 KiB");
+        } else if (position == 0
+            || found.keys.getLast() == null
+            || !Arrays.equals(last.array(), 0, last.length(), group.array(), group.offset(), end)) {
+          last.set(group.array(), group.offset(), end);
+          writer.addName(last);
+          found.firstPages.add(firstId + position);
+          found.keys.add(sortKeys.toKey(last).toArray());
+        }
+      } catch (BadRecordException e) {
+        String id = Printable.of(slice.set(name.array(), 0, name.length()).toString());
+        rejected =
+            rejected.isEmpty() ? "expected %s, found %s".formatted(e.getMessage(), id) : rejected;
+        found.firstPages.add(firstId + position);
+        found.keys.add(null);
+      }
+    }
+    return found;
+  }
+
+  private void lookUp(TaskThreads threads, Report report) throws IOException {
+    List<Integer> shards = List.copyOf(runs.keySet());
+    DictionaryLoader.Merged[] parts = new DictionaryLoader.Merged[shards.size()];
+    threads.forEach(
+        shards.size(),
+        (thread, item) -> {
+          Runs own = Objects.requireNonNull(runs.remove(shards.get(item)));
+          long[] ids =
+              groups
+                  .dictionary(thread, request -> request)
+                  .idsOf(own.keys.stream().filter(Objects::nonNull).toList());
+          StepFunction.Part part = new StepFunction.Part(groups.newFile());
+          for (int run = 0, next = 0; run < own.keys.size(); run++) {
+            part.add(own.firstPages.get(run), own.keys.get(run) == null ? NO_GROUP : ids[next++]);
+          }
+          part.finish();
+          groups.offer(shards.get(item), part);
+          parts[item] =
+              new DictionaryLoader.Merged(shards.get(item), ids.length, part.breakpoints());
+        });
+    report.merged().addAll(List.of(parts));
+    if (!rejected.isEmpty()) {
+      report.rejected().add(rejected);
+    }
+  }
+
+  /** Replaces {@code grouped}, and returns how many rows and edges had an id without a group. */
+  private long group(RowBatch rows, RowBatch grouped) {
+    StepFunction groupOf = Objects.requireNonNull(groupOfPage);
+    long skipped = 0;
+    grouped.clear();
+    grouped.reserve(rows.rows, rows.edges());
+    for (int row = 0; row < rows.rows; row++) {
+      int source = groupOf.at(rows.sources[row]);
+      if (source == NO_GROUP) {
+        skipped++;
+        continue;
+      } else if (grouped.rows == 0 || grouped.sources[grouped.rows - 1] != source) {
+        grouped.addVertex(source);
+      }
+      for (int edge = rows.starts[row]; edge < rows.starts[row + 1]; edge++) {
+        int target = groupOf.at(rows.targets[edge]);
+        skipped += target == NO_GROUP ? 1 : 0;
+        if (target != NO_GROUP && target != source) {
+          int at = grouped.starts[grouped.rows]++;
+          grouped.targets[at] = target;
+          if (grouped.weighted) {
+            grouped.weights[at] = rows.weights[edge];
+          }
+        }
+      }
+    }
+    return skipped;
+  }
+
+  private static Report run(Steps steps, Command command) {
+    return Wire.decode(Report.class, steps.run(Wire.encode(Command.class, command), Map.of()));
+  }
+}

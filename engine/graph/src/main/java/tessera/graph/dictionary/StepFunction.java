@@ -1,0 +1,143 @@
+package tessera.graph.dictionary;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import tessera.core.input.LocalFile;
+import tessera.core.step.TaskThread;
+import tessera.graph.rows.RowBatch;
+import tessera.protocol.Wire;
+
+/**
+ * A function of all of a graph's numbers that is small enough for every worker to hold, because its
+ * value seldom changes from one number to the next. Only the <em>breakpoints</em> where it does are
+ * stored: five bytes each, with an index of four bytes for 256 numbers. It has two uses:
+ *
+ * <ul>
+ *   <li>What to add to a saved graph's number to get the id in this load. Both are in the order of
+ *       the keys, so that changes only where a name has come or gone, and saved rows stay sorted.
+ *   <li>The id of a page's host.
+ * </ul>
+ */
+final class StepFunction {
+  private static final int BUCKET_BITS = Byte.SIZE;
+
+  /** The breakpoints in one shard, on its worker's disk. */
+  static final class Part {
+    private final DeltaList numbers;
+    private final DeltaList values;
+    private long lastValue;
+    private int count;
+
+    Part(LocalFile file) {
+      numbers = new DeltaList(file);
+      values = new DeltaList(file);
+    }
+
+    /** The numbers must ascend. */
+    void add(long number, long value) {
+      if (count == 0 || value != lastValue) {
+        numbers.add(number);
+        values.add(value);
+        lastValue = value;
+        count++;
+      }
+    }
+
+    void finish() {
+      numbers.finish();
+      values.finish();
+    }
+
+    int breakpoints() {
+      return count;
+    }
+
+    byte[] encoded() {
+      return Wire.encode(Encoded.class, new Encoded(count, numbers.encoded(), values.encoded()));
+    }
+  }
+
+  /**
+   * Where the parts are.
+   *
+   * @param workers each part's, in the order of their numbers
+   * @param offsets what to add to each part's values
+   * @param breakpoints of all parts
+   * @param numbers the function is defined below this
+   */
+  record Parts(int[] workers, long[] offsets, long breakpoints, long numbers) {}
+
+  private record Encoded(int count, byte[] numbers, byte[] values) {}
+
+  /** For each bucket of numbers, how many breakpoints lie before it. */
+  private final int[] bucketStarts;
+
+  /** Of each breakpoint, the low bits of its number. */
+  private final byte[] lowBits;
+
+  /** The value after so many breakpoints. */
+  private final int[] values;
+
+  private int size;
+  private int buckets;
+
+  /** Fetches the parts. */
+  StepFunction(Parts parts, TaskThread thread) {
+    bucketStarts = new int[Math.toIntExact((parts.numbers >>> BUCKET_BITS) + 2)];
+    lowBits = new byte[Math.toIntExact(parts.breakpoints)];
+    values = new int[lowBits.length + 1];
+    List<CompletableFuture<byte[]>> answers =
+        IntStream.range(0, parts.workers.length)
+            .mapToObj(
+                part ->
+                    thread.ask(
+                        parts.workers[part],
+                        Wire.encode(Request.class, new Request.Breakpoints(part))))
+            .toList();
+    for (int part = 0; part < answers.size(); part++) {
+      add(Wire.decode(Encoded.class, thread.await(answers.get(part))), parts.offsets[part]);
+    }
+    fillBuckets(bucketStarts.length);
+  }
+
+  int at(long number) {
+    int bucket = (int) (number >>> BUCKET_BITS);
+    int passed = bucketStarts[bucket];
+    int end = bucketStarts[bucket + 1];
+    while (passed < end && (lowBits[passed] & 0xff) <= (number & 0xff)) {
+      passed++;
+    }
+    return values[passed];
+  }
+
+  /** Adds its value to each source and each target. */
+  void addTo(RowBatch rows) {
+    addTo(rows.sources, rows.rows);
+    addTo(rows.targets, rows.edges());
+  }
+
+  private void addTo(long[] numbers, int count) {
+    for (int i = 0; i < count; i++) {
+      numbers[i] += at(numbers[i]);
+    }
+  }
+
+  private void add(Encoded part, long offset) {
+    long[] numbers = new long[part.count];
+    long[] partValues = new long[part.count];
+    DeltaList.decode(part.numbers, 0, numbers, 0);
+    DeltaList.decode(part.values, offset, partValues, 0);
+    for (int i = 0; i < part.count; i++) {
+      fillBuckets((int) (numbers[i] >>> BUCKET_BITS) + 1);
+      lowBits[size++] = (byte) numbers[i];
+      values[size] = Math.toIntExact(partValues[i]);
+    }
+  }
+
+  private void fillBuckets(int end) {
+    while (buckets < end) {
+      bucketStarts[buckets++] = size;
+    }
+  }
+}
