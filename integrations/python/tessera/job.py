@@ -55,8 +55,14 @@ class Job:
 
     def cancel(self) -> None:
         """Returns once the job has stopped. A later job that has taken its name is left alone."""
-        if not self._has_successor(self._transport.read):
-            self._transport.change("POST", path_of("jobs", self.name, "cancel"))
+        submission = self._submission
+        # A job that is still being admitted has no submission to tell.
+        if submission is None and any(
+            job["name"] == self.name for job in self._transport.read(path_of("jobs"))["jobs"]
+        ):
+            submission = self._transport.read(path_of("jobs", self.name, "submission"))["submission"]
+        body = {"submission": submission}
+        self._transport.change("POST", path_of("jobs", self.name, "cancel"), body)
 
     def resume(self) -> Job:
         """Continues the job from its checkpoint if it has failed."""

@@ -37,8 +37,8 @@ class HttpApiIT {
   private static TestCluster cluster;
 
   @BeforeAll
-  static void start() throws IOException {
-    cluster = new TestCluster(work, 1, 1);
+  static void start() throws Exception {
+    cluster = TestCluster.withUserJar(work, 1, 1);
     grant("read", "reader");
   }
 
@@ -233,6 +233,42 @@ class HttpApiIT {
     cluster.client().cancel("kept");
     assertThat(cluster.start(job).exitsWith(1).err()).contains("was cancelled");
     assertThat(cluster.job("kept").orElseThrow().state()).isEqualTo(JobState.CANCELLED);
+  }
+
+  @Test
+  void attachRunsAJobFromAJarOnceAndNoticesAMissingPart() throws IOException {
+    List<Object> job =
+        List.of("run", "--name=once", "--attach", "--jar", "user.jar", "org.example.Labelled");
+    cluster.start(job, "--rounds=2", "--output=once").succeeds();
+    long submission = cluster.client().specification("once").submission();
+
+    cluster.start(job, "--rounds=2", "--output=once").succeeds();
+    assertThat(cluster.client().specification("once").submission()).isEqualTo(submission);
+
+    Files.delete(work.resolve("once/part-00000"));
+    assertThat(cluster.start(job, "--rounds=2", "--output=once").exitsWith(1).err())
+        .contains("part-00000 has been removed");
+  }
+
+  @Test
+  void cancelSaysThatAJobHadEndedAndSparesAnotherSubmission() throws Exception {
+    List<Object> job = List.of("run", "--detach", "--jar", "user.jar", "org.example.Visits");
+    cluster.start(job).succeeds();
+    assertThat(cluster.start("cancel", "visits").succeeds().err()).isEmpty();
+    assertThat(cluster.start(job, "--attach", "--name=visits").exitsWith(1).err())
+        .contains("was cancelled");
+    assertThat(cluster.start("cancel", "visits").succeeds().err()).contains("cancelled already");
+
+    cluster.start(job).succeeds();
+    assertThat(cluster.start("cancel", "visits").exitsWith(2).err()).contains("running: visits-2");
+
+    long submission = cluster.client().specification("visits-2").submission();
+    String cancel = "POST /v1/jobs/visits-2/cancel";
+    assertThat(ask("cluster", cancel, "{\"submission\":" + (submission ^ 1) + "}"))
+        .contains(" 200 ");
+    assertThat(cluster.job("visits-2").orElseThrow().state().stopped()).isFalse();
+    assertThat(ask("cluster", cancel, "{\"submission\":" + submission + "}")).contains(" 200 ");
+    assertThat(cluster.job("visits-2").orElseThrow().state()).isEqualTo(JobState.CANCELLED);
   }
 
   private static void grant(String role, String directory) {

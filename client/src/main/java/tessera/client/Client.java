@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -19,6 +20,7 @@ import tessera.api.TableRequest;
 import tessera.net.ClientProcess;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.protocol.Identity;
+import tessera.protocol.JarPart;
 import tessera.protocol.JobSpec;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
@@ -150,7 +152,10 @@ public final class Client implements AutoCloseable {
 
   /** Returns once the job is recorded; it then outlives this client. */
   public void submit(JobSpec spec) {
-    ask(new Request.Submit(spec));
+    Request submit = new Request.Submit(spec.withJarDigest());
+    while (ask(submit) instanceof Reply.JarMissing) {
+      JarPart.upload(spec, this::ask);
+    }
   }
 
   /** The job's events after this serial, 0 for all. Waits up to a second if there are none. */
@@ -167,13 +172,19 @@ public final class Client implements AutoCloseable {
     return ((Reply.Listed) ask(new Request.ListJobs())).jobs();
   }
 
-  /** The job as it was submitted. */
+  /** The job as it was submitted, but with the digest of its jar in place of the jar. */
   public JobSpec specification(String job) {
     return ((Reply.Specified) ask(new Request.Specify(job))).spec();
   }
 
+  /** Returns once the job that has this name has stopped. */
   public void cancel(String job) {
     ask(new Request.Cancel(job));
+  }
+
+  /** The same, but leaves alone a job of that name with another {@link JobSpec#submission}. */
+  public void cancel(String job, long submission) {
+    ask(new Request.Cancel(job, Optional.of(submission)));
   }
 
   /** Continues a job from its checkpoint if it has failed, and otherwise does nothing. */

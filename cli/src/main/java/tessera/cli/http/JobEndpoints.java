@@ -3,6 +3,7 @@ package tessera.cli.http;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import tessera.cli.command.Json;
 import tessera.cli.operate.StatusJson;
@@ -124,7 +125,13 @@ final class JobEndpoints {
   }
 
   static Json cancel(ApiRequest request) {
-    request.leader().cancel(request.name());
+    Optional<Long> submission =
+        request.body().length == 0
+            ? Optional.empty()
+            : JsonBody.parse(request.body(), "submission").optionalNumber("submission");
+    submission.ifPresentOrElse(
+        number -> request.leader().cancel(request.name(), number),
+        () -> request.leader().cancel(request.name()));
     return new Json();
   }
 

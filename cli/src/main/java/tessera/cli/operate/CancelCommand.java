@@ -1,12 +1,19 @@
 package tessera.cli.operate;
 
 import java.io.IOException;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 import tessera.cli.command.Action;
 import tessera.cli.command.ClusterOption;
+import tessera.cli.command.CommandFailure;
+import tessera.cli.command.Exit;
 import tessera.client.Client;
+import tessera.protocol.JobState;
+import tessera.protocol.Status;
 
 /** {@code tessera cancel}. */
 @Command(
@@ -22,7 +29,43 @@ public final class CancelCommand implements Action {
   @Override
   public void perform() throws IOException {
     try (Client client = cluster.connect()) {
-      client.cancel(job);
+      Status status = client.status();
+      // A job that is still being admitted has the id 0, and no submission to tell.
+      Optional<Status.Job> recorded =
+          status.jobs().stream()
+              .filter(each -> each.name().equals(job) && each.id() != 0)
+              .findAny();
+      if (recorded.isEmpty()) {
+        client.cancel(job);
+        return;
+      }
+      client.cancel(job, client.specification(job).submission());
+      if (recorded.get().state().stopped()) {
+        explain(recorded.get().state(), status);
+      }
     }
+  }
+
+  /** A job without a name of its own gets a number once the usual name has been used. */
+  private void explain(JobState state, Status status) {
+    String note =
+        switch (state) {
+          case FAILED -> job + " had failed; it is now cancelled, and cannot be resumed";
+          case DONE -> job + " was done already, so nothing was cancelled";
+          default -> job + " was cancelled already";
+        };
+    String running =
+        status.jobs().stream()
+            .filter(each -> !each.state().stopped())
+            .map(Status.Job::name)
+            .filter(name -> name.matches(Pattern.quote(job) + "-\\d+"))
+            .collect(Collectors.joining(", "));
+    if (!running.isEmpty()) {
+      note += ". Still running: " + running;
+      if (state != JobState.FAILED) {
+        throw new CommandFailure(Exit.BAD_INPUT, note);
+      }
+    }
+    System.err.println(note);
   }
 }

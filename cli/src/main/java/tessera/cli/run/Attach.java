@@ -73,9 +73,11 @@ public final class Attach {
     }
   }
 
+  /** The first is the job that the cluster has. */
   static boolean isSameJob(JobSpec one, JobSpec other) {
     return one.code().equals(other.code())
-        && Arrays.equals(one.jar(), other.jar())
+        // Earlier releases kept nothing of the jar of a job that had ended.
+        && (one.jar().length == 0 || Arrays.equals(one.jar(), other.withJarDigest().jar()))
         && one.arguments().equals(other.arguments())
         && one.minWorkers() == other.minWorkers()
         && one.checkpointEvery() == other.checkpointEvery()

@@ -1,6 +1,8 @@
 package tessera.protocol;
 
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.zip.CRC32C;
 
 /**
@@ -8,7 +10,8 @@ import java.util.zip.CRC32C;
  *
  * @param submission chosen at random by the client, so that a repeated submit starts one job
  * @param code a bundled job's name, or a class in the jar
- * @param jar empty for a bundled job
+ * @param jar empty for a bundled job. A client gives the jar's bytes, and a backup holds them;
+ *     within the cluster their SHA-256 digest stands in their place
  * @param arguments the job's own options
  * @param directory what relative paths among them start from
  * @param checkpointEvery in rounds; or {@link #NEVER} or {@link #AUTOMATIC}
@@ -37,6 +40,9 @@ public record JobSpec(
   /** The {@link #codeId} of every bundled job. */
   public static final long BUNDLED = 0;
 
+  /** No jar with a class in it is this short. */
+  private static final int DIGEST_BYTES = 32;
+
   /** A job without a memory budget. */
   public JobSpec(
       String name,
@@ -63,7 +69,7 @@ public record JobSpec(
         DEFAULT_MEMORY);
   }
 
-  /** Equal for jobs of the same jar, which may use one process in turn. Reads the whole jar. */
+  /** Equal for jobs of the same jar, which may use one process in turn. */
   public long codeId() {
     CRC32C crc = new CRC32C();
     crc.update(jar);
@@ -90,12 +96,31 @@ public record JobSpec(
         memoryBytes);
   }
 
-  public JobSpec withoutJar() {
+  /** The digest that stands in place of a jar, in hexadecimal. */
+  public static Optional<String> digestIn(byte[] jar) {
+    return jar.length == DIGEST_BYTES
+        ? Optional.of(HexFormat.of().formatHex(jar))
+        : Optional.empty();
+  }
+
+  /** Present if this names its jar by digest. */
+  public Optional<String> jarDigest() {
+    return digestIn(jar);
+  }
+
+  /** The same job, with any jar named by its digest. */
+  public JobSpec withJarDigest() {
+    return jar.length == 0 || jarDigest().isPresent()
+        ? this
+        : withJar(HexFormat.of().parseHex(JarPart.digestOf(jar)));
+  }
+
+  public JobSpec withJar(byte[] other) {
     return new JobSpec(
         name,
         submission,
         code,
-        new byte[0],
+        other,
         arguments,
         directory,
         minWorkers,

@@ -80,9 +80,20 @@ public sealed interface Message {
   /** From a controller that misses a worker's heartbeats: it is to send them directly. */
   record HeartbeatProbe(String controller) implements Message {}
 
-  /** A controller's heartbeat: to the others, and from a standby in answer to a heartbeat. */
-  record ControllerHeartbeat(Status.Controller controller, Optional<SidecarJobs> sidecars)
+  /**
+   * A controller's heartbeat: to the others, and from a standby in answer to a heartbeat.
+   *
+   * @param jars the stamp of each jar on its disk, by digest
+   */
+  record ControllerHeartbeat(
+      Status.Controller controller,
+      Map<String, Long> jars,
+      Optional<SidecarJobs> sidecars,
+      Optional<JarsInUse> jarsInUse)
       implements Message {}
+
+  /** From the leader: each jar that controllers are to keep, and the stamp since which. */
+  record JarsInUse(long stamp, Map<String, Long> since) {}
 
   /** From the leader of a term: the jobs that have a process beside every controller. */
   record SidecarJobs(long term, List<JobSpec> jobs) {}

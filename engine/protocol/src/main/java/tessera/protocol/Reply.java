@@ -80,6 +80,12 @@ public sealed interface Reply {
   /** This leader has no such backup or restore: start it again. */
   record UnknownTransfer() implements Reply {}
 
+  /** A part of a jar; an empty one if the rest has yet to arrive. */
+  record Jar(JarPart part) implements Reply {}
+
+  /** This node lacks the jar from this offset on. A client is to upload it, and ask again. */
+  record JarMissing(int offset) implements Reply {}
+
   static Reply badInput(String message) {
     return new Refused(new Failure(Failure.Kind.BAD_INPUT, message, ""));
   }

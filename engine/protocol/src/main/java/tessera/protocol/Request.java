@@ -1,6 +1,7 @@
 package tessera.protocol;
 
 import java.util.List;
+import java.util.Optional;
 import tessera.api.Row;
 
 /**
@@ -8,7 +9,10 @@ import tessera.api.Row;
  * Reply.Refused}, or not at all, and any may be sent again.
  */
 public sealed interface Request {
-  /** Answered by {@link Reply.Accepted} once the job is recorded. */
+  /**
+   * Answered by {@link Reply.Accepted} once the job is recorded, or by {@link Reply.JarMissing}. A
+   * jar is named by its digest.
+   */
   record Submit(JobSpec spec) implements Request {}
 
   /**
@@ -20,8 +24,22 @@ public sealed interface Request {
   /** Answered by {@link Reply.Described}. */
   record Describe() implements Request {}
 
-  /** Answered by {@link Reply.Accepted} once that is recorded. */
-  record Cancel(String job) implements Request {}
+  /**
+   * Answered by {@link Reply.Accepted} once the job's end is recorded.
+   *
+   * @param submission if present, a job of that name with another one is left alone
+   */
+  record Cancel(String job, Optional<Long> submission) implements Request {
+    public Cancel(String job) {
+      this(job, Optional.empty());
+    }
+  }
+
+  /** Answered by {@link Reply.JarMissing}, and by {@link Reply.Accepted} once all is on disk. */
+  record PutJar(JarPart part) implements Request {}
+
+  /** Answered by {@link Reply.Jar} or {@link Reply.JarMissing}. Nodes ask one another too. */
+  record ReadJar(String digest, int offset) implements Request {}
 
   /** Continues the job if it has failed. Answered by {@link Reply.Accepted}. */
   record Resume(String job) implements Request {}

@@ -99,7 +99,7 @@ public final class ChildProcess {
 
   private void startDriver(JobLoader jobs) {
     Environment environment = environment(new NoNetwork(), jobs);
-    scheduler.post(() -> new DriverNode(environment, parent).start());
+    scheduler.post(() -> new DriverNode(environment, parent, settings.state.toString()).start());
   }
 
   private void startExecutor(JobLoader jobs) throws IOException {

@@ -8,6 +8,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.core.coordinator.ControllerNode;
 import tessera.core.coordinator.ControllerSettings;
+import tessera.core.jar.JarDirectory;
 import tessera.core.shuffle.ShuffleSettings;
 import tessera.core.spi.Environment;
 import tessera.core.spi.Launcher;
@@ -86,7 +87,8 @@ public final class ControllerProcess extends NodeProcess {
             options.dashboard(),
             cluster.controllers());
 
-    Candidate candidate = new Candidate(ensemble);
+    Candidate candidate =
+        new Candidate(ensemble, new JarDirectory(environment.files(), settings.stateDirectory()));
     process
         .scheduler()
         .post(
@@ -106,9 +108,11 @@ public final class ControllerProcess extends NodeProcess {
 
     private final CompletableFuture<ControllerNode> node = new CompletableFuture<>();
     private final Ensemble ensemble;
+    private final JarDirectory jars;
     private int ticksAlone;
 
-    Candidate(Ensemble ensemble) {
+    Candidate(Ensemble ensemble, JarDirectory jars) {
+      this.jars = jars;
       this.ensemble = ensemble;
     }
 
@@ -125,6 +129,11 @@ public final class ControllerProcess extends NodeProcess {
         ticksAlone = 0;
         ensemble.standAside();
       }
+    }
+
+    @Override
+    public byte[] upgrade(String key, byte[] value) {
+      return jars.extractJar(key, value);
     }
 
     @Override

@@ -220,7 +220,7 @@ public final class Cluster {
       process.localDisk().keepNothingOnTheHeap();
     }
     switch (options.role()) {
-      case DRIVER -> new DriverNode(environment, parent).start();
+      case DRIVER -> new DriverNode(environment, parent, STATE).start();
       case EXECUTOR ->
           new ExecutorNode(
                   environment,

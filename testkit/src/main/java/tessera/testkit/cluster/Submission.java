@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import tessera.protocol.Event;
 import tessera.protocol.Failure;
+import tessera.protocol.JarPart;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
 import tessera.protocol.Reply;
@@ -72,7 +73,7 @@ public final class Submission {
   }
 
   public void submit() {
-    client.ask(new Request.Submit(spec), this::handle);
+    client.ask(new Request.Submit(spec.withJarDigest()), this::handle);
   }
 
   /** Submits another job in the place of this one, which has stopped. */
@@ -88,7 +89,8 @@ public final class Submission {
   public void resume() {
     state = accepted ? JobState.RECOVERING : JobState.WAITING;
     failure = Optional.empty();
-    Request request = accepted ? new Request.Resume(spec.name()) : new Request.Submit(spec);
+    Request request =
+        accepted ? new Request.Resume(spec.name()) : new Request.Submit(spec.withJarDigest());
     world.eventQueue().after(EventQueue.SECOND, () -> client.ask(request, this::handle));
   }
 
@@ -105,7 +107,22 @@ public final class Submission {
         });
   }
 
+  private void upload(Reply reply) {
+    switch (reply) {
+      case Reply.JarMissing(int offset) -> {
+        JarPart part = JarPart.of(JarPart.digestOf(spec.jar()), spec.jar(), offset);
+        client.ask(new Request.PutJar(part), this::upload);
+      }
+      case Reply.Accepted _ -> submit();
+      default -> handle(reply);
+    }
+  }
+
   private void handle(Reply reply) {
+    if (reply instanceof Reply.JarMissing) {
+      upload(reply);
+      return;
+    }
     switch (reply) {
       case Reply.Accepted _ -> accepted = true;
       case Reply.Progress progress -> {

@@ -3,6 +3,7 @@ package tessera.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.testkit.world.EventQueue.SECOND;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.ServiceConfigurationError;
 import org.junit.jupiter.api.AutoClose;
@@ -63,6 +64,67 @@ class SubmissionsTest {
 
     world.eventQueue().runFor(10 * SECOND);
     assertThat(world.shared().filesUnder(Cluster.CHECKPOINTS)).isEmpty();
+  }
+
+  @Test
+  void aJobIsRefusedACheckpointDirectoryThatHoldsAnothersFiles() {
+    world.shared().put(Cluster.CHECKPOINTS + "/nightly-1/7-0", new byte[1]);
+
+    assertThat(runNightly(SubmissionsTest::count).failure().orElseThrow().message())
+        .contains("nightly-1 is not empty");
+    assertThat(world.shared().filesUnder(Cluster.CHECKPOINTS)).hasSize(1);
+  }
+
+  @Test
+  void hugeArgumentsAndTooManyWaitingJobsAreRefused() {
+    cluster.offer("count", () -> SubmissionsTest::count);
+    assertThat(submitWaiting(Collections.nCopies(10_000, "")).failure().orElseThrow().message())
+        .contains("arguments may take at most");
+
+    Submission first = submitWaiting(List.of());
+    for (int job = 1; job < 200; job++) {
+      assertThat(submitWaiting(List.of()).accepted()).isTrue();
+    }
+    assertThat(submitWaiting(List.of()).failure().orElseThrow().message()).contains("no room");
+
+    first.cancel();
+    world.eventQueue().runUntil(() -> first.state().stopped(), 60 * SECOND);
+    assertThat(submitWaiting(List.of()).accepted()).isTrue();
+  }
+
+  @Test
+  void theEventsOfStoppedJobsDoNotPileUp() {
+    for (int number = 0; number < 8; number++) {
+      cluster.offer(
+          "notes",
+          () ->
+              (_, _) ->
+                  controller -> {
+                    for (int note = 0; note < 5000; note++) {
+                      controller.note("x".repeat(2000));
+                    }
+                  });
+      Submission job = submit("notes", List.of(), 3);
+      world.eventQueue().runUntil(() -> job.state().stopped(), 60 * SECOND);
+      assertThat(job.state()).isEqualTo(JobState.DONE);
+    }
+    assertThat(cluster.ensemble().metadata().values().stream().mapToLong(each -> each.length).sum())
+        .isLessThan(24 << 20);
+  }
+
+  private Submission submitWaiting(List<String> arguments) {
+    Submission job = submit("count", arguments, 4);
+    world.eventQueue().runUntil(() -> job.accepted() || job.state().stopped(), 60 * SECOND);
+    return job;
+  }
+
+  private Submission submit(String code, List<String> arguments, int minWorkers) {
+    String name = "job-" + ++submissions;
+    Submission job =
+        new Submission(
+            cluster, new JobSpec(name, 1, code, new byte[0], arguments, "/", minWorkers, 1, "", 3));
+    job.submit();
+    return job;
   }
 
   private Submission runNightly(Job job) {

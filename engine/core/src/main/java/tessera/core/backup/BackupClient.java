@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Optional;
 import tessera.api.BadInputException;
 import tessera.core.store.DatasetDirectory;
+import tessera.core.jar.PartialJar;
 import tessera.protocol.Failure;
+import tessera.protocol.JarPart;
 import tessera.protocol.JobSpec;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
@@ -63,8 +65,9 @@ public final class BackupClient {
     directory.claim(id);
     BackupContents backup;
     try {
-      Reply reply = await(id, new Request.BackUp(id, name, kind, directory.dataLocation(id)));
-      backup = Wire.decode(BackupContents.class, ((Reply.BackedUp) reply).backup());
+      Reply reply =
+          await(id, new Request.BackUp(id, name, kind, directory.dataLocation(id)), () -> {});
+      backup = withJar(Wire.decode(BackupContents.class, ((Reply.BackedUp) reply).backup()));
     } catch (RuntimeException e) {
       try {
         directory.discard(id);
@@ -86,6 +89,23 @@ public final class BackupClient {
     }
   }
 
+  /** A backup holds its job's jar, so that it needs nothing from the cluster. */
+  private BackupContents withJar(BackupContents backup) {
+    if (!(backup.subject() instanceof BackupContents.Job job) || job.spec().jarDigest().isEmpty()) {
+      return backup;
+    }
+    PartialJar partial = new PartialJar(job.spec().jarDigest().get());
+    for (long attempt = 0; attempt <= timeoutPolls; attempt++) {
+      Optional<byte[]> jar = partial.download(session::ask, () -> {});
+      if (jar.isPresent()) {
+        JobSpec whole = job.spec().withJar(jar.get());
+        return new BackupContents(new BackupContents.Job(whole, job.inputs(), job.fixedTables()), backup.data());
+      }
+      session.sleep(POLL_INTERVAL);
+    }
+    throw new Failure.Expected("the leader does not have the job's jar; see whether the job runs");
+  }
+
   /** Returns once the table is published under the name. */
   public void restoreTable(long id, String name, BackupDirectory.Stored stored, boolean overwrite) {
     if (!name.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,99}")) {
@@ -94,7 +114,7 @@ public final class BackupClient {
               + name
               + "\"");
     }
-    restore(id, name, stored.id(), stored.backup(), overwrite);
+    restore(id, name, stored.id(), stored.backup(), overwrite, () -> {});
   }
 
   /** Returns once the job is recorded with its checkpoint. It then outlives this client. */
@@ -121,24 +141,38 @@ public final class BackupClient {
     }
     BackupContents.Job changed =
         new BackupContents.Job(
-            spec, job.inputs().filter(_ -> settings.arguments.isEmpty()), job.fixedTables());
-    restore(id, name, stored.id(), new BackupContents(changed, stored.backup().data()), false);
+            spec.withJarDigest(),
+            job.inputs().filter(_ -> settings.arguments.isEmpty()),
+            job.fixedTables());
+    restore(
+        id,
+        name,
+        stored.id(),
+        new BackupContents(changed, stored.backup().data()),
+        false,
+        () -> JarPart.upload(spec, session::ask));
   }
 
   private void restore(
-      long id, String name, long dataId, BackupContents backup, boolean overwrite) {
+      long id, String name, long dataId, BackupContents backup, boolean overwrite, Runnable uploadJar) {
     byte[] encoded = Wire.encode(BackupContents.class, backup);
-    await(id, new Request.Restore(id, name, directory.dataLocation(dataId), encoded, overwrite));
+    await(
+        id,
+        new Request.Restore(id, name, directory.dataLocation(dataId), encoded, overwrite),
+        uploadJar);
   }
 
   /** A new leader knows nothing of a transfer, so the request that starts it is sent again. */
-  private Reply await(long id, Request start) {
+  private Reply await(long id, Request start, Runnable uploadJar) {
     long copiedBytes = 0;
     long stalledPolls = 0;
     Reply reply = session.ask(start);
     while (true) {
       if (reply instanceof Reply.UnknownTransfer) {
         reply = session.ask(start);
+      } else if (reply instanceof Reply.JarMissing) {
+        uploadJar.run();
+        reply = session.ask(new Request.PollTransfer(id));
       } else if (reply instanceof Reply.Transferring progress) {
         session.progress(progress);
         boolean stalled = !progress.problem().isEmpty() && progress.copiedBytes() <= copiedBytes;

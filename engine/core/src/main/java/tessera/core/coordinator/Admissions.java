@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tessera.core.coordinator.job.LeaderContext;
@@ -74,9 +75,9 @@ final class Admissions {
     return aborted.containsKey(name);
   }
 
-  void cancel(String name) {
+  void cancel(String name, Predicate<JobSpec> isMeant) {
     Attempt attempt = open.get(name);
-    if (attempt != null) {
+    if (attempt != null && isMeant.test(attempt.spec)) {
       attempt.abort(
           JobState.CANCELLED, new Failure(Failure.Kind.ERROR, name + " was cancelled", ""));
     }

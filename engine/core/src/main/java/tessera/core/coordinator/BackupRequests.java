@@ -53,23 +53,26 @@ import tessera.protocol.WireException;
 final class BackupRequests {
   private static final Logger LOG = LoggerFactory.getLogger(BackupRequests.class);
   private static final int MAX_OPEN_TRANSFERS = 16;
+  private static final long MAX_KEPT_BYTES = 64 << 20;
   private static final int IDLE_TICKS = 60 * Ticks.PER_SECOND;
 
   private final LeaderContext cluster;
   private final Jobs jobs;
+  private final JarRetention jars;
   private final Submissions submissions;
   private final Map<Long, Operation> transfers = new LinkedHashMap<>();
 
-  BackupRequests(LeaderContext cluster, Jobs jobs, Submissions submissions) {
+  BackupRequests(LeaderContext cluster, Jobs jobs, JarRetention jars, Submissions submissions) {
     this.cluster = cluster;
     this.jobs = jobs;
+    this.jars = jars;
     this.submissions = submissions;
   }
 
   void answer(Request.OfBackups request, Consumer<Reply> client) {
     boolean starts =
         !transfers.containsKey(request.id()) && !(request instanceof Request.PollTransfer);
-    if (starts && open().count() >= MAX_OPEN_TRANSFERS) {
+    if (starts && (open().count() >= MAX_OPEN_TRANSFERS || keptBytes() > MAX_KEPT_BYTES)) {
       client.accept(new Reply.Busy());
       return;
     }
@@ -91,6 +94,16 @@ final class BackupRequests {
       return;
     }
     transfer.polledTick = cluster.clock().now();
+    Optional<Reply> aboutJar =
+        transfer.isCopying()
+                && transfer instanceof Import restore
+                && restore.backup.subject() instanceof BackupContents.Job job
+            ? jars.check(job.spec())
+            : Optional.empty();
+    if (aboutJar.isPresent()) {
+      client.accept(aboutJar.get());
+      return;
+    }
     // Only a poll can finish a transfer, so a late copy of its first request changes nothing.
     if (request instanceof Request.PollTransfer && transfer.isCopying()) {
       transfer.advance();
@@ -108,6 +121,14 @@ final class BackupRequests {
         transfer.copies.tick();
       }
     }
+  }
+
+  /** Roughly, for the transfers that are open or have lately ended. */
+  private long keptBytes() {
+    return transfers.values().stream()
+        .mapToLong(each -> each instanceof Import restore ? restore.request.backup().length : 0)
+        .map(manifestBytes -> manifestBytes + (64 << 10))
+        .sum();
   }
 
   private Stream<Operation> open() {

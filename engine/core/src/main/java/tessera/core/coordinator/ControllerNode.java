@@ -2,6 +2,7 @@ package tessera.core.coordinator;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -15,6 +16,7 @@ import tessera.core.coordinator.job.StorageCleanup;
 import tessera.core.driver.DriverMessage;
 import tessera.core.health.FailureDetector;
 import tessera.core.health.HealthLedger;
+import tessera.core.jar.JarStore;
 import tessera.core.metadata.Term;
 import tessera.core.process.LogFile;
 import tessera.core.process.ProcessPool;
@@ -59,6 +61,7 @@ public final class ControllerNode {
   private final Controllers controllers;
   private final ProcessPool drivers;
   private final Sidecars sidecars;
+  private final JarStore jars;
   private @Nullable Leader leader;
   private OpenRequests open = new OpenRequests();
   private long termsLed;
@@ -85,6 +88,12 @@ public final class ControllerNode {
     sidecars = new Sidecars(launcher);
     controllers =
         new Controllers(settings, environment.network(), peers, quorumParticipant, this::childPids);
+    jars =
+        new JarStore(
+            environment,
+            settings.stateDirectory(),
+            requestClient,
+            digest -> controllers.holdersOf(digest, 0));
   }
 
   private List<Long> childPids() {
@@ -120,7 +129,7 @@ public final class ControllerNode {
             store,
             new Catalog(term, clock, failureDetector, store),
             shuffleSettings);
-    leader = new Leader(cluster, controllers, requestClient);
+    leader = new Leader(cluster, controllers, requestClient, jars);
   }
 
   /** This controller may no longer be the leader. */
@@ -152,7 +161,13 @@ public final class ControllerNode {
     failureDetector.workersToProbe().forEach(worker -> peers.send(worker, probe));
     Optional<Message.SidecarJobs> sidecarJobs =
         Optional.ofNullable(leader).flatMap(Leader::sidecarJobs);
-    controllers.tick(leader != null, sidecarJobs);
+    Optional<Message.JarsInUse> jarsInUse = Optional.ofNullable(leader).flatMap(Leader::jarsInUse);
+    jarsInUse.ifPresent(jars::follow);
+    jars.tick();
+    controllers.tick(
+        new Message.ControllerHeartbeat(
+            controllers.self(leader != null), jars.held(), sidecarJobs, jarsInUse),
+        jars.missing().isEmpty());
     sidecarJobs.ifPresent(sidecars::follow);
     sidecars.tick();
     drivers.tick();
@@ -162,7 +177,8 @@ public final class ControllerNode {
   }
 
   private Message.ControllerHeartbeat controllerHeartbeat() {
-    return new Message.ControllerHeartbeat(controllers.self(leader != null), Optional.empty());
+    return new Message.ControllerHeartbeat(
+        controllers.self(leader != null), Map.of(), Optional.empty(), Optional.empty());
   }
 
   private void heard(Connection from, Message.Heartbeat heartbeat) {
@@ -194,6 +210,8 @@ public final class ControllerNode {
       client.accept(refusal.get());
     } else if (request instanceof Request.Log own && own.node().equals(settings.name())) {
       open.admit(from, asker, request, client, admitted -> log.answer(own, admitted));
+    } else if (request instanceof Request.ReadJar read && asker.isNode()) {
+      jars.answer(read, client);
     } else if (leader == null) {
       client.accept(new Reply.NotLeader(controllers.problem()));
     } else if (!asker.isNode() && leader.hasRevoked(asker)) {
@@ -225,7 +243,8 @@ public final class ControllerNode {
             asked(from, forwarded.client(), forwarded.request());
         case Message.ClientReply answer -> requestClient.answered(answer, payload);
         case Message.ControllerHeartbeat controllerHeartbeat -> {
-          controllers.heard(controllerHeartbeat.controller());
+          controllers.heard(controllerHeartbeat.controller(), controllerHeartbeat.jars());
+          controllerHeartbeat.jarsInUse().ifPresent(jars::follow);
           controllerHeartbeat.sidecars().ifPresent(sidecars::follow);
         }
         case Message.Envelope envelope -> {

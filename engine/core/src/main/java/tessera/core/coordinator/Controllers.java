@@ -3,7 +3,6 @@ package tessera.core.coordinator;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -26,7 +25,7 @@ final class Controllers {
    */
   private static final int RECONNECT_TICKS = 20 * HEARTBEAT_TICKS;
 
-  private record Heard(Status.Controller controller, long tick) {}
+  private record Heard(Status.Controller controller, Map<String, Long> jars, long tick) {}
 
   private final ControllerSettings settings;
   private final Network network;
@@ -34,6 +33,7 @@ final class Controllers {
   private final QuorumParticipant quorumParticipant;
   private final Supplier<List<Long>> childPids;
   private final Map<String, Heard> others = new TreeMap<>();
+  private List<Object> sentOfJars = List.of();
   private boolean joined;
   private long tick;
 
@@ -50,25 +50,41 @@ final class Controllers {
     this.quorumParticipant = quorumParticipant;
   }
 
-  void tick(boolean leading, Optional<Message.SidecarJobs> sidecars) {
+  /** A new controller sends nothing, and so is not listed, until it votes and has caught up. */
+  void tick(Message.ControllerHeartbeat heartbeat, boolean hasAllJars) {
     tick++;
     others.values().removeIf(heard -> tick - heard.tick > ABSENT_TICKS);
-    joined = joined || quorumParticipant.isVoting();
-    if (!joined || tick % HEARTBEAT_TICKS != 1) {
+    joined |= quorumParticipant.isVoting() && (hasAllJars || heartbeat.controller().leader());
+    // A submission may be waiting for news of its jar.
+    List<Object> ofJars = List.of(heartbeat.jars(), heartbeat.jarsInUse());
+    if (!joined || (tick % HEARTBEAT_TICKS != 1 && ofJars.equals(sentOfJars))) {
       return;
     }
+    sentOfJars = ofJars;
     for (String address : settings.controllers()) {
       if (!address.equals(network.address())) {
         if (!others.containsKey(address) && tick % RECONNECT_TICKS == 1) {
           peers.reset(address);
         }
-        peers.send(address, new Message.ControllerHeartbeat(self(leading), sidecars));
+        peers.send(address, heartbeat);
       }
     }
   }
 
-  void heard(Status.Controller other) {
-    others.put(other.address(), new Heard(other, tick));
+  void heard(Status.Controller other, Map<String, Long> jars) {
+    others.put(other.address(), new Heard(other, jars, tick));
+  }
+
+  /** The addresses of the others that have a jar on their disks, with at least this stamp. */
+  List<String> holdersOf(String digest, long stamp) {
+    return others.values().stream()
+        .filter(heard -> heard.jars.getOrDefault(digest, -1L) >= stamp)
+        .map(heard -> heard.controller.address())
+        .toList();
+  }
+
+  int majority() {
+    return settings.controllers().size() / 2 + 1;
   }
 
   void refused(String address) {

@@ -1,5 +1,6 @@
 package tessera.core.coordinator;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -11,6 +12,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.core.coordinator.job.JobRun;
 import tessera.core.coordinator.job.LeaderContext;
+import tessera.core.jar.JarDirectory;
+import tessera.core.jar.JarStore;
 import tessera.core.metadata.EventLog;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
@@ -39,6 +42,7 @@ final class Leader {
 
   private final LeaderContext cluster;
   private final Jobs jobs;
+  private final JarRetention jars;
   private final Submissions submissions;
   private final RollbackCheck rollbackCheck;
   private final Drains drains;
@@ -46,20 +50,32 @@ final class Leader {
   private final Requests requests;
   private final HeartbeatRelaySelection relaySelection;
 
+  /** The jobs whose entries in the metadata store may still hold their jars. */
+  private final List<JobRun> inheritedWithJars = new ArrayList<>();
+
   private List<Processes.Request> requested = List.of();
   private long requestedStamp;
 
-  Leader(LeaderContext cluster, Controllers controllers, RequestClient requestClient) {
+  Leader(LeaderContext cluster, Controllers controllers, RequestClient requestClient, JarStore jarStore) {
     this.cluster = cluster;
     requestedStamp = cluster.term().nextStamp();
     jobs = new Jobs(cluster);
-    submissions = new Submissions(cluster, jobs, this::updateRequests);
+    jars = new JarRetention(cluster.term(), jarStore, controllers);
+    submissions = new Submissions(cluster, jobs, jars, this::updateRequests);
     rollbackCheck = new RollbackCheck(cluster.term(), controllers);
     drains = new Drains(cluster, () -> requestedStamp = cluster.term().nextStamp());
-    backups = new BackupRequests(cluster, jobs, submissions);
+    backups = new BackupRequests(cluster, jobs, jars, submissions);
     requests =
         new Requests(
-            cluster, jobs, submissions, drains, backups, rollbackCheck, controllers, requestClient);
+            cluster,
+            jobs,
+            jars,
+            submissions,
+            drains,
+            backups,
+            rollbackCheck,
+            controllers,
+            requestClient);
     relaySelection =
         new HeartbeatRelaySelection(
             cluster.failureDetector(),
@@ -70,6 +86,10 @@ final class Leader {
       drains.inherit();
       cluster.catalog().inherit();
       jobs.inherit();
+      jobs.all().stream()
+          .filter(job -> job.mayRunAgain() && job.metadata().spec().jarDigest().isPresent())
+          .forEach(inheritedWithJars::add);
+      retainJars();
       cluster.storageCleanup().inherit();
     }
     cluster.failureDetector().heartbeats().forEach(this::checkForRollback);
@@ -84,6 +104,7 @@ final class Leader {
         .catalog()
         .tick(version -> jobs.all().stream().anyMatch(job -> job.metadata().hasPinned(version)));
     cluster.store().tick();
+    retainJars();
     drains.tick();
     backups.tick();
     if (cluster.clock().now() % REVIEW_TICKS == 0) {
@@ -99,12 +120,45 @@ final class Leader {
     updateRequests();
   }
 
+  private void retainJars() {
+    jars.tick(
+        Stream.concat(
+            jobs.all().stream().filter(JobRun::mayRunAgain).map(job -> job.metadata().spec()),
+            submissions.open()));
+    inheritedWithJars.removeIf(
+        job ->
+            !job.mayRunAgain()
+                || !jobs.named(job.name()).equals(Optional.of(job))
+                || recordDigest(job));
+  }
+
+  /**
+   * Writes the job's entry again, if its jar is safe elsewhere. See {@link
+   * JarDirectory#extractJar}.
+   */
+  private boolean recordDigest(JobRun job) {
+    JobMetadata metadata = job.metadata();
+    if (submissions.isReserved(job.name())
+        || metadata.spec().jarDigest().filter(jars::isReplicated).isEmpty()) {
+      return false;
+    }
+    Term.Changes changes = new Term.Changes();
+    metadata.submitted.set(metadata.job(), changes);
+    cluster.term().write(changes);
+    return true;
+  }
+
+  /** Nothing while it is halted, so that no jar is removed. */
+  Optional<Message.JarsInUse> jarsInUse() {
+    return Optional.of(jars.inUse()).filter(_ -> rollbackCheck.halt().isEmpty());
+  }
+
   /** Nothing while it is halted, since it then knows no jobs. */
   Optional<Message.SidecarJobs> sidecarJobs() {
     List<JobSpec> specs =
         jobs.underWay()
             .filter(job -> job.metadata().job().needs().sidecar())
-            .map(job -> job.metadata().spec().withoutJar())
+            .map(job -> job.metadata().spec())
             .toList();
     return Optional.of(new Message.SidecarJobs(cluster.term().version().term(), specs))
         .filter(_ -> rollbackCheck.halt().isEmpty());

@@ -3,6 +3,7 @@ package tessera.core.coordinator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tessera.core.coordinator.catalog.TableRequests;
 import tessera.core.coordinator.job.JobRun;
@@ -24,6 +25,7 @@ import tessera.protocol.Status;
 final class Requests {
   private final LeaderContext cluster;
   private final Jobs jobs;
+  private final JarRetention jars;
   private final Submissions submissions;
   private final Drains drains;
   private final BackupRequests backups;
@@ -38,6 +40,7 @@ final class Requests {
   Requests(
       LeaderContext cluster,
       Jobs jobs,
+      JarRetention jars,
       Submissions submissions,
       Drains drains,
       BackupRequests backups,
@@ -46,6 +49,7 @@ final class Requests {
       RequestClient requestClient) {
     this.cluster = cluster;
     this.jobs = jobs;
+    this.jars = jars;
     this.submissions = submissions;
     this.drains = drains;
     this.backups = backups;
@@ -75,7 +79,9 @@ final class Requests {
       case Request.Submit(JobSpec spec) -> submissions.submit(spec, client);
       case Request.Watch watch ->
           withJob(watch.job(), client, job -> subscribers.add(job, watch.afterSerial(), client));
-      case Request.Cancel(String name) -> cancel(name, client);
+      case Request.Cancel cancel -> cancel(cancel, client);
+      case Request.PutJar put -> jars.put(put.part(), client);
+      case Request.ReadJar read -> jars.read(read, client);
       case Request.Resume(String name) ->
           withJob(name, client, job -> submissions.resume(job, client));
       case Request.Specify(String name) ->
@@ -122,17 +128,24 @@ final class Requests {
     }
   }
 
-  private void cancel(String name, Consumer<Reply> client) {
+  private void cancel(Request.Cancel request, Consumer<Reply> client) {
+    String name = request.job();
+    Predicate<JobSpec> isMeant =
+        spec -> request.submission().orElse(spec.submission()) == spec.submission();
     // First, so that a resume which this interrupts finds the job cancelled.
-    jobs.named(name).ifPresent(JobRun::cancel);
-    submissions.admissions().cancel(name);
+    jobs.named(name).filter(job -> isMeant.test(job.metadata().spec())).ifPresent(JobRun::cancel);
+    submissions.admissions().cancel(name, isMeant);
     if (jobs.named(name).isEmpty() && submissions.admissions().wasAborted(name)) {
       client.accept(new Reply.Accepted());
     } else {
       withJob(
           name,
           client,
-          job -> client.accept(job.hasStopped() ? new Reply.Accepted() : new Reply.Busy()));
+          job ->
+              client.accept(
+                  job.hasStopped() || !isMeant.test(job.metadata().spec())
+                      ? new Reply.Accepted()
+                      : new Reply.Busy()));
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -24,6 +25,7 @@ import tessera.protocol.Failure;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
 import tessera.protocol.Reply;
+import tessera.protocol.Wire;
 
 /**
  * Takes in new jobs and resumes failed ones. Runs on the event loop.
@@ -39,15 +41,34 @@ import tessera.protocol.Reply;
 final class Submissions {
   private static final int MAX_STOPPED = 50;
 
+  /** Of jobs that cannot be forgotten: those under way, and failed ones that hold updates. */
+  private static final int MAX_KEPT = 200;
+
+  /** Each has a driver. */
+  private static final int MAX_OPEN = 32;
+
+  private static final int MAX_SPEC_BYTES = 256 << 10;
+  private static final long MAX_METADATA_BYTES = 128 << 20;
+
+  /** With more metadata than this, stopped jobs lose their older events. */
+  private static final long TRIM_EVENTS_BYTES = 16 << 20;
+
+  /** One write can change only so many keys. */
+  private static final int MAX_FORGOTTEN_AT_ONCE = 10;
+
+  private record Submitter(JobSpec spec, Consumer<Reply> client) {}
+
   private final LeaderContext cluster;
   private final Jobs jobs;
+  private final JarRetention jars;
   private final Admissions admissions;
   private final Runnable onStarted;
   private final Scope scope;
-  private final Map<String, Consumer<Reply>> submitters = new HashMap<>();
+  private final Map<String, Submitter> submitters = new TreeMap<>();
   private final Set<String> reserved = new HashSet<>();
 
-  Submissions(LeaderContext cluster, Jobs jobs, Runnable onStarted) {
+  Submissions(LeaderContext cluster, Jobs jobs, JarRetention jars, Runnable onStarted) {
+    this.jars = jars;
     this.onStarted = onStarted;
     admissions = new Admissions(cluster);
     this.cluster = cluster;
@@ -65,8 +86,13 @@ final class Submissions {
     return reserved.contains(name);
   }
 
+  /** The new jobs that are being checked or recorded. */
+  Stream<JobSpec> open() {
+    return submitters.values().stream().map(Submitter::spec);
+  }
+
   void submit(JobSpec spec, Consumer<Reply> client) {
-    submit(spec, () -> cluster.store().create().id(), (_, _) -> {}, client);
+    submit(spec, false, () -> cluster.store().create().id(), (_, _) -> {}, client);
   }
 
   /**
@@ -77,7 +103,7 @@ final class Submissions {
    */
   void restore(
       JobSpec spec, long id, BiConsumer<JobMetadata, Term.Changes> state, Consumer<Reply> client) {
-    submit(spec, () -> id, state, client);
+    submit(spec, true, () -> id, state, client);
   }
 
   /** The answer to a submission, if the job that now has its name decides it. */
@@ -101,11 +127,20 @@ final class Submissions {
 
   private void submit(
       JobSpec spec,
+      boolean restored,
       LongSupplier id,
       BiConsumer<JobMetadata, Term.Changes> state,
       Consumer<Reply> client) {
-    Optional<Reply> decidedByName = checkName(spec);
-    if (admissions.isNameTaken(spec)) {
+    if (cluster.term().storedBytes() > TRIM_EVENTS_BYTES) {
+      jobs.all().stream()
+          .filter(job -> job.hasStopped() && !isReserved(job.name()))
+          .forEach(job -> job.metadata().events.trim());
+    }
+    Optional<Reply> notYet = checkSize(spec).or(() -> jars.check(spec));
+    Optional<Reply> decided = checkName(spec).or(this::checkRoom);
+    if (notYet.isPresent()) {
+      client.accept(notYet.get());
+    } else if (admissions.isNameTaken(spec)) {
       client.accept(
           Reply.badInput(
               "a job named "
@@ -113,19 +148,53 @@ final class Submissions {
                   + " is being submitted already; cancel it, or choose another --name"));
     } else if (submitters.containsKey(spec.name()) && admissions.isOpen(spec.name())) {
       // The outcome goes to the latest copy of the request: earlier connections may have closed.
-      Objects.requireNonNull(submitters.put(spec.name(), client)).accept(new Reply.Busy());
+      Objects.requireNonNull(submitters.put(spec.name(), new Submitter(spec, client)))
+          .client
+          .accept(new Reply.Busy());
     } else if (isReserved(spec.name())) {
       client.accept(new Reply.Busy());
     } else if (admissions.abortOf(spec).isPresent()) {
       client.accept(new Reply.Refused(admissions.abortOf(spec).get()));
-    } else if (decidedByName.isPresent()) {
-      client.accept(decidedByName.get());
+    } else if (decided.isPresent()) {
+      client.accept(decided.get());
     } else {
-      submitters.put(spec.name(), client);
+      submitters.put(spec.name(), new Submitter(spec, client));
       Consumer<Reply> latest =
-          reply -> Objects.requireNonNull(submitters.remove(spec.name())).accept(reply);
-      admit(spec, Optional.empty(), latest, job -> recordNew(job, id.getAsLong(), state, latest));
+          reply -> Objects.requireNonNull(submitters.remove(spec.name())).client.accept(reply);
+      admit(
+          spec,
+          restored,
+          Optional.empty(),
+          latest,
+          job -> recordNew(job, id.getAsLong(), state, latest));
     }
+  }
+
+  private static Optional<Reply> checkSize(JobSpec spec) {
+    if (spec.jar().length > 0 && spec.jarDigest().isEmpty()) {
+      return Optional.of(Reply.badInput("a jar is named by its digest; use Client.submit"));
+    }
+    // An empty argument takes a byte here, and a few dozen as an object.
+    return Wire.encode(JobSpec.class, spec).length + 32L * spec.arguments().size() > MAX_SPEC_BYTES
+        ? Optional.of(
+            Reply.badInput(
+                "a job's arguments may take at most %d KiB; name many inputs by a pattern"
+                    .formatted(MAX_SPEC_BYTES >> 10)))
+        : Optional.empty();
+  }
+
+  private Optional<Reply> checkRoom() {
+    long kept = jobs.all().stream().filter(job -> !isDisposable(job)).count() + submitters.size();
+    long bytes = cluster.term().storedBytes();
+    if (kept >= MAX_KEPT || bytes > MAX_METADATA_BYTES) {
+      return Optional.of(
+          Reply.badInput(
+              ("the controllers have no room for another job: they keep %d that have not ended, of"
+                      + " at most %d, and %d MiB of metadata, of at most %d; cancel waiting or failed"
+                      + " jobs, or drop tables")
+                  .formatted(kept, MAX_KEPT, bytes >> 20, MAX_METADATA_BYTES >> 20)));
+    }
+    return submitters.size() >= MAX_OPEN ? Optional.of(new Reply.Busy()) : Optional.empty();
   }
 
   /**
@@ -151,7 +220,7 @@ final class Submissions {
           why ->
               client.accept(
                   job.isStopping() || job.state() == JobState.CANCELLED ? new Reply.Busy() : why);
-      admit(metadata.spec(), resumed, refuse, again -> recordAgain(metadata, again, client));
+      admit(metadata.spec(), true, resumed, refuse, again -> recordAgain(metadata, again, client));
     }
   }
 
@@ -162,13 +231,16 @@ final class Submissions {
 
   private void admit(
       JobSpec spec,
+      boolean hasRun,
       Optional<DriverMessage.Resumed> resumed,
       Consumer<Reply> client,
       Consumer<JobMetadata.Submitted> then) {
     reserved.add(spec.name());
     admissions.admit(
         spec,
-        () -> new DriverMessage.Admit(spec, cluster.term().nextStamp(), knownClaims(), resumed),
+        () ->
+            new DriverMessage.Admit(
+                spec, cluster.term().nextStamp(), knownClaims(), hasRun, resumed),
         then,
         why -> answer(spec, new Reply.Refused(why), client));
   }
@@ -255,7 +327,8 @@ final class Submissions {
     List<JobRun> disposable =
         jobs.all().stream().filter(job -> isDisposable(job) && !isReserved(job.name())).toList();
     return Stream.concat(
-            disposable.stream().limit(Math.max(0, disposable.size() - MAX_STOPPED)),
+            disposable.stream()
+                .limit(Math.clamp(disposable.size() - MAX_STOPPED, 0, MAX_FORGOTTEN_AT_ONCE)),
             jobs.named(name).stream())
         .toList();
   }

@@ -16,7 +16,6 @@ import tessera.core.spi.Environment;
 import tessera.core.spi.FileStore;
 import tessera.core.store.DatasetDirectory;
 import tessera.protocol.Failure;
-import tessera.protocol.Frames;
 import tessera.protocol.JobSpec;
 
 /** The checks that a job passes before it is recorded. They run on a task of its driver. */
@@ -31,8 +30,8 @@ public final class Admission {
    * @param stamp differs from that of every other attempt to admit this job
    */
   static JobMetadata.Submitted admit(
-      JobSpec spec, long stamp, Claims claims, Environment environment) {
-    Declarations job = check(spec, environment);
+      JobSpec spec, long stamp, boolean hasRun, Claims claims, Environment environment) {
+    Declarations job = check(spec, hasRun, environment);
     Optional<Output> output = job.declaredOutput();
     long claim = 0;
     if (output.isPresent()) {
@@ -60,7 +59,7 @@ public final class Admission {
       Environment environment) {
     OutputDirectory output = new OutputDirectory(environment.files(), job.output(), job.staging());
     if (publication.isEmpty()) {
-      check(job.spec(), environment);
+      check(job.spec(), true, environment);
     }
     try {
       if (publication.isPresent() ? output.isPending(publication.get()) : output.isClaimed()) {
@@ -93,15 +92,12 @@ public final class Admission {
     return new BadInputException("cannot use the job's output: " + cause);
   }
 
-  private static Declarations check(JobSpec spec, Environment environment) {
+  private static Declarations check(JobSpec spec, boolean hasRun, Environment environment) {
     if (!spec.name().matches("[A-Za-z0-9][A-Za-z0-9._-]{0,99}")) {
       throw new BadInputException(
           "--name takes letters, digits, dots, dashes and underscores, not \""
               + spec.name()
               + "\"");
-    }
-    if (spec.jar().length > Frames.MAX_VALUE_BYTES) {
-      throw new BadInputException("a jar may have at most " + Frames.MAX_VALUE_BYTES + " bytes");
     }
     if (spec.partitions() < 0
         || spec.partitions() > 1 << 16
@@ -124,7 +120,12 @@ public final class Admission {
       }
       Optional<DatasetDirectory> checkpoints = DatasetDirectory.shared(environment.files(), spec);
       if (checkpoints.isPresent()) {
-        environment.files().makeDirectory(checkpoints.get().location());
+        String location = checkpoints.get().location();
+        if (!hasRun && !environment.files().list(location).isEmpty()) {
+          throw new BadInputException(
+              location + " is not empty; choose another name, submission or --checkpoints");
+        }
+        environment.files().makeDirectory(location);
       }
     } catch (IOException e) {
       throw new BadInputException("cannot use the job's input, output or checkpoints: " + e);

@@ -55,9 +55,11 @@ public final class DriverMessage {
   /**
    * Check a job, and claim its output.
    *
+   * @param hasRun whether it is resumed or restored, and so may have checkpoint files
    * @param resumed present if it has failed, and goes on with the files that it has staged
    */
-  public record Admit(JobSpec spec, long stamp, Claims.Known claims, Optional<Resumed> resumed)
+  public record Admit(
+      JobSpec spec, long stamp, Claims.Known claims, boolean hasRun, Optional<Resumed> resumed)
       implements ToDriver {}
 
   /** What the metadata store has of a failed job. */

@@ -1,8 +1,11 @@
 package tessera.core.driver;
 
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tessera.core.jar.JarDirectory;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.output.Claims;
 import tessera.core.process.ChildEndpoint;
@@ -10,6 +13,7 @@ import tessera.core.spi.Environment;
 import tessera.core.spi.Launcher;
 import tessera.core.spi.ParentChannel;
 import tessera.core.task.Scope;
+import tessera.core.task.Ticks;
 import tessera.protocol.Failure;
 import tessera.protocol.Wire;
 
@@ -21,12 +25,17 @@ public final class DriverNode implements ChildEndpoint.Role {
   /** Leaves room for the envelope around a message. */
   private static final int MOST_MESSAGE_BYTES = Launcher.MAX_MESSAGE_BYTES - 64;
 
+  private static final String WAITING_FOR_JAR =
+      "waiting for a controller that has the job's jar; if all have lost it, submit a job with that jar";
+
   private final Environment environment;
   private final ChildEndpoint controller;
+  private final JarDirectory jars;
   private Scope scope;
   private @Nullable LeaderProxy leader;
 
-  public DriverNode(Environment environment, ParentChannel parent) {
+  public DriverNode(Environment environment, ParentChannel parent, String stateDirectory) {
+    jars = new JarDirectory(environment.files(), stateDirectory);
     this.environment = environment;
     controller = new ChildEndpoint(environment.scheduler(), parent, this);
     scope = new Scope(environment.scheduler(), _ -> {});
@@ -42,7 +51,7 @@ public final class DriverNode implements ChildEndpoint.Role {
       case DriverMessage.Admit admit -> admit(admit, scope);
       case DriverMessage.RunEpoch epoch -> {
         leader = new LeaderProxy(scope, this::send);
-        leader.start(environment, epoch);
+        leader.start(withJars(scope, leader::note), epoch);
       }
       case DriverMessage.StepDone done -> Objects.requireNonNull(leader).received(done);
       case DriverMessage.TableOpened opened -> Objects.requireNonNull(leader).received(opened);
@@ -61,6 +70,7 @@ public final class DriverNode implements ChildEndpoint.Role {
   }
 
   private void admit(DriverMessage.Admit admit, Scope tasks) {
+    Environment withJars = withJars(tasks, _ -> {});
     tasks.start(
         "admit",
         () -> {
@@ -68,10 +78,29 @@ public final class DriverNode implements ChildEndpoint.Role {
           JobMetadata.Submitted job =
               admit
                   .resumed()
-                  .map(old -> Admission.readmit(old.job(), old.publication(), claims, environment))
+                  .map(old -> Admission.readmit(old.job(), old.publication(), claims, withJars))
                   .orElseGet(
-                      () -> Admission.admit(admit.spec(), admit.stamp(), claims, environment));
+                      () ->
+                          Admission.admit(
+                              admit.spec(), admit.stamp(), admit.hasRun(), claims, withJars));
           tasks.post(() -> send(new DriverMessage.Admitted(job)));
+        });
+  }
+
+  /** A controller that lacks a jar downloads it, so its driver waits for the file. */
+  private Environment withJars(Scope tasks, Consumer<String> note) {
+    return environment.withJars(
+        digest -> {
+          for (int ticks = 0; ; ticks++) {
+            Optional<byte[]> jar = jars.read(digest);
+            if (jar.isPresent()) {
+              return jar.get();
+            }
+            if (ticks == 5 * Ticks.PER_SECOND) {
+              tasks.post(() -> note.accept(WAITING_FOR_JAR));
+            }
+            tasks.sleep(Ticks.LENGTH);
+          }
         });
   }
 

@@ -22,7 +22,9 @@ import tessera.protocol.spi.Scheduler;
  */
 public final class EventLog {
   private static final int PAGE_EVENTS = 200;
+  private static final int PAGE_CHARS = 64 << 10;
   private static final int MAX_PAGES = 100;
+  private static final int TRIMMED_PAGES = 5;
   private static final int MAX_OLD_EVENTS = 1000;
   private static final int MAX_PER_ANSWER = 5000;
   private static final int MAX_TEXT = 2000;
@@ -41,6 +43,7 @@ public final class EventLog {
   private final Map<String, Status.EventCount> counts = new TreeMap<>();
   private final Consumer<Event> listener;
   private final long originNanos;
+  private int lastPageChars;
 
   EventLog(Term term, Scheduler scheduler, String prefix, Consumer<Event> listener) {
     this.listener = listener;
@@ -72,12 +75,16 @@ public final class EventLog {
 
   /** Adds an event, with the job's age in seconds as {@code at}. */
   public void add(String kind, List<Event.Field> fields) {
-    if (pages.isEmpty() || pages.lastEntry().getValue().size() >= PAGE_EVENTS) {
+    if (pages.isEmpty()
+        || pages.lastEntry().getValue().size() >= PAGE_EVENTS
+        || lastPageChars >= PAGE_CHARS) {
+      lastPageChars = 0;
       pages.put(pages.isEmpty() ? OLD + 1 : pages.lastKey() + 1, new ArrayList<>());
     }
     List<Event.Field> all = new ArrayList<>();
     fields.forEach(field -> all.add(shortened(field)));
     all.add(Event.Field.seconds("at", elapsedNanos()));
+    all.forEach(field -> lastPageChars += field.name().length() + field.value().length());
     Event event = new Event(term.nextStamp(), kind, all);
     pages.lastEntry().getValue().add(event);
     count(event);
@@ -85,6 +92,16 @@ public final class EventLog {
     unwritten.add(pages.lastKey());
     if (pages.size() > MAX_PAGES) {
       dropOldestPage();
+    }
+  }
+
+  /** Keeps only the latest routine events. The rarer ones stay. */
+  public void trim() {
+    while (pages.size() > TRIMMED_PAGES) {
+      dropOldestPage();
+    }
+    if (hasUnwritten()) {
+      term.write(flush(new Term.Changes()));
     }
   }
 

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +19,8 @@ import tessera.protocol.Failure;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
 import tessera.protocol.Member;
+import tessera.protocol.Wire;
+import tessera.protocol.WireException;
 import tessera.protocol.spi.Scheduler;
 
 /** All that the metadata store holds of one job: enough for another leader to carry on with it. */
@@ -34,7 +37,11 @@ public final class JobMetadata {
    * @param serves whether it takes outside updates, which nothing could make again
    */
   public record Submitted(
-      JobSpec spec, String output, long staging, boolean serves, JobLoader.Needs needs) {}
+      JobSpec spec, String output, long staging, boolean serves, JobLoader.Needs needs) {
+    Submitted mapSpec(UnaryOperator<JobSpec> function) {
+      return new Submitted(function.apply(spec), output, staging, serves, needs);
+    }
+  }
 
   /**
    * Who had the partitions last, so that a new leader can leave them there.
@@ -111,6 +118,18 @@ public final class JobMetadata {
         .toList();
   }
 
+  /** An encoded entry, with the function applied to the job if it is the entry that holds one. */
+  public static byte[] mapSpec(String key, byte[] value, UnaryOperator<JobSpec> function) {
+    try {
+      return key.startsWith(SUBMITTED)
+          ? Wire.encode(Submitted.class, Wire.decode(Submitted.class, value).mapSpec(function))
+          : value;
+    } catch (WireException _) {
+      // The store has another format, which the leader will report.
+      return value;
+    }
+  }
+
   public Submitted job() {
     return submitted.get().orElseThrow();
   }
@@ -136,10 +155,7 @@ public final class JobMetadata {
   public void strip(Term.Changes changes) {
     Stream.of(owners, inputs, pins, checkpoint, publication).forEach(entry -> entry.clear(changes));
     historyPages.retain(List.of(), changes);
-    submitted.set(
-        new Submitted(
-            spec().withoutJar(), job().output(), job().staging(), job().serves(), job().needs()),
-        changes);
+    submitted.set(job().mapSpec(JobSpec::withJarDigest), changes);
   }
 
   /** Drops everything. The job can still be described afterwards. */

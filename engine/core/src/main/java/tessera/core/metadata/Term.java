@@ -2,6 +2,7 @@ package tessera.core.metadata;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -31,6 +32,7 @@ public final class Term {
   private final List<Runnable> unconfirmed = new ArrayList<>();
   private final long author;
   private final Head inherited;
+  private final Map<String, Integer> sizes = new HashMap<>();
   private long stamp;
 
   /** Writes are numbered through all terms. This is the revision of the last to be begun. */
@@ -45,6 +47,7 @@ public final class Term {
   public Term(MetadataStore metadata, long author) {
     this.author = author;
     this.metadata = metadata;
+    metadata.initial().forEach((key, value) -> sizes.put(key, value.length));
     byte[] head = metadata.initial().get(HEAD);
     inherited = head == null ? new Head(FORMAT, 0) : Wire.decode(Head.class, head);
     issued = inherited.revision;
@@ -84,10 +87,17 @@ public final class Term {
     return metadata.initial();
   }
 
+  /** The size of all values, once the writes that have begun are done. */
+  public long storedBytes() {
+    return sizes.values().stream().mapToLong(size -> size).sum();
+  }
+
   /** Writes atomically and in order. {@code done} never runs once the term is over. */
   public void write(Changes changes, Runnable done) {
     long revision = ++issued;
     changes.put(HEAD, Head.class, new Head(FORMAT, revision));
+    changes.puts.forEach((key, value) -> sizes.put(key, value.length));
+    changes.deletes.forEach(sizes::remove);
     metadata.write(
         changes.puts,
         changes.deletes,

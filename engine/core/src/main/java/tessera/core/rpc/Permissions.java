@@ -36,6 +36,7 @@ public final class Permissions {
       // A job's jar and arguments may hold secrets. Clients find the leader by asking for no job.
       case Request.Specify(String job) -> job.isEmpty() ? Role.READ : Role.SUBMIT;
       case Request.Submit _, Request.Cancel _, Request.Resume _ -> Role.SUBMIT;
+      case Request.PutJar _, Request.ReadJar _ -> Role.SUBMIT;
       case Request.Drain _, Request.Revoke _, Request.ListRevoked _ -> Role.NODE;
       case Request.ListTables _,
           Request.DescribeTable _,

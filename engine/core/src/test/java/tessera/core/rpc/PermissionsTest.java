@@ -30,6 +30,7 @@ class PermissionsTest {
     assertThat(leastRole(new Request.Specify(""))).isEqualTo(Role.READ);
     assertThat(leastRole(new Request.Specify("job"))).isEqualTo(Role.SUBMIT);
     assertThat(leastRole(new Request.Cancel("job"))).isEqualTo(Role.SUBMIT);
+    assertThat(leastRole(new Request.ReadJar("", 0))).isEqualTo(Role.SUBMIT);
     assertThat(leastRole(new Request.Resume("job"))).isEqualTo(Role.SUBMIT);
     assertThat(leastRole(new Request.BackUp(1, "job", Request.BackUp.Kind.ANY, "/to")))
         .isEqualTo(Role.SUBMIT);

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
 
@@ -35,12 +36,13 @@ final class KeyIndex {
   }
 
   /** Reads the whole store, and notes the chunks that an unfinished write left behind. */
-  Map<String, byte[]> load(Session session) throws KeeperException, InterruptedException {
+  Map<String, byte[]> load(Session session, BiFunction<String, byte[], byte[]> upgrade)
+      throws KeeperException, InterruptedException {
     Map<String, byte[]> values = new TreeMap<>();
     orphans.addAll(session.children(layout.chunks()));
     for (String key : session.children(layout.values())) {
       ZnodeLayout.Stored stored = ZnodeLayout.Stored.decode(session.read(layout.value(key)).data());
-      values.put(key, read(session, stored));
+      values.put(key, upgrade.apply(key, read(session, stored)));
       chunksByKey.put(key, stored.chunks());
       stored.chunks().forEach(orphans::remove);
     }

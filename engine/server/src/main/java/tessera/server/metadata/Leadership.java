@@ -40,11 +40,18 @@ public final class Leadership {
   private @Nullable Session session;
   private String lastProblem = "";
 
-  /** The two methods are called alternately, on the event loop. */
+  /** {@code lead} and {@code standBy} are called alternately, on the event loop. */
   public interface Candidate {
     void lead(MetadataStore metadata);
 
     void standBy();
+
+    /**
+     * Sees each entry as a term reads the store, off the event loop, and may return a smaller one.
+     */
+    default byte[] upgrade(String key, byte[] value) {
+      return value;
+    }
   }
 
   private interface Request {
@@ -91,7 +98,7 @@ public final class Leadership {
     Session claiming = session();
     Fence fence = Fence.claim(claiming, layout);
     KeyIndex keyIndex = new KeyIndex(layout, fence.term());
-    Map<String, byte[]> initial = keyIndex.load(claiming);
+    Map<String, byte[]> initial = keyIndex.load(claiming, candidate::upgrade);
     // If no later term had begun by now, none changed the metadata store while it was read.
     fence.check(claiming);
 

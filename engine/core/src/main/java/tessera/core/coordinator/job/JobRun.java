@@ -254,7 +254,8 @@ public final class JobRun {
         events);
   }
 
-  private boolean mayRunAgain() {
+  /** False only once the metadata store is known to have its end. */
+  public boolean mayRunAgain() {
     return ended.isEmpty() || state() == JobState.FAILED;
   }
 

@@ -5,6 +5,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.core.store.WorkerStore;
+import tessera.core.jar.ExecutorJar;
 import tessera.core.metadata.Term;
 import tessera.core.process.ChildEndpoint;
 import tessera.core.rpc.Peers;
@@ -48,15 +50,17 @@ public final class ExecutorNode implements ChildEndpoint.Role {
   private final Peers peers;
   private final RequestClient requests;
   private final WorkerStore store;
+  private final ExecutorJar jar;
   private @Nullable Assignment assignment;
   private long term;
 
   public ExecutorNode(Environment environment, ParentChannel parent, Settings settings) {
-    this.environment = environment;
     this.settings = settings;
     worker = new ChildEndpoint(environment.scheduler(), parent, this);
     peers = new Peers(environment.scheduler(), environment.network(), new Listener());
     requests = new RequestClient(environment.scheduler(), peers);
+    jar = new ExecutorJar(environment.scheduler(), requests, settings.controllers);
+    this.environment = environment.withJars(_ -> jar.await());
     store = new WorkerStore(environment, requests, settings.stateDirectory());
   }
 
@@ -90,6 +94,7 @@ public final class ExecutorNode implements ChildEndpoint.Role {
   public CompletableFuture<?> reset() {
     Assignment last = assignment;
     assignment = null;
+    jar.reset();
     return last == null ? CompletableFuture.completedFuture(true) : last.job.close();
   }
 
@@ -125,6 +130,7 @@ public final class ExecutorNode implements ChildEndpoint.Role {
           || Term.of(envelope.epoch()) < term) {
         return;
       }
+      jar.begin(plan, envelope.epoch(), self);
       current.job.begin(plan, envelope.epoch(), self);
     }
     current.job.received(from, envelope, payload);
@@ -136,6 +142,8 @@ public final class ExecutorNode implements ChildEndpoint.Role {
       switch (message) {
         case Message.Envelope envelope -> ExecutorNode.this.received(from, envelope, payload);
         case Message.ClientReply answer -> requests.answered(answer, payload);
+        case Message.ClientRequest(long id, Request.ReadJar read) ->
+            Peers.reply(from, new Message.ClientReply(id, jar.answer(read)));
         case Message.ClientRequest(long id, Request.ReadRange read) -> store.serve(from, id, read);
         default -> LOG.debug("an executor has no use for a {}", message.getClass().getSimpleName());
       }

@@ -1,0 +1,122 @@
+package tessera.core.jar;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.core.metadata.JobMetadata;
+import tessera.core.spi.FileStore;
+import tessera.protocol.JarPart;
+import tessera.protocol.JobSpec;
+
+/** The jars on a controller's disk, each in a file named {@code DIGEST-STAMP}. Methods block. */
+public final class JarDirectory {
+  private static final Logger LOG = LoggerFactory.getLogger(JarDirectory.class);
+
+  /** {@link JarStore} explains the stamp. */
+  record JarFile(String digest, long stamp, FileStore.Entry entry) {}
+
+  private final FileStore files;
+  private final String location;
+
+  public JarDirectory(FileStore files, String stateDirectory) {
+    this.files = files;
+    location = stateDirectory + "/jars";
+  }
+
+  List<JarFile> list() throws IOException {
+    return files.list(location).stream()
+        .filter(entry -> !entry.directory() && entry.name().matches("[0-9a-f]{64}-[0-9a-f]{1,15}"))
+        .map(
+            entry -> {
+              String[] fields = entry.name().split("-", 2);
+              return new JarFile(fields[0], Long.parseLong(fields[1], 16), entry);
+            })
+        .toList();
+  }
+
+  /** A jar, if it is here. A damaged one is deleted, so that the controller downloads it again. */
+  public Optional<byte[]> read(String digest) {
+    try {
+      Optional<byte[]> jar = read(digest, 0, Integer.MAX_VALUE).map(JarPart::bytes);
+      if (jar.isEmpty() || JarPart.digestOf(jar.get()).equals(digest)) {
+        return jar;
+      }
+      LOG.warn("the jar {} in {} is damaged; check this disk", digest, location);
+      for (JarFile file : filesOf(digest)) {
+        delete(file);
+      }
+      return Optional.empty();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  Optional<JarPart> read(String digest, int offset, int maxBytes) throws IOException {
+    for (JarFile file : filesOf(digest)) {
+      int size = (int) file.entry.bytes();
+      int start = Math.clamp(offset, 0, size);
+      byte[] bytes = new byte[Math.min(maxBytes, size - start)];
+      try (FileStore.Reader reader = files.open(file.entry.location())) {
+        reader.read(start, bytes, 0, bytes.length);
+        return Optional.of(new JarPart(digest, size, start, bytes));
+      } catch (NoSuchFileException _) {
+        // It has just been renamed or removed.
+        return read(digest, offset, maxBytes);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private List<JarFile> filesOf(String digest) throws IOException {
+    return list().stream().filter(file -> file.digest.equals(digest)).toList();
+  }
+
+  /** Writes a jar durably. Callers that may run at once name different temporary files. */
+  void write(String digest, long stamp, byte[] jar, String temporaryName) throws IOException {
+    files.makeDirectory(location);
+    try (FileStore.Writer writer = files.create(location + "/" + temporaryName)) {
+      writer.write(jar);
+      writer.commit();
+    }
+    files.move(Map.of(location + "/" + temporaryName, locationOf(digest, stamp)));
+  }
+
+  void restamp(JarFile file, long stamp) throws IOException {
+    files.move(Map.of(file.entry.location(), locationOf(file.digest, stamp)));
+  }
+
+  void delete(JarFile file) throws IOException {
+    files.delete(file.entry.location());
+  }
+
+  private String locationOf(String digest, long stamp) {
+    return location + "/" + digest + "-" + Long.toHexString(stamp);
+  }
+
+  /**
+   * Returns an entry of the metadata store with a digest in place of any jar that an earlier
+   * release put into it, and writes that jar here. If that fails, the job goes on carrying its jar.
+   */
+  public byte[] extractJar(String key, byte[] value) {
+    return JobMetadata.mapSpec(
+        key,
+        value,
+        spec -> {
+          JobSpec named = spec.withJarDigest();
+          try {
+            if (named.jar().length != spec.jar().length) {
+              write(named.jarDigest().orElseThrow(), 0, spec.jar(), "extracting");
+            }
+            return named;
+          } catch (IOException e) {
+            LOG.warn("cannot write the jar of {} to {}: {}", spec.name(), location, e.toString());
+            return spec;
+          }
+        });
+  }
+}

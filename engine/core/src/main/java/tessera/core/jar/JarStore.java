@@ -1,0 +1,192 @@
+package tessera.core.jar;
+
+import static java.util.stream.Collectors.toMap;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.core.jar.JarDirectory.JarFile;
+import tessera.core.rpc.RequestClient;
+import tessera.core.spi.Environment;
+import tessera.core.task.Scope;
+import tessera.core.task.TaskQueue;
+import tessera.core.task.Ticks;
+import tessera.protocol.Failure;
+import tessera.protocol.JarPart;
+import tessera.protocol.Message.JarsInUse;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+
+/**
+ * Makes a controller's disk hold the jars that the leader lists, and no others. Runs on the event
+ * loop.
+ *
+ * <p>A list may be late, or a deposed leader's. So a file's name holds the stamp since which its
+ * jar has been in use, and only a list with a higher stamp can remove it. The leader counts a copy
+ * only once it has that stamp.
+ */
+public final class JarStore {
+  private static final Logger LOG = LoggerFactory.getLogger(JarStore.class);
+
+  private final JarDirectory directory;
+  private final RequestClient requests;
+  private final Function<String, List<String>> holders;
+  private final Scope scope;
+  private final TaskQueue changes;
+
+  /** The digests that this process has checked. Only {@link #changes} uses it. */
+  private final Set<String> verified = new HashSet<>();
+
+  private JarsInUse inUse = new JarsInUse(0, Map.of());
+  private Map<String, Long> held = Map.of();
+  private long bytes;
+  private boolean updating;
+  private boolean downloading;
+  private boolean outdated;
+  private long tick;
+
+  /** {@code holders} gives the addresses of the other controllers that have a jar. */
+  public JarStore(
+      Environment environment,
+      String stateDirectory,
+      RequestClient requests,
+      Function<String, List<String>> holders) {
+    directory = new JarDirectory(environment.files(), stateDirectory);
+    this.requests = requests;
+    this.holders = holders;
+    scope = new Scope(environment.scheduler(), failure -> LOG.warn(failure.message()));
+    changes = new TaskQueue(scope, "jars", 1);
+  }
+
+  public void follow(JarsInUse latest) {
+    outdated |= latest.stamp() != inUse.stamp();
+    inUse = latest;
+  }
+
+  /** The stamp of each jar that is on the disk, by digest. */
+  public Map<String, Long> held() {
+    return held;
+  }
+
+  public long bytes() {
+    return bytes;
+  }
+
+  /** The jars that are in use, and that another controller has while this one does not. */
+  public List<String> missing() {
+    return inUse.since().keySet().stream()
+        .filter(digest -> !held.containsKey(digest) && !holders.apply(digest).isEmpty())
+        .sorted()
+        .toList();
+  }
+
+  public void tick() {
+    // A file may also be lost, or be written by JarDirectory.extractJar.
+    outdated |= ++tick % Ticks.PER_SECOND == 0 && !(inUse.since().isEmpty() && held.isEmpty());
+    if (outdated && !updating) {
+      outdated = false;
+      updating = true;
+      JarsInUse list = inUse;
+      change(() -> update(list), _ -> updating = false);
+    }
+    List<String> missing = missing();
+    if (!downloading && !updating && !missing.isEmpty()) {
+      // Not always the first, which might never be read.
+      download(missing.get((int) (tick % missing.size())));
+    }
+  }
+
+  /** Writes a jar that has all its parts, and answers once it is durable. */
+  public void write(PartialJar jar, long stamp, Consumer<Reply> onWritten) {
+    String mismatch = "the job's jar is not a jar, or was damaged on its way";
+    change(
+        () -> {
+          byte[] content = jar.verified().orElseThrow(() -> new IOException(mismatch));
+          directory.write(jar.digest(), stamp, content, "receiving");
+          verified.add(jar.digest());
+        },
+        onWritten);
+  }
+
+  public void answer(Request.ReadJar read, Consumer<Reply> asker) {
+    scope.start(
+        "read-jar",
+        () -> {
+          Reply reply = new Reply.JarMissing(0);
+          try {
+            reply =
+                directory
+                    .read(read.digest(), read.offset(), JarPart.MAX_BYTES)
+                    .filter(part -> part.bytes().length > 0)
+                    .<Reply>map(Reply.Jar::new)
+                    .orElse(reply);
+          } finally {
+            Reply answer = reply;
+            scope.post(() -> asker.accept(answer));
+          }
+        });
+  }
+
+  private void download(String digest) {
+    downloading = true;
+    long stamp = inUse.since().getOrDefault(digest, 0L);
+    List<String> sources = holders.apply(digest);
+    PartialJar jar = new PartialJar(digest);
+    scope.start(
+        "download-jar",
+        () -> {
+          if (jar.download(sources, requests, scope).isPresent()) {
+            scope.call(written -> write(jar, stamp, written::complete));
+          }
+          scope.post(() -> downloading = false);
+        });
+  }
+
+  private void update(JarsInUse list) throws IOException {
+    for (JarFile file : directory.list()) {
+      Long since = list.since().get(file.digest());
+      if (since == null && file.stamp() < list.stamp()) {
+        directory.delete(file);
+        verified.remove(file.digest());
+      } else if (verified.contains(file.digest()) || directory.read(file.digest()).isPresent()) {
+        verified.add(file.digest());
+        if (since != null && file.stamp() < since) {
+          directory.restamp(file, since);
+        }
+      }
+    }
+  }
+
+  /** Changes the directory after all earlier changes, and notes what it then holds. */
+  private void change(Scope.Body body, Consumer<Reply> onDone) {
+    changes.add(
+        _ -> {
+          try {
+            body.run();
+            List<JarFile> now =
+                directory.list().stream().filter(file -> verified.contains(file.digest())).toList();
+            scope.post(
+                () -> {
+                  held =
+                      now.stream()
+                          .collect(toMap(JarFile::digest, JarFile::stamp, Math::max, TreeMap::new));
+                  bytes = now.stream().mapToLong(file -> file.entry().bytes()).sum();
+                  onDone.accept(new Reply.Accepted());
+                });
+          } catch (IOException | UncheckedIOException e) {
+            String why = "the controller cannot keep a jar: " + e.getMessage();
+            LOG.warn(why);
+            scope.post(
+                () -> onDone.accept(new Reply.Refused(new Failure(Failure.Kind.ERROR, why, ""))));
+          }
+        });
+  }
+}

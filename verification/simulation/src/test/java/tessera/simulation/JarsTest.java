@@ -1,0 +1,172 @@
+package tessera.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.testkit.world.EventQueue.SECOND;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tessera.api.Codec;
+import tessera.api.Kernel;
+import tessera.api.Options;
+import tessera.api.Program;
+import tessera.api.Tables;
+import tessera.core.shuffle.ShuffleSettings;
+import tessera.protocol.JobSpec;
+import tessera.protocol.JobState;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.ClusterShape;
+import tessera.testkit.cluster.Submission;
+import tessera.testkit.world.Latencies;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.Observer;
+import tessera.testkit.world.SeededRandom;
+import tessera.testkit.world.World;
+
+/** Where a job's jar is kept, and how often it is sent. */
+class JarsTest {
+  private static final int WORKERS = 7;
+  private static final String JARS = Cluster.STATE + "/jars";
+
+  @AutoClose private final World world = new World(new SeededRandom(1), Latencies.USUAL);
+
+  private final Cluster cluster =
+      new Cluster(world, new ClusterShape(3, WORKERS, 1, 0, 2 * SECOND, ShuffleSettings.DEFAULT));
+  private final byte[] jar = new byte[1_200_000];
+  private boolean failing;
+
+  @BeforeEach
+  void offer() {
+    new Random(1).nextBytes(jar);
+    cluster.offer("job", () -> this::declare);
+  }
+
+  @Test
+  void eachNodeReceivesTheJarOnceAndTheMetadataStoreNever() {
+    Map<Machine, Long> sent = new HashMap<>();
+    Map<Machine, Long> received = new HashMap<>();
+    world.addObserver(
+        new Observer() {
+          @Override
+          public void sent(Machine from, Machine to, ByteBuffer frame) {
+            if (frame.remaining() > 100_000) {
+              sent.merge(from, (long) frame.remaining(), Long::sum);
+              received.merge(to, (long) frame.remaining(), Long::sum);
+            }
+          }
+        });
+    Submission job = submit(3);
+    job.onRound(5, () -> cluster.workers().get(1).kill());
+    await(() -> job.state() == JobState.RUNNING);
+    assertThat(cluster.ensemble().metadata().values()).allMatch(value -> value.length < 100_000);
+    await(() -> job.state() == JobState.DONE);
+
+    assertThat(job.events()).anyMatch(event -> event.kind().equals("recovery"));
+    assertThat(received.values()).hasSize(10).allMatch(bytes -> bytes / jar.length == 1);
+    // To the two other controllers, and to one worker.
+    assertThat(sent.getOrDefault(leader(), 0L) / jar.length).isLessThanOrEqualTo(3);
+    await(() -> holders().isEmpty());
+  }
+
+  @Test
+  void anAcceptedJobSurvivesTheLossOfEachControllersDiskInTurn() {
+    Submission job = submit(WORKERS + 1);
+    await(job::accepted);
+    List<Machine> order = new ArrayList<>(cluster.controllers());
+    order.remove(leader());
+    order.addFirst(leader());
+    for (Machine controller : order) {
+      restartWithEmptyDisk(controller);
+      await(() -> holders().size() == 3);
+    }
+    cluster.addWorker();
+    await(() -> job.state() == JobState.DONE);
+  }
+
+  @Test
+  void aJobIsRefusedUnlessAMajorityCanStoreItsJar() {
+    await(() -> cluster.ensemble().leader() != null);
+    cluster.controllers().stream()
+        .filter(controller -> !controller.equals(leader()))
+        .forEach(controller -> controller.disk().health().fill());
+    Submission job = submit(3);
+    await(() -> job.state() == JobState.FAILED);
+    assertThat(job.accepted()).isFalse();
+    assertThat(job.failure().orElseThrow().message()).contains("a majority of the controllers");
+  }
+
+  @Test
+  void aFailedJobKeepsItsJarAndADamagedCopyIsReplaced() {
+    failing = true;
+    Submission job = submit(3);
+    await(() -> job.state() == JobState.FAILED);
+    world.eventQueue().runFor(30 * SECOND);
+    assertThat(holders()).hasSize(3);
+
+    leader().disk().corrupt(leader().disk().filesUnder(JARS).getFirst());
+    failing = false;
+    job.resume();
+    await(() -> job.state() == JobState.DONE);
+  }
+
+  @Test
+  void aJarThatEveryControllerHasLostIsRestoredBySubmittingIt() {
+    Submission job = submit(WORKERS + 1);
+    await(job::accepted);
+    cluster.controllers().forEach(this::restartWithEmptyDisk);
+    cluster.addWorker();
+    await(() -> job.events().toString().contains("submit a job with that jar"));
+
+    new Submission(cluster, job.spec()).submit();
+    await(() -> job.state() == JobState.DONE);
+  }
+
+  private void restartWithEmptyDisk(Machine controller) {
+    controller.kill();
+    controller.disk().erase();
+    cluster.start(controller);
+  }
+
+  private Machine leader() {
+    return Objects.requireNonNull(cluster.ensemble().leader());
+  }
+
+  private List<Machine> holders() {
+    return cluster.controllers().stream()
+        .filter(each -> each.disk().filesUnder(JARS).stream().anyMatch(at -> at.contains("-")))
+        .toList();
+  }
+
+  private void await(BooleanSupplier condition) {
+    assertThat(world.eventQueue().runUntil(condition, 120 * SECOND)).isTrue();
+  }
+
+  private Submission submit(int minWorkers) {
+    world.eventQueue().runFor(5 * SECOND);
+    Submission job =
+        new Submission(
+            cluster, new JobSpec("job", 1, "job", jar, List.of(), "/", minWorkers, 1, "", 0));
+    job.submit();
+    return job;
+  }
+
+  private Program declare(Tables tables, Options options) {
+    Kernel<Codec.Nothing> idle = tables.kernel("idle", _ -> {});
+    return controller -> {
+      for (int round = 0; round < 50; round++) {
+        controller.round(idle);
+      }
+      if (failing) {
+        throw new IllegalStateException("a bug");
+      }
+    };
+  }
+}
