@@ -83,10 +83,12 @@ public sealed interface Message {
   /**
    * A controller's heartbeat: to the others, and from a standby in answer to a heartbeat.
    *
+   * @param hears the addresses of the controllers whose heartbeats reach it
    * @param jars the stamp of each jar on its disk, by digest
    */
   record ControllerHeartbeat(
       Status.Controller controller,
+      List<String> hears,
       Map<String, Long> jars,
       Optional<SidecarJobs> sidecars,
       Optional<JarsInUse> jarsInUse)

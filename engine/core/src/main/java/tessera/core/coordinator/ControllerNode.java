@@ -166,7 +166,7 @@ public final class ControllerNode {
     jars.tick();
     controllers.tick(
         new Message.ControllerHeartbeat(
-            controllers.self(leader != null), jars.held(), sidecarJobs, jarsInUse),
+            controllers.self(leader != null), controllers.heardAddresses(), jars.held(), sidecarJobs, jarsInUse),
         jars.missing().isEmpty());
     sidecarJobs.ifPresent(sidecars::follow);
     sidecars.tick();
@@ -178,7 +178,7 @@ public final class ControllerNode {
 
   private Message.ControllerHeartbeat controllerHeartbeat() {
     return new Message.ControllerHeartbeat(
-        controllers.self(leader != null), Map.of(), Optional.empty(), Optional.empty());
+        controllers.self(leader != null), List.of(), Map.of(), Optional.empty(), Optional.empty());
   }
 
   private void heard(Connection from, Message.Heartbeat heartbeat) {
@@ -243,7 +243,7 @@ public final class ControllerNode {
             asked(from, forwarded.client(), forwarded.request());
         case Message.ClientReply answer -> requestClient.answered(answer, payload);
         case Message.ControllerHeartbeat controllerHeartbeat -> {
-          controllers.heard(controllerHeartbeat.controller(), controllerHeartbeat.jars());
+          controllers.heard(controllerHeartbeat);
           controllerHeartbeat.jarsInUse().ifPresent(jars::follow);
           controllerHeartbeat.sidecars().ifPresent(sidecars::follow);
         }

@@ -21,11 +21,11 @@ final class Controllers {
   private static final int ABSENT_TICKS = 3 * Ticks.PER_SECOND;
 
   /**
-   * A connection to an absent controller may have died silently, so it is opened anew this often.
+   * The connection to a controller that is absent, or does not hear this one, may have died silently. It is opened anew this often.
    */
   private static final int RECONNECT_TICKS = 20 * HEARTBEAT_TICKS;
 
-  private record Heard(Status.Controller controller, Map<String, Long> jars, long tick) {}
+  private record Heard(Status.Controller controller, boolean hearsThis, Map<String, Long> jars, long tick) {}
 
   private final ControllerSettings settings;
   private final Network network;
@@ -63,7 +63,8 @@ final class Controllers {
     sentOfJars = ofJars;
     for (String address : settings.controllers()) {
       if (!address.equals(network.address())) {
-        if (!others.containsKey(address) && tick % RECONNECT_TICKS == 1) {
+        Heard other = others.get(address);
+        if ((other == null || !other.hearsThis) && tick % RECONNECT_TICKS == 1) {
           peers.reset(address);
         }
         peers.send(address, heartbeat);
@@ -71,8 +72,14 @@ final class Controllers {
     }
   }
 
-  void heard(Status.Controller other, Map<String, Long> jars) {
-    others.put(other.address(), new Heard(other, jars, tick));
+  void heard(Message.ControllerHeartbeat heartbeat) {
+    Status.Controller other = heartbeat.controller();
+    boolean hearsThis = heartbeat.hears().contains(network.address());
+    others.put(other.address(), new Heard(other, hearsThis, heartbeat.jars(), tick));
+  }
+
+  List<String> heardAddresses() {
+    return List.copyOf(others.keySet());
   }
 
   /** The addresses of the others that have a jar on their disks, with at least this stamp. */
