@@ -40,6 +40,8 @@ finish() {
 trap finish EXIT
 
 "$tessera" cluster init "$cluster" --controllers "$host:$port"
+# The logs below may show a job's arguments.
+chmod 700 "$cluster"
 # Nothing more will be issued, so the authority's key need not lie on the shared file system.
 rm -r "$cluster/authority"
 "$tessera" controller --cluster "$cluster" --state "$state/controller" --id 0 \

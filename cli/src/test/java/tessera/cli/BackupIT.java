@@ -2,8 +2,11 @@ package tessera.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -94,6 +97,45 @@ class BackupIT {
 
       cluster.start(job, "--overwrite", "--output=labels").succeeds();
       Command.start(work, "backup", "--verify", "backup").succeeds();
+    }
+  }
+
+  @Test
+  void onlyTheOwnerCanReadStateCheckpointsAndBackupsButOutputIsAsUsual() throws Exception {
+    Files.createDirectories(work.resolve("backup"));
+    try (var cluster = new TestCluster(work, 1, 1)) {
+      cluster.start("run", "counters", "--detach", "--checkpoints", "saved").succeeds();
+      cluster.start("backup", "counters", "--to", "backup").succeeds();
+      cluster
+          .start("run", "components", "--input=generated:web?links=1K&seed=1", "--output=out")
+          .succeeds();
+      String checkpoints = "saved/" + Results.names(work.resolve("saved")).getFirst();
+      List<Path> directories =
+          Stream.of("cluster/controller-0", "cluster/worker-0", "cluster/console", checkpoints)
+              .map(work::resolve)
+              .toList();
+      assertThat(directories).allMatch(BackupIT::isPrivate);
+      assertThat(work.resolve("backup")).matches(BackupIT::isPrivate);
+      assertThat(Files.getPosixFilePermissions(work.resolve("out")))
+          .isEqualTo(Files.getPosixFilePermissions(Files.createDirectory(work.resolve("usual"))));
+
+      // As an earlier release left them.
+      Command.start(work, "cluster", "down", "cluster").succeeds();
+      for (Path directory : directories) {
+        Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxr-xr-x"));
+      }
+      cluster.up();
+      cluster.start("table", "update", "counters", "counts", 7, 1).succeeds();
+      assertThat(directories).allMatch(BackupIT::isPrivate);
+    }
+  }
+
+  private static boolean isPrivate(Path directory) {
+    try {
+      return PosixFilePermissions.toString(Files.getPosixFilePermissions(directory))
+          .equals("rwx------");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.api.BadInputException;
+import tessera.formats.Storage;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.server.WorkerMemory;
 
@@ -59,7 +60,7 @@ record LocalCluster(Path directory, int controllers, ClusterSize size, boolean t
   }
 
   Process start(String name) throws IOException {
-    Files.createDirectories(console(name).getParent());
+    Storage.files().tryMakePrivate(Files.createDirectories(console(name).getParent()).toString());
     ProcessBuilder builder =
         new ProcessBuilder(command(name))
             .directory(directory.toFile())

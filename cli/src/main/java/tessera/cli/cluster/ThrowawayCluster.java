@@ -26,6 +26,9 @@ import tessera.protocol.JobState;
  * halt, and the controller clears up.
  */
 public final class ThrowawayCluster implements AutoCloseable {
+  /** An empty file, without which no controller removes its cluster's directory. */
+  private static final String MARKER = "throwaway";
+
   private static final int MOST_LIVES = 6;
   private static final Duration CANCEL_PATIENCE = Duration.ofSeconds(5);
 
@@ -46,6 +49,7 @@ public final class ThrowawayCluster implements AutoCloseable {
     Path parent = Path.of(temporary.isEmpty() ? System.getProperty("java.io.tmpdir") : temporary);
     home = Files.createTempDirectory(parent, "tessera-").toRealPath();
     directory = ClusterDirectory.createThrowaway(home);
+    Files.createFile(home.resolve(MARKER));
     local = new LocalCluster(home, 1, size, true);
   }
 
@@ -135,6 +139,9 @@ public final class ThrowawayCluster implements AutoCloseable {
 
   /** What the controller does when the owner has died. */
   static void clearAfterOwner(ClusterDirectory cluster) {
+    if (Files.notExists(cluster.path().resolve(MARKER))) {
+      return;
+    }
     try (Client client = Client.connect(cluster).withTimeout(CANCEL_PATIENCE)) {
       new LocalProcesses(cluster.path()).killAll();
       try {

@@ -118,6 +118,11 @@ final class FilesByScheme implements FileStore {
   }
 
   @Override
+  public void makePrivate(String directory) throws IOException {
+    storeOf(directory).makePrivate(directory);
+  }
+
+  @Override
   public Writer create(String location) throws IOException {
     return storeOf(location).create(location);
   }

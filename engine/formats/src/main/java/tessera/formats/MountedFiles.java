@@ -66,6 +66,12 @@ record MountedFiles(FileStore hadoop, FileStore stores) implements FileStore {
   }
 
   @Override
+  public void makePrivate(String directory) throws IOException {
+    Target target = targetOf(directory);
+    target.store.makePrivate(target.location);
+  }
+
+  @Override
   public Writer create(String location) throws IOException {
     Target target = targetOf(location);
     return target.store.create(target.location);

@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 import tessera.api.BadInputException;
+import tessera.formats.Storage;
 import tessera.net.cluster.DurableFiles;
 import tessera.net.cluster.RevocationList;
 
@@ -99,9 +100,10 @@ final class StateDirectory implements Closeable {
     return state.resolve("revoked");
   }
 
-  /** Starts the log here, once the directory is known to be this node's. */
+  /** Starts the log and shuts other users out, once the directory is known to be this node's. */
   void startLog() throws IOException {
     Logs.toConsoleAnd(path);
+    Storage.files().tryMakePrivate(path.toString());
     if (repaired) {
       LoggerFactory.getLogger(StateDirectory.class)
           .warn("{}/node.properties was damaged, and is written again; check this disk", path);

@@ -47,6 +47,13 @@ class HdfsIT {
   }
 
   @Test
+  void aPrivateDirectoryIsForItsOwnerAlone() throws IOException {
+    String directory = Store.HDFS.freshDirectory();
+    FILES.makePrivate(directory);
+    assertThat(HdfsCluster.shell("-ls", "-d", directory)).contains("drwx------");
+  }
+
+  @Test
   void aRefusalNamesTheLocationAndLeavesOutTheServersStack() {
     String location = HdfsCluster.freshLocation() + "/a:b";
     assertThatIOException()

@@ -1,5 +1,6 @@
 package tessera.simulation;
 
+import tessera.testkit.world.Socket;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.testkit.world.EventQueue.SECOND;
 
@@ -101,6 +102,15 @@ class JarsTest {
     await(() -> job.state() == JobState.FAILED);
     assertThat(job.accepted()).isFalse();
     assertThat(job.failure().orElseThrow().message()).contains("a majority of the controllers");
+  }
+
+  @Test
+  void aJarIsReplicatedThoughTheLeadersOwnConnectionsFellSilent() {
+    world.eventQueue().runFor(5 * SECOND);
+    leader().process().orElseThrow().network().sockets().stream()
+        .filter(Socket::wasDialled)
+        .forEach(Socket::silence);
+    await(submit(3)::accepted);
   }
 
   @Test

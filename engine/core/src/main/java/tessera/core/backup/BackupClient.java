@@ -138,6 +138,7 @@ public final class BackupClient {
     Optional<DatasetDirectory> shared = DatasetDirectory.shared(directory.files(), spec);
     if (shared.isPresent()) {
       directory.files().makeDirectory(shared.get().location());
+      directory.files().tryMakePrivate(shared.get().location());
     }
     BackupContents.Job changed =
         new BackupContents.Job(

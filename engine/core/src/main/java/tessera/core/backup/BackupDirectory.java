@@ -50,6 +50,8 @@ public record BackupDirectory(FileStore files, String location) {
       throw occupied();
     }
     files.makeDirectory(dataLocation(id));
+    files.tryMakePrivate(location);
+    files.tryMakePrivate(dataLocation(id));
     // An object store shows a directory only once it has a file.
     write(dataLocation(id) + STARTED, new byte[0]);
     if (files.list(location).size() > 1) {

@@ -166,7 +166,11 @@ public final class ControllerNode {
     jars.tick();
     controllers.tick(
         new Message.ControllerHeartbeat(
-            controllers.self(leader != null), controllers.heardAddresses(), jars.held(), sidecarJobs, jarsInUse),
+            controllers.self(leader != null),
+            controllers.heardAddresses(),
+            jars.held(),
+            sidecarJobs,
+            jarsInUse),
         jars.missing().isEmpty());
     sidecarJobs.ifPresent(sidecars::follow);
     sidecars.tick();

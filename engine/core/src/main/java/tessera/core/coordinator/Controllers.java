@@ -21,11 +21,13 @@ final class Controllers {
   private static final int ABSENT_TICKS = 3 * Ticks.PER_SECOND;
 
   /**
-   * The connection to a controller that is absent, or does not hear this one, may have died silently. It is opened anew this often.
+   * The connection to a controller that is absent, or does not hear this one, may have died
+   * silently. It is opened anew this often.
    */
   private static final int RECONNECT_TICKS = 20 * HEARTBEAT_TICKS;
 
-  private record Heard(Status.Controller controller, boolean hearsThis, Map<String, Long> jars, long tick) {}
+  private record Heard(
+      Status.Controller controller, boolean hearsThis, Map<String, Long> jars, long tick) {}
 
   private final ControllerSettings settings;
   private final Network network;

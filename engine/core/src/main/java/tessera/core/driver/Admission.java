@@ -126,6 +126,7 @@ public final class Admission {
               location + " is not empty; choose another name, submission or --checkpoints");
         }
         environment.files().makeDirectory(location);
+        environment.files().tryMakePrivate(location);
       }
     } catch (IOException e) {
       throw new BadInputException("cannot use the job's input, output or checkpoints: " + e);

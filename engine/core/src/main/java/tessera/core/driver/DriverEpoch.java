@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import tessera.core.store.DatasetDirectory;
 import tessera.core.checkpoint.RestorePlan;
 import tessera.core.driver.program.History;
 import tessera.core.driver.program.ProgramRun;
@@ -103,6 +104,9 @@ public final class DriverEpoch {
   }
 
   void run(Start start) throws IOException {
+    // An earlier release may have made the directory.
+    DatasetDirectory.sharedLocation(handles.plan.spec())
+        .ifPresent(environment.files()::tryMakePrivate);
     handles.steps.begin();
 
     List<KernelInput> tables =

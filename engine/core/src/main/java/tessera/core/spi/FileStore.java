@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import org.slf4j.LoggerFactory;
 
 /**
  * Files on a local disk, HDFS or S3, named by absolute path or URI with {@code /} between parts.
@@ -67,6 +68,22 @@ public interface FileStore {
 
   /** Makes a directory and its parents, durably. It may exist already. */
   void makeDirectory(String directory) throws IOException;
+
+  /**
+   * As {@link #makePrivate}, but only logs a failure: a volume may have another owner, and some
+   * file systems refuse every change of permissions.
+   */
+  default void tryMakePrivate(String directory) {
+    try {
+      makePrivate(directory);
+    } catch (IOException | UnsupportedOperationException e) {
+      LoggerFactory.getLogger(FileStore.class)
+          .warn("other users may be able to read {}: {}", directory, e.toString());
+    }
+  }
+
+  /** Lets only its owner into an existing directory, if the store has such permissions. */
+  default void makePrivate(String directory) throws IOException {}
 
   /**
    * Creates or truncates a file. Fails if its directory is missing, where the store has

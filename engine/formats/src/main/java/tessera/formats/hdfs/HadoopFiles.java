@@ -20,6 +20,7 @@ import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.StreamCapabilities;
 import org.apache.hadoop.fs.UnsupportedFileSystemException;
+import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.fs.viewfs.ViewFileSystem;
 import tessera.api.BadInputException;
 import tessera.core.spi.FileStore;
@@ -119,6 +120,11 @@ public final class HadoopFiles implements FileStore {
     if (!at(directory, FileSystem::mkdirs)) {
       throw new IOException(directory + ": could not be made");
     }
+  }
+
+  @Override
+  public void makePrivate(String directory) throws IOException {
+    run(directory, (files, path) -> files.setPermission(path, new FsPermission("700")));
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.Options;
+import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.protocol.DirectoryListing;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
@@ -92,6 +93,16 @@ public final class HdfsFiles implements FileStore {
   @Override
   public void makeDirectory(String directory) throws IOException {
     at(directory, (hdfs, path) -> hdfs.client().mkdirs(path, null, true));
+  }
+
+  @Override
+  public void makePrivate(String directory) throws IOException {
+    at(
+        directory,
+        (hdfs, path) -> {
+          hdfs.client().setPermission(path, new FsPermission("700"));
+          return true;
+        });
   }
 
   @Override

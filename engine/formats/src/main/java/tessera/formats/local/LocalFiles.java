@@ -18,6 +18,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -35,6 +36,7 @@ public final class LocalFiles implements FileStore {
   private static final int MOST_BYTES_A_CALL = 1 << 18;
 
   private static final int DELETE_ATTEMPTS = 8;
+  private static final int STICKY = 01000;
 
   @Override
   public Optional<Entry> describe(String location) throws IOException {
@@ -103,6 +105,15 @@ public final class LocalFiles implements FileStore {
         sync(parent(made));
       }
     }
+  }
+
+  @Override
+  public void makePrivate(String directory) throws IOException {
+    int mode = (Integer) Files.getAttribute(path(directory), "unix:mode");
+    if ((mode & STICKY) != 0) {
+      throw new IOException(directory + " is for all users, as /tmp is");
+    }
+    Files.setPosixFilePermissions(path(directory), PosixFilePermissions.fromString("rwx------"));
   }
 
   @Override
