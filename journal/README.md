@@ -38,6 +38,8 @@ are those of the day it was written, often from a busy machine.
 - [snapshot-cut](snapshot-cut.md): why a checkpoint cuts at a barrier, and is written behind later rounds.
 - [output-commit](output-commit.md): why a deposed leader can change nothing in an output, even on S3.
 - [output-ownership](output-ownership.md): one job at a time in an output, under any name and from any cluster.
+- [overwrite](overwrite.md): why `--overwrite` has a list of what it may remove, and not of what it must keep.
+- [jars](jars.md): jars by content on the controllers' disks, and the outage that put them there.
 - [misuse-and-limits](misuse-and-limits.md): calls from other threads, values larger than a frame, and inputs that change.
 - [stripes](stripes.md): what a checkpoint costs on one core, and which ways of making it cheaper paid.
 - [slow-holders](slow-holders.md): backup writes round a slow or full disk, direct I/O, and what a checkpoint pins.

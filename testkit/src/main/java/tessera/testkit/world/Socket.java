@@ -25,6 +25,7 @@ public final class Socket implements Network.Connection {
   private @Nullable Socket peer;
   private boolean open = true;
   private boolean silent;
+  private boolean dialled;
   private boolean carrying;
   private long retryNanos = FIRST_RETRY;
 
@@ -40,6 +41,7 @@ public final class Socket implements Network.Connection {
   }
 
   static void join(Socket caller, Socket called) {
+    caller.dialled = true;
     caller.peer = called;
     called.peer = caller;
     caller.carry();
@@ -84,6 +86,11 @@ public final class Socket implements Network.Connection {
       }
     }
     drop();
+  }
+
+  /** Whether this end made the connection. */
+  public boolean wasDialled() {
+    return dialled;
   }
 
   /** From now on whatever either end sends is lost, and neither is told. */

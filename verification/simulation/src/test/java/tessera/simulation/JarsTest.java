@@ -1,6 +1,5 @@
 package tessera.simulation;
 
-import tessera.testkit.world.Socket;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.testkit.world.EventQueue.SECOND;
 
@@ -30,6 +29,7 @@ import tessera.testkit.world.Latencies;
 import tessera.testkit.world.Machine;
 import tessera.testkit.world.Observer;
 import tessera.testkit.world.SeededRandom;
+import tessera.testkit.world.Socket;
 import tessera.testkit.world.World;
 
 /** Where a job's jar is kept, and how often it is sent. */

@@ -5,8 +5,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import tessera.api.BadInputException;
-import tessera.core.store.DatasetDirectory;
 import tessera.core.jar.PartialJar;
+import tessera.core.store.DatasetDirectory;
 import tessera.protocol.Failure;
 import tessera.protocol.JarPart;
 import tessera.protocol.JobSpec;
@@ -99,7 +99,8 @@ public final class BackupClient {
       Optional<byte[]> jar = partial.download(session::ask, () -> {});
       if (jar.isPresent()) {
         JobSpec whole = job.spec().withJar(jar.get());
-        return new BackupContents(new BackupContents.Job(whole, job.inputs(), job.fixedTables()), backup.data());
+        return new BackupContents(
+            new BackupContents.Job(whole, job.inputs(), job.fixedTables()), backup.data());
       }
       session.sleep(POLL_INTERVAL);
     }
@@ -155,7 +156,12 @@ public final class BackupClient {
   }
 
   private void restore(
-      long id, String name, long dataId, BackupContents backup, boolean overwrite, Runnable uploadJar) {
+      long id,
+      String name,
+      long dataId,
+      BackupContents backup,
+      boolean overwrite,
+      Runnable uploadJar) {
     byte[] encoded = Wire.encode(BackupContents.class, backup);
     await(
         id,

@@ -56,7 +56,11 @@ final class Leader {
   private List<Processes.Request> requested = List.of();
   private long requestedStamp;
 
-  Leader(LeaderContext cluster, Controllers controllers, RequestClient requestClient, JarStore jarStore) {
+  Leader(
+      LeaderContext cluster,
+      Controllers controllers,
+      RequestClient requestClient,
+      JarStore jarStore) {
     this.cluster = cluster;
     requestedStamp = cluster.term().nextStamp();
     jobs = new Jobs(cluster);

@@ -5,7 +5,6 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.core.store.WorkerStore;
 import tessera.core.jar.ExecutorJar;
 import tessera.core.metadata.Term;
 import tessera.core.process.ChildEndpoint;
