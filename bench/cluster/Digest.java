@@ -198,7 +198,7 @@ public final class Digest implements Job {
     Records<String> lines =
         Records.columns(
                 FileInput.of(output),
-                List.of("0", "1"),
+                List.of("id", "value"),
                 row -> (textIds ? row.getString(0) : row.getLong(0)) + " " + row.getDouble(1))
             .scan(tables, "lines");
     Kernel<Codec.Nothing> read =

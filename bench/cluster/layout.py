@@ -36,7 +36,6 @@ class Machine:
     def up(self):
         """Starts this kit's Tessera with an empty disk, unless it runs. The same head's HDFS is kept."""
         store, build = f"{self.role} of {self.head}", f"{KIT} {self.role} of {self.controllers}"
-        build += os.environ.get("TESSERA_JAVA_OPTS", "")
         if self.remembered("build") != build:
             self.check_package()
             self.erase("worker", "controller")
