@@ -3,6 +3,9 @@ package tessera.net;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
@@ -146,6 +149,17 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
     Health.Usage usage = processor.read(mostTasks);
     return new MachineCounters(
         usage.busyNanos(), usage.work(), disk.waitNanos(), disk.bytes(), network.read());
+  }
+
+  @Override
+  public long idleProcessorNanos() {
+    try (BufferedReader stat = Files.newBufferedReader(Path.of("/proc/stat"))) {
+      // "cpu user nice system idle iowait ...", in hundredths of a second.
+      String[] fields = stat.readLine().split(" +", -1);
+      return (Long.parseLong(fields[4]) + Long.parseLong(fields[5])) * 10_000_000;
+    } catch (IOException e) {
+      return Scheduler.super.idleProcessorNanos();
+    }
   }
 
   @Override

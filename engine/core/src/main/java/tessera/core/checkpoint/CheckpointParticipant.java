@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tessera.core.shuffle.EpochContext;
@@ -31,6 +32,11 @@ import tessera.protocol.spi.Scheduler;
  */
 public final class CheckpointParticipant {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+  private static final CompletableFuture<Boolean> NOTHING = CompletableFuture.completedFuture(true);
+  private static final int POLLS_PER_STEP = 12;
+
+  /** Linux counts idle time in units of 10 ms. */
+  private static final Duration MIN_POLL = Duration.ofMillis(30);
 
   /** Separate from the epoch's scope, so that a recovery need not wait for a slow disk. */
   private final Scope scope;
@@ -42,6 +48,9 @@ public final class CheckpointParticipant {
   private final TaskQueue packing;
   private final List<byte[]> reports = new ArrayList<>();
   private int reporters;
+
+  /** The write that no step has yielded to yet. Belongs to the steps' task. */
+  private CompletableFuture<Boolean> unawaited = NOTHING;
   private volatile String problem = "";
 
   public CheckpointParticipant(
@@ -74,7 +83,7 @@ public final class CheckpointParticipant {
   }
 
   /**
-   * From any thread: saves the snapshots, and releases them.
+   * Between steps, on their task: saves the snapshots, and releases them.
    *
    * @param replaceable whether they could be computed again. If not they are never striped, since a
    *     third lost disk is ten times as likely to destroy stripes as copies
@@ -84,6 +93,8 @@ public final class CheckpointParticipant {
     if (replaceable && context.member().threads() > 1) {
       snapshots.forEach(snapshot -> packing.add(_ -> snapshot.prepare()));
     }
+    CompletableFuture<Boolean> written = new CompletableFuture<>();
+    unawaited = written;
     scope.start(
         "save",
         () -> {
@@ -91,9 +102,35 @@ public final class CheckpointParticipant {
               writeUntilDurable(
                   new SavedFileName(checkpoint, context.self()), replaceable, snapshots);
           snapshots.forEach(Snapshot::release);
+          written.complete(true);
           byte[] encoded = Wire.encode(SavedFileReport.class, report);
           scope.post(() -> received(new EpochMessage.FilesDurable(checkpoint, List.of(encoded))));
         });
+  }
+
+  /**
+   * From a step's task, before its work: lets a checkpoint that was just begun have the processors
+   * first. Sharing them would take as long in all, and the checkpoint twice as long. The step
+   * starts as soon as half a core is idle, so it does not wait for a disk or a network.
+   *
+   * @param stepNanos how long the previous step took. The wait is at most twice that
+   */
+  public void yieldToCheckpoint(long stepNanos) {
+    CompletableFuture<Boolean> written = unawaited;
+    unawaited = NOTHING;
+    long pollNanos = stepNanos / POLLS_PER_STEP;
+    if (pollNanos < MIN_POLL.toNanos()) {
+      return;
+    }
+    for (int poll = 0; poll < 2 * POLLS_PER_STEP && !written.isDone(); poll++) {
+      long idleBefore = scheduler.idleProcessorNanos();
+      CompletableFuture<Boolean> woken = written.copy();
+      scheduler.schedule(Duration.ofNanos(pollNanos), () -> woken.complete(true));
+      context.scope().await(woken);
+      if (scheduler.idleProcessorNanos() - idleBefore >= pollNanos / 2) {
+        return;
+      }
+    }
   }
 
   /**

@@ -46,6 +46,14 @@ public interface Scheduler {
     return MachineCounters.NONE;
   }
 
+  /**
+   * A running total of the time for which the machine's cores had nothing to do. Where that is not
+   * known, one core counts as always idle. Callable from anywhere.
+   */
+  default long idleProcessorNanos() {
+    return nowNanos();
+  }
+
   /** A task that was started. */
   interface Task {
     /** Breaks the task out of blocking I/O. Does nothing once the task has ended. */

@@ -41,6 +41,7 @@ public final class WorkerEpoch {
   private final Shuffle shuffle;
   private final CheckpointParticipant checkpoints;
   private final ProgressReporter progressReporter;
+  private long lastStepNanos;
 
   /**
    * Makes ready for the epoch's first envelope.
@@ -137,6 +138,7 @@ public final class WorkerEpoch {
 
   /** One step, such as a round: send, wait for every message, finish, and report. */
   private void runStep(EpochMessage.Command command) throws IOException {
+    checkpoints.yieldToCheckpoint(lastStepNanos);
     long startNanos = nowNanos();
     Activity activity = tables.activityFor(command);
     progressReporter.began(command.step(), activity);
@@ -162,7 +164,8 @@ public final class WorkerEpoch {
     if (tables.diskFailure().isPresent()) {
       throw tables.diskFailure().get();
     }
-    long computeMicros = (nowNanos() - startNanos) / 1000 - exchangeMicros;
+    lastStepNanos = nowNanos() - startNanos;
+    long computeMicros = lastStepNanos / 1000 - exchangeMicros;
 
     progressReporter.finished(
         new Message.Timing(
