@@ -46,6 +46,7 @@ final class RoundStep implements Step {
   private final Optional<RowCollector> published;
   private final Fragments fragments = new Fragments();
   private final Map<Integer, Accumulators> accumulatorsByThread = new ConcurrentSkipListMap<>();
+  private final Map<Integer, Optional<String>> committedParts = new ConcurrentSkipListMap<>();
   private final Set<Integer> busy = new ConcurrentSkipListSet<>();
   private volatile String phase = "starting";
 
@@ -135,20 +136,24 @@ final class RoundStep implements Step {
                   executorContext.job().published().orElseThrow().rows(), each.finish()));
       run.checkHandedOver();
       executorContext.threadContext(thread.index()).endKernel();
-      files.commit(accumulators::addPart);
+      // A store takes several round trips to make even a small file durable.
+      files.commitInBackground(committedParts::put, thrown -> failure(run, files, thrown));
     } catch (Aborted e) {
       throw e;
     } catch (Throwable e) {
-
-      String where = ", partition " + index;
-      throw run.inputFailure()
-          .or(files::failure)
-          .map(cause -> at(where, cause))
-          .orElseGet(() -> blame(where, e));
+      throw failure(run, files, e);
     } finally {
       run.end();
       busy.remove(index);
     }
+  }
+
+  private Failure.At failure(KernelRun run, PartitionParts files, Throwable thrown) {
+    String where = ", partition " + run.partition();
+    return run.inputFailure()
+        .or(files::failure)
+        .map(cause -> at(where, cause))
+        .orElseGet(() -> blame(where, thrown));
   }
 
   @Override
@@ -185,6 +190,7 @@ final class RoundStep implements Step {
       executorContext.illegalCall().check();
       Accumulators total = new Accumulators(executorContext.job());
       accumulatorsByThread.values().forEach(total::add);
+      committedParts.forEach(total::addPart);
       total.addReplies(calls.replies());
       for (OwnedTable<?> table : executorContext.tables().all()) {
         total.addTableMagnitude(table.index(), table.takeMagnitude());

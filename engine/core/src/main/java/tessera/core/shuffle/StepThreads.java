@@ -1,6 +1,9 @@
 package tessera.core.shuffle;
 
+import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -19,6 +22,9 @@ import tessera.protocol.Failure;
 
 /** The threads that one worker's steps run on. */
 final class StepThreads implements TaskThreads {
+  /** For each thread. */
+  private static final int MAX_IN_BACKGROUND = 6;
+
   private final Scope scope;
   private final RemoteReads remoteReads;
   private final int self;
@@ -35,6 +41,8 @@ final class StepThreads implements TaskThreads {
     self = context.self();
     IntStream.range(0, context.member().threads())
         .forEach(index -> threads.add(new StepThread(index)));
+    // An aborted scope starts no more tasks, so their resources are closed here.
+    var _ = scope.ended().thenRun(() -> threads.forEach(StepThread::closeAbandoned));
   }
 
   /** Turns to the next step, whose messages for this worker go straight to {@code receiver}. */
@@ -76,6 +84,7 @@ final class StepThreads implements TaskThreads {
       firstLoop = loop;
     }
     loop.run();
+    threads.forEach(thread -> thread.awaitBackground(0));
     switch (firstThrown.getAndSet(null)) {
       case null -> {}
       case IOException thrown -> throw thrown;
@@ -129,18 +138,25 @@ final class StepThreads implements TaskThreads {
         work.run(thread, item);
         thread.leavePlace();
       } catch (Throwable thrown) {
-        firstThrown.compareAndSet(null, thrown);
-        // Told at once: it must count even if another thread is stuck or the epoch ends first.
-        if (thrown instanceof Failure.At) {
-          scope.fail(thrown);
-        }
+        record(thrown);
       }
     }
   }
 
+  private void record(Throwable thrown) {
+    firstThrown.compareAndSet(null, thrown);
+    // Told at once: it must count even if another thread is stuck or the epoch ends first.
+    if (thrown instanceof Failure.At) {
+      scope.fail(thrown);
+    }
+  }
+
+  private record Background(Closeable resource, CompletableFuture<Boolean> ended) {}
+
   private final class StepThread implements TaskThread {
     private final int index;
     private final ByteBuffer own = ByteBuffer.allocate(MAX_MESSAGE_BYTES);
+    private final Queue<Background> background = new ArrayDeque<>();
     private boolean toSelf;
     private boolean placed;
     private long bytesSent;
@@ -200,6 +216,40 @@ final class StepThreads implements TaskThreads {
       byte[] bytes = scope.await(answer);
       waitedNanos += scope.nowNanos() - startNanos;
       return bytes;
+    }
+
+    @Override
+    public void inBackground(Closeable resource, Runnable work) {
+      CompletableFuture<Boolean> ended = new CompletableFuture<>();
+      background.add(new Background(resource, ended));
+      scope.start(
+          "background",
+          () -> {
+            try (resource) {
+              work.run();
+            } catch (Throwable thrown) {
+              record(thrown);
+            }
+            ended.complete(true);
+          });
+      awaitBackground(MAX_IN_BACKGROUND - 1);
+    }
+
+    private void awaitBackground(int mayRemain) {
+      while (background.size() > mayRemain) {
+        scope.await(background.element().ended);
+        background.remove();
+      }
+    }
+
+    private void closeAbandoned() {
+      for (Background each : background) {
+        try (Closeable _ = each.ended.isDone() ? null : each.resource) {
+          each.ended.complete(false);
+        } catch (IOException _) {
+          // Its epoch has ended, so nothing depends on it.
+        }
+      }
     }
 
     @Override

@@ -1,5 +1,7 @@
 package tessera.core.step;
 
+import java.io.Closeable;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 
@@ -31,6 +33,18 @@ public interface TaskThread {
 
   /** Waits for an answer. Hold no lock. */
   byte[] await(CompletableFuture<byte[]> answer);
+
+  /**
+   * Hands over work that mostly waits, so that this thread can take its next item. {@link
+   * TaskThreads#forEach} returns only when it has ended, and throws what it threw.
+   *
+   * @param resource is closed afterwards, even if the work never runs
+   */
+  default void inBackground(Closeable resource, Runnable work) throws IOException {
+    try (resource) {
+      work.run();
+    }
+  }
 
   /** The worker's monotonic time. */
   long nowNanos();

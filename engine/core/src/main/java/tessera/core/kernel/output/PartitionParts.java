@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
+import tessera.core.step.Aborted;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Output;
 import tessera.core.job.RoundCommand;
@@ -27,6 +29,7 @@ public final class PartitionParts implements Closeable {
   private final @Nullable TypedLines[] linesByOutput;
   private final Map<Integer, ComparedPart> byNumber = new TreeMap<>();
   private final List<CheckedLines> checked = new ArrayList<>();
+  private boolean handedOver;
 
   public PartitionParts(
       Parts parts, RoundCommand command, KernelRun run, int partitions, List<Output> outputs) {
@@ -64,14 +67,32 @@ public final class PartitionParts implements Closeable {
    * Makes the files durable, and reports each by its number, with how the name ends of an earlier
    * file that stands in for it.
    */
-  public void commit(BiConsumer<Integer, Optional<String>> report) {
+  public void commitInBackground(
+      BiConsumer<Integer, Optional<String>> report, Function<Throwable, RuntimeException> blame)
+      throws IOException {
     checked.forEach(CheckedLines::finish);
-    byNumber.forEach(
-        (number, part) -> {
-          if (part.commit()) {
-            report.accept(number, parts.settle(part, command, number));
-          }
-        });
+    if (byNumber.isEmpty()) {
+      return;
+    }
+    handedOver = true;
+    run.thread()
+        .inBackground(
+            this::closeParts,
+            () -> {
+              try {
+                byNumber.forEach((number, part) -> commit(number, part, report));
+              } catch (Aborted e) {
+                throw e;
+              } catch (RuntimeException e) {
+                throw blame.apply(e);
+              }
+            });
+  }
+
+  private void commit(int number, ComparedPart part, BiConsumer<Integer, Optional<String>> report) {
+    if (part.commit()) {
+      report.accept(number, parts.settle(part, command, number));
+    }
   }
 
   /** What the store threw, whatever the kernel did about it. */
@@ -81,6 +102,12 @@ public final class PartitionParts implements Closeable {
 
   @Override
   public void close() throws IOException {
+    if (!handedOver) {
+      closeParts();
+    }
+  }
+
+  private void closeParts() throws IOException {
     IOException first = null;
     for (ComparedPart part : byNumber.values()) {
       try {
