@@ -14,9 +14,12 @@ WEB = {"warm": [], "web": [], "unsaved": [], "zstd": ["--compression", "zstd"], 
 # URL files hold fewer lines, so that they are about as large as the compressed files of numbers.
 URLS = ["--ids", "urls", "--compression", "zstd", "--files", "32"]
 WEB |= {"urls": URLS, "urlshuffle": [*URLS, "--shuffle"]}
-# The workloads whose answer must be that of "web". Digest reads a URL as the number in it.
-SAME_AS_WEB = ("zstd", "urls", "urlshuffle")
-WORKLOADS = (*WEB, "rmat", "hubs", "kmeans", "ledger", "empty")
+# The same for the shape "crawl". "import" saves the rows as a graph, and "nextnight" reads that with its changes.
+ROWS = [*URLS, "--rows"]
+CRAWL = {"crawl": ["--compression", "zstd"], "rows": ROWS, "import": ROWS, "nextnight": [*ROWS, "--refetched", "0.03"]}
+# The workloads whose answer must be that of another. Digest reads a URL as the number in it.
+SAME_ANSWER = {"zstd": "web", "urls": "web", "urlshuffle": "web", "rows": "crawl"}
+WORKLOADS = (*WEB, *CRAWL, "rmat", "hubs", "kmeans", "ledger", "empty")
 
 # What is done to the victim, and at which point of the job.
 FAULTS = {
@@ -46,8 +49,8 @@ class Case:
         if not words or words[1] not in WORKLOADS or words[4] not in (None, "chaos", "outside", *FAULTS):
             raise SystemExit(f"{text}: expected one of {WORKLOADS}, and perhaps +chaos, +outside or one of {tuple(FAULTS)}")
         self.machine, self.workload, self.fault = machine, words[1], words[4]
-        self.parquet, self.ids = ".parquet" in text, "text" if "urls" in WEB.get(self.workload, []) else "numbers"
-        each = (dict.fromkeys(WEB, 67) | {"warm": 4, "kmeans": 1.5}).get(self.workload)
+        self.parquet, self.ids = ".parquet" in text, "text" if "urls" in (WEB | CRAWL).get(self.workload, []) else "numbers"
+        each = (dict.fromkeys(WEB | CRAWL, 67) | {"warm": 4, "kmeans": 1.5}).get(self.workload)
         self.size = words[2] or (f"{int(each * len(machine.workers))}M" if each else "500M")
         self.partitions = ["--partitions", str(int(words[3]) * len(machine.workers))] if words[3] else []
         self.checkpoint_every = "0" if self.workload == "unsaved" else "5"
@@ -55,11 +58,14 @@ class Case:
         self.table, self.number = table, number
         self.name = "-".join(filter(None, (table, str(number), self.workload, self.fault)))
         self.data = self.workload if self.workload in ("ledger", "empty") else f"{self.workload}-{self.size}"
-        self.data = self.data.replace("zstdout", "zstd").replace("unsaved", "web")
+        self.data = self.data.replace("zstdout", "zstd").replace("unsaved", "web").replace("import", "rows")
         if machine.seed != KNOWN_SEED and self.workload != "ledger":
             self.data += f"-seed{machine.seed}"
-        self.answer = re.sub(f"^({'|'.join(SAME_AS_WEB)})-", "web-", self.data)
+        self.answer = re.sub(r"^\w+", lambda name: SAME_ANSWER.get(name[0], name[0]), self.data)
         self.input, self.output = f"{machine.store}/in/{self.data}", f"{machine.store}/out/{self.name}"
+        self.saved = f"{machine.store}/saved/{self.size}-seed{machine.seed}"
+        if self.workload == "import":
+            self.output = self.saved
 
     def generator(self):
         """The arguments of "tessera generate", if the case reads files."""
@@ -67,6 +73,10 @@ class Case:
             return ["vectors", "--count", self.size, "--dimensions", "128", "--seed", self.machine.seed]
         if self.workload in WEB:
             return ["graph", "--shape", "web", "--links", self.size, "--seed", self.machine.seed, *WEB[self.workload]]
+        if self.workload in CRAWL:
+            # Over a quarter of the links leave their partition. The seed draws the other traits.
+            traits = ["--pages", f"{int(self.size[:-1]) * 3 // 40}{self.size[-1]}", "--largest-site", "0.03", "--non-local", "0.25"]
+            return ["graph", "--shape", "crawl", "--links", self.size, "--seed", self.machine.seed, *traits, *CRAWL[self.workload]]
         return None
 
     def job(self):
@@ -74,7 +84,10 @@ class Case:
         rmat = f"generated:rmat?links={self.size}&seed={self.machine.seed}"
         if self.workload == "empty":
             return ["--jar", KIT / "rig.jar", "EmptyRounds", "--rounds", "200", "--checkpoint-every", "0"]
-        return (dict.fromkeys(WEB, ["pagerank", "--input", self.input]) | {
+        return (dict.fromkeys((*WEB, "crawl"), ["pagerank", "--input", self.input]) | {
+            "rows": ["pagerank", "--input", self.input, "--ids", "text", "--rows"],
+            "import": ["import", "--input", self.input, "--ids", "text", "--rows"],
+            "nextnight": ["pagerank", "--input", self.saved, "--changes", self.input, "--rows"],
             "warm": ["pagerank", "--input", self.input, "--iterations", "15"],
             "zstdout": ["pagerank", "--input", self.input, "--output-compression", "zstd"],
             "urls": ["pagerank", "--input", self.input, "--ids", "text"],

@@ -105,7 +105,7 @@ class Head:
             self.clean[case.data] = events
         words += self.received(name)
         points.wait_for_all([f"{name}/back/{host}" for host in victims], 25)
-        if summary.values(events, "done") and case.workload not in ("empty", "warm"):
+        if summary.values(events, "done") and case.workload not in ("empty", "warm", "import"):
             self.unchecked.append(case)
         reporting = [f"{name}/usage/{host}" for host in self.machine.workers if host not in (*absent, *victims)]
         points.wait_for_all(reporting, 3)

@@ -51,6 +51,7 @@ public final class CheckpointParticipant {
 
   /** The write that no step has yielded to yet. Belongs to the steps' task. */
   private CompletableFuture<Boolean> unawaited = NOTHING;
+
   private volatile String problem = "";
 
   public CheckpointParticipant(

@@ -9,11 +9,11 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import tessera.core.step.Aborted;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Output;
 import tessera.core.job.RoundCommand;
 import tessera.core.kernel.view.KernelRun;
+import tessera.core.step.Aborted;
 import tessera.protocol.rows.TypedLines;
 
 /**
