@@ -49,7 +49,7 @@ final class Sources {
       throws IOException {
     int capacity = Math.clamp(rows.edges(), 1, context.sizes().blockVertices());
     Scan scan = new Scan(capacity, context.hasWeights(), temporary);
-    for (RowCursor cursor = rows.open(thread); cursor.next(); ) {
+    for (RowCursor cursor = rows.openWithoutTargets(thread); cursor.next(); ) {
       thread.checkAborted();
       scan.add(cursor.batch());
     }

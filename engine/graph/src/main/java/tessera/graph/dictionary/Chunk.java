@@ -51,7 +51,7 @@ final class Chunk {
     for (LocalFile.Block<byte[]> block : rows) {
       thread.checkAborted();
       buffer = block.read(buffer);
-      coding.decode(buffer, 0, batch);
+      coding.decode(buffer, block.length() - RowBlocks.PADDING, true, batch);
       replace(batch.sources, batch.rows, idOfName);
       replace(batch.targets, batch.edges(), idOfName);
       sink.addRows(batch);

@@ -3,99 +3,90 @@ package tessera.graph.ids;
 import java.util.Arrays;
 
 /**
- * Sorts unsigned ids, and says where each came from. Two least-significant-digit passes order them
- * by the leading bits in which they differ. That settles dense ids and nearly all random ones; ids
- * that share those bits and are still out of order are then sorted in the same way. One thread uses
- * an instance many times.
+ * Sorts unsigned ids with a value each, by their most significant digit first. An array that
+ * exceeds the processor's cache is cut into a few hundred parts that do not. A smaller one is
+ * ordered by one digit with about as many values as there are ids, which settles dense ids and
+ * nearly all random ones. Ids that share a digit and are still out of order are then sorted in the
+ * same way. One thread uses an instance many times.
  */
 public final class RadixSort {
-  private static final int MAX_DIGIT_BITS = 12;
   private static final int MAX_INSERTION_SORTED = 24;
+  private static final int MAX_CACHED = 1 << 16;
+  private static final int UNCACHED_DIGIT_BITS = 8;
 
-  private final int[] lowStarts = new int[1 << MAX_DIGIT_BITS];
-  private final int[] highStarts = new int[1 << MAX_DIGIT_BITS];
+  private int[] starts = new int[0];
 
-  /** An id's leading bits in the high half, and its position in the low one. */
-  private long[] keys = new long[0];
+  /** Each id beside its value, so that a digit's are written to one place. */
+  private long[] pairs = new long[0];
 
-  private long[] scratch = new long[0];
+  private long[] widened = new long[0];
 
   /** Sorts the first ids in place, and moves their values with them. */
   public void sort(long[] ids, int[] values, int count) {
-    if (keys.length < count) {
-      keys = new long[count + count / 8];
-      scratch = new long[keys.length];
+    widened = widened.length < count ? new long[count + count / 8] : widened;
+    for (int i = 0; i < count; i++) {
+      widened[i] = values[i];
     }
-    sort(ids, values, 0, count);
+    sort(ids, widened, 0, count);
+    for (int i = 0; i < count; i++) {
+      values[i] = (int) widened[i];
+    }
   }
 
-  private void sort(long[] ids, int[] values, int from, int to) {
-    if (to - from <= MAX_INSERTION_SORTED) {
+  /** The same for a range. */
+  public void sort(long[] ids, long[] values, int from, int to) {
+    int count = to - from;
+    if (count <= MAX_INSERTION_SORTED) {
       insertionSort(ids, values, from, to);
       return;
     }
     long least = Bits.minUnsigned(ids, from, to);
     int bits = Bits.toHold(Bits.maxUnsigned(ids, from, to) - least);
     int digitBits =
-        Math.min(Math.min(MAX_DIGIT_BITS, Bits.toHold(to - from) / 2 + 3), (bits + 1) / 2);
-    int shift = Math.max(0, bits - 2 * digitBits);
-    count(ids, from, to, least, shift, digitBits);
-    scatter(keys, scratch, from, to, lowStarts, Integer.SIZE, digitBits);
-    scatter(scratch, keys, from, to, highStarts, Integer.SIZE + digitBits, digitBits);
-    permute(ids, values, from, to);
+        Math.min(bits, count > MAX_CACHED ? UNCACHED_DIGIT_BITS : Bits.toHold(count) + 1);
+    int shift = bits - digitBits;
+    findStarts(ids, from, to, least, shift, 1 << digitBits);
+    scatter(ids, values, from, to, least, shift);
     for (int next = from; shift > 0 && (next = firstDescent(ids, next, to)) < to; ) {
-      long leading = (ids[next] - least) >>> shift;
+      long digit = (ids[next] - least) >>> shift;
       int first = next;
-      while (first > from && (ids[first - 1] - least) >>> shift == leading) {
+      while (first > from && (ids[first - 1] - least) >>> shift == digit) {
         first--;
       }
-      while (next < to && (ids[next] - least) >>> shift == leading) {
+      while (next < to && (ids[next] - least) >>> shift == digit) {
         next++;
       }
       sort(ids, values, first, next);
     }
   }
 
-  /** Makes the keys, and finds where the keys with each digit will start. */
-  private void count(long[] ids, int from, int to, long least, int shift, int digitBits) {
-    int digits = 1 << digitBits;
-    Arrays.fill(lowStarts, 0, digits, 0);
-    Arrays.fill(highStarts, 0, digits, 0);
+  private void findStarts(long[] ids, int from, int to, long least, int shift, int digits) {
+    starts = starts.length < digits ? new int[digits] : starts;
+    int[] counts = starts;
+    Arrays.fill(counts, 0, digits, 0);
     for (int i = from; i < to; i++) {
-      int leading = (int) ((ids[i] - least) >>> shift);
-      keys[i] = (long) leading << Integer.SIZE | i;
-      lowStarts[leading & digits - 1]++;
-      highStarts[leading >>> digitBits]++;
+      counts[(int) ((ids[i] - least) >>> shift)]++;
     }
-    accumulate(lowStarts, digits, from);
-    accumulate(highStarts, digits, from);
-  }
-
-  private static void accumulate(int[] counts, int length, int first) {
-    for (int digit = 0, next = first; digit < length; digit++) {
+    for (int digit = 0, next = 0; digit < digits; digit++) {
       int count = counts[digit];
       counts[digit] = next;
       next += count;
     }
   }
 
-  private static void scatter(
-      long[] in, long[] out, int from, int to, int[] starts, int shift, int digitBits) {
-    int mask = (1 << digitBits) - 1;
+  private void scatter(long[] ids, long[] values, int from, int to, long least, int shift) {
+    int count = to - from;
+    pairs = pairs.length < 2 * count ? new long[2 * count + count / 4] : pairs;
+    long[] out = pairs;
+    int[] next = starts;
     for (int i = from; i < to; i++) {
-      out[starts[(int) (in[i] >>> shift) & mask]++] = in[i];
+      int at = 2 * next[(int) ((ids[i] - least) >>> shift)]++;
+      out[at] = ids[i];
+      out[at + 1] = values[i];
     }
-  }
-
-  private void permute(long[] ids, int[] values, int from, int to) {
-    for (int i = from; i < to; i++) {
-      int origin = (int) keys[i];
-      scratch[i] = ids[origin];
-      keys[i] = values[origin];
-    }
-    System.arraycopy(scratch, from, ids, from, to - from);
-    for (int i = from; i < to; i++) {
-      values[i] = (int) keys[i];
+    for (int i = 0; i < count; i++) {
+      ids[from + i] = out[2 * i];
+      values[from + i] = out[2 * i + 1];
     }
   }
 
@@ -109,10 +100,10 @@ public final class RadixSort {
     return to;
   }
 
-  private static void insertionSort(long[] ids, int[] values, int from, int to) {
+  private static void insertionSort(long[] ids, long[] values, int from, int to) {
     for (int i = from + 1; i < to; i++) {
       long id = ids[i];
-      int value = values[i];
+      long value = values[i];
       int at = i;
       for (; at > from && Long.compareUnsigned(ids[at - 1], id) > 0; at--) {
         ids[at] = ids[at - 1];

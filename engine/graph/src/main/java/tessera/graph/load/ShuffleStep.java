@@ -55,7 +55,6 @@ final class ShuffleStep implements Step {
   private final Placement placement;
   private final int worker;
   private final Next next;
-  private final LocalFile received;
 
   /** The blocks of each wanted partition that this worker owns. */
   private final Map<Integer, List<StoredBlock>> owned = new TreeMap<>();
@@ -72,7 +71,6 @@ final class ShuffleStep implements Step {
     this.worker = worker;
     this.next = next;
     store.seal();
-    received = store.newFile();
     for (int partition : wanted) {
       if (placement.ownerOf(partition) == worker) {
         owned.put(partition, Collections.synchronizedList(new ArrayList<>()));
@@ -107,7 +105,8 @@ final class ShuffleStep implements Step {
     int edges = message.getInt();
     int precedence = message.getInt();
     int offset = message.arrayOffset() + message.position();
-    LocalFile.Block<byte[]> bytes = received.append(message.array(), offset, message.remaining());
+    LocalFile.Block<byte[]> bytes =
+        store.spillFile().append(message.array(), offset, message.remaining());
     blocks.add(new StoredBlock(bytes, first, last, rows, edges, precedence));
   }
 

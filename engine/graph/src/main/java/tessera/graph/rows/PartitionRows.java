@@ -13,6 +13,9 @@ public interface PartitionRows {
   /** Reads the rows. Several threads may each open a cursor, any number of times. */
   RowCursor open(TaskThread thread) throws IOException;
 
+  /** The same for a reader of sources, degrees and weights alone, at less cost. */
+  RowCursor openWithoutTargets(TaskThread thread) throws IOException;
+
   /**
    * The targets of about one edge in {@code stride}, in no order, for the cost of reading a few
    * blocks.

@@ -83,10 +83,11 @@ public final class RowBatch {
     int shift = edges() - firstEdge;
     int at = rows > 0 && sources[rows - 1] == other.sources[fromRow] ? rows - 1 : rows;
     System.arraycopy(other.sources, fromRow, sources, at, toRow - fromRow);
-    for (int row = fromRow; row < toRow; row++) {
-      starts[++at] = other.starts[row + 1] + shift;
+    rows = at + toRow - fromRow;
+    System.arraycopy(other.starts, fromRow + 1, starts, at + 1, toRow - fromRow);
+    for (int row = at + 1; row <= rows; row++) {
+      starts[row] += shift;
     }
-    rows = at;
   }
 
   /** Appends a row with some edges of another batch. */
@@ -127,6 +128,25 @@ public final class RowBatch {
         pieces.accept(piece);
       }
       row = Math.max(end, row + 1);
+    }
+  }
+
+  /**
+   * Writes each edge's source to an array that is longer than {@link #edges}, as a prefix sum of
+   * the differences between rows. A loop over each row's edges would mispredict its end in nearly
+   * every row.
+   */
+  void spreadSources(long[] byEdge) {
+    int edges = edges();
+    Arrays.fill(byEdge, 0, edges, 0);
+    long previous = 0;
+    for (int row = 0; row < rows; row++) {
+      byEdge[starts[row]] += sources[row] - previous;
+      previous = sources[row];
+    }
+    long sum = 0;
+    for (int edge = 0; edge < edges; edge++) {
+      byEdge[edge] = sum += byEdge[edge];
     }
   }
 

@@ -1,11 +1,9 @@
 package tessera.graph.rows;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import tessera.api.encoding.Varints;
 import tessera.graph.ids.Bits;
+import tessera.protocol.encoding.Bytes;
 
 /**
  * The encoding of a block of sorted rows.
@@ -30,10 +28,6 @@ public final class RowBlocks {
   private static final int HEADER_BYTES = 3 * Integer.BYTES;
   private static final int WEIGHTS = 1;
   private static final int GAPS = 2;
-  private static final VarHandle INTS =
-      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   /** By length in bytes; padded to a length that spares the bounds check. */
   private static final long[] MASKS = new long[16];
@@ -85,7 +79,7 @@ public final class RowBlocks {
     if (gaps) {
       subtractPrevious(batch, values);
     } else {
-      spreadSources(batch, values);
+      batch.spreadSources(values);
       for (int edge = 0; edge < edges; edge++) {
         values[edge] = Varints.zigzag(batch.targets[edge] - values[edge]);
       }
@@ -93,46 +87,55 @@ public final class RowBlocks {
     at = write(values, edges, encoded, at);
     boolean hasWeights = hasWeights(batch);
     for (int edge = 0; hasWeights && edge < edges; edge++, at += Double.BYTES) {
-      LONGS.set(encoded, at, Double.doubleToRawLongBits(batch.weights[edge]));
+      Bytes.putLong(encoded, at, Double.doubleToRawLongBits(batch.weights[edge]));
     }
-    INTS.set(encoded, 0, rows);
-    INTS.set(encoded, Integer.BYTES, edges);
-    INTS.set(encoded, 2 * Integer.BYTES, (hasWeights ? WEIGHTS : 0) | (gaps ? GAPS : 0));
+    Bytes.putInt(encoded, 0, rows);
+    Bytes.putInt(encoded, Integer.BYTES, edges);
+    Bytes.putInt(encoded, 2 * Integer.BYTES, (hasWeights ? WEIGHTS : 0) | (gaps ? GAPS : 0));
     return at;
   }
 
-  /** Replaces the batch's rows by those of the block at an offset, and returns where that ends. */
-  public int decode(byte[] bytes, int offset, RowBatch batch) {
-    int rows = (int) INTS.get(bytes, offset);
-    int edges = (int) INTS.get(bytes, offset + Integer.BYTES);
-    int flags = (int) INTS.get(bytes, offset + 2 * Integer.BYTES);
+  /**
+   * Replaces the batch's rows by those of the block that an array begins with.
+   *
+   * @param length the block's, without padding
+   * @param withTargets if not, the batch's targets are left meaningless, which saves most of the
+   *     time
+   */
+  public void decode(byte[] bytes, int length, boolean withTargets, RowBatch batch) {
+    int rows = Bytes.getInt(bytes, 0);
+    int edges = Bytes.getInt(bytes, Integer.BYTES);
+    int flags = Bytes.getInt(bytes, 2 * Integer.BYTES);
     long[] values = column(Math.max(rows, edges));
     batch.clear();
-    batch.reserve(rows, edges);
+    batch.reserve(rows + 1, edges + 1);
     batch.rows = rows;
-    int at = read(bytes, offset + HEADER_BYTES, rows, batch.sources);
+    int at = read(bytes, HEADER_BYTES, rows, batch.sources);
     at = read(bytes, at, rows, values);
-    for (int row = 0; row < rows; row++) {
-      batch.sources[row] += row == 0 ? 0 : batch.sources[row - 1];
-      batch.starts[row + 1] = batch.starts[row] + (int) values[row];
+    long source = 0;
+    for (int row = 0, end = 0; row < rows; row++) {
+      batch.sources[row] = source += batch.sources[row];
+      batch.starts[row + 1] = end += (int) values[row];
     }
-    at = read(bytes, at, edges, batch.targets);
-    if ((flags & GAPS) != 0) {
+    if (withTargets && (flags & GAPS) != 0) {
+      read(bytes, at, edges, batch.targets);
       addPrevious(batch);
-    } else {
-      spreadSources(batch, values);
+    } else if (withTargets) {
+      long[] targets = batch.targets;
+      read(bytes, at, edges, targets);
+      batch.spreadSources(values);
       for (int edge = 0; edge < edges; edge++) {
-        batch.targets[edge] = Varints.unzigzag(batch.targets[edge]) + values[edge];
+        targets[edge] = Varints.unzigzag(targets[edge]) + values[edge];
       }
     }
-    boolean hasWeights = (flags & WEIGHTS) != 0;
-    for (int edge = 0; batch.weighted && edge < edges; edge++) {
-      batch.weights[edge] =
-          hasWeights
-              ? Double.longBitsToDouble((long) LONGS.get(bytes, at + edge * Double.BYTES))
-              : 1;
+    if (batch.weighted && (flags & WEIGHTS) == 0) {
+      Arrays.fill(batch.weights, 0, edges, 1);
+    } else if (batch.weighted) {
+      at = length - edges * Double.BYTES;
+      for (int edge = 0; edge < edges; edge++, at += Double.BYTES) {
+        batch.weights[edge] = Double.longBitsToDouble(Bytes.getLong(bytes, at));
+      }
     }
-    return at + (hasWeights ? edges * Double.BYTES : 0);
   }
 
   /** Whether any edge weighs other than 1. */
@@ -148,25 +151,6 @@ public final class RowBlocks {
   private long[] column(int length) {
     column = column.length <= length ? new long[length + length / 8 + 1] : column;
     return column;
-  }
-
-  /**
-   * Gives each edge its source, as a prefix sum of the differences between rows. A loop over each
-   * row's edges would mispredict its end in nearly every row.
-   */
-  private static void spreadSources(RowBatch batch, long[] sources) {
-    int edges = batch.edges();
-    Arrays.fill(sources, 0, edges, 0);
-    long previous = 0;
-    for (int row = 0; row < batch.rows; row++) {
-      sources[batch.starts[row]] += batch.sources[row] - previous;
-      previous = batch.sources[row];
-    }
-    long sum = 0;
-    for (int edge = 0; edge < edges; edge++) {
-      sum += sources[edge];
-      sources[edge] = sum;
-    }
   }
 
   private static void subtractPrevious(RowBatch batch, long[] gaps) {
@@ -204,19 +188,23 @@ public final class RowBlocks {
       int firstLength = (Bits.toHold(first) + 7) >>> 3;
       int secondLength = (Bits.toHold(second) + 7) >>> 3;
       bytes[offset + pair] = (byte) (firstLength | secondLength << 4);
-      LONGS.set(bytes, at, first);
-      LONGS.set(bytes, at + firstLength, second);
+      Bytes.putLong(bytes, at, first);
+      Bytes.putLong(bytes, at + firstLength, second);
       at += firstLength + secondLength;
     }
     return at;
   }
 
+  /** The values must have room for an even count. Returns the end. */
   private static int read(byte[] bytes, int offset, int count, long[] values) {
-    int at = offset + (count + 1) / 2;
-    for (int i = 0; i < count; i++) {
-      int length = bytes[offset + (i >>> 1)] >> ((i & 1) << 2) & 15;
-      values[i] = (long) LONGS.get(bytes, at) & MASKS[length];
-      at += length;
+    int pairs = (count + 1) / 2;
+    int at = offset + pairs;
+    for (int pair = 0; pair < pairs; pair++) {
+      int firstLength = bytes[offset + pair] & 15;
+      int secondLength = bytes[offset + pair] >> 4 & 15;
+      values[2 * pair] = Bytes.getLong(bytes, at) & MASKS[firstLength];
+      values[2 * pair + 1] = Bytes.getLong(bytes, at + firstLength) & MASKS[secondLength];
+      at += firstLength + secondLength;
     }
     return at;
   }

@@ -22,6 +22,9 @@ final class RowMerge implements RowCursor {
       Comparator.comparing(StoredBlock::first, Long::compareUnsigned)
           .thenComparing(StoredBlock::last, Long::compareUnsigned);
 
+  /** Each window visits every open block, which must be worth it. */
+  private static final int MIN_SIZE_PER_OPEN_BLOCK = 64;
+
   /** An open block, and how many of its rows have been passed on. */
   private static final class Open {
     final RowBatch rows;
@@ -33,6 +36,7 @@ final class RowMerge implements RowCursor {
   }
 
   private final List<StoredBlock> blocks;
+  private final boolean withTargets;
   private final int windowSize;
   private final TaskThread thread;
   private final RowBlocks codec = new RowBlocks();
@@ -44,8 +48,14 @@ final class RowMerge implements RowCursor {
   private int nextBlock;
 
   /** The blocks are in {@link #ORDER}. */
-  RowMerge(List<StoredBlock> blocks, boolean weighted, int windowSize, TaskThread thread) {
+  RowMerge(
+      List<StoredBlock> blocks,
+      boolean weighted,
+      boolean withTargets,
+      int windowSize,
+      TaskThread thread) {
     this.blocks = blocks;
+    this.withTargets = withTargets;
     this.windowSize = windowSize;
     this.thread = thread;
     window = new RowBatch(weighted);
@@ -76,12 +86,13 @@ final class RowMerge implements RowCursor {
       return false;
     }
     if (open.isEmpty() && endsBeforeNext(nextBlock)) {
-      blocks.get(nextBlock++).read(codec, batch);
+      blocks.get(nextBlock++).read(codec, withTargets, batch);
       return true;
     }
-    for (int size = 0; size < windowSize && nextBlock < blocks.size(); nextBlock++) {
+    int maxSize = Math.max(windowSize, MIN_SIZE_PER_OPEN_BLOCK * open.size());
+    for (int size = 0; size < maxSize && nextBlock < blocks.size(); nextBlock++) {
       Open block = spare.isEmpty() ? new Open(batch.weighted) : spare.pop();
-      blocks.get(nextBlock).read(codec, block.rows);
+      blocks.get(nextBlock).read(codec, withTargets, block.rows);
       block.taken = 0;
       open.add(block);
       size += block.rows.size();

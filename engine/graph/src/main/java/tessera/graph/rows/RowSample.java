@@ -10,10 +10,10 @@ import tessera.graph.ids.Bits;
  * their rate whenever they are full, so the size of the input need not be known.
  */
 public final class RowSample {
-  private static final int CAPACITY = 1 << 14;
+  private static final int CAPACITY = 1 << 13;
 
   /** Few vertices with many edges would otherwise all be in the sample, and looked up for each. */
-  private static final int MAX_SHIFT_DIFFERENCE = 3;
+  private static final int MAX_SHIFT_DIFFERENCE = 2;
 
   /** The lowest and the highest of all ids. */
   public long least = -1;

@@ -22,7 +22,7 @@ public final class RowStore implements AutoCloseable {
   private final boolean weighted;
   private final boolean addsReverses;
   private final @Nullable LongPredicate wanted;
-  private final List<LocalFile> ownFiles = new ArrayList<>();
+  private final LocalFile spillFile;
   private final List<Buffers> allBuffers = new ArrayList<>();
   private final Deque<Buffers> freeBuffers = new ArrayDeque<>();
   private final List<StoredBlock> blocks = new ArrayList<>();
@@ -45,6 +45,7 @@ public final class RowStore implements AutoCloseable {
     this.weighted = weighted;
     this.addsReverses = addsReverses;
     this.wanted = wanted;
+    spillFile = files.create(limits.residentBytes());
   }
 
   /**
@@ -70,10 +71,9 @@ public final class RowStore implements AutoCloseable {
     return limits;
   }
 
-  /** A file that is deleted with this store. */
-  public synchronized LocalFile newFile() {
-    ownFiles.add(files.create());
-    return ownFiles.getLast();
+  /** For blocks that are received or merged. It is deleted with this store. */
+  public LocalFile spillFile() {
+    return spillFile;
   }
 
   /** The blocks of all writers that have finished. */
@@ -103,12 +103,13 @@ public final class RowStore implements AutoCloseable {
   /** Deletes the files. */
   @Override
   public synchronized void close() {
-    ownFiles.forEach(LocalFile::close);
+    spillFile.close();
+    allBuffers.forEach(buffers -> buffers.file.close());
   }
 
   /** What one writer at a time uses. Each has its own file, as writes to one file take turns. */
   private final class Buffers {
-    final LocalFile file = newFile();
+    final LocalFile file = files.create(limits.residentBytes() / limits.threads());
     final RowBlocks codec = new RowBlocks();
     final RowSample sample = new RowSample();
     final RowBatch given = new RowBatch(weighted);

@@ -28,7 +28,12 @@ public record StoredBlock(
 
   /** Replaces the batch's rows by this block's. */
   public void read(RowBlocks codec, RowBatch into) {
-    codec.decode(bytes.read(codec.buffer(bytes.length())), 0, into);
+    read(codec, true, into);
+  }
+
+  void read(RowBlocks codec, boolean withTargets, RowBatch into) {
+    byte[] block = bytes.read(codec.buffer(bytes.length()));
+    codec.decode(block, bytes.length() - RowBlocks.PADDING, withTargets, into);
   }
 
   /** As {@link RowBatch#size}. */

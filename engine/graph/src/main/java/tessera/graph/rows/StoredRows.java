@@ -30,9 +30,17 @@ public final class StoredRows implements PartitionRows {
             .collect(
                 Collectors.groupingBy(StoredBlock::precedence, TreeMap::new, Collectors.toList()));
     for (var level : levels.entrySet()) {
-      while (RowMerge.overlap(level.getValue()) > limits.mergeSize()) {
-        level.setValue(mergeInGroups(level.getValue(), level.getKey(), store.newFile(), thread));
+      List<StoredBlock> own = level.getValue();
+      while (RowMerge.overlap(own) > limits.mergeSize()) {
+        own = mergeInGroups(own, store.spillFile(), thread);
       }
+      long rows = own.stream().mapToLong(StoredBlock::rows).sum();
+      long edges = own.stream().mapToLong(StoredBlock::edges).sum();
+      // The rows are read twice, and such a merge costs more than writing its result.
+      if (RowSorter.areShort(rows, edges) && RowMerge.overlap(own) > 8L * limits.blockSize()) {
+        own = mergeAll(own, store.spillFile(), thread);
+      }
+      level.setValue(own);
     }
   }
 
@@ -48,10 +56,20 @@ public final class StoredRows implements PartitionRows {
 
   @Override
   public RowCursor open(TaskThread thread) {
-    RowCursor merged = merge(levels.getOrDefault(0, List.of()), thread);
+    return open(true, thread);
+  }
+
+  @Override
+  public RowCursor openWithoutTargets(TaskThread thread) {
+    return open(false, thread);
+  }
+
+  private RowCursor open(boolean withTargets, TaskThread thread) {
+    RowCursor merged = merge(levels.getOrDefault(0, List.of()), withTargets, thread);
     for (var level : levels.tailMap(1).entrySet()) {
       boolean removes = level.getKey() == StoredBlock.REMOVAL;
-      merged = new RowOverlay(merged, merge(level.getValue(), thread), removes, weighted);
+      merged =
+          new RowOverlay(merged, merge(level.getValue(), withTargets, thread), removes, weighted);
     }
     return merged;
   }
@@ -78,19 +96,18 @@ public final class StoredRows implements PartitionRows {
     return targets.build().toArray();
   }
 
-  private RowCursor merge(List<StoredBlock> blocks, TaskThread thread) {
-    return new RowMerge(blocks, weighted, limits.windowSize(), thread);
+  private RowMerge merge(List<StoredBlock> blocks, boolean withTargets, TaskThread thread) {
+    return new RowMerge(blocks, weighted, withTargets, limits.windowSize(), thread);
   }
 
   /** Sorts as many blocks together as the buffer holds, which divides their overlap by so many. */
   private List<StoredBlock> mergeInGroups(
-      List<StoredBlock> blocks, int precedence, LocalFile file, TaskThread thread) {
+      List<StoredBlock> blocks, LocalFile file, TaskThread thread) {
     List<StoredBlock> merged = new ArrayList<>();
+    Consumer<RowBatch> output = output(blocks, file, merged);
     RowBlocks codec = new RowBlocks();
     RowBatch batch = new RowBatch(weighted);
     RunWriter runs = new RunWriter(limits, weighted);
-    Consumer<RowBatch> output =
-        rows -> merged.add(StoredBlock.write(rows, precedence, codec, file));
     for (StoredBlock block : blocks) {
       thread.checkAborted();
       block.read(codec, batch);
@@ -100,5 +117,22 @@ public final class StoredRows implements PartitionRows {
     runs.flush(output);
     merged.sort(RowMerge.ORDER);
     return merged;
+  }
+
+  private List<StoredBlock> mergeAll(List<StoredBlock> blocks, LocalFile file, TaskThread thread) {
+    List<StoredBlock> merged = new ArrayList<>();
+    Consumer<RowBatch> output = output(blocks, file, merged);
+    for (RowMerge rows = merge(blocks, true, thread); rows.next(); ) {
+      output.accept(rows.batch());
+    }
+    return merged;
+  }
+
+  /** Writes batches as blocks that replace some others. */
+  private static Consumer<RowBatch> output(
+      List<StoredBlock> replaced, LocalFile file, List<StoredBlock> written) {
+    RowBlocks codec = new RowBlocks();
+    int precedence = replaced.getFirst().precedence();
+    return rows -> written.add(StoredBlock.write(rows, precedence, codec, file));
   }
 }

@@ -29,9 +29,7 @@ final class FrameWriter {
   private final RowBlocks codec = new RowBlocks();
   private final RowBatch block = new RowBatch(true);
   private final RadixSort sort = new RadixSort();
-  private final long[] targets = new long[BLOCK_SIZE];
-  private final double[] weights = new double[BLOCK_SIZE];
-  private final int[] order = new int[BLOCK_SIZE];
+  private final long[] weightBits = new long[BLOCK_SIZE];
   private long blockBytes;
 
   FrameWriter(OutputStream file) {
@@ -53,25 +51,18 @@ final class FrameWriter {
   }
 
   private void addBlock() {
+    for (int edge = 0; edge < block.edges(); edge++) {
+      weightBits[edge] = Double.doubleToRawLongBits(block.weights[edge]);
+    }
     for (int row = 0; row < block.rows; row++) {
-      sortTargets(block.starts[row], block.starts[row + 1] - block.starts[row]);
+      sort.sort(block.targets, weightBits, block.starts[row], block.starts[row + 1]);
+    }
+    for (int edge = 0; edge < block.edges(); edge++) {
+      block.weights[edge] = Double.longBitsToDouble(weightBits[edge]);
     }
     int length = codec.encode(block, true);
     blocks.add(Arrays.copyOf(codec.encoded(), length));
     blockBytes += length;
-  }
-
-  private void sortTargets(int first, int degree) {
-    for (int i = 0; i < degree; i++) {
-      targets[i] = block.targets[first + i];
-      weights[i] = block.weights[first + i];
-      order[i] = i;
-    }
-    sort.sort(targets, order, degree);
-    for (int i = 0; i < degree; i++) {
-      block.targets[first + i] = targets[i];
-      block.weights[first + i] = weights[order[i]];
-    }
   }
 
   private void endFrame() throws IOException {

@@ -108,7 +108,7 @@ public record SavedGraph(String directory, Manifest manifest) {
       for (int length = in.readInt(); length > 0; length = in.readInt()) {
         byte[] block = codec.buffer(length + RowBlocks.PADDING);
         in.readFully(block, 0, length);
-        codec.decode(block, 0, batch);
+        codec.decode(block, length, true, batch);
         rows.accept(batch);
       }
     }

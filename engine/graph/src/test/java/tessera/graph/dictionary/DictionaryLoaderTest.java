@@ -266,7 +266,7 @@ class DictionaryLoaderTest {
 
   private List<Edge> translatedEdges() {
     List<Edge> found = new ArrayList<>();
-    try (RowStore store = new RowStore(files, new RowLimits(1 << 16), false, false, null)) {
+    try (RowStore store = new RowStore(files, new RowLimits(1 << 16, 0, 1), false, false, null)) {
       steps(
               workers.stream()
                   .<FakeSteps.Participant>map(
