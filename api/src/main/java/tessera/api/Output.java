@@ -53,7 +53,10 @@ public record Output(
      * the last column is {@linkplain Column#asList a list}.
      */
     PARQUET,
-    /** The bytes of text fields, with nothing between them. See {@link Tables#binaryOutput}. */
+    /**
+     * Fields with nothing between them: text as its bytes, and numbers in 8 bytes, big-endian. See
+     * {@link Tables#binaryOutput}.
+     */
     BINARY;
 
     /** Reads {@code --output-format}. */

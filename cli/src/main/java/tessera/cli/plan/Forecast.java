@@ -12,68 +12,65 @@ import tessera.api.Keys;
 import tessera.api.LongTable;
 import tessera.api.Table;
 import tessera.api.VectorTable;
+import tessera.core.coordinator.assignment.Assignment;
+import tessera.core.input.MemoryCheck;
 import tessera.core.job.Declarations;
 import tessera.core.kernel.InputEstimate;
 import tessera.core.kernel.InputProvider;
 import tessera.core.spi.FileStore;
 
 /**
- * The memory that a job's tables will take: its inputs, and the tables that are dense over them.
+ * What a job needs. Its input tables are in files, so its memory is that of the tables that are
+ * dense over them: the very bytes that {@link MemoryCheck} asks for in a run.
+ *
+ * @param counts of the first input of each kind, under the names that the {@code loaded} event uses
+ * @param uncounted the tables whose size depends on what kernels do
  */
-final class Forecast {
-  /** The frozen version and the pending one, and what a checkpoint in flight may hold, packed. */
-  private static final double BYTES_PER_ELEMENT = 2.5 * Long.BYTES;
+record Forecast(Map<String, Long> counts, long tableBytes, long diskBytes, List<String> uncounted) {
+  /** Less leaves too little for buffers, however small the tables are. */
+  static final long MIN_HEAP_BYTES = 128 << 20;
 
-  private final Declarations job;
-  private final Map<Input<?>, InputEstimate> inputs = new LinkedHashMap<>();
+  /** The largest share is about this much above the mean, even when memory is short. */
+  private static final double IMBALANCE = 1.1;
 
   /** Samples the job's inputs. */
-  Forecast(Declarations job, FileStore files) throws IOException {
-    this.job = job;
+  static Forecast of(Declarations job, FileStore files) throws IOException {
+    Map<String, Long> counts = new LinkedHashMap<>();
+    long tableBytes = 0;
+    long diskBytes = 0;
     for (Input<?> input : job.allInputs()) {
       for (InputProvider provider : InputProvider.installed()) {
-        provider.estimate(input, files).ifPresent(estimate -> inputs.putIfAbsent(input, estimate));
+        Optional<InputEstimate> estimate = provider.estimate(input, files);
+        if (estimate.isPresent()) {
+          estimate.get().counts().forEach(counts::putIfAbsent);
+          tableBytes += MemoryCheck.bytesFor(estimate.get().keys(), job.denseBytesPerKey(input));
+          diskBytes += estimate.get().diskBytes();
+        }
       }
     }
+    List<String> uncounted =
+        job.allTables().stream().filter(table -> !isDense(table)).map(Table::name).toList();
+    return new Forecast(counts, tableBytes, diskBytes, uncounted);
   }
 
-  /**
-   * What the first input of each kind holds, under the names that the {@code loaded} event uses.
-   */
-  Map<String, Long> counts() {
-    Map<String, Long> counts = new LinkedHashMap<>();
-    inputs.values().forEach(input -> input.counts().forEach(counts::putIfAbsent));
-    return counts;
-  }
-
-  /** What each table holds during rounds, on all of so many workers together. */
-  Map<String, Long> tableBytes(int workers) {
-    Map<String, Long> bytes = new LinkedHashMap<>();
-    inputs.forEach((input, estimate) -> bytes.put(input.name(), estimate.heldBytes(workers)));
-    for (Table table : job.allTables()) {
-      int width = table instanceof VectorTable vector ? vector.length() : 1;
-      keysOf(table)
-          .ifPresent(keys -> bytes.put(table.name(), (long) (BYTES_PER_ELEMENT * width * keys)));
-    }
-    return bytes;
-  }
-
-  /** The tables whose size depends on what kernels do, and so is not counted. */
-  List<String> uncounted() {
-    return job.allTables().stream()
-        .filter(table -> keysOf(table).isEmpty())
-        .map(Table::name)
-        .toList();
-  }
-
-  /** The most that is held at any time, which may be while the inputs load. */
-  long peakBytes(int workers) {
+  /** The heap with which each of so many workers gets through a run in which none is lost. */
+  long heapBytes(int workers) {
     return Math.max(
-        inputs.values().stream().mapToLong(input -> input.loadingBytes(workers)).sum(),
-        tableBytes(workers).values().stream().mapToLong(Long::longValue).sum());
+        MIN_HEAP_BYTES, (long) (IMBALANCE * tableBytes / workers / MemoryCheck.USABLE_HEAP));
   }
 
-  private Optional<Long> keysOf(Table table) {
+  int fewestWorkers(long heapBytes) {
+    return (int)
+        Math.max(1, Math.ceil(IMBALANCE * tableBytes / (MemoryCheck.USABLE_HEAP * heapBytes)));
+  }
+
+  /** A survivor takes lost partitions whole, so it needs room for at least one more than it has. */
+  int advisedWorkers(long heapBytes) {
+    int fewest = fewestWorkers(heapBytes);
+    return fewest + Math.ceilDiv(fewest, Assignment.partitionsPerWorker(fewest)) + 1;
+  }
+
+  private static boolean isDense(Table table) {
     @Nullable Keys keys =
         switch (table) {
           case LongTable longs -> longs.keys();
@@ -81,8 +78,6 @@ final class Forecast {
           case VectorTable vector -> vector.keys();
           default -> null;
         };
-    return keys instanceof Keys.Dense(Input<?> input)
-        ? Optional.ofNullable(inputs.get(input)).map(InputEstimate::keys)
-        : Optional.empty();
+    return keys instanceof Keys.Dense;
   }
 }

@@ -22,7 +22,8 @@ import tessera.server.WorkerMemory;
 /** {@code tessera plan}. */
 @Command(
     name = "plan",
-    description = "Samples a job's input, and estimates the memory and the machines that it needs.",
+    description =
+        "Samples a job's input, and estimates the memory, disk space and machines that it needs.",
     customSynopsis = {
       "tessera plan JOB [OPTIONS]",
       "       tessera plan --jar FILE CLASS [OPTIONS]"
@@ -64,14 +65,16 @@ public final class PlanCommand implements Action {
   @Override
   public void perform() throws IOException {
     long heapBytes = heapBytes();
+    if (heapBytes < Forecast.MIN_HEAP_BYTES) {
+      throw new BadInputException("--heap: a worker needs at least 128m, found \"" + heap + "\"");
+    }
     FileStore files = Storage.files();
-    Forecast forecast = new Forecast(declare(), files);
+    Forecast forecast = Forecast.of(declare(), files);
     if (forecast.counts().isEmpty()) {
       throw new BadInputException(job.code() + " has no input to sample");
     }
-    Sizing sizing = new Sizing(forecast);
-    int planned = workers > 0 ? workers : sizing.advisedWorkers(heapBytes);
-    PlanText advice = new PlanText(sizing, planned, heapBytes);
+    int planned = workers > 0 ? workers : forecast.advisedWorkers(heapBytes);
+    PlanText advice = new PlanText(forecast, planned, heapBytes);
     if (json) {
       advice.asJson().print();
     } else {

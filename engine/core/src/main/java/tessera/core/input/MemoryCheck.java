@@ -11,7 +11,7 @@ import tessera.protocol.Placement;
  */
 public final class MemoryCheck {
   /** The rest is for buffers and the collector. */
-  private static final double USABLE_HEAP = 0.85;
+  public static final double USABLE_HEAP = 0.85;
 
   /**
    * What an input holds for each key and cannot keep in files: its id, and its totals in flight.

@@ -7,13 +7,8 @@ public interface InputEstimate {
   /** Its sizes, under the names that the {@code loaded} event uses. */
   Map<String, Long> counts();
 
-  /** What so many workers hold during rounds. */
-  long heldBytes(int workers);
-
-  /** What they need while they load it, before any other table exists. */
-  default long loadingBytes(int workers) {
-    return heldBytes(workers);
-  }
+  /** The most that it takes in the workers' local files, which is while it loads. */
+  long diskBytes();
 
   /** How many entries a table that is dense over its keys has. */
   default long keys() {

@@ -69,7 +69,7 @@ public final class RecordsProvider implements InputProvider {
 
   private record Estimate(Map<String, Long> counts, long bytes) implements InputEstimate {
     @Override
-    public long heldBytes(int workers) {
+    public long diskBytes() {
       return bytes;
     }
   }

@@ -38,7 +38,7 @@ public final class PointsProvider implements InputProvider {
     }
 
     @Override
-    public long heldBytes(int workers) {
+    public long diskBytes() {
       return files.count() * files.bytesEach();
     }
   }

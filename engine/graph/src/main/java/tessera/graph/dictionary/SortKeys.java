@@ -81,15 +81,6 @@ final class SortKeys {
     return result;
   }
 
-  /** How many of a key's first bytes are its host; none unless its name is a URL. */
-  static int hostLength(ByteString key) {
-    int length = 0;
-    while (key.array()[length] != END_OF_HOST) {
-      length++;
-    }
-    return length;
-  }
-
   private static int schemeOf(byte[] name, int start, int end) {
     long prefix = ByteString.prefix(name, start, end - start);
     return prefix == HTTPS ? 2 : (prefix & ~0xffL) == HTTP ? 1 : 0;

@@ -18,11 +18,6 @@ record Counts(long[] ids, int[] times) {
     return new Counts(Arrays.copyOf(ids, distinct), Arrays.copyOf(times, distinct));
   }
 
-  int timesOf(long id) {
-    int at = Arrays.binarySearch(ids, id);
-    return at < 0 ? 0 : times[at];
-  }
-
   /** The fraction of the ids that occurred just once. */
   double novelty() {
     return (double) Arrays.stream(times).filter(each -> each == 1).count()

@@ -3,6 +3,7 @@ package tessera.graph.load;
 import tessera.formats.edges.IdType;
 import tessera.graph.build.KeyExchange;
 import tessera.graph.ids.Partitioning;
+import tessera.graph.ranges.RowSummary;
 
 /** What every worker is told about a step of loading. {@link Loader} gives their sequence. */
 sealed interface LoadCommand {
@@ -14,7 +15,7 @@ sealed interface LoadCommand {
   record Read(boolean first, byte[] command) implements LoadCommand {}
 
   /** Summarise the rows that you have read. */
-  record Summarise() implements LoadCommand {}
+  record Summarise(RowSummary.Detail detail) implements LoadCommand {}
 
   /** Keep what you own of what was loaded under this partitioning, and say what you lack. */
   record Survey(Partitioning partitioning) implements LoadCommand {}

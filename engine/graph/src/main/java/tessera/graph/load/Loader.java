@@ -3,9 +3,11 @@ package tessera.graph.load;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import tessera.api.BadInputException;
+import tessera.core.input.MemoryCheck;
 import tessera.core.input.Scan;
 import tessera.core.step.InputTable;
 import tessera.core.step.Steps;
@@ -41,6 +43,14 @@ public final class Loader {
   private static final String EDGES = "edges";
 
   /**
+   * A worker's own vertices should take no more of its room, which it needs for others' as well.
+   */
+  private static final double OWN_ROOM = 0.75;
+
+  /** A share of the work that has few edges may hold this many even shares of the vertices. */
+  private static final double MAX_VERTEX_SKEW = 2.5;
+
+  /**
    * What is recorded of a load.
    *
    * @param hasWeights whether weights are wanted, and any is not 1
@@ -52,9 +62,11 @@ public final class Loader {
   private final RowSource source;
   private final Steps steps;
   private final Placement placement;
+  private final long tableBytesPerVertex;
   private boolean begun;
 
-  public Loader(GraphInput input, RowSource source, Steps steps) {
+  public Loader(GraphInput input, RowSource source, Steps steps, long tableBytesPerVertex) {
+    this.tableBytesPerVertex = tableBytesPerVertex;
     this.input = input;
     this.source = source;
     this.steps = steps;
@@ -63,14 +75,19 @@ public final class Loader {
 
   public InputTable.Loaded load() throws IOException {
     RowSource.Scanned scanned = source.scan(steps.wrapping(this::readCommand));
-    RowSummary rows = summarise();
+    RowSummary rows = summarise(RowSummary.Detail.COUNT);
     if (reversesLast(input)) {
-      Partitioning first = new RangePartitioner(rows, placement).cut(0, 1).partitioning();
+      Partitioning first =
+          RangePartitioner.cut(rows, placement, 0, Optional.empty()).partitioning();
       run(new LoadCommand.Reverse(first), long[].class);
-      rows = summarise();
+      rows = summarise(RowSummary.Detail.COUNT);
+    }
+    Optional<double[]> maxVertices = checkMemory(rows.vertices());
+    if (maxVertices.isPresent()) {
+      rows = summarise(RowSummary.Detail.toDivide(rows.vertices()));
     }
     RangePartitioner.Cut cut =
-        new RangePartitioner(rows, placement).cut(scanned.fingerprint(), 1.2);
+        RangePartitioner.cut(rows, placement, scanned.fingerprint(), maxVertices);
     Layout layout = new Layout(cut.partitioning(), rows.hasWeights(), scanned.recorded());
 
     int[] all = IntStream.range(0, placement.partitions()).toArray();
@@ -110,8 +127,30 @@ public final class Loader {
     return input.undirected() && !input.changes().locations().isEmpty();
   }
 
-  private RowSummary summarise() {
-    RowSummary rows = run(new LoadCommand.Summarise(), RowSummary.class);
+  /**
+   * Refuses a job whose tables on about so many vertices cannot fit, before anything is built. If
+   * they might not fit in uneven shares, returns how many vertices each worker should have at most.
+   */
+  private Optional<double[]> checkMemory(long vertices) {
+    int[] partitions = placement.partitionCounts();
+    double[] maxVertices = new double[placement.workers()];
+    boolean tight = false;
+    for (int worker = 0; worker < maxVertices.length && tableBytesPerVertex > 0; worker++) {
+      double share = (double) vertices * partitions[worker] / placement.partitions();
+      // The count is an estimate, and includes vertices that changes remove.
+      if (input.changes().locations().isEmpty()) {
+        MemoryCheck.require(
+            placement, worker, MemoryCheck.bytesFor((long) (0.9 * share), tableBytesPerVertex));
+      }
+      double room = MemoryCheck.USABLE_HEAP * placement.machines().get(worker).heapBytes();
+      maxVertices[worker] = OWN_ROOM * room / MemoryCheck.bytesFor(1, tableBytesPerVertex);
+      tight |= MAX_VERTEX_SKEW * share > maxVertices[worker];
+    }
+    return tight ? Optional.of(maxVertices) : Optional.empty();
+  }
+
+  private RowSummary summarise(RowSummary.Detail detail) {
+    RowSummary rows = run(new LoadCommand.Summarise(detail), RowSummary.class);
     if (rows.isEmpty()) {
       throw noLinks();
     }

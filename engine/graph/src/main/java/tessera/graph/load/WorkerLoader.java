@@ -88,9 +88,10 @@ public final class WorkerLoader {
         }
         yield source.step(placement, worker, read.command(), own, store(machine, null));
       }
-      case LoadCommand.Summarise _ -> {
-        RowSummary summary = RowSummary.of(store(machine, null), worker, placement.workers());
-        yield Step.reporting(Wire.encode(RowSummary.class, summary), WorkerLoader::combine);
+      case LoadCommand.Summarise(RowSummary.Detail detail) -> {
+        RowSummary rows = RowSummary.of(store(machine, null), worker, placement.workers(), detail);
+        yield Step.reporting(
+            Wire.encode(RowSummary.class, rows), (one, other) -> combine(one, other, detail));
       }
       case LoadCommand.Survey survey -> {
         dropUnfinished();
@@ -213,10 +214,10 @@ public final class WorkerLoader {
     }
   }
 
-  private static byte[] combine(byte[] summary, byte[] other) {
+  private static byte[] combine(byte[] summary, byte[] other, RowSummary.Detail detail) {
     return Wire.encode(
         RowSummary.class,
-        Wire.decode(RowSummary.class, summary).with(Wire.decode(RowSummary.class, other)));
+        Wire.decode(RowSummary.class, summary).with(Wire.decode(RowSummary.class, other), detail));
   }
 
   /** A worker that missed epochs may hold edges from a load that was never recorded. */

@@ -5,10 +5,12 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tessera.graph.ids.Partitioning;
+import tessera.graph.ids.Ranges;
 import tessera.graph.ranges.RangeAssignment.Interval;
 import tessera.graph.ranges.RowSummary.Held;
 import tessera.protocol.Placement;
@@ -22,6 +24,8 @@ public final class RangePartitioner {
   private static final double[] TOLERANCES = {0.01, 0.03, 0.06};
   private static final double[] KEPT_PARTS = {0.75, 0.5, 0.25, 0};
 
+  private static final long[] VERTEX_COSTS = {0, 8, 32, 128, 1024};
+
   /** {@code sizes} says what each partition costs. */
   public record Cut(Partitioning partitioning, long[] sizes) {}
 
@@ -29,8 +33,8 @@ public final class RangePartitioner {
   private final Placement placement;
   private final CostHistogram costs;
 
-  /** There must be some rows. */
-  public RangePartitioner(RowSummary rows, Placement placement) {
+  /** Each vertex costs {@code vertexCost} more than it otherwise would. */
+  private RangePartitioner(RowSummary rows, Placement placement, long vertexCost) {
     this.rows = rows;
     this.placement = placement;
     List<CostHistogram.Points> points = new ArrayList<>();
@@ -39,16 +43,41 @@ public final class RangePartitioner {
       // They cost nothing, and let a range start exactly where a split does.
       points.add(new CostHistogram.Points(held.firstSources(), 0));
     }
+    points.add(new CostHistogram.Points(rows.vertexSample(), vertexCost << rows.vertexShift()));
     // A few rows may all have escaped the samples.
     points.add(new CostHistogram.Points(new long[] {rows.least()}, 1));
     costs = new CostHistogram(points);
   }
 
   /**
+   * Cuts the ids of some rows. If that would give a worker too many vertices for its memory, even
+   * work gives way to even numbers of vertices, as far as it must.
+   *
    * @param input the fingerprint of the input
-   * @param maxShare the most that memory allows a worker, in even shares; at least 1
+   * @param maxVertices how many each worker should have at most, if memory is short
    */
-  public Cut cut(long input, double maxShare) {
+  public static Cut cut(
+      RowSummary rows, Placement placement, long input, Optional<double[]> maxVertices) {
+    if (maxVertices.isEmpty()) {
+      return new RangePartitioner(rows, placement, 0).cut(input, Double.POSITIVE_INFINITY);
+    }
+    double[] room = maxVertices.get();
+    double maxShare =
+        Math.max(1, Arrays.stream(room).min().orElseThrow() * room.length / rows.vertices());
+    for (int attempt = 0; ; attempt++) {
+      Cut cut = new RangePartitioner(rows, placement, VERTEX_COSTS[attempt]).cut(input, maxShare);
+      Ranges ranges = cut.partitioning.ranges();
+      double[] left = room.clone();
+      for (long vertex : rows.vertexSample()) {
+        left[placement.ownerOf(ranges.partitionOf(vertex))] -= 1L << rows.vertexShift();
+      }
+      if (attempt + 1 == VERTEX_COSTS.length || Arrays.stream(left).allMatch(each -> each >= 0)) {
+        return cut;
+      }
+    }
+  }
+
+  private Cut cut(long input, double maxShare) {
     int[] partitions = placement.partitionCounts();
     double[] shares = Shares.of(rows.workers(), partitions, maxShare);
     List<Interval> held = held();

@@ -18,7 +18,7 @@ import tessera.graph.rows.StoredBlock;
  *
  * @param least the lowest id; above {@code most} if there are no rows
  * @param hasWeights whether any edge weighs other than 1
- * @param vertexHashes the distinct hashes of vertices that have {@code vertexShift} leading zeros
+ * @param vertexSample the vertices whose hashes have {@code vertexShift} leading zeros
  */
 public record RowSummary(
     List<Held> workers,
@@ -26,7 +26,7 @@ public record RowSummary(
     long most,
     boolean hasWeights,
     int vertexShift,
-    long[] vertexHashes) {
+    long[] vertexSample) {
   /**
    * What it costs a job, in edges, that a worker's rows mention a vertex. It is counted at the
    * vertex and at a source that mentions it: for a far target, that is a total to be received and
@@ -36,8 +36,18 @@ public record RowSummary(
 
   private static final int POINTS_IN_ALL = 1 << 18;
 
-  /** They count the vertices to within about 3%. */
-  private static final int MAX_VERTEX_HASHES = 2048;
+  /**
+   * How many vertices to sample at most, and at what rate at most: one in {@code 1 << minShift}.
+   */
+  public record Detail(int maxVertices, int minShift) {
+    /** Enough to count them to within about 3%. */
+    public static final Detail COUNT = new Detail(2048, 0);
+
+    /** Enough to count each worker's, among so many in all. */
+    public static Detail toDivide(long vertices) {
+      return new Detail(1 << 18, Bits.toHold(vertices >> 17));
+    }
+  }
 
   /**
    * What one worker holds.
@@ -50,12 +60,12 @@ public record RowSummary(
   public record Held(
       int worker, long size, long busyNanos, long pointCost, long[] points, long[] firstSources) {}
 
-  public static RowSummary of(RowStore store, int worker, int workers) {
+  public static RowSummary of(RowStore store, int worker, int workers, Detail detail) {
     List<RowSample> samples = store.samples();
     int shift = samples.stream().mapToInt(RowSample::vertexShift).max().orElse(0);
     Map<Long, Long> vertices = new HashMap<>();
     samples.forEach(sample -> vertices.putAll(sample.vertices()));
-    vertices.keySet().removeIf(id -> Long.numberOfLeadingZeros(RowSample.hash(id)) < shift);
+    vertices.keySet().removeIf(id -> !RowSample.isSampled(id, shift));
 
     List<CostHistogram.Points> points = new ArrayList<>();
     for (RowSample sample : samples) {
@@ -83,18 +93,20 @@ public record RowSummary(
         samples.stream().mapToLong(sample -> sample.least).reduce(-1, Bits::minUnsigned),
         samples.stream().mapToLong(sample -> sample.most).reduce(0, Bits::maxUnsigned),
         samples.stream().anyMatch(sample -> sample.hasWeights),
-        shift,
-        vertices.keySet().stream().mapToLong(RowSample::hash).toArray());
+        Math.max(shift, detail.minShift),
+        vertices.keySet().stream().mapToLong(Long::longValue).toArray(),
+        detail);
   }
 
-  public RowSummary with(RowSummary other) {
+  public RowSummary with(RowSummary other, Detail detail) {
     return bounded(
         Stream.concat(workers.stream(), other.workers.stream()).toList(),
         Bits.minUnsigned(least, other.least),
         Bits.maxUnsigned(most, other.most),
         hasWeights || other.hasWeights,
         Math.max(vertexShift, other.vertexShift),
-        Bits.concatenate(vertexHashes, other.vertexHashes));
+        Bits.concatenate(vertexSample, other.vertexSample),
+        detail);
   }
 
   public boolean isEmpty() {
@@ -103,15 +115,21 @@ public record RowSummary(
 
   /** An estimate, by adaptive sampling (Flajolet, 1990). */
   public long vertices() {
-    return (long) vertexHashes.length << vertexShift;
+    return (long) vertexSample.length << vertexShift;
   }
 
   private static RowSummary bounded(
-      List<Held> workers, long least, long most, boolean hasWeights, int shift, long[] hashes) {
-    LongStream sampled = Arrays.stream(hashes).filter(h -> Long.numberOfLeadingZeros(h) >= shift);
+      List<Held> workers,
+      long least,
+      long most,
+      boolean hasWeights,
+      int shift,
+      long[] ids,
+      Detail detail) {
+    LongStream sampled = Arrays.stream(ids).filter(id -> RowSample.isSampled(id, shift));
     long[] kept = sampled.distinct().toArray();
-    return kept.length > MAX_VERTEX_HASHES
-        ? bounded(workers, least, most, hasWeights, shift + 1, kept)
+    return kept.length > detail.maxVertices
+        ? bounded(workers, least, most, hasWeights, shift + 1, kept, detail)
         : new RowSummary(workers, least, most, hasWeights, shift, kept);
   }
 }

@@ -38,7 +38,11 @@ public final class RowSample {
   private int vertexShift;
 
   /** A vertex is in a sample if its hash has as many leading zeros as the sample's shift. */
-  public static long hash(long id) {
+  public static boolean isSampled(long id, int shift) {
+    return Long.numberOfLeadingZeros(hash(id)) >= shift;
+  }
+
+  private static long hash(long id) {
     long bits = (id + 1) * Bits.GOLDEN;
     return (bits ^ bits >>> 32) * Bits.GOLDEN;
   }
@@ -110,12 +114,12 @@ public final class RowSample {
   }
 
   private void addVertex(long id, long source) {
-    if (Long.numberOfLeadingZeros(hash(id)) >= vertexShift) {
+    if (isSampled(id, vertexShift)) {
       vertices.merge(id, source, (one, other) -> hash(one ^ id) <= hash(other ^ id) ? one : other);
     }
     while (vertices.size() > CAPACITY || vertexShift < edgeShift - MAX_SHIFT_DIFFERENCE) {
       vertexShift++;
-      vertices.keySet().removeIf(each -> Long.numberOfLeadingZeros(hash(each)) < vertexShift);
+      vertices.keySet().removeIf(each -> !isSampled(each, vertexShift));
     }
   }
 

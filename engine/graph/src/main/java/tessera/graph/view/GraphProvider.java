@@ -16,10 +16,8 @@ import tessera.formats.edges.EdgeReader;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
 import tessera.graph.VertexValues;
-import tessera.graph.dictionary.NameSample;
 import tessera.graph.dictionary.NamedGraphTable;
 import tessera.graph.estimate.GraphEstimate;
-import tessera.graph.estimate.GraphSample;
 import tessera.graph.layout.BlockSizes;
 import tessera.graph.load.RowSource;
 import tessera.graph.values.ValueTable;
@@ -53,12 +51,8 @@ public final class GraphProvider implements InputProvider {
 
   @Override
   public Optional<InputEstimate> estimate(Input<?> handle, FileStore files) throws IOException {
-    if (!(handle instanceof Graph graph)) {
-      return Optional.empty();
-    }
-    GraphInput input = NamedGraphTable.edgesOf(graph.input(), files);
-    EdgeReader links = Storage.links(files, input.edgeOptions());
-    EdgeReader numbers = input.ids() == GraphInput.Ids.NUMBERS ? links : new NameSample(links);
-    return Optional.of(new GraphEstimate(input, GraphSample.take(numbers, input)));
+    return handle instanceof Graph graph
+        ? Optional.of(GraphEstimate.of(NamedGraphTable.edgesOf(graph.input(), files), files))
+        : Optional.empty();
   }
 }

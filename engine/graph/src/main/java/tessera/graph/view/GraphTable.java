@@ -30,6 +30,7 @@ public final class GraphTable implements KernelInput, KeyRanges {
   private final GraphInput input;
   private final RowSource source;
   private final BlockSizes sizes;
+  private final long tableBytesPerVertex;
   private final WorkerLoader loader;
 
   /** The job's tables on the vertices take so many bytes for each, which the graph leaves free. */
@@ -44,6 +45,7 @@ public final class GraphTable implements KernelInput, KeyRanges {
     this.input = input;
     this.source = source;
     this.sizes = sizes;
+    this.tableBytesPerVertex = tableBytesPerVertex;
     loader = new WorkerLoader(input, sizes, source, files, tableBytesPerVertex);
   }
 
@@ -75,7 +77,7 @@ public final class GraphTable implements KernelInput, KeyRanges {
 
   @Override
   public Loaded load(Steps steps, Optional<Loaded> recorded) throws IOException {
-    Loader director = new Loader(input, source, steps);
+    Loader director = new Loader(input, source, steps, tableBytesPerVertex);
     if (recorded.isEmpty()) {
       return director.load();
     }

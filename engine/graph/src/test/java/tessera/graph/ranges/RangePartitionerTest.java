@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -23,10 +25,14 @@ class RangePartitionerTest {
   private static final int IDS_PER_SPLIT = 10;
   private static final long MINUTE = 60_000_000_000L;
 
-  /** What each worker owns, in even shares, and what part of all rows changes its worker. */
+  /**
+   * The vertices that each worker owns, in even shares, and what part of all rows changes its
+   * worker.
+   */
   private record Outcome(double[] shares, double moved) {}
 
   private final Random random = new Random(1);
+  private LongPredicate isVertex = _ -> true;
 
   @ParameterizedTest
   @CsvSource({"4, 8", "100, 16", "600, 4"})
@@ -73,7 +79,16 @@ class RangePartitionerTest {
     assertThat(Arrays.stream(shortOfMemory.shares).max().orElseThrow()).isLessThan(1.07);
   }
 
-  private static Outcome cut(
+  @Test
+  void whenMemoryIsShortVerticesAreDividedEvenlyRatherThanWork() {
+    // The first worker has read five times as many vertices as each of the others.
+    isVertex = id -> id < SPLITS_EACH * IDS_PER_SPLIT || id % 5 == 0;
+    assertThat(cut(4, 8, split -> split / SPLITS_EACH, _ -> 0, 3).moved).isZero();
+    assertThat(Arrays.stream(cut(4, 8, split -> split / SPLITS_EACH, _ -> 0, 1.25).shares))
+        .allMatch(share -> share <= 1.25);
+  }
+
+  private Outcome cut(
       int workers,
       int partitionsEach,
       IntUnaryOperator readerOfSplit,
@@ -89,21 +104,24 @@ class RangePartitionerTest {
     for (int worker = 0; worker < workers; worker++) {
       long[] own = read.get(worker).build().toArray();
       long[] firsts = Arrays.stream(own).filter(id -> id % IDS_PER_SPLIT == 0).toArray();
-      held[worker] = new Held(worker, own.length, busyNanos.applyAsLong(worker), 1000, own, firsts);
+      held[worker] = new Held(worker, own.length, busyNanos.applyAsLong(worker), 20, own, firsts);
     }
     Placement placement =
         new Placement(
             IntStream.range(0, workers * partitionsEach).map(p -> p / partitionsEach).toArray(),
             Collections.nCopies(workers, new Placement.Machine("host", 1, 1L << 30)));
-    RowSummary summary = new RowSummary(List.of(held), 0, ids - 1, false, 0, new long[0]);
+    long[] vertices = LongStream.range(0, ids).filter(isVertex).toArray();
+    RowSummary summary = new RowSummary(List.of(held), 0, ids - 1, false, 0, vertices);
+    double[] room = new double[workers];
+    Arrays.fill(room, maxShare * vertices.length / workers);
     Ranges ranges =
-        new RangePartitioner(summary, placement).cut(0, maxShare).partitioning().ranges();
+        RangePartitioner.cut(summary, placement, 0, Optional.of(room)).partitioning().ranges();
 
     double[] shares = new double[workers];
     int moved = 0;
     for (int id = 0; id < ids; id++) {
       int owner = placement.ownerOf(ranges.partitionOf(id));
-      shares[owner] += (double) workers / ids;
+      shares[owner] += isVertex.test(id) ? (double) workers / vertices.length : 0;
       moved += owner == readerOfSplit.applyAsInt(id / IDS_PER_SPLIT) ? 0 : 1;
     }
     return new Outcome(shares, (double) moved / ids);

@@ -35,6 +35,7 @@ import tessera.graph.layout.TargetBlock;
 import tessera.graph.load.FileRows;
 import tessera.graph.load.GraphFiles;
 import tessera.graph.view.ListedEdges.Edge;
+import tessera.protocol.Failure;
 
 class GraphTableTest {
   private static final long[] EDGE_IDS = {0, 1, -1, -2, Long.MIN_VALUE, Long.MAX_VALUE};
@@ -160,7 +161,7 @@ class GraphTableTest {
   }
 
   @ParameterizedTest
-  @EnumSource(Use.class)
+  @EnumSource(names = {"SEND_ALONG", "FOLLOW", "BOTH"})
   void blocksLeaveTheHeapWhenASurvivorsTablesNeedIt(Use use) throws IOException {
     input = new GraphInput("links", Optional.empty(), false, true, use);
     sizes = new BlockSizes(500, 3000, 1, 1 << 18, 1);
@@ -328,6 +329,17 @@ class GraphTableTest {
   }
 
   @Test
+  void tablesThatCannotFitAreRefusedBeforeAnythingIsBuilt() {
+    IntStream.range(0, 100_000).forEach(i -> source.add(i, i + 1));
+    FakeSteps steps = new FakeSteps(workers(2), evenly(4, 2), random);
+    steps.heapBytes = 1 << 20;
+    assertThatThrownBy(() -> table(42).load(steps, Optional.empty()))
+        .isInstanceOf(Failure.TooLarge.class)
+        .hasMessageContaining("It has 2 workers and needs about 5");
+    assertThat(steps.remoteBytes).isZero();
+  }
+
+  @Test
   void anInputWithoutEdgesIsRefused() {
     FakeSteps steps = new FakeSteps(workers(2), evenly(4, 2), random);
     assertThatThrownBy(() -> table().load(steps, Optional.empty()))
@@ -366,7 +378,7 @@ class GraphTableTest {
   /** The next epoch: one worker may be new, one may be left out, and a partition may move. */
   private FakeSteps disturb(List<GraphTable> all, GraphTable[] owners) {
     if (random.nextInt(3) == 0) {
-      all.add(table());
+      all.add(table(tableBytesPerVertex));
     }
     List<GraphTable> present = new ArrayList<>(all);
     Collections.shuffle(present, random);
@@ -383,7 +395,12 @@ class GraphTableTest {
         present, Arrays.stream(owners).mapToInt(present::indexOf).toArray(), random);
   }
 
+  /** The driver's. It refuses nothing, so that workers can be given far too little memory. */
   private GraphTable table() {
+    return table(0);
+  }
+
+  private GraphTable table(long tableBytesPerVertex) {
     return new GraphTable(
         new Graph(0, "links", input),
         input,
@@ -394,7 +411,7 @@ class GraphTableTest {
   }
 
   private List<GraphTable> workers(int count) {
-    return IntStream.range(0, count).mapToObj(_ -> table()).toList();
+    return IntStream.range(0, count).mapToObj(_ -> table(tableBytesPerVertex)).toList();
   }
 
   private static int[] evenly(int partitions, int workers) {

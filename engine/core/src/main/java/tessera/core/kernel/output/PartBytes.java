@@ -1,5 +1,6 @@
 package tessera.core.kernel.output;
 
+import java.nio.ByteBuffer;
 import tessera.api.Row;
 import tessera.core.spi.FileStore;
 
@@ -16,7 +17,7 @@ final class PartBytes extends PartFile {
 
   @Override
   public void addNumber(Row.Type type, long bits) {
-    throw new IllegalArgumentException("a binary output takes bytes, not numbers");
+    add(ByteBuffer.allocate(Long.BYTES).putLong(bits).array(), 0, Long.BYTES);
   }
 
   @Override
