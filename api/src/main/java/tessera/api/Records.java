@@ -17,7 +17,7 @@ import java.util.function.Function;
  *         .cache(tables, "ratings", Codec.ofRecord(Rating.class));
  * }</pre>
  *
- * @param cached how records are held in memory; empty if each visit reads the files
+ * @param cached how records are kept; empty if each visit reads the files
  */
 public record Records<T>(int index, String name, Source<T> source, Optional<Codec<T>> cached)
     implements Input<Records.View<T>> {
@@ -74,7 +74,7 @@ public record Records<T>(int index, String name, Source<T> source, Optional<Code
     }
 
     /**
-     * Declares a table that is parsed before the program starts and held in memory, encoded. {@link
+     * Declares a table that is parsed before the program starts and kept encoded, in memory or in local files. {@link
      * Controller#count} gives its size under the name {@code records}.
      */
     public Records<T> cache(Tables tables, String name, Codec<T> codec) {
