@@ -74,8 +74,8 @@ public record Records<T>(int index, String name, Source<T> source, Optional<Code
     }
 
     /**
-     * Declares a table that is parsed before the program starts and kept encoded, in memory or in local files. {@link
-     * Controller#count} gives its size under the name {@code records}.
+     * Declares a table that is parsed before the program starts and kept encoded, in memory or in
+     * local files. {@link Controller#count} gives its size under the name {@code records}.
      */
     public Records<T> cache(Tables tables, String name, Codec<T> codec) {
       return tables.input(index -> new Records<>(index, name, this, Optional.of(codec)));

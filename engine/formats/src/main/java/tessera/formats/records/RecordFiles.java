@@ -9,6 +9,7 @@ import java.util.Optional;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
 import tessera.core.input.BadRecords;
+import tessera.core.input.Scan;
 import tessera.core.input.Split;
 import tessera.core.spi.FileStore;
 
@@ -104,8 +105,7 @@ public final class RecordFiles {
   private FileStore.Entry unchanged(Split split) throws IOException {
     Optional<FileStore.Entry> file = files.describe(split.location());
     if (!file.orElseThrow(() -> missing(split)).version().equals(split.version())) {
-      throw new BadInputException(
-          split.location() + ": the input changed after the job started; run the job again");
+      throw Scan.changed(split.location());
     }
     return file.get();
   }

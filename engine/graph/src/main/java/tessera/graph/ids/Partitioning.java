@@ -24,18 +24,6 @@ public record Partitioning(long input, long least, long most, long[] starts, int
     return range + 1 < starts.length ? starts[range + 1] - 1 : most;
   }
 
-  /** Cuts a range into at most so many intervals of equal width, and returns their starts. */
-  public long[] subdivide(int range, int count) {
-    if (count == 1) {
-      return new long[] {starts[range]};
-    }
-    long span = mostIn(range) - leastIn(range);
-    long width = Long.divideUnsigned(span, count) + 1;
-    long[] cuts = new long[(int) Long.divideUnsigned(span, width) + 1];
-    Arrays.setAll(cuts, i -> i == 0 ? starts[range] : leastIn(range) + i * width);
-    return cuts;
-  }
-
   /** Whether what was loaded under the other partitioning is just what this one would load. */
   public boolean sameAs(Partitioning other) {
     return input == other.input
