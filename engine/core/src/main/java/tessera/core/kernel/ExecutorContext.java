@@ -5,10 +5,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import tessera.api.Derived;
-import tessera.api.Input;
 import tessera.api.Partition;
 import tessera.api.Shared;
-import tessera.core.input.MemoryCheck;
 import tessera.core.job.Declarations;
 import tessera.core.kernel.view.IllegalCall;
 import tessera.core.table.KeyRanges;
@@ -41,25 +39,12 @@ final class ExecutorContext {
     this.placement = placement;
     this.worker = worker;
     partitions = placement.partitionsOf(worker);
-    MemoryCheck.require(placement, worker, denseBytes(loaded));
     tables =
         new OwnedTables(
             job.allTables(), placement, worker, input -> keysOf(loaded.get(input.index())));
     inputs = loaded.stream().map(input -> input.attach(tables, placement, worker)).toList();
     broadcasts = new Broadcasts(loaded);
     exchanges = inputs.stream().flatMap(input -> input.exchange().stream()).toList();
-  }
-
-  private long denseBytes(List<KernelInput> loaded) {
-    long bytes = 0;
-    for (Input<?> input : job.allInputs()) {
-      long bytesPerKey = job.denseBytesPerKey(input);
-      for (int i = 0; i < partitions.length && bytesPerKey > 0; i++) {
-        int keys = keysOf(loaded.get(input.index())).keysOf(partitions[i]).count();
-        bytes += MemoryCheck.bytesFor(keys, bytesPerKey);
-      }
-    }
-    return bytes;
   }
 
   private static KeyRanges keysOf(KernelInput input) {

@@ -10,9 +10,11 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tessera.api.Input;
 import tessera.core.checkpoint.CheckpointParticipant;
 import tessera.core.checkpoint.RestoreStep;
 import tessera.core.input.LocalFile;
+import tessera.core.input.MemoryCheck;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.RoundRunner;
 import tessera.core.published.RowCollector;
@@ -23,6 +25,7 @@ import tessera.core.step.Snapshot;
 import tessera.core.step.Step;
 import tessera.core.step.TableState;
 import tessera.core.store.WorkerStore;
+import tessera.core.table.KeyRanges;
 import tessera.protocol.Activity;
 import tessera.protocol.EpochMessage;
 import tessera.protocol.HotKey;
@@ -167,6 +170,7 @@ final class WorkerTables {
       // again.
       environment.scheduler().releaseMemory();
     }
+    MemoryCheck.require(placement, context.self(), denseBytes(held));
     published = held.job().published().map(_ -> new RowCollector(context, environment.disk()));
     tableState =
         new RoundRunner(
@@ -178,6 +182,21 @@ final class WorkerTables {
             published,
             environment);
     return tableState();
+  }
+
+  private long denseBytes(CachedInputs held) {
+    long bytes = 0;
+    for (Input<?> input : held.job().allInputs()) {
+      long bytesPerKey = held.job().denseBytesPerKey(input);
+      Optional<KeyRanges> keys =
+          bytesPerKey > 0 ? held.inputs().get(input.index()).keys() : Optional.empty();
+      for (int partition : placement.partitionsOf(context.self())) {
+        bytes +=
+            MemoryCheck.bytesFor(
+                keys.map(all -> all.keysOf(partition).count()).orElse(0), bytesPerKey);
+      }
+    }
+    return bytes;
   }
 
   private List<KernelInput> inputs() {
