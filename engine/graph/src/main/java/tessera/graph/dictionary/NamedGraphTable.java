@@ -36,6 +36,7 @@ import tessera.graph.Graph;
 import tessera.graph.GraphInput;
 import tessera.graph.load.FileRows;
 import tessera.graph.load.GraphFiles;
+import tessera.graph.load.LoadLayout;
 import tessera.graph.load.RowSource;
 import tessera.graph.rows.RowStore;
 import tessera.graph.saved.SavedGraph;
@@ -134,7 +135,21 @@ public final class NamedGraphTable implements KernelInput {
 
   @Override
   public Loaded load(Steps steps, Optional<Loaded> before) throws IOException {
-    return new Load(steps, before).run();
+    return new Load(steps, before.isEmpty() ? before : Optional.of(upgrade(before.get()))).run();
+  }
+
+  /** The previous release's record began with a size, which is no {@link Kind}. */
+  private Loaded upgrade(Loaded loaded) throws IOException {
+    if (loaded.layout()[0] >= 0) {
+      return loaded;
+    } else if (input.ids() == GraphInput.Ids.TEXT || loaded.counts().containsKey("names")) {
+      throw new BadInputException(
+          input.location() + ": an earlier release numbered these names; run the job again");
+    }
+    byte[] edges =
+        Wire.decode(LoadLayout.class, loaded.layout()).upgrade(GraphFiles.of(input, reader, store));
+    Recorded all = new Recorded(Kind.NUMBERS, Optional.empty(), Optional.empty(), edges);
+    return new Loaded(loaded.counts(), Wire.encode(Recorded.class, all), loaded.sizes());
   }
 
   @Override

@@ -14,4 +14,14 @@ public record BlockSizes(
     int blockVertices, int sortedEdges, int hubBlocks, int mirrorDegree, int leastBinEntries) {
   /** Slots have 16 bits. */
   public static final BlockSizes DEFAULT = new BlockSizes(1 << 16, 768 << 10, 2, 1 << 18, 1 << 22);
+
+  /** What a thread holds for each edge that it sorts, at most. */
+  private static final int SORTED_EDGE_BYTES = 96;
+
+  /** The same, if need be with fewer edges sorted at once, for a thread that has so many bytes. */
+  public BlockSizes within(long threadBytes) {
+    int affordable = Math.clamp(threadBytes / SORTED_EDGE_BYTES, 1 << 14, Integer.MAX_VALUE);
+    int sorted = Math.min(sortedEdges, affordable);
+    return new BlockSizes(blockVertices, sorted, hubBlocks, mirrorDegree, leastBinEntries);
+  }
 }

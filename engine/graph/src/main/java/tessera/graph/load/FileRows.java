@@ -29,7 +29,7 @@ public final class FileRows implements RowSource {
   private record Found(RowStore.Extent extent, ReadSummary summary) {}
 
   /** Enough to tell which splits a lost partition came from, and that they are unchanged. */
-  private record Recorded(Scan.Fingerprint fingerprint, List<RowStore.Extent> extents) {}
+  record Recorded(Scan.Fingerprint fingerprint, List<RowStore.Extent> extents) {}
 
   private final GraphInput input;
   private final GraphFiles files;

@@ -56,7 +56,7 @@ public final class Loader {
    * @param hasWeights whether weights are wanted, and any is not 1
    * @param source what the {@link RowSource} recorded
    */
-  private record Layout(Partitioning partitioning, boolean hasWeights, byte[] source) {}
+  record Layout(Partitioning partitioning, boolean hasWeights, byte[] source) {}
 
   private final GraphInput input;
   private final RowSource source;

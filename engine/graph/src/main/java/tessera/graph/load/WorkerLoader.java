@@ -148,7 +148,8 @@ public final class WorkerLoader {
       List<PartitionRows> partitions, LoadCommand.Shuffle command, TaskThreads threads)
       throws IOException {
     if (!partitions.isEmpty()) {
-      BuildContext context = new BuildContext(input, command.hasWeights(), sizes, graph());
+      BlockSizes bounded = sizes.within(graph().budget().heapBytes() / 4 / threads.count());
+      BuildContext context = new BuildContext(input, command.hasWeights(), bounded, graph());
       drafts.add(new GroupBuilder(context, threads).build(partitions));
     }
     if (input.use() == GraphInput.Use.SAVE) {
