@@ -2,6 +2,7 @@ package tessera.graph;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.DoubleConsumer;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -105,11 +106,17 @@ public record Graph(int index, String name, GraphInput input) implements Input<G
      * this graph's {@link Graph#vertices}.
      */
     default void sendAlong(DoubleTable table, ToDoubleFunction<Vertex> value) {
-      sendAlong(table, Scope.ALL_VERTICES, value);
+      sendAlong(table, Scope.ALL_VERTICES, value, _ -> {});
     }
 
-    /** The same, among only some of the vertices. Degrees still count all edges. */
-    void sendAlong(DoubleTable table, Scope scope, ToDoubleFunction<Vertex> value);
+    /**
+     * The same, among only some of the vertices. Degrees still count all edges.
+     *
+     * @param sent if the table is an exact sum, is given numbers that add up exactly to the
+     *     magnitudes of the updates along all edges, those that leave the scope included. Passing
+     *     them to an aggregate with the same merge costs far less than an update for each vertex
+     */
+    void sendAlong(DoubleTable table, Scope scope, ToDoubleFunction<Vertex> value, DoubleConsumer sent);
 
     /** As for doubles, but weights play no part. */
     default void sendAlong(LongTable table, ToLongFunction<Vertex> value) {

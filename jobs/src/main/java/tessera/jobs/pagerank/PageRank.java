@@ -22,7 +22,7 @@ import tessera.graph.VertexIds;
  * links, and the rank of pages without links, the dangling rank, is divided among all pages, or
  * among the seeds.
  *
- * <p>Ranks add up to 1, so the dangling rank is what the other pages do not have. Until the last
+ * <p>Ranks add up to 1, so the dangling rank is what was not passed on. Until the last
  * round, pages without links can therefore be left out (Lee, Golub and Zenios, 2003).
  */
 public final class PageRank implements Job {
@@ -58,12 +58,10 @@ public final class PageRank implements Job {
                       page -> {
                         double rank = round.ranks.of(inSet.test(page), page.get(received));
                         stop.observe(partition, page, rank);
-                        if (page.outDegree() == 0 || (weighted && page.outWeight() == 0)) {
-                          return 0;
-                        }
-                        partition.update(passedOn, rank);
-                        return rank / (weighted ? page.outWeight() : page.outDegree());
-                      });
+                        double outWeight = page.outWeight();
+                        return outWeight > 0 ? rank / outWeight : 0;
+                      },
+                      sent -> partition.update(passedOn, sent));
             });
     Kernel<Ranks> write =
         tables.kernel(

@@ -2,6 +2,7 @@ package tessera.graph.view;
 
 import java.io.IOException;
 import java.util.function.Consumer;
+import java.util.function.DoubleConsumer;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import tessera.api.DoubleTable;
@@ -113,7 +114,7 @@ final class GraphView implements Graph.View, Import.Rows {
 
   @Override
   public void sendAlong(
-      DoubleTable table, Graph.Scope scope, ToDoubleFunction<Graph.Vertex> value) {
+      DoubleTable table, Graph.Scope scope, ToDoubleFunction<Graph.Vertex> value, DoubleConsumer sent) {
     try (VertexCursor cursor = cursor()) {
       VertexColumn target = cursor.column(table);
       SourceBatch batch =
@@ -125,6 +126,7 @@ final class GraphView implements Graph.View, Import.Rows {
           (from, to, values, firstSlot) -> {
             int sources = batch.evaluate(cursor, value, from, to, values, firstSlot);
             target.addMagnitude(batch.magnitude());
+            batch.reportMagnitude(sent);
             return sources;
           },
           sink -> {

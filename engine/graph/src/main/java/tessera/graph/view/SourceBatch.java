@@ -1,5 +1,6 @@
 package tessera.graph.view;
 
+import java.util.function.DoubleConsumer;
 import java.util.function.ToDoubleFunction;
 import tessera.core.table.primitive.Fold;
 import tessera.graph.Graph;
@@ -71,6 +72,15 @@ final class SourceBatch {
   /** For an exact sum, the summed magnitudes of what the last batch's edges will carry. */
   long magnitude() {
     return magnitude;
+  }
+
+  /** Gives the {@link #magnitude} in two halves, as a double could not hold all of its bits. */
+  void reportMagnitude(DoubleConsumer halves) {
+    // One that is past the bound fails the job at the barrier, with the table's name.
+    if (fold.isExact() && !fold.exceeds(magnitude)) {
+      halves.accept(fold.toDouble(magnitude & -1L << Integer.SIZE));
+      halves.accept(fold.toDouble(Integer.toUnsignedLong((int) magnitude)));
+    }
   }
 
   /** What it writes to the slots is right only if the magnitudes turn out to be small enough. */

@@ -61,6 +61,7 @@ final class Probe {
   private final LongTable sums;
   private final DoubleTable exact;
   private final DoubleTable least;
+  private long sentUnits;
 
   Probe(ListedEdges source, GraphInput input) {
     this.input = input;
@@ -104,6 +105,7 @@ final class Probe {
     List<Long> bytes = new ArrayList<>();
     for (int round = 1; round <= 3; round++) {
       long before = steps.remoteBytes;
+      sentUnits = 0;
       int number = round;
       steps.run(
           worker -> new Round(number, placement, worker, tables.get(worker), views.get(worker)));
@@ -114,6 +116,10 @@ final class Probe {
         seen += check(steps.workers.get(owner), partition, tables.get(owner), received);
       }
       assertThat(seen).isEqualTo(vertices());
+      if (input.use() != GraphInput.Use.FOLLOW && !input.weighted() && round != 2) {
+        assertThat(sentUnits)
+            .isEqualTo(edges.stream().mapToLong(edge -> Math.abs((long) Math.rint(value(edge.source(), number) * SCALE))).sum());
+      }
       bytes.add(steps.remoteBytes - before);
     }
     return bytes;
@@ -222,8 +228,8 @@ final class Probe {
                 views.view(
                     new KernelRun(partition, thread, tables, threadContext, new IllegalCall()));
         view.sendAlong(sums, scopeOf(number), vertex -> Bits.fold(number, vertex.id()));
-        view.sendAlong(exact, scopeOf(number), vertex -> value(vertex.id(), number));
-        view.sendAlong(least, scopeOf(number), vertex -> value(vertex.id(), number));
+        view.sendAlong(exact, scopeOf(number), vertex -> value(vertex.id(), number), sent -> sentUnits += (long) (sent * SCALE));
+        view.sendAlong(least, scopeOf(number), vertex -> value(vertex.id(), number), _ -> {});
       }
     }
 
