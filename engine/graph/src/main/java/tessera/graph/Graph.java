@@ -116,7 +116,8 @@ public record Graph(int index, String name, GraphInput input) implements Input<G
      *     magnitudes of the updates along all edges, those that leave the scope included. Passing
      *     them to an aggregate with the same merge costs far less than an update for each vertex
      */
-    void sendAlong(DoubleTable table, Scope scope, ToDoubleFunction<Vertex> value, DoubleConsumer sent);
+    void sendAlong(
+        DoubleTable table, Scope scope, ToDoubleFunction<Vertex> value, DoubleConsumer sent);
 
     /** As for doubles, but weights play no part. */
     default void sendAlong(LongTable table, ToLongFunction<Vertex> value) {

@@ -22,8 +22,8 @@ import tessera.graph.VertexIds;
  * links, and the rank of pages without links, the dangling rank, is divided among all pages, or
  * among the seeds.
  *
- * <p>Ranks add up to 1, so the dangling rank is what was not passed on. Until the last
- * round, pages without links can therefore be left out (Lee, Golub and Zenios, 2003).
+ * <p>Ranks add up to 1, so the dangling rank is what was not passed on. Until the last round, pages
+ * without links can therefore be left out (Lee, Golub and Zenios, 2003).
  */
 public final class PageRank implements Job {
   private record Round(Ranks ranks, Graph.Scope scope) {}

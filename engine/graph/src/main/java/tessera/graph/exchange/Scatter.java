@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tessera.core.step.TaskThread;
@@ -31,12 +30,12 @@ import tessera.graph.layout.TargetBlock;
  * every round of one epoch.
  *
  * <ol>
- *   <li>A kernel computes its partition's values a block at a time. They are kept, and those of
- *       hubs, mirrors and the edges to popular targets are dealt with at once.
+ *   <li>A kernel computes its partition's values a block at a time. While they are in the cache,
+ *       they are merged along the internal edges and those to popular targets, and sent to mirrors.
+ *       They are also kept.
  *   <li>Once all kernels have returned, {@link #send} copies the values to the bins of the external
  *       edges, sums each target block's bin, and sends the totals. If the bins do not fit in the
  *       {@link RoundMemory} together, the target blocks take turns, in several <em>passes</em>.
- *   <li>While those totals travel, the values are merged along the internal edges.
  * </ol>
  */
 public final class Scatter {
@@ -52,7 +51,7 @@ public final class Scatter {
   private record Bin(TargetBlock block, int start) {}
 
   /** A block whose values this round has computed. */
-  private record Computed(int partition, int number, EdgePartition.Block block, KeptValues kept) {}
+  private record Computed(KeptValues kept, int number, int sources) {}
 
   /** What one thread works in. The lengths of the arrays are powers of two. */
   private record Workspace(long[] values, long[] totals, ReadBuffers buffers) {}
@@ -117,8 +116,9 @@ public final class Scatter {
       evaluation.evaluate(next, block.endVertex(), values);
       next = block.endVertex();
       own.put(number, values, block.sources().sources());
-      byTile[block.sources().tile()] = new Computed(partition.partition(), number, block, own);
+      byTile[block.sources().tile()] = new Computed(own, number, block.sources().sources());
       scatterSkewed(block.sources(), thread);
+      mergeInternal(partition.partition(), block, thread);
     }
     // The vertices after the last source.
     evaluation.evaluate(next, partition.vertices().count(), values);
@@ -135,13 +135,6 @@ public final class Scatter {
     }
     // Row 0 is no target's.
     threads.forEach(Math.min(1, popularTotals.length - 1), (thread, _) -> sendPopular(thread));
-    // Partitions take turns, so that threads seldom merge into the same one.
-    List<Computed> blocks =
-        Arrays.stream(byTile)
-            .filter(Objects::nonNull)
-            .sorted(Comparator.comparingInt(Computed::number))
-            .toList();
-    threads.forEach(blocks.size(), (thread, item) -> mergeInternal(blocks.get(item), thread));
     forgetValues();
   }
 
@@ -235,17 +228,14 @@ public final class Scatter {
     }
   }
 
-  private void mergeInternal(Computed computed, TaskThread thread) {
+  private void mergeInternal(int partition, EdgePartition.Block block, TaskThread thread) {
     Workspace own = byThread[thread.index()];
-    long[] values = valuesOf(computed, thread);
-    for (EdgePartition.InternalRows each : computed.block.internal()) {
+    for (EdgePartition.InternalRows each : block.internal()) {
       if (reachesSinks || !each.toSinks()) {
         int rows = each.targets().length();
         long[] totals = clearTotals(own, rows);
-        each.rows().mergeInto(totals, 0, values, combiner, own.buffers);
-        outbound
-            .local()
-            .mergeAt(computed.partition, own.buffers.ints(each.targets()), totals, 0, rows);
+        each.rows().mergeInto(totals, 0, own.values, combiner, own.buffers);
+        outbound.local().mergeAt(partition, own.buffers.ints(each.targets()), totals, 0, rows);
       }
     }
   }
@@ -256,7 +246,7 @@ public final class Scatter {
     if (computed == null) {
       Arrays.fill(values, combiner.neutral());
     } else {
-      computed.kept.get(computed.number, values, computed.block.sources().sources());
+      computed.kept.get(computed.number, values, computed.sources);
     }
     return values;
   }

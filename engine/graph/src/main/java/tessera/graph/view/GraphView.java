@@ -114,7 +114,10 @@ final class GraphView implements Graph.View, Import.Rows {
 
   @Override
   public void sendAlong(
-      DoubleTable table, Graph.Scope scope, ToDoubleFunction<Graph.Vertex> value, DoubleConsumer sent) {
+      DoubleTable table,
+      Graph.Scope scope,
+      ToDoubleFunction<Graph.Vertex> value,
+      DoubleConsumer sent) {
     try (VertexCursor cursor = cursor()) {
       VertexColumn target = cursor.column(table);
       SourceBatch batch =

@@ -118,7 +118,11 @@ final class Probe {
       assertThat(seen).isEqualTo(vertices());
       if (input.use() != GraphInput.Use.FOLLOW && !input.weighted() && round != 2) {
         assertThat(sentUnits)
-            .isEqualTo(edges.stream().mapToLong(edge -> Math.abs((long) Math.rint(value(edge.source(), number) * SCALE))).sum());
+            .isEqualTo(
+                edges.stream()
+                    .mapToLong(
+                        edge -> Math.abs((long) Math.rint(value(edge.source(), number) * SCALE)))
+                    .sum());
       }
       bytes.add(steps.remoteBytes - before);
     }
@@ -228,7 +232,11 @@ final class Probe {
                 views.view(
                     new KernelRun(partition, thread, tables, threadContext, new IllegalCall()));
         view.sendAlong(sums, scopeOf(number), vertex -> Bits.fold(number, vertex.id()));
-        view.sendAlong(exact, scopeOf(number), vertex -> value(vertex.id(), number), sent -> sentUnits += (long) (sent * SCALE));
+        view.sendAlong(
+            exact,
+            scopeOf(number),
+            vertex -> value(vertex.id(), number),
+            sent -> sentUnits += (long) (sent * SCALE));
         view.sendAlong(least, scopeOf(number), vertex -> value(vertex.id(), number), _ -> {});
       }
     }
