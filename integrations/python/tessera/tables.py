@@ -130,6 +130,13 @@ class ServedTable:
                 "too many other updates came meanwhile to tell whether this one counted;"
                 " an update with an id can always be repeated"
             )
+        if answer["refused"]:
+            # BadRequest would say that nothing changed.
+            error = errors.TesseraError if answer["saved"] else errors.BadRequest
+            raise error(
+                f"{answer['refused']} of the keys are not in the table, which has a fixed set of"
+                f" keys; the other {answer['saved']} updates were saved"
+            )
 
     def _recent_stamp(self) -> str:
         stamp, fetched = self._stamp

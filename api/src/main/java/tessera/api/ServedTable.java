@@ -105,6 +105,13 @@ public final class ServedTable {
             .filter(Get.class::isInstance)
             .mapToLong(get -> ((Get) get).key())
             .toArray());
+    if (hasFixedKeys()) {
+      values.prefetch(
+          requests.stream()
+              .filter(Update.class::isInstance)
+              .mapToLong(update -> ((Update) update).key())
+              .toArray());
+    }
     // Tables show none of this round's updates, so they cannot catch a retry within it.
     Set<TableRequest.Id> merged = new HashSet<>();
     List<TableReply> replies = new ArrayList<>();
@@ -127,6 +134,9 @@ public final class ServedTable {
   }
 
   private TableReply merge(Partition partition, Update update, Set<TableRequest.Id> merged) {
+    if (hasFixedKeys() && !partition.of(table).contains(update.key())) {
+      return new TableReply.NoSuchKey();
+    }
     if (update.id() instanceof StampedId id && isOutOfTime(partition, id)) {
       return new TableReply.Expired();
     }
@@ -139,6 +149,11 @@ public final class ServedTable {
       partition.of(table).update(update.key(), update.value());
     }
     return new TableReply.Saved();
+  }
+
+  /** Updating any other key would fail the job. */
+  private boolean hasFixedKeys() {
+    return table.keys() instanceof Keys.Dense;
   }
 
   private boolean isOutOfTime(Partition partition, StampedId id) {

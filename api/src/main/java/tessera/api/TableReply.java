@@ -23,6 +23,9 @@ public sealed interface TableReply {
    */
   record Expired() implements TableReply {}
 
+  /** The table has a fixed set of keys, such as a graph's vertices, and this is not one. */
+  record NoSuchKey() implements TableReply {}
+
   /** What to stamp new ids with. It counts the job's rounds, so it owes nothing to any clock. */
   record Stamp(long value) implements TableReply {
     private static final int ROUND_SHIFT = 20;
@@ -50,6 +53,8 @@ public sealed interface TableReply {
       out.writeByte(2);
     } else if (reply instanceof Expired) {
       out.writeByte(3);
+    } else if (reply instanceof NoSuchKey) {
+      out.writeByte(5);
     } else {
       out.writeByte(4);
       out.writeLong(((Stamp) reply).value());
@@ -63,6 +68,7 @@ public sealed interface TableReply {
       case 2 -> new Saved();
       case 3 -> new Expired();
       case 4 -> new Stamp(in.readLong());
+      case 5 -> new NoSuchKey();
       default -> throw new IOException("not a table reply");
     };
   }

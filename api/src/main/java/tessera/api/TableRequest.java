@@ -13,7 +13,8 @@ public sealed interface TableRequest {
 
   /**
    * Merges a value, unless an update with this id has ever been merged into any key of the table.
-   * Answered by {@link TableReply.Saved}, or for a {@link StampedId} by {@link TableReply.Expired}.
+   * Answered by {@link TableReply.Saved} or {@link TableReply.NoSuchKey}, or for a {@link
+   * StampedId} by {@link TableReply.Expired}.
    */
   record Update(long key, long value, Id id) implements TableRequest {}
 

@@ -86,6 +86,12 @@ public final class TableClient {
         .call(new TableRequest.Update(key, value, id))
         .thenAccept(
             reply -> {
+              if (reply instanceof TableReply.NoSuchKey) {
+                throw new RequestException(
+                    Reason.BAD_REQUEST,
+                    "the table holds only the keys of its input, such as a graph's vertices, and %s is not one"
+                        .formatted(Long.toUnsignedString(key)));
+              }
               if (reply instanceof TableReply.Expired) {
                 throw new RequestException(
                     Reason.OUTCOME_UNKNOWN,

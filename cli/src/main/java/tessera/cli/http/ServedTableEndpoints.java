@@ -2,6 +2,7 @@ package tessera.cli.http;
 
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
@@ -52,9 +53,11 @@ final class ServedTableEndpoints {
       updates.add(new TableRequest.Update(key(entry.text("key")), entry.number("value"), id));
     }
     // Repeating an expired stamp cannot settle anything, so this is not an error to be retried.
-    long expired =
-        call(request, updates).stream().filter(TableReply.Expired.class::isInstance).count();
-    return new Json().put("saved", updates.size() - expired).put("expired", expired);
+    List<TableReply> replies = call(request, updates);
+    return new Json()
+        .put("saved", Collections.frequency(replies, new TableReply.Saved()))
+        .put("expired", Collections.frequency(replies, new TableReply.Expired()))
+        .put("refused", Collections.frequency(replies, new TableReply.NoSuchKey()));
   }
 
   private static long newStamp(ApiRequest request) {

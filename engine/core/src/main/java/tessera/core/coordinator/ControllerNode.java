@@ -63,7 +63,7 @@ public final class ControllerNode {
   private final Sidecars sidecars;
   private final JarStore jars;
   private @Nullable Leader leader;
-  private OpenRequests open = new OpenRequests();
+  private OpenRequests open = new OpenRequests(this::isJob);
   private long termsLed;
 
   /**
@@ -94,6 +94,10 @@ public final class ControllerNode {
             settings.stateDirectory(),
             requestClient,
             digest -> controllers.holdersOf(digest, 0));
+  }
+
+  private boolean isJob(String name) {
+    return leader != null && leader.hasJob(name);
   }
 
   private List<Long> childPids() {
@@ -139,7 +143,7 @@ public final class ControllerNode {
       leader.close();
       leader = null;
       // Some of that term's requests will never be answered.
-      open = new OpenRequests();
+      open = new OpenRequests(this::isJob);
     }
   }
 

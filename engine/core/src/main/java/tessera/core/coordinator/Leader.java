@@ -239,6 +239,10 @@ final class Leader {
     jobs.all().forEach(job -> job.lost(address));
   }
 
+  boolean hasJob(String name) {
+    return jobs.named(name).isPresent();
+  }
+
   boolean hasRevoked(Identity client) {
     return requests.hasRevoked(client);
   }

@@ -1,6 +1,8 @@
 package tessera.core.coordinator;
 
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import tessera.core.task.FairQuota;
 import tessera.protocol.Identity;
 import tessera.protocol.Reply;
@@ -30,6 +32,12 @@ final class OpenRequests {
   private final FairQuota logs = new FairQuota(16);
   private final FairQuota others = new FairQuota(4096);
 
+  private final Predicate<String> isJob;
+
+  OpenRequests(Predicate<String> isJob) {
+    this.isJob = isJob;
+  }
+
   /**
    * Runs the handler, giving it where to send the request's one reply. If the asker has too many
    * requests open, it is told to ask again instead.
@@ -46,7 +54,12 @@ final class OpenRequests {
       return;
     }
     // All nodes, and their operator, may have one certificate.
-    Object owner = asker.isNode() ? from : asker.serial();
+    Object holder = asker.isNode() ? from : asker.serial();
+    // Calls to a job that is stuck stay open, and must not use up the share for other jobs.
+    Object owner =
+        request instanceof Request.Call call && isJob.test(call.job())
+            ? List.of(holder, call.job())
+            : holder;
     long amount =
         switch (request) {
           case Request.Call call -> CALL_BYTES + call.bytes();

@@ -19,7 +19,7 @@ class OpenRequestsTest {
   private static final Request WATCH = new Request.Watch("job", 0);
   private static final Request CALL = new Request.Call("job", "", List.of(new byte[1 << 20]));
 
-  private final OpenRequests open = new OpenRequests();
+  private final OpenRequests open = new OpenRequests(name -> name.startsWith("job"));
   private final List<Consumer<Reply>> unanswered = new ArrayList<>();
 
   @Test
@@ -35,6 +35,18 @@ class OpenRequestsTest {
   void watchersDoNotHoldUpTheSameClientsOtherRequests() {
     admitted(HOSTILE, WATCH, 1000);
     assertThat(admitted(HOSTILE, new Request.Describe(), 1)).isOne();
+  }
+
+  @Test
+  void callsToAStuckJobDoNotHoldUpTheSameClientsCallsToAnother() {
+    admitted(HOSTILE, new Request.Call("job", "", List.of()), 10_000);
+    assertThat(admitted(HOSTILE, new Request.Call("job-2", "", List.of()), 500)).isEqualTo(500);
+  }
+
+  @Test
+  void inventedJobNamesGainAClientNothing() {
+    admitted(HOSTILE, new Request.Call("none", "", List.of()), 10_000);
+    assertThat(admitted(HOSTILE, new Request.Call("other", "", List.of()), 1)).isZero();
   }
 
   @Test

@@ -26,7 +26,7 @@ class ServedTableTest {
   private static final int REMEMBERED = 10;
 
   private Service<TableRequest, TableReply> service;
-  private final FakeWorkers workers =
+  private FakeWorkers workers =
       new FakeWorkers(
           3,
           tables ->
@@ -61,6 +61,27 @@ class ServedTableTest {
         .containsOnly(new TableReply.Saved());
     assertThat(serve(new Get(1), new Get(7), new Get(8)))
         .containsExactly(new TableReply.Value(5), new TableReply.Absent(), new TableReply.Absent());
+  }
+
+  @Test
+  void anUpdateToAKeyThatADenseTableLacksIsRefusedAndTheOthersCount() {
+    workers =
+        new FakeWorkers(
+            3,
+            tables ->
+                service =
+                    ServedTable.declare(
+                        tables,
+                        tables.longs("counts", FakeWorkers.denseKeys(tables), Merge.sum())));
+    assertThat(
+            serve(
+                new Update(4, 5, new NamedId("a")),
+                new Update(-1, 5, new NamedId("b")),
+                new Update(3, 7, new NamedId("a"))))
+        .containsExactly(
+            new TableReply.NoSuchKey(), new TableReply.NoSuchKey(), new TableReply.Saved());
+    assertThat(serve(new Get(3), new Get(4)))
+        .containsExactly(new TableReply.Value(7), new TableReply.Absent());
   }
 
   private TableReply.Stamp stamp() {
