@@ -37,8 +37,30 @@ A checkpoint's manifest held all that the program had observed. With a 4 MB aggr
 and a serving job's updates waited behind it for 6 to 36 s. Now history beyond 512 KiB goes into pages that are written once, one at a time, while the workers save (`SavedHistory`).
 Another job's write waits for one page at most. Shorter histories are stored as before.
 
+On three workers and three controllers of one machine, beside 40 rounds of such a job, the slowest save of a `counters` job took 3.9 s before and 0.09 s after (one run each).
+
 Reordering writes inside the metadata store would have helped the neighbour too, but the leader relies on their order in many places. Saving the history in a worker's file would keep it
 out of the metadata store altogether, but the leader needs it to decide whether a failed job's staged output must stay.
+
+## One client for reading
+
+Restores and repairs had one client, which resent lost requests and reported silent paths to `PathRepair`. Lookups in published tables had another, which reset a silent connection itself.
+`RequestClient` now serves both, in the first way.
+
+## The fixed cost of a light checkpoint, which is not solved
+
+With 500M links on 64 to 1,000 one-core VMs, a checkpoint takes about one round: 0.1 to 0.4 s. From barrier to record it needs:
+
+| Step | Count | Measured alone, on a busy 32-core machine |
+|---|---|---|
+| Messages in sequence | Down and up the tree, and one append with its answer: 8 on 100 workers, 10 on 600. Then one write to the metadata store | |
+| Files that a worker creates | 3, or 6 if striped, at the same time | |
+| Syncs in sequence | 2: the file and then its directory | 1.9 ms for three files of 250 kB; 3.7 ms for a striped file of 1.5 MB |
+| The leader decodes 600 reports, and builds and encodes the manifest | 2,400 chains | 180 ms in a new JVM, 70 ms the second time, then 20 to 40 ms |
+
+Syncing the directory in parallel with the file was slower (2.3 and 4.8 ms), and leaving that sync out saved 0.2 to 0.4 ms. Writing `hashCode` by hand for file names changed nothing measurable.
+None of these was kept. Six local workers took 262, 128, 74, 49 and 59 ms for their first five checkpoints and about 45 ms for later ones. So we think that the cost is
+code that is not yet compiled, on cores that the next round keeps busy, rather than messages or syncs. That has not been confirmed on VMs.
 
 ## What failed
 

@@ -3,7 +3,9 @@ package tessera.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.testkit.world.EventQueue.SECOND;
 
+import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -12,11 +14,16 @@ import tessera.api.LongTable;
 import tessera.api.Merge;
 import tessera.api.Output;
 import tessera.api.Partitioner;
+import tessera.core.store.Manifest;
 import tessera.protocol.JobSpec;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.protocol.Wire;
 import tessera.simulation.fault.Damage;
 import tessera.simulation.invariant.SavedMeansDurable;
 import tessera.testkit.cluster.Cluster;
 import tessera.testkit.cluster.ClusterShape;
+import tessera.testkit.cluster.SimulatedClient;
 import tessera.testkit.cluster.SingleJobRun;
 import tessera.testkit.cluster.Submission;
 import tessera.testkit.world.Latencies;
@@ -43,6 +50,38 @@ class SkippedCheckpointsTest {
       assertThat(world.eventQueue().poll(() -> saved.fewestCopies("job") == 3, PATIENCE)).isTrue();
       assertThat(job.events()).anyMatch(event -> event.kind().equals("recovery"));
       assertThat(savedRounds(job)).containsExactly(1L);
+    }
+  }
+
+  @Test
+  void drainedWorkersFilesGetThreeCopiesAlthoughTheirJobHasTwoWorkers() {
+    try (World world = new World(new SeededRandom(1), Latencies.USUAL)) {
+      Cluster cluster = new Cluster(world, ClusterShape.plain(3));
+      // Such a job saves for a drain, but takes no new worker in.
+      Submission job = submit(cluster, job(world, 1, 0, Integer.MAX_VALUE), JobSpec.NEVER);
+      world.eventQueue().runFor(5 * SECOND);
+      job.onEvent(
+          event -> {
+            if (event.kind().equals("checkpoint")) {
+              cluster.workers().getFirst().disk().health().stall(5 * SECOND);
+              cluster.addWorker();
+            }
+          });
+      List<Reply> replies = new ArrayList<>();
+
+      new SimulatedClient(cluster, "operator", SECOND)
+          .ask(new Request.Drain("worker-2"), replies::add);
+
+      assertThat(world.eventQueue().runUntil(() -> !replies.isEmpty(), PATIENCE)).isTrue();
+      assertThat(job.events()).filteredOn(event -> event.kind().equals("moved")).hasSize(1);
+      assertThat(cluster.ensemble().metadata().entrySet())
+          .filteredOn(entry -> entry.getKey().startsWith("checkpoint-"))
+          .flatMap(entry -> Wire.decode(Manifest.class, entry.getValue()).files())
+          .isNotEmpty()
+          .allSatisfy(
+              file ->
+                  assertThat(file.holders())
+                      .containsExactlyInAnyOrder("worker-0", "worker-1", "worker-3"));
     }
   }
 

@@ -12,6 +12,7 @@ import tessera.core.rpc.Streams;
 import tessera.core.shuffle.EpochContext;
 import tessera.core.spi.FileStore;
 import tessera.core.store.DatasetDirectory;
+import tessera.core.store.FileCopier.Place;
 import tessera.core.store.WorkerStore;
 import tessera.core.task.Scope;
 import tessera.core.task.TaskQueue;
@@ -108,7 +109,8 @@ final class UploadChannel {
 
     Copy(long dataset) {
       checkpoint = dataset == plan.job();
-      directory = checkpoint ? store.directoryFor(plan) : store.onDisk(dataset);
+      directory =
+          checkpoint ? store.directoryAt(Place.ofJob(dataset, plan.spec())) : store.onDisk(dataset);
     }
 
     /**

@@ -1,6 +1,5 @@
 package tessera.core.coordinator;
 
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +18,6 @@ import tessera.core.driver.program.History;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.store.Dataset;
-import tessera.core.store.DatasetDirectory;
 import tessera.core.store.FileCopier.Place;
 import tessera.core.store.Manifest;
 import tessera.core.store.Transfer;
@@ -135,10 +133,6 @@ final class BackupRequests {
     return transfers.values().stream().filter(transfer -> transfer.outcome.isEmpty());
   }
 
-  private static Place placeOf(long dataset, JobSpec spec) {
-    return new Place(dataset, DatasetDirectory.sharedLocation(spec).orElse(""));
-  }
-
   private abstract class Operation {
     final Transfer copies = new Transfer(cluster.store());
     Runnable unpin = () -> {};
@@ -233,7 +227,7 @@ final class BackupRequests {
       BackupContents.Job subject =
           new BackupContents.Job(
               spec.withPartitions(partitions), metadata.inputs.get(), fixedTables);
-      start(new BackupContents(subject, checkpoint), placeOf(metadata.id, spec));
+      start(new BackupContents(subject, checkpoint), Place.ofJob(metadata.id, spec));
     }
 
     /** A table's shard is one file, so only a job's files are merged. */
@@ -277,7 +271,7 @@ final class BackupRequests {
       dataset = cluster.store().create();
       Place destination =
           backup.subject() instanceof BackupContents.Job job
-              ? placeOf(dataset.id(), job.spec())
+              ? Place.ofJob(dataset.id(), job.spec())
               : new Place(dataset.id(), "");
       copies.copy(
           backup.data().orElse(Manifest.EMPTY),
@@ -403,10 +397,8 @@ final class BackupRequests {
     private void recordTable(BackupContents.Table table, Manifest manifest) {
       writing = true;
       Term.Changes changes = new Term.Changes();
-      List<Runnable> afterWrite = new ArrayList<>();
-      cluster.catalog().restore(request.name(), origin(), table, manifest, changes, afterWrite);
-      afterWrite.add(() -> finish(new Reply.Accepted()));
-      cluster.term().write(changes, () -> afterWrite.forEach(Runnable::run));
+      cluster.catalog().restore(request.name(), origin(), table, manifest, changes);
+      cluster.term().write(changes, () -> finish(new Reply.Accepted()));
     }
 
     @Override

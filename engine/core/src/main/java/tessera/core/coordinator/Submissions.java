@@ -286,24 +286,18 @@ final class Submissions {
     metadata.submitted.set(submitted, changes);
     state.accept(metadata, changes);
     List<JobRun> forgotten = displacedBy(submitted.spec().name());
-    List<Runnable> tidying = new ArrayList<>();
+
     for (JobRun job : forgotten) {
       reserved.add(job.name());
-      tidying.add(job.erase(changes));
+      job.erase(changes);
+      changes.then(
+          () -> {
+            jobs.forget(job);
+            reserved.remove(job.name());
+          });
     }
-    cluster
-        .term()
-        .write(
-            changes,
-            () -> {
-              for (JobRun job : forgotten) {
-                jobs.forget(job);
-                reserved.remove(job.name());
-              }
-              tidying.forEach(Runnable::run);
-              // Only a restored job has run before.
-              start(metadata, "it was restored from a backup", client);
-            });
+    // Only a restored job has run before.
+    cluster.term().write(changes, () -> start(metadata, "it was restored from a backup", client));
   }
 
   private void recordAgain(

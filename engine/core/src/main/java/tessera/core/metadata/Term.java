@@ -94,6 +94,11 @@ public final class Term {
 
   /** Writes atomically and in order. {@code done} never runs once the term is over. */
   public void write(Changes changes, Runnable done) {
+    write(changes.then(done));
+  }
+
+  /** The same, running only the actions that the changes carry. */
+  public void write(Changes changes) {
     long revision = ++issued;
     changes.put(HEAD, Head.class, new Head(FORMAT, revision));
     changes.puts.forEach((key, value) -> sizes.put(key, value.length));
@@ -104,14 +109,9 @@ public final class Term {
         () -> {
           written = revision;
           if (!over) {
-            done.run();
+            changes.actions.forEach(Runnable::run);
           }
         });
-  }
-
-  /** The same, for a write that nothing waits for. */
-  public void write(Changes changes) {
-    write(changes, () -> {});
   }
 
   /**
@@ -151,10 +151,17 @@ public final class Term {
   public static final class Changes {
     private final Map<String, byte[]> puts = new TreeMap<>();
     private final Set<String> deletes = new TreeSet<>();
+    private final List<Runnable> actions = new ArrayList<>();
 
     public <T> Changes put(String key, Class<T> type, T value) {
       deletes.remove(key);
       puts.put(key, Wire.encode(type, value));
+      return this;
+    }
+
+    /** Adds an action that runs once the write is durable, after those added before. */
+    public Changes then(Runnable action) {
+      actions.add(action);
       return this;
     }
 

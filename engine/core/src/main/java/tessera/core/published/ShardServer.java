@@ -63,7 +63,7 @@ public final class ShardServer {
 
   /** It must not throw, since its queue would lose a slot. */
   private Reply run(ShardRead read) {
-    try (FileStore.Reader file = store.open(read.dataset(), read.file())) {
+    try (FileStore.Reader file = store.onDisk(read.dataset()).open(read.file())) {
       return new Reply.Rows(
           switch (read) {
             case ShardRead.Keys keys -> lookUp(file, new ByteInput(keys.probes()));

@@ -2,11 +2,10 @@ package tessera.core.store;
 
 import java.io.IOException;
 import java.util.Collection;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import tessera.core.spi.FileStore;
 import tessera.protocol.JobSpec;
 import tessera.protocol.Payload;
@@ -29,6 +28,10 @@ public record DatasetDirectory(FileStore files, String location) {
     return location + "/" + file.fileName();
   }
 
+  public FileStore.Reader open(SavedFileName file) throws IOException {
+    return files.open(locationOf(file));
+  }
+
   /** Reads at most one payload of a file. Empty if the file is too short. */
   static Optional<Payload> read(FileStore.Reader reader, long offset, int length)
       throws IOException {
@@ -39,31 +42,27 @@ public record DatasetDirectory(FileStore files, String location) {
         : Optional.empty();
   }
 
-  /** Those of these checkpoint files that are not in the directory. */
-  List<SavedFileName> absentAmong(List<SavedFileName> expected) throws IOException {
-    if (expected.isEmpty()) {
-      return expected;
-    }
-    Set<String> present =
-        files.list(location).stream().map(FileStore.Entry::name).collect(Collectors.toSet());
-    return expected.stream().filter(each -> !present.contains(each.fileName())).toList();
-  }
-
   /**
    * Deletes the files of checkpoints before {@code deletableBefore}, except those in {@code keep}.
    * This is safe however late it runs, because later manifests refer only to kept files and newer
    * ones.
+   *
+   * @return the files to keep that are not there
    */
-  public void sweep(long deletableBefore, Collection<SavedFileName> keep) throws IOException {
-    Set<SavedFileName> kept = new HashSet<>(keep);
+  public List<SavedFileName> sweep(long deletableBefore, Collection<SavedFileName> keep)
+      throws IOException {
+    Set<SavedFileName> unseen = new LinkedHashSet<>(keep);
     for (FileStore.Entry entry : files.list(location)) {
-      if (!entry.directory()
-          && SavedFileName.parse(entry.name())
-              .filter(file -> file.checkpoint() < deletableBefore && !kept.contains(file))
-              .isPresent()) {
+      Optional<SavedFileName> file =
+          SavedFileName.parse(entry.name())
+              .filter(name -> !entry.directory() && name.fileName().equals(entry.name()));
+      if (file.isPresent()
+          && !unseen.remove(file.get())
+          && file.get().checkpoint() < deletableBefore) {
         files.delete(entry.location());
       }
     }
+    return List.copyOf(unseen);
   }
 
   /** Deletes all checkpoint files, and the directory too unless somebody has put more into it. */

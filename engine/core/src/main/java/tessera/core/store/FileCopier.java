@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import tessera.core.spi.FileStore;
 import tessera.core.task.Scope;
 import tessera.core.task.TaskQueue;
+import tessera.protocol.JobSpec;
 import tessera.protocol.Message.ReplicaReport;
 import tessera.protocol.Message.ReplicaReport.Outcome;
 import tessera.protocol.Message.ReplicaTask;
@@ -31,6 +32,11 @@ public final class FileCopier {
 
   /** A directory of checkpoint files: one in shared storage, or else a dataset's on the workers. */
   public record Place(long dataset, String shared) {
+    /** Where a job's checkpoints go. */
+    public static Place ofJob(long id, JobSpec spec) {
+      return new Place(id, DatasetDirectory.sharedLocation(spec).orElse(""));
+    }
+
     public boolean isShared() {
       return !shared.isEmpty();
     }
@@ -173,10 +179,10 @@ public final class FileCopier {
 
   /** Returns what is wrong. A stripe has no checksum of its own, so only its length is checked. */
   private Optional<String> verify(Verify work) {
-    DatasetDirectory directory = store.onDisk(work.dataset);
+
     Manifest.SavedFile savedFile = work.source.file;
     int stripe = savedFile.isStriped() ? savedFile.holders().indexOf(self) - 1 : -1;
-    try (FileStore.Reader file = directory.files().open(directory.locationOf(savedFile.name()))) {
+    try (FileStore.Reader file = store.onDisk(work.dataset).open(savedFile.name())) {
       boolean intact = true;
       if (stripe >= 0) {
         Stripes stripes = Stripes.across(savedFile.holders().size(), savedFile.cellBytes());

@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import tessera.core.shuffle.EpochContext;
 import tessera.core.shuffle.Grid;
 import tessera.core.spi.FileStore;
+import tessera.core.store.FileCopier.Place;
 import tessera.core.task.Scope;
 import tessera.protocol.EpochPlan;
 import tessera.protocol.Member;
@@ -49,8 +50,7 @@ public final class SavedFileReader {
 
   private final Scope scope;
   private final WorkerStore store;
-  private final DatasetDirectory directory;
-  private final long dataset;
+  private final Place place;
   private final Reader reader;
   private final Map<String, String> addresses;
   private final Map<String, Integer> members = new HashMap<>();
@@ -58,16 +58,10 @@ public final class SavedFileReader {
   private volatile boolean ownDiskIsSlow;
 
   private SavedFileReader(
-      Scope scope,
-      WorkerStore store,
-      DatasetDirectory directory,
-      long dataset,
-      Reader reader,
-      Map<String, String> addresses) {
+      Scope scope, WorkerStore store, Place place, Reader reader, Map<String, String> addresses) {
     this.scope = scope;
     this.store = store;
-    this.directory = directory;
-    this.dataset = dataset;
+    this.place = place;
     this.reader = reader;
     this.addresses = addresses;
     reader.relays.forEach(name -> members.put(name, members.size()));
@@ -85,20 +79,15 @@ public final class SavedFileReader {
     List<String> names = plan.members().stream().map(Member::name).toList();
     Reader reader = new Reader(names, Grid.of(plan), context.self());
     return new SavedFileReader(
-        context.scope(), store, store.directoryFor(plan), plan.job(), reader, addresses);
+        context.scope(), store, Place.ofJob(plan.job(), plan.spec()), reader, addresses);
   }
 
   /** For re-replication and backups. The addresses include this worker's own. */
   static SavedFileReader outsideAnEpoch(
-      Scope scope,
-      WorkerStore store,
-      FileCopier.Place place,
-      String self,
-      Map<String, String> addresses) {
+      Scope scope, WorkerStore store, Place place, String self, Map<String, String> addresses) {
     List<String> names = addresses.keySet().stream().sorted().toList();
     Reader reader = new Reader(names, new Grid(names.size(), 1), names.indexOf(self));
-    return new SavedFileReader(
-        scope, store, store.directoryAt(place), place.dataset(), reader, addresses);
+    return new SavedFileReader(scope, store, place, reader, addresses);
   }
 
   /** The file's holders, in the order in which to try them. */
@@ -121,7 +110,7 @@ public final class SavedFileReader {
    */
   Optional<List<Payload>> read(String holder, boolean lastTry, FileRange range) throws IOException {
     if (holder.equals(Manifest.SavedFile.SHARED)) {
-      return Optional.of(readHere(range, true));
+      return Optional.of(readHere(range));
     }
     if (isSelf(holder)) {
       return readOwnDisk(lastTry, range);
@@ -156,29 +145,29 @@ public final class SavedFileReader {
   /** A hung or very slow local disk is skipped like a silent holder, and tried again last. */
   private Optional<List<Payload>> readOwnDisk(boolean lastTry, FileRange range) throws IOException {
     if (lastTry) {
-      return Optional.of(readHere(range, false));
+      return Optional.of(readHere(range));
     }
     if (ownDiskIsSlow) {
       return Optional.empty();
     }
     Duration patience = OWN_DISK_PATIENCE.plusMillis(range.bytes() / OWN_DISK_BYTES_PER_MILLI);
     Optional<List<Payload>> chunks =
-        scope.await(store.readLocally(patience, () -> readHere(range, false)));
+        scope.await(store.readLocally(patience, () -> readHere(range)));
     if (chunks.isEmpty()) {
       ownDiskIsSlow = true;
     }
     return chunks;
   }
 
-  private List<Payload> readHere(FileRange range, boolean shared) throws IOException {
+  private List<Payload> readHere(FileRange range) throws IOException {
     List<Payload> chunks = new ArrayList<>();
-    try (FileStore.Reader file = directory.files().open(directory.locationOf(range.file()))) {
+    try (FileStore.Reader file = store.directoryAt(place).open(range.file())) {
       for (long at = 0; at < range.bytes(); at += range.chunkBytes()) {
         DatasetDirectory.read(file, range.offset() + at, range.lengthAt(at)).ifPresent(chunks::add);
       }
     } catch (IOException e) {
       // A worker's failing disk is one bad copy of several, but shared storage may yet come back.
-      if (shared && !(e instanceof NoSuchFileException)) {
+      if (place.isShared() && !(e instanceof NoSuchFileException)) {
         throw e;
       }
     }
@@ -194,7 +183,11 @@ public final class SavedFileReader {
             store.fetch(
                 route.first,
                 new Request.ReadRange(
-                    route.onward, dataset, range.file(), range.offset() + at, range.lengthAt(at))));
+                    route.onward,
+                    place.dataset(),
+                    range.file(),
+                    range.offset() + at,
+                    range.lengthAt(at))));
       }
       WorkerStore.Fetched outcome = scope.await(asked.remove());
       if (outcome.reply() instanceof Reply.Accepted) {

@@ -19,9 +19,9 @@ import tessera.core.spi.Environment;
 import tessera.core.spi.FileStore;
 import tessera.core.task.Scope;
 import tessera.core.task.TaskQueue;
-import tessera.protocol.EpochPlan;
 import tessera.protocol.Failure;
 import tessera.protocol.Message;
+import tessera.protocol.Message.ReplicaReport;
 import tessera.protocol.Payload;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
@@ -55,7 +55,7 @@ public final class WorkerStore {
   private List<Message.Retention> swept = List.of();
   private int directivesSinceSweep = DIRECTIVES_BETWEEN_SWEEPS;
   private boolean sweeping;
-  private volatile List<Message.ReplicaReport> missing = List.of();
+  private volatile List<ReplicaReport> missing = List.of();
 
   public WorkerStore(Environment environment, RequestClient requests, String stateDirectory) {
     files = environment.files();
@@ -67,15 +67,7 @@ public final class WorkerStore {
     scheduler = environment.scheduler();
   }
 
-  /**
-   * Where this worker reads and writes a job's checkpoint files: in shared storage, or else on its
-   * disk.
-   */
-  public DatasetDirectory directoryFor(EpochPlan plan) {
-    return DatasetDirectory.shared(files, plan.spec()).orElseGet(() -> onDisk(plan.job()));
-  }
-
-  DatasetDirectory directoryAt(FileCopier.Place place) {
+  public DatasetDirectory directoryAt(FileCopier.Place place) {
     return place.isShared() ? new DatasetDirectory(files, place.shared()) : onDisk(place.dataset());
   }
 
@@ -147,8 +139,7 @@ public final class WorkerStore {
         "sweep",
         () -> {
           try {
-            removeUnneeded(kept, directive.horizon());
-            missing = findMissing(kept);
+            missing = removeUnneeded(kept, directive.horizon());
           } finally {
             scope.post(() -> sweeping = false);
           }
@@ -156,24 +147,8 @@ public final class WorkerStore {
   }
 
   /** Some of the checkpoint files that the last sweep should have found, and did not. */
-  public List<Message.ReplicaReport> missing() {
+  public List<ReplicaReport> missing() {
     return missing;
-  }
-
-  private List<Message.ReplicaReport> findMissing(List<Message.Retention> kept) throws IOException {
-    List<Message.ReplicaReport> reports = new ArrayList<>();
-    for (Message.Retention dataset : kept) {
-      for (SavedFileName absent : onDisk(dataset.dataset()).absentAmong(dataset.keep())) {
-        reports.add(
-            new Message.ReplicaReport(0, Message.ReplicaReport.Outcome.MISSING, absent.fileName()));
-      }
-    }
-    return reports.stream().limit(MAX_REPORTED_MISSING).toList();
-  }
-
-  /** From a task: opens this worker's copy of a checkpoint file. */
-  public FileStore.Reader open(long dataset, SavedFileName savedFile) throws IOException {
-    return files.open(onDisk(dataset).locationOf(savedFile));
   }
 
   public DatasetDirectory onDisk(long job) {
@@ -182,7 +157,7 @@ public final class WorkerStore {
 
   /** On a task. It must not throw, since its queue would lose a slot for as long as it lives. */
   private Fetched read(Request.ReadRange range) {
-    try (FileStore.Reader file = open(range.dataset(), range.file())) {
+    try (FileStore.Reader file = onDisk(range.dataset()).open(range.file())) {
       Payload bytes =
           DatasetDirectory.read(file, range.offset(), range.length())
               .orElseThrow(EOFException::new);
@@ -194,19 +169,24 @@ public final class WorkerStore {
     }
   }
 
-  private void removeUnneeded(List<Message.Retention> kept, long horizon) throws IOException {
+  /** Returns reports of files that should be there and are not. */
+  private List<ReplicaReport> removeUnneeded(List<Message.Retention> kept, long horizon)
+      throws IOException {
     for (FileStore.Entry entry : files.list(root)) {
-      if (!entry.name().matches("[0-9a-f]{1,15}")) {
-        continue;
-      }
-      long job = Long.parseLong(entry.name(), 16);
-      Optional<Message.Retention> listed =
-          kept.stream().filter(each -> each.dataset() == job).findFirst();
-      if (listed.isPresent()) {
-        onDisk(job).sweep(listed.get().deletableBefore(), listed.get().keep());
-      } else if (job < horizon) {
-        onDisk(job).remove();
+      if (entry.name().matches("[0-9a-f]{1,15}")) {
+        long id = Long.parseLong(entry.name(), 16);
+        if (id < horizon && kept.stream().noneMatch(each -> each.dataset() == id)) {
+          onDisk(id).remove();
+        }
       }
     }
+    List<SavedFileName> absent = new ArrayList<>();
+    for (Message.Retention each : kept) {
+      absent.addAll(onDisk(each.dataset()).sweep(each.deletableBefore(), each.keep()));
+    }
+    return absent.stream()
+        .limit(MAX_REPORTED_MISSING)
+        .map(file -> new ReplicaReport(0, ReplicaReport.Outcome.MISSING, file.fileName()))
+        .toList();
   }
 }

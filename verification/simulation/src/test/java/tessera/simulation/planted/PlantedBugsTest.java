@@ -125,7 +125,7 @@ class PlantedBugsTest {
           new PlantedBug(
               "a lookup that does not confirm its leader",
               "core/coordinator/catalog/TableRequests",
-              "unconfirmed.add(() -> leading.complete(true));",
+              "term.confirm(() -> leading.complete(true));",
               "leading.complete(true);",
               "LatestIsNeverStale",
               Simulation.FIRST_PUBLISHING_SEED),

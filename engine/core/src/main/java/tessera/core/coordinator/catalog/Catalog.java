@@ -92,12 +92,8 @@ public final class Catalog {
     return version;
   }
 
-  /**
-   * Adds the publication of a staged version to a write, and returns the new version. {@code
-   * afterWrite} is given what to run once that write is durable.
-   */
-  public TableInfo publish(
-      StagedVersion stagedVersion, Term.Changes changes, List<Runnable> afterWrite) {
+  /** Adds the publication of a staged version to a write, and returns the new version. */
+  public TableInfo publish(StagedVersion stagedVersion, Term.Changes changes) {
     List<WriteStep.Written> shards = new ArrayList<>(stagedVersion.written.shards());
     shards.sort(Comparator.comparingInt(shard -> shard.file().file().writer()));
     Manifest manifest =
@@ -112,7 +108,7 @@ public final class Catalog {
             shards.stream().mapToInt(WriteStep.Written::maxValueBytes).max().orElseThrow(),
             shards.stream().map(WriteStep.Written::shard).toList(),
             fewestHolders(manifest));
-    add(info, stagedVersion.files, manifest, changes, afterWrite);
+    add(info, stagedVersion.files, manifest, changes);
     return info;
   }
 
@@ -126,8 +122,7 @@ public final class Catalog {
       String origin,
       BackupContents.Table table,
       Manifest manifest,
-      Term.Changes changes,
-      List<Runnable> afterWrite) {
+      Term.Changes changes) {
     TableInfo old = table.info();
     TableInfo info =
         new TableInfo(
@@ -139,7 +134,7 @@ public final class Catalog {
             old.maxValueBytes(),
             old.shards(),
             fewestHolders(manifest));
-    add(info, table.files(), manifest, changes, afterWrite);
+    add(info, table.files(), manifest, changes);
   }
 
   private static int fewestHolders(Manifest manifest) {
@@ -147,15 +142,11 @@ public final class Catalog {
   }
 
   private void add(
-      TableInfo info,
-      Map<String, byte[]> files,
-      Manifest manifest,
-      Term.Changes changes,
-      List<Runnable> afterWrite) {
+      TableInfo info, Map<String, byte[]> files, Manifest manifest, Term.Changes changes) {
     open(new TableVersion.Contents(info, files), manifest).record(changes);
     Map<String, Long> latest = new TreeMap<>(intended.latest);
     latest.put(info.name(), info.version());
-    afterWrite.add(rename(new Names(latest, info.version()), changes));
+    rename(new Names(latest, info.version()), changes);
   }
 
   /**
@@ -164,20 +155,12 @@ public final class Catalog {
   void drop(String name, long version, Runnable done) {
     Map<String, Long> latest = new TreeMap<>(intended.latest);
     latest.remove(name, version);
-    Term.Changes changes = new Term.Changes();
-    Runnable renamed = rename(new Names(latest, intended.lastVersion), changes);
-    term.write(
-        changes,
-        () -> {
-          renamed.run();
-          done.run();
-        });
+    term.write(rename(new Names(latest, intended.lastVersion), new Term.Changes()), done);
   }
 
-  private Runnable rename(Names next, Term.Changes changes) {
+  private Term.Changes rename(Names next, Term.Changes changes) {
     intended = next;
-    changes.put(NAMES, Names.class, next);
-    return () -> recorded = next;
+    return changes.put(NAMES, Names.class, next).then(() -> recorded = next);
   }
 
   /** The version that a reader who starts now gets. */

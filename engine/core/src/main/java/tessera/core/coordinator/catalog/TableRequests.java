@@ -1,6 +1,5 @@
 package tessera.core.coordinator.catalog;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -32,8 +31,6 @@ public final class TableRequests {
   private final Catalog catalog;
   private final Term term;
   private final ShardClient replicas;
-  private List<Runnable> unconfirmed = new ArrayList<>();
-  private boolean confirming;
 
   public TableRequests(
       Catalog catalog, Store store, Term term, Scheduler scheduler, RequestClient requestClient) {
@@ -98,8 +95,7 @@ public final class TableRequests {
     }
     CompletableFuture<Boolean> leading = new CompletableFuture<>();
     if (lookup.latestOnly()) {
-      unconfirmed.add(() -> leading.complete(true));
-      confirm();
+      term.confirm(() -> leading.complete(true));
     } else {
       leading.complete(true);
     }
@@ -117,21 +113,6 @@ public final class TableRequests {
       catalog.markUsed(version);
     }
     client.accept(reply);
-  }
-
-  private void confirm() {
-    if (confirming || unconfirmed.isEmpty()) {
-      return;
-    }
-    List<Runnable> covered = unconfirmed;
-    unconfirmed = new ArrayList<>();
-    confirming = true;
-    term.confirm(
-        () -> {
-          confirming = false;
-          confirm();
-          covered.forEach(Runnable::run);
-        });
   }
 
   private void readSegment(TableVersion version, Request.ReadSegment read, Consumer<Reply> client) {

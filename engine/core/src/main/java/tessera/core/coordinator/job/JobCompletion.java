@@ -54,18 +54,17 @@ final class JobCompletion {
    */
   void finish(Optional<Publication> publication, Optional<Catalog.StagedVersion> table) {
     Term.Changes changes = new Term.Changes();
-    List<Runnable> afterWrite = new ArrayList<>();
-    table.ifPresent(
-        stagedVersion -> announce(cluster.catalog().publish(stagedVersion, changes, afterWrite)));
+
+    table.ifPresent(stagedVersion -> announce(cluster.catalog().publish(stagedVersion, changes)));
     if (publication.isEmpty()) {
-      stop(JobState.DONE, Optional.empty(), changes, afterWrite);
+      stop(JobState.DONE, Optional.empty(), changes);
       return;
     }
     metadata.publication.set(publication.get(), changes);
     recordingTable = table.isPresent();
-    afterWrite.add(() -> recordingTable = false);
-    afterWrite.add(() -> scope.start("publish", () -> publishPatiently(publication.get())));
-    cluster.term().write(metadata.events.flush(changes), () -> afterWrite.forEach(Runnable::run));
+    changes.then(() -> recordingTable = false);
+    changes.then(() -> scope.start("publish", () -> publishPatiently(publication.get())));
+    cluster.term().write(metadata.events.flush(changes));
   }
 
   /**
@@ -73,11 +72,10 @@ final class JobCompletion {
    * deleted.
    */
   void stop(JobState state, Optional<Failure> failure) {
-    stop(state, failure, new Term.Changes(), new ArrayList<>());
+    stop(state, failure, new Term.Changes());
   }
 
-  private void stop(
-      JobState state, Optional<Failure> failure, Term.Changes changes, List<Runnable> afterWrite) {
+  private void stop(JobState state, Optional<Failure> failure, Term.Changes changes) {
     if (stopping) {
       return;
     }
@@ -100,8 +98,8 @@ final class JobCompletion {
       sharedCheckpointFiles(cluster, metadata).ifPresent(directories::add);
     }
     metadata.events.flush(changes);
-    afterWrite.add(cluster.storageCleanup().list(changes, directories, onStopped));
-    cluster.term().write(changes, () -> afterWrite.forEach(Runnable::run));
+    cluster.storageCleanup().list(changes, directories, onStopped);
+    cluster.term().write(changes);
   }
 
   /** The directory of the job's checkpoints, if they go to shared storage. */

@@ -167,15 +167,15 @@ public final class JobRun {
   }
 
   /**
-   * Adds to a write the erasing of this job, which has stopped, and returns what to run once that
-   * is done. If it failed, its checkpoint in shared storage goes too: nobody could free that later.
+   * Adds to a write the erasing of this job, which has stopped. If it failed, its checkpoint in
+   * shared storage goes too: nobody could free that later.
    */
-  public Runnable erase(Term.Changes changes) {
+  public void erase(Term.Changes changes) {
     metadata.erase(changes);
     Optional<String> files = JobCompletion.sharedCheckpointFiles(cluster, metadata);
-    return state() == JobState.FAILED && files.isPresent()
-        ? cluster.storageCleanup().list(changes, List.of(files.get()), () -> {})
-        : () -> {};
+    if (state() == JobState.FAILED && files.isPresent()) {
+      cluster.storageCleanup().list(changes, List.of(files.get()), () -> {});
+    }
   }
 
   /** The leader's term is over. */

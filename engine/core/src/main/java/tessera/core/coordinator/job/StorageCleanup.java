@@ -49,12 +49,11 @@ public final class StorageCleanup {
    * Adds to a write some directories that nothing will ever use again.
    *
    * @param tried runs after the first attempt to remove them, whether or not that worked
-   * @return what to run once the write is done
    */
-  Runnable list(Term.Changes changes, List<String> directories, Runnable tried) {
+  void list(Term.Changes changes, List<String> directories, Runnable tried) {
     String key = KEY + term.nextStamp();
     changes.put(key, Listed.class, new Listed(directories));
-    return () -> remove(key, directories, tried);
+    changes.then(() -> remove(key, directories, tried));
   }
 
   public void close() {
