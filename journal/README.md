@@ -17,6 +17,9 @@ are those of the day it was written, often from a busy machine.
 - [text-parser](text-parser.md): parsing links at about a gigabyte a second, and why without the Vector API.
 - [input-formats](input-formats.md): one reader for text, CSV and Parquet; splitting CSV exactly; libraries that lose the end of a file.
 - [one-input-mechanism](one-input-mechanism.md): one scan and one temporary file for all inputs; what `--memory` bounds.
+- [rows-and-filters](rows-and-filters.md): a page with its list of links, leaving links out, hosts, and weights of any magnitude.
+- [crawl-generator](crawl-generator.md): a generated crawl with very large sites, of which any part can be made alone.
+- [parquet-output](parquet-output.md): Parquet written by column, the encoding that Spark cannot read, and formatting numbers with the JDK.
 - [graph-loading](graph-loading.md): parse first and cut afterwards, and what is loaded again after a death.
 - [uneven-machines](uneven-machines.md): sharing work by speed, reading where the data lies, and moves that do not pay.
 - [text-ids](text-ids.md): an exact, distributed dictionary in front of the loader, and what it keeps so that a death is cheap.

@@ -1,7 +1,10 @@
 #!/usr/bin/env python3
-"""Ranks the pages crawled so far, so that crawlers fetch the highest-ranked URLs first.
+"""Merges the pages fetched today into the saved graph, and publishes three tables computed from it.
 
-A scheduler may repeat this script after any failure: the same date continues the same job.
+Options that are not listed here say how to read the pages, as they would for any graph job:
+for example, --columns url,outlinks.url --skip-if outlinks.nofollow.
+
+A scheduler may repeat this script after any failure: the same date continues the same jobs.
 """
 
 import argparse
@@ -11,30 +14,43 @@ import tessera
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("--cluster", required=True, help="a directory with the role submit")
-    parser.add_argument("--links", required=True, help="files of 'source-URL target-URL' lines")
+    parser.add_argument("--pages", required=True, help="the pages fetched since the previous night")
+    parser.add_argument("--graphs", required=True, help="holds a saved graph for each date")
     parser.add_argument("--date", default=datetime.date.today().isoformat())
+    parser.add_argument("--previous", help="the date of the last saved graph; none at first")
+    parser.add_argument("--removed", help="the URLs of pages that are gone, one a line")
     parser.add_argument("--port", type=int, default=7071, help="of the frontier")
-    arguments = parser.parse_args()
+    arguments, format_options = parser.parse_known_args()
+    graph = f"{arguments.graphs}/{arguments.date}"
+    previous = arguments.previous and f"{arguments.graphs}/{arguments.previous}"
 
     with tessera.Cluster(arguments.cluster) as cluster:
+
+        def run(job, *words, **options):
+            """Raises if the job fails. The previous night's tables then stay in use."""
+            name = f"{job}-{arguments.date}"
+            for event in cluster.run(job, *words, name=name, attach=True, **options).events():
+                if event["event"] in ("loaded", "note", "recovery", "done"):
+                    print(name, event, flush=True)
+
         # Starts the frontier on the first night, and finds it running on later ones.
         cluster.run("frontier", port=arguments.port, order_by="ranks", name="frontier", attach=True)
 
-        job = cluster.run(
-            "pagerank",
-            input=arguments.links,
+        # The only step that parses the crawl.
+        run(
+            "import",
+            *format_options,
             ids="text",
-            tolerance=1e-6,
-            publish="ranks",
-            name=f"rank-{arguments.date}",
-            attach=True,
+            input=previous or arguments.pages,
+            changes=previous and arguments.pages,
+            removed=arguments.removed,
+            output=graph,
         )
-        # Raises if the job fails. The previous night's ranks then stay in use.
-        for event in job.events():
-            if event["event"] in ("loaded", "recovery", "done"):
-                print(event, flush=True)
+        run("pagerank", input=graph, publish="ranks")
+        run("harmonic", input=graph, by="host", publish="host-centrality")
+        run("components", input=graph, publish="components")
 
         # The new version replaced the old one at once, and the frontier now orders by it.
         ranks = cluster.table("ranks")

@@ -109,9 +109,9 @@ class PythonIT {
       assertThat(nextUrl(channel)).isEqualTo("http://h/c");
 
       Files.writeString(links.resolve("tuesday"), "http://h/c http://h/d\n");
-      String tuesday = night("tuesday", port);
+      String tuesday = night("tuesday", port, "--previous=monday");
       assertThat(nextUrl(channel)).isEqualTo("http://h/d");
-      assertThat(night("tuesday", port))
+      assertThat(night("tuesday", port, "--previous=monday"))
           .as("the same events, version and ranks")
           .isEqualTo(tuesday);
     } finally {
@@ -120,13 +120,17 @@ class PythonIT {
     }
   }
 
-  private static String night(String date, int port) throws Exception {
-    return python(
-        Markdown.ROOT + "/examples/nightly/nightly.py",
-        "--cluster=cluster",
-        "--links=crawl",
-        "--date=" + date,
-        "--port=" + port);
+  private static String night(String date, int port, String... previous) throws Exception {
+    Stream<String> words =
+        Stream.of(
+            Markdown.ROOT + "/examples/nightly/nightly.py",
+            "--cluster=cluster",
+            "--pages=crawl/" + date,
+            "--rows",
+            "--graphs=graphs",
+            "--date=" + date,
+            "--port=" + port);
+    return python(Stream.concat(words, Stream.of(previous)).toArray(String[]::new));
   }
 
   private static String nextUrl(ManagedChannel channel) throws Exception {

@@ -135,7 +135,7 @@ class PageRankTest {
         .run(PageRank::new, "--input", "repeated")
         .byKey()
         .forEach((page, rank) -> expected.put(Long.valueOf(page), Double.valueOf(rank)));
-    for (double unit : new double[] {0.1, 7}) {
+    for (double unit : new double[] {0.1, 7, 1e-323, 5.9e307}) {
       tester.file(
           "weighted",
           "1 2 %s\n1 3 %s\n2 1 5\n2 4 5\n2 3 0\n3 1\n4 1 0\n".formatted(unit, 3 * unit));

@@ -93,6 +93,9 @@ class RowsTest {
     List<String> pairs = read(Read.input(name), ROWS, 1 << 20);
     for (String format : List.of("text", "parquet")) {
       assertThat(read(Read.input(directory.resolve(format)), ROWS, 1 << 20).equals(pairs)).isTrue();
+      EdgeReader reader = Storage.links(Storage.files(), ROWS);
+      assertThat(reader.estimateLinks(reader.split(directory + "/" + format, 1 << 20)))
+          .isBetween(126_000L, 154_000L);
     }
   }
 

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CancellationException;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
@@ -16,9 +16,6 @@ import tessera.formats.records.RecordFiles;
 
 /** Edges from the records of files, and from generated graphs. */
 public final class EdgeFiles implements EdgeReader {
-  private static final int SAMPLED_SPLITS = 32;
-  private static final int SAMPLED_BATCHES = 16;
-
   private final RecordFiles records;
   private final EdgeOptions options;
   private final EdgeReader generated = new GeneratedEdges();
@@ -81,34 +78,9 @@ public final class EdgeFiles implements EdgeReader {
     Map<Boolean, List<Split>> byIsGenerated =
         splits.stream()
             .collect(Collectors.partitioningBy(each -> Recipes.isRecipe(each.location())));
-    List<Split> ofFiles = byIsGenerated.getOrDefault(false, List.of());
     return generated.estimateLinks(byIsGenerated.getOrDefault(true, List.of()))
-        + Math.round(records.estimateRecords(ofFiles) * linksPerRecord(ofFiles));
-  }
-
-  private double linksPerRecord(List<Split> splits) throws IOException {
-    long links = 0;
-    long rows = 0;
-    // A split may hold no start of a row group, and then the next is tried.
-    for (int i = 0; i < splits.size(); ) {
-      int[] batches = {0};
-      TextSink sink =
-          _ -> {
-            if (++batches[0] == SAMPLED_BATCHES) {
-              throw new CancellationException();
-            }
-          };
-      EdgeRecords edges =
-          new EdgeRecords.TextIds(splits.get(i), Columns.LINKS, options.ungrouped(), sink);
-      try {
-        records.read(splits.get(i), edges);
-      } catch (CancellationException _) {
-        // The rest of the split is not needed.
-      }
-      links += edges.links;
-      rows += edges.records;
-      i += edges.records == 0 ? 1 : Math.ceilDiv(splits.size(), SAMPLED_SPLITS);
-    }
-    return (double) links / Math.max(1, rows);
+        + records.estimateRecords(
+            byIsGenerated.getOrDefault(false, List.of()),
+            split -> Optional.of(new EdgeRecords.TextIds(split, Columns.LINKS, options, _ -> {})));
   }
 }

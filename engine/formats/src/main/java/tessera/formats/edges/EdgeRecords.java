@@ -26,12 +26,6 @@ abstract sealed class EdgeRecords implements RecordSink {
   final Columns kind;
   final SeenIds seen = new SeenIds();
   final LineFields fields;
-
-  /** How many have been seen, good or bad. They differ if a record is a row of links. */
-  long records;
-
-  long links;
-
   private final EdgeOptions options;
   private Schema.Format format = Schema.Format.TEXT;
   private Selection selection = new Selection(List.of(), 0, 0, 0, "");
@@ -113,8 +107,6 @@ abstract sealed class EdgeRecords implements RecordSink {
             .toList();
     for (int record = 0; record < batch.count(); record++) {
       boolean continues = batch.continuesRow(record);
-      records += continues ? 0 : 1;
-      links += batch.isEmptyRow(record) ? 0 : 1;
       if (continues && badSource) {
         continue;
       }

@@ -192,9 +192,22 @@ public final class ParquetRecords implements RecordFormat {
   }
 
   @Override
-  public double recordsPerByte(OpenSplit input) throws IOException {
+  public double recordsPerByte(OpenSplit input, Optional<RecordSink> sink) throws IOException {
     try (ParquetFileReader reader = open(input, options())) {
-      return reader.getRecordCount() / (double) input.fileBytes();
+      long records = reader.getRecordCount();
+      ParquetColumns columns =
+          new ParquetColumns(input.split().location(), reader.getFileMetaData().getSchema());
+      for (int column :
+          sink.map(each -> each.select(columns.schema()).columns()).orElse(List.of())) {
+        long values =
+            reader.getRowGroups().stream()
+                .flatMap(group -> group.getColumns().stream())
+                .filter(chunk -> chunk.getPath().toList().equals(columns.get(column).path()))
+                .mapToLong(ColumnChunkMetaData::getValueCount)
+                .sum();
+        records = Math.max(records, values);
+      }
+      return records / (double) input.fileBytes();
     }
   }
 

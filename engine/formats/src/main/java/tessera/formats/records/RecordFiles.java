@@ -6,6 +6,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
 import tessera.core.input.BadRecords;
@@ -80,14 +81,21 @@ public final class RecordFiles {
 
   /** Roughly how many records the splits hold, from a small sample. */
   public long estimateRecords(List<Split> splits) throws IOException {
-    return new Estimate(split -> estimateRecords(split) / split.bytes()).recordsIn(splits);
+    return estimateRecords(splits, _ -> Optional.empty());
   }
 
-  private double estimateRecords(Split split) throws IOException {
+  /** The same, as sinks that explode rows would be given them. They are given no records. */
+  public long estimateRecords(List<Split> splits, Function<Split, Optional<RecordSink>> sinks)
+      throws IOException {
+    return new Estimate(split -> estimateRecords(split, sinks.apply(split)) / split.bytes())
+        .recordsIn(splits);
+  }
+
+  private double estimateRecords(Split split, Optional<RecordSink> sink) throws IOException {
     long fileBytes = unchanged(split).bytes();
     try (FileStore.Reader reader = open(split)) {
       OpenSplit input = new OpenSplit(split, reader, fileBytes);
-      return FormatDetection.of(input, /* wholeLines= */ true).recordsPerByte(input)
+      return FormatDetection.of(input, /* wholeLines= */ true).recordsPerByte(input, sink)
           * (split.end() - split.start());
     }
   }

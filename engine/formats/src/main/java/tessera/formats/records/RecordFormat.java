@@ -13,6 +13,9 @@ public interface RecordFormat {
     return Optional.empty();
   }
 
-  /** Roughly how many records there are for each byte of the file, from a sample. */
-  double recordsPerByte(OpenSplit input) throws IOException;
+  /**
+   * Roughly how many records there are for each byte of the file, from a sample. A row counts once
+   * for each element if the sink takes it that way.
+   */
+  double recordsPerByte(OpenSplit input, Optional<RecordSink> sink) throws IOException;
 }

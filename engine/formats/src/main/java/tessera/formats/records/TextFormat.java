@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
 import tessera.core.input.Split;
@@ -145,20 +146,22 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
   }
 
   @Override
-  public double recordsPerByte(OpenSplit input) throws IOException {
+  public double recordsPerByte(OpenSplit input, Optional<RecordSink> sink) throws IOException {
+    boolean rows = sink.filter(each -> each.textLayout() == RecordSink.TextLayout.ROWS).isPresent();
     if (compression != Compression.NONE) {
-      return recordsPerCompressedByte(input);
+      return recordsPerCompressedByte(input, rows);
     }
     Split split = input.split();
     // From the middle, as a file's head may be all comments and its fields the shortest.
     long middle = (split.start() + split.end()) / 2;
     long position = Math.max(0, Math.min(middle, input.fileBytes() - PLAIN_SAMPLE_BYTES));
     byte[] sample = input.bytesFrom(position).readNBytes(PLAIN_SAMPLE_BYTES);
-    return countRecords((byte) '\n', sample, sample.length) / (double) Math.max(1, sample.length);
+    return countRecords((byte) '\n', sample, sample.length, rows)
+        / (double) Math.max(1, sample.length);
   }
 
   /** Stops when the decoder asks for more, as only then has it handed over all that it read. */
-  private double recordsPerCompressedByte(OpenSplit input) throws IOException {
+  private double recordsPerCompressedByte(OpenSplit input, boolean rows) throws IOException {
     OpenSplit.Bytes compressed = input.inSmallReads(SAMPLE_READ_BYTES);
     byte[] buffer = new byte[1 << 13];
     byte previous = '\n';
@@ -171,18 +174,22 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
             || (textBytes >= COMPRESSED_SAMPLE_BYTES && compressed.position() > consumed)) {
           return records / (double) (count < 0 ? input.fileBytes() : consumed);
         }
-        records += countRecords(previous, buffer, count);
+        records += countRecords(previous, buffer, count, rows);
         previous = count > 0 ? buffer[count - 1] : previous;
         textBytes += count;
       }
     }
   }
 
-  /** The lines that are neither empty nor comments, given the byte before the text. */
-  private static int countRecords(byte before, byte[] text, int length) {
+  /**
+   * The lines that are neither empty nor comments, given the byte before the text. In rows, the
+   * fields that follow a blank.
+   */
+  private static int countRecords(byte before, byte[] text, int length, boolean rows) {
     int records = 0;
     for (int i = 0; i < length; i++) {
-      boolean atStart = (i == 0 ? before : text[i - 1]) == '\n';
+      byte last = i == 0 ? before : text[i - 1];
+      boolean atStart = rows ? (last == ' ' || last == '\t') && text[i] != last : last == '\n';
       records += atStart && text[i] != '\n' && text[i] != '\r' && text[i] != '#' ? 1 : 0;
     }
     return records;
