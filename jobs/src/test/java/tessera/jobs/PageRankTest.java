@@ -141,9 +141,49 @@ class PageRankTest {
           "1 2 %s\n1 3 %s\n2 1 5\n2 4 5\n2 3 0\n3 1\n4 1 0\n".formatted(unit, 3 * unit));
       assertClose(tester.run(PageRank::new, "--input", "weighted", "--weighted"), expected, 1e-12);
     }
+    for (String ids : List.of("numbers", "text")) {
+      assertThat(tester.run(PageRank::new, "--input", "weighted", "--ids", ids).notes())
+          .anyMatch(note -> note.contains("--weighted"));
+    }
     tester.file("negative", "1 2 -1\n");
     assertThatThrownBy(() -> tester.run(PageRank::new, "--input", "negative", "--weighted"))
         .hasMessageContaining("not negative");
+  }
+
+  @Test
+  void linksCanBeSkippedAndPagesGroupedByHost(JobTester tester) {
+    tester
+        .crashRuns(1)
+        .file(
+            "links.csv",
+            """
+        src,dst,nofollow
+        http://me:pw@A.com:80/1,https://a.com?q=http://x,
+        http://a.com/1,//B.com#@c,false
+        http://a.com/2,http://[::1]:8/,f
+        http://c.com/,http://spam.com/,true
+        http://d.com/1,http://d.com/2,0
+        http://b.com/,mailto:me@e.com,0
+        """);
+    String options = "--input links.csv --header --skip-if nofollow --by host --max-bad-records 1";
+    JobResult result = tester.run(PageRank::new, options.split(" "));
+    assertThat(result.byKey()).containsOnlyKeys("a.com", "b.com", "[::1]", "c.com", "d.com");
+    assertThat(result.byKey().get("b.com")).isEqualTo(result.byKey().get("[::1]"));
+    assertThat(result.byKey().get("a.com")).isEqualTo(result.byKey().get("d.com"));
+  }
+
+  @Test
+  void pagesWithEmptyRowsAndThoseInANamedColumnCount(JobTester tester) {
+    tester
+        .file("rows", "page links\n1 2 3\n4\n")
+        .file("pages.csv", "title,page\nx,5\n")
+        .crashRuns(1);
+    for (String ids : List.of("numbers", "text")) {
+      String options =
+          "--input rows --rows --header --vertices pages.csv --vertices-column page --ids " + ids;
+      assertThat(tester.run(PageRank::new, options.split(" ")).byKey())
+          .containsOnlyKeys("1", "2", "3", "4", "5");
+    }
   }
 
   @Test

@@ -1,13 +1,10 @@
 package tessera.formats.edges;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import tessera.api.BadInputException;
-import tessera.api.FileInput;
 import tessera.core.input.BadRecords;
 
 /**
@@ -33,8 +30,6 @@ public record ReadSummary(
       new ReadSummary(
           BadRecords.NONE, 0, 0, 0, Optional.empty(), Optional.empty(), Optional.empty());
 
-  private static final String USE_WEIGHTS = "; pagerank uses weights with --weighted";
-
   /** For ids that were read before, in a known type. {@code idBits} is their bitwise or. */
   public static ReadSummary ofIds(IdType type, long idBits, String location) {
     Optional<String> highBitIn = idBits < 0 ? Optional.of(location) : Optional.empty();
@@ -56,9 +51,8 @@ public record ReadSummary(
         first(unusedWeightsIn, other.unusedWeightsIn));
   }
 
-  /** Throws if the whole input has too many bad records, or ids that no one type can hold. */
-  public void check(FileInput input) {
-    badRecords.check(input.maxBadRecords());
+  /** Throws if the whole input has ids that no one type can hold. */
+  public void check() {
     if (negativeIn.isPresent() && largeIn.isPresent()) {
       throw new BadInputException(
           ("%s has negative ids and %s has ids of 2^63 or more, and no 64-bit type holds both;"
@@ -91,21 +85,13 @@ public record ReadSummary(
     return counts;
   }
 
-  /** What to tell the user about parts of the input that the job did not use, a line each. */
-  public List<String> notes(FileInput input, boolean weighted) {
-    List<String> notes = new ArrayList<>(badRecords.report());
-    if (!weighted && input.columns().size() == 3) {
-      notes.add(
-          "This job uses no weights, so it ignores the column "
-              + input.columns().getLast()
-              + USE_WEIGHTS);
-    } else if (unusedWeightsIn.isPresent()) {
-      notes.add(
-          "This job uses no weights, so it ignores the third column, or the one called weight, in "
-              + unusedWeightsIn.get()
-              + USE_WEIGHTS);
-    }
-    return notes;
+  /** What to tell the user about weights that the job did not use. */
+  public Optional<String> note() {
+    return unusedWeightsIn.map(
+        file ->
+            "This run ignores the weights (the third column, or the one called weight) in "
+                + file
+                + "; pagerank uses them with --weighted");
   }
 
   static int bit(IdType type) {

@@ -1,5 +1,7 @@
 package tessera.graph.dictionary;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -142,7 +144,11 @@ final class DictionaryLoader {
     long loadId = scan.fingerprint().files() + saved.fingerprint();
     survey(loadId, true);
     if (!scan.splits().isEmpty()) {
-      read(scan, unread(scan.splits().size()), loadId);
+      read(scan, unread(scan.splits().size()), loadId).splits().stream()
+          .map(split -> new String(split.report(), UTF_8))
+          .filter(note -> !note.isEmpty())
+          .findFirst()
+          .ifPresent(steps::note);
     }
     return new Recorded(scan.fingerprint(), loadId, number(), scan.badRecords().count());
   }
@@ -204,10 +210,11 @@ final class DictionaryLoader {
     return IntStream.range(0, splits).filter(split -> !held.get(split)).toArray();
   }
 
-  private void read(Scan scan, int[] splits, long hashSeed) {
+  private Scan.Result read(Scan scan, int[] splits, long hashSeed) {
     byte[] command = Wire.encode(Command.class, new Command.Read(hashSeed, numbered));
     Scan.Result result = scan.read(steps, command, splits);
     result.workers().forEach(batch -> batches.add(Wire.decode(Batch.class, batch)));
+    return result;
   }
 
   /** Gives every name that has been read or saved its id, and returns how many there are. */

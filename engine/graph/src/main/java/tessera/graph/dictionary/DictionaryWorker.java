@@ -55,7 +55,10 @@ final class DictionaryWorker {
   interface Graph {
     boolean weighted();
 
-    /** Reads a split of edges, or if {@code numbered}, of a list of numbered names. */
+    /**
+     * Reads a split of edges, or if {@code numbered}, of a list of numbered names. Its report is
+     * any note for the user.
+     */
     ScanStep.Outcome read(
         ScanStep.Task task, boolean numbered, ChunkWriter writer, TaskThread thread)
         throws IOException;

@@ -1,5 +1,7 @@
 package tessera.graph.dictionary;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -382,8 +384,7 @@ public final class NamedGraphTable implements KernelInput {
       byte[] recorded = new byte[0];
       long skipped = badRecords;
       switch (source) {
-        case CHUNKS ->
-            ReadSummary.EMPTY.notes(input.files(), input.weighted()).forEach(steps::note);
+        case CHUNKS -> {}
         case SAVED_GRAPH ->
             recorded = savedRows.scan(steps.tagged((byte) source.ordinal())).recorded();
         case GROUPS -> skipped += groups.orElseThrow().checkBadRecords(report, steps);
@@ -449,7 +450,8 @@ public final class NamedGraphTable implements KernelInput {
                 thread.checkAborted();
                 writer.add(edges, GraphFiles.precedenceOf(task.input()));
               });
-      return new ScanStep.Outcome(summary.checksum(), summary.badRecords(), new byte[0]);
+      return new ScanStep.Outcome(
+          summary.checksum(), summary.badRecords(), summary.note().orElse("").getBytes(UTF_8));
     }
 
     @Override

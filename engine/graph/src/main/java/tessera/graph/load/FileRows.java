@@ -55,10 +55,8 @@ public final class FileRows implements RowSource {
             .toList();
     ReadSummary ofSaved = files.saved().map(SavedGraph::summary).orElse(ReadSummary.EMPTY);
     ReadSummary summary = found.stream().map(Found::summary).reduce(ofSaved, ReadSummary::with);
-    summary.check(input.files());
-    summary.notes(input.files(), input.weighted()).stream()
-        .skip(summary.badRecords().report().size())
-        .forEach(steps::note);
+    summary.check();
+    summary.note().ifPresent(steps::note);
     Recorded recorded =
         new Recorded(scan.fingerprint(), found.stream().map(Found::extent).toList());
     return new Scanned(
