@@ -8,6 +8,8 @@ All figures here are from a 32-core machine that was busy with other work (load 
 
 ## Formatting
 
+This formatter has since been removed: see [parquet-output](parquet-output.md).
+
 | `bench/jmh/run OutputLines` | ns a line |
 |---|--:|
 | `StringBuilder` alone, without the copy to bytes and the fingerprint that the old code added | 70 |

@@ -6,10 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tessera.api.BadInputException;
@@ -37,6 +42,17 @@ class CompressedInputTest {
     EdgeReader source = Storage.links(file);
     assertThat(source.estimateLinks(source.split(name, 1000)))
         .isCloseTo(count, withinPercentage(15));
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void snappyLeavesNoLibraryInTheTemporaryDirectory() throws IOException {
+    OneFile file = new OneFile(Compressors.HADOOP_SNAPPY.compress("1 2\n".getBytes(UTF_8)));
+    assertThat(Read.lines(file, "a.snappy", 1000, Columns.LINKS)).containsExactly("1 2");
+    assertThat(Files.readAllLines(Path.of("/proc/self/maps")))
+        .filteredOn(mapping -> mapping.contains("libsnappyjava"))
+        .isNotEmpty()
+        .allMatch(mapping -> mapping.endsWith("(deleted)"));
   }
 
   @ParameterizedTest
