@@ -1,6 +1,6 @@
 package tessera.formats.records;
 
-/** What a column holds. */
+/** What a column holds. Checkpoints store these by position, so new ones go last. */
 public enum ValueType {
   /** Bytes: any field of text or CSV, or a Parquet string. */
   TEXT("string"),
@@ -10,16 +10,16 @@ public enum ValueType {
   UINT64("uint64"),
   /** A float, a double or a decimal. */
   REAL("double"),
-  /** It is held as the integer 0 or 1. */
-  BOOLEAN("boolean"),
-  /** A list of strings or of booleans. */
-  LIST("list"),
   /** A list of numbers. */
   NUMBER_LIST("list of numbers"),
   /** A struct, a map, or a list of those or of lists. */
   NESTED("nested"),
   /** Something else that cannot be read, such as a date. */
-  OTHER("other");
+  OTHER("other"),
+  /** It is held as the integer 0 or 1. */
+  BOOLEAN("boolean"),
+  /** A list of strings or of booleans. */
+  LIST("list");
 
   private final String displayName;
 
