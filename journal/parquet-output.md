@@ -31,3 +31,6 @@ A line of varying length needs a declared list column. Inferring one would give 
 | **The JDK's** | 1.07, 0.84, 0.89 s | 16.8, 15.7, 14.6 s |
 
 That is 2% of the job, so 2ab2da69 removed it. The output is byte-identical.
+
+**A wrong guess: that only jobs' output used it.** With the JDK's integers, `generate graph --links 30M` took 6.4 processor seconds in place of 2.6, in single runs.
+The integer half of `Decimal` was therefore put back. Doubles stay with the JDK.
