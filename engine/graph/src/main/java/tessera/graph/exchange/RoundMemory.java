@@ -1,5 +1,6 @@
 package tessera.graph.exchange;
 
+import java.lang.ref.SoftReference;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,9 +17,13 @@ import tessera.graph.layout.MemoryBudget;
 
 /**
  * The memory of a round that would otherwise grow with the graph: the bins and the sources' values.
- * All scatters on a worker share it for one epoch, within its {@link MemoryBudget}.
+ * All scatters on a worker share it for one epoch, within its {@link MemoryBudget}. Between rounds
+ * it is only softly reachable, so a pass that needs the room, such as one that writes output, gets
+ * it.
  */
 public final class RoundMemory {
+  /** For each entry, a value and the slot of its source. */
+  record Bins(long[] values, char[] slots) {}
 
   /** The values of one partition's sources, from its kernel until they have been sent. */
   final class KeptValues {
@@ -64,13 +69,11 @@ public final class RoundMemory {
   private final LocalGraph graph;
   private final BlockSizes sizes;
   private final int passEntries;
-  private final Map<Integer, Queue<long[]>> spareArrays = new TreeMap<>();
+  private final Map<Integer, Queue<SoftReference<long[]>>> spareArrays = new TreeMap<>();
   private long roomForValues;
 
-  // Only one scatter sends at a time.
-  private long[] bins = new long[0];
-  private char[] slots = new char[0];
-
+  private SoftReference<Bins> bins = new SoftReference<>(new Bins(new long[0], new char[0]));
+  private int binEntries;
   private volatile long bytes;
 
   public RoundMemory(LocalGraph graph, BlockSizes sizes) {
@@ -92,30 +95,23 @@ public final class RoundMemory {
     return passEntries;
   }
 
-  /** Makes {@link #bins} and {@link #slots} at least so long. */
-  synchronized void reserveBins(int entries) {
-    if (bins.length < entries) {
-      bytes += (long) MemoryBudget.BIN_ENTRY_BYTES * (entries - bins.length);
-      // Dropped first, so that the old and the new need not fit together.
-      bins = new long[0];
-      slots = new char[entries];
-      bins = new long[entries];
+  /** With at least so many entries. Only one scatter at a time may use them. */
+  synchronized Bins bins(int entries) {
+    Bins held = entries <= binEntries ? bins.get() : null;
+    if (held == null) {
+      bytes += (long) MemoryBudget.BIN_ENTRY_BYTES * (entries - binEntries);
+      binEntries = entries;
+      held = new Bins(new long[entries], new char[entries]);
+      bins = new SoftReference<>(held);
     }
-  }
-
-  long[] bins() {
-    return bins;
-  }
-
-  /** The slot of each bin entry's source. */
-  char[] slots() {
-    return slots;
+    return held;
   }
 
   private synchronized long @Nullable [] takeArray(EdgePartition partition) {
-    Queue<long[]> spare = spareArrays.get(partition.partition());
+    var spare = spareArrays.get(partition.partition());
     if (spare != null && !spare.isEmpty()) {
-      return spare.remove();
+      long[] array = spare.remove().get();
+      return array != null ? array : new long[partition.sources()];
     }
     long wanted = (long) Long.BYTES * partition.sources();
     if (wanted > roomForValues) {
@@ -127,6 +123,6 @@ public final class RoundMemory {
   }
 
   private synchronized void returnArray(int partition, long[] array) {
-    spareArrays.computeIfAbsent(partition, _ -> new ArrayDeque<>()).add(array);
+    spareArrays.computeIfAbsent(partition, _ -> new ArrayDeque<>()).add(new SoftReference<>(array));
   }
 }

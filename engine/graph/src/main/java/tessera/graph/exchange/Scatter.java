@@ -129,9 +129,12 @@ public final class Scatter {
     if (kept.isEmpty()) {
       return;
     }
+    RoundMemory.Bins bins =
+        memory.bins(passes.stream().mapToInt(Scatter::entriesOf).max().orElse(0));
     for (List<Bin> pass : passes) {
-      fillBins(pass, threads);
-      threads.forEach(pass.size(), (thread, item) -> sendTotals(pass.get(item), thread));
+      fillBins(pass, bins, threads);
+      threads.forEach(
+          pass.size(), (thread, item) -> sendTotals(pass.get(item), bins.values(), thread));
     }
     // Row 0 is no target's.
     threads.forEach(Math.min(1, popularTotals.length - 1), (thread, _) -> sendPopular(thread));
@@ -172,13 +175,17 @@ public final class Scatter {
     }
   }
 
-  private void fillBins(List<Bin> pass, TaskThreads threads) throws IOException {
-    int entries = pass.getLast().start + pass.getLast().block.binEntries();
-    if (entries == 0) {
+  private static int entriesOf(List<Bin> pass) {
+    return pass.getLast().start + pass.getLast().block.binEntries();
+  }
+
+  private void fillBins(List<Bin> pass, RoundMemory.Bins into, TaskThreads threads)
+      throws IOException {
+    if (entriesOf(pass) == 0) {
       return;
     }
-    long[] bins = memory.bins();
-    char[] slots = memory.slots();
+    long[] bins = into.values();
+    char[] slots = into.slots();
     int[][] tileStarts = new int[pass.size()][];
     threads.forEach(
         pass.size(),
@@ -199,10 +206,10 @@ public final class Scatter {
         });
   }
 
-  private void sendTotals(Bin bin, TaskThread thread) {
+  private void sendTotals(Bin bin, long[] bins, TaskThread thread) {
     Workspace own = byThread[thread.index()];
     long[] totals = clearTotals(own, bin.block.keyCount());
-    bin.block.accumulate(memory.bins(), bin.start, combiner, totals, own.buffers);
+    bin.block.accumulate(bins, bin.start, combiner, totals, own.buffers);
     for (TargetBlock.HubRows each : bin.block.hubRows()) {
       each.rows()
           .mergeInto(totals, each.firstKey(), hubValues[each.hubBlock()], combiner, own.buffers);
@@ -273,7 +280,6 @@ public final class Scatter {
     long share = entries / Math.max(1, Math.ceilDiv(entries, memory.passEntries()));
     List<List<Bin>> planned = new ArrayList<>();
     int start = 0;
-    int longest = 0;
     for (TargetBlock block : blocks) {
       if (planned.isEmpty() || start > share) {
         planned.add(new ArrayList<>());
@@ -281,9 +287,7 @@ public final class Scatter {
       }
       planned.getLast().add(new Bin(block, start));
       start += block.binEntries();
-      longest = Math.max(longest, start);
     }
-    memory.reserveBins(longest);
     return planned;
   }
 

@@ -18,7 +18,7 @@ public record MemoryBudget(long heapBytes, long spareBytes, long sources) {
   private static final int MAX_BIN_ENTRIES_PER_SOURCE = 2;
 
   /** Bins may take this fraction of the heap from the reserve. */
-  private static final double MIN_BIN_HEAP = 1.0 / 12;
+  private static final double RESERVED_BIN_HEAP = 1.0 / 12;
 
   /** A job's other tables and derived values are of unknown size, so they are left much room. */
   private static final double MAX_LAYOUT_HEAP = 0.5;
@@ -30,16 +30,21 @@ public record MemoryBudget(long heapBytes, long spareBytes, long sources) {
   public long binBytes() {
     return Math.min(
         MAX_BIN_ENTRIES_PER_SOURCE * BIN_ENTRY_BYTES * sources,
-        Math.max((long) (MIN_BIN_HEAP * heapBytes), spareBytes - Long.BYTES * sources));
+        Math.max(reserveForBins(), spareBytes - Long.BYTES * sources));
   }
 
   /** For the sources' values, beside so many bytes of the layout. */
   public long valueBytes(long residentBytes) {
-    return spareBytes - residentBytes - Math.max(0, binBytes() - (long) (MIN_BIN_HEAP * heapBytes));
+    return spareBytes - residentBytes - Math.max(0, binBytes() - reserveForBins());
   }
 
   public long layoutBytes() {
     long left = spareBytes - Long.BYTES * sources - binBytes();
     return Math.clamp(left, 0, (long) (MAX_LAYOUT_HEAP * heapBytes));
+  }
+
+  /** Less, as far as the vertices reach into the reserve themselves. */
+  private long reserveForBins() {
+    return Math.max(0, (long) (RESERVED_BIN_HEAP * heapBytes) + Math.min(0, spareBytes) / 2);
   }
 }
