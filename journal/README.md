@@ -17,6 +17,8 @@ are those of the day it was written, often from a busy machine.
 - [text-parser](text-parser.md): parsing links at about a gigabyte a second, and why without the Vector API.
 - [input-formats](input-formats.md): one reader for text, CSV and Parquet; splitting CSV exactly; libraries that lose the end of a file.
 - [one-input-mechanism](one-input-mechanism.md): one scan and one temporary file for all inputs; what `--memory` bounds.
+- [sorted-rows](sorted-rows.md): one load for every input, as an external sort that sorted input skips; ranges; `plan`.
+- [saved-graphs](saved-graphs.md): saving rows rather than the layout, and changes as a precedence in the merge.
 - [rows-and-filters](rows-and-filters.md): a page with its list of links, leaving links out, hosts, and weights of any magnitude.
 - [crawl-generator](crawl-generator.md): a generated crawl with very large sites, of which any part can be made alone.
 - [parquet-output](parquet-output.md): Parquet written by column, the encoding that Spark cannot read, and formatting numbers with the JDK.

@@ -1,5 +1,7 @@
 # Loading links, and keeping them through a death
 
+Status: replaced by [sorted-rows](sorted-rows.md).
+
 The steps are still these. The formats and the sorting have [changed](edge-layout.md).
 
 **The problem.** In every native engine that we measured, loading takes several times as long as 30 rounds.

@@ -4,8 +4,6 @@ import java.io.IOException;
 
 /** Merges older and newer rows. A source that has newer rows loses its older ones. */
 final class RowOverlay implements RowCursor {
-  private static final int BATCH_SIZE = 1 << 13;
-
   /** A position in one of the two streams. */
   private static final class Side {
     final RowCursor cursor;
@@ -34,10 +32,12 @@ final class RowOverlay implements RowCursor {
   private final Side older;
   private final Side newer;
   private final boolean removes;
+  private final int batchSize;
   private final RowBatch batch;
 
   /** If {@code removes} is set, the newer rows are left out as well. */
-  RowOverlay(RowCursor older, RowCursor newer, boolean removes, boolean weighted) {
+  RowOverlay(RowCursor older, RowCursor newer, boolean removes, boolean weighted, int batchSize) {
+    this.batchSize = batchSize;
     this.older = new Side(older);
     this.newer = new Side(newer);
     this.removes = removes;
@@ -47,7 +47,7 @@ final class RowOverlay implements RowCursor {
   @Override
   public boolean next() throws IOException {
     batch.clear();
-    while (batch.size() < BATCH_SIZE) {
+    while (batch.size() < batchSize) {
       boolean hasOlder = older.hasRow();
       boolean hasNewer = newer.hasRow();
       if (!hasOlder && !hasNewer) {

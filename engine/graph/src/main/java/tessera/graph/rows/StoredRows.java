@@ -69,7 +69,7 @@ public final class StoredRows implements PartitionRows {
     for (var level : levels.tailMap(1).entrySet()) {
       boolean removes = level.getKey() == StoredBlock.REMOVAL;
       merged =
-          new RowOverlay(merged, merge(level.getValue(), withTargets, thread), removes, weighted);
+          new RowOverlay(merged, merge(level.getValue(), withTargets, thread), removes, weighted, limits.blockSize());
     }
     return merged;
   }

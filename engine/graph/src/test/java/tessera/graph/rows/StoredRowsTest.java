@@ -1,0 +1,96 @@
+package tessera.graph.rows;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tessera.core.input.LocalFiles;
+import tessera.core.step.TaskThread;
+import tessera.formats.Storage;
+import tessera.graph.ids.Bits;
+
+/** The external sort against a map, with buffers far smaller than the input and than one row. */
+class StoredRowsTest {
+  private static final RowLimits LIMITS = new RowLimits(256, 0, 1);
+
+  /** It is only asked for the time, and whether to stop. */
+  private static final TaskThread THREAD =
+      (TaskThread)
+          Proxy.newProxyInstance(
+              TaskThread.class.getClassLoader(), new Class<?>[] {TaskThread.class}, (_, _, _) -> 0L);
+
+  private record Edge(long target, double weight) {}
+
+  static IntStream seeds() {
+    return IntStream.range(0, 24);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void eachSourceHasItsNewestRowsInOrderAndInSmallBatches(int seed, @TempDir Path directory)
+      throws IOException {
+    Random random = new Random(seed);
+    try (LocalFiles files = new LocalFiles(Storage.localDisk(directory))) {
+      RowStore store = new RowStore(files, LIMITS, true, false, null);
+      Map<Long, List<Edge>> expected = new TreeMap<>(Long::compareUnsigned);
+      for (int precedence : List.of(0, 1, 2, StoredBlock.REMOVAL).subList(0, 1 + seed % 4)) {
+        Map<Long, List<Edge>> level = write(store.writer(precedence, THREAD), seed, random);
+        expected.putAll(level);
+        expected.keySet().removeAll(precedence == StoredBlock.REMOVAL ? level.keySet() : List.of());
+      }
+
+      Map<Long, List<Edge>> found = new TreeMap<>(Long::compareUnsigned);
+      long previous = 0;
+      RowCursor rows = new StoredRows(0, store.blocks(), store, THREAD).open(THREAD);
+      while (rows.next()) {
+        RowBatch batch = rows.batch();
+        assertThat(batch.size()).isBetween(1, 10_000);
+        for (int row = 0; row < batch.rows; row++) {
+          assertThat(Long.compareUnsigned(previous, batch.sources[row])).isLessThan(row == 0 ? 1 : 0);
+          previous = batch.sources[row];
+          List<Edge> edges = found.computeIfAbsent(previous, _ -> new ArrayList<>());
+          for (int edge = batch.starts[row]; edge < batch.starts[row + 1]; edge++) {
+            edges.add(new Edge(batch.targets[edge], batch.weights[edge]));
+          }
+        }
+      }
+      for (Map<Long, List<Edge>> each : List.of(expected, found)) {
+        each.values().forEach(edges -> edges.sort((a, b) -> Long.compare(a.target, b.target)));
+      }
+      assertThat(found).isEqualTo(expected);
+    }
+  }
+
+  /** Sorted or not, with dense or scattered ids, short or long rows, and one row of 20,000 edges. */
+  private static Map<Long, List<Edge>> write(RowStore.Writer writer, int seed, Random random) {
+    Map<Long, List<Edge>> written = new TreeMap<>();
+    int giant = random.nextInt(2000);
+    for (int i = 0; i < 2000; i++) {
+      long page = seed % 3 == 0 ? i + i / 2 : random.nextInt(3000);
+      long source = seed % 3 == 2 ? Bits.fold(0, page) : page;
+      List<Edge> edges = written.computeIfAbsent(source, _ -> new ArrayList<>());
+      int degree = i == giant ? 20_000 : seed % 5 < 2 ? 1 : random.nextInt(12);
+      if (degree == 0) {
+        writer.addVertices(new long[] {source}, 1);
+      }
+      for (int edge = 0; edge < degree; edge++) {
+        long target = random.nextLong() >>> random.nextInt(64);
+        double weight = target % 7 == 0 ? 0.5 : 1;
+        edges.add(new Edge(target, weight));
+        writer.addEdges(new long[] {source}, new long[] {target}, new double[] {weight}, 1);
+      }
+    }
+    writer.finish();
+    return written;
+  }
+}

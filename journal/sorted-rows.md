@@ -1,0 +1,51 @@
+# One load: sorted rows in local files
+
+Date: 2027-01-05. Status: standing. Replaces [graph-loading](graph-loading.md), [loading-on-uneven-machines](loading-on-uneven-machines.md) and [plan](plan.md).
+
+**The problem.** The old load held packed edges on the heap, and had passes, heap fractions and a chunk pool to squeeze them in. A crawl of 40B links still ran
+out of memory on 100 machines. The driver also sampled the input for 9 to 13 s before any worker began.
+
+**The design** is an external sort, which sorted input skips ([the steps](../docs/architecture.md#one-load)). The input is read once, whatever its size.
+
+| Question | Chosen | Instead of | Why |
+|---|---|---|---|
+| Order of a row's targets | None, until a graph is saved | Sorted | The builder does not need it, and sorting every row was estimated to cost more than the bytes that it saves |
+| Numbers in a block | Stream VByte | Varints | No branch for each number. Not timed against varints |
+| Moving rows | Pushed to the owner's disk | Pulled while building | The builder reads its rows twice, and messages take the grid's two hops where requests would need all pairs of workers |
+| Runs | None are remembered: each block has its first and last source | An index of runs | Messages arrive in any order, and a merge that opens blocks by their first source needs no more |
+| Ranges of a partition | One | Several | A worker keeps up to three quarters as many stretches of splits as it has partitions. In a test with 100 workers and 6 scattered files each, under 10% of the rows move; with 12, under 35% |
+| Cutting ranges | From samples taken while writing blocks | From the blocks' indexes | All runs of shuffled input have their block boundaries at the same quantiles, which is too coarse for thousands of partitions |
+
+**Cost.** An edge costs 1. Each vertex that a worker's rows mention costs 4 at that vertex and 4 at a source that mentions it. So a far target counts for its sender
+and its receiver, and needs no count across workers. The 4 is a guess from the times of a round's phases, and was not tuned.
+
+**Shares.** A worker that claimed more splits keeps more, up to 1.2 times the mean. A claim counts only if the worker was reading for most of a scan of at least 5 s.
+Otherwise one that started late, or the only reader of one gzip file, would pass for slow or fast. If memory is short, vertices weigh more until every worker's
+tables fit with room to take over lost partitions, since a crawl's links per page vary severalfold.
+
+## Shuffled input was slower, and what helped
+
+Processor seconds of one executor with four threads, for the load, one round and the output, on a busy shared machine:
+
+| | Old load | First version | With the changes below |
+|---|--:|--:|--:|
+| `rmat`, 150M links | 41 | 61 | 57 |
+| `web`, hashed and shuffled, 100M | 44 | 67 | 61 |
+| `web`, sorted, 200M | 35 | 46 | 46 |
+
+The later columns include the new layout, which is built through files too.
+
+- The first version sorted row numbers and then gathered the rows, with two dependent cache misses for each edge. Short rows are now sorted as pairs, by their most
+  significant digit first: 10 ns an edge for a million of them, against 18. The merge's windows fit the cache, and take 2 to 5 ns.
+- The builder's two passes each merged the runs. Short rows are now merged once, into new blocks, and the first pass skips the targets.
+- The first blocks stay on the heap, up to a fifth of it.
+
+A wrong guess: that sorted rows would make the builder cheaper by as much as the sort costs. The old load distributed shuffled edges once and never sorted them whole.
+
+## Memory
+
+One worker of four threads gives bit-identical ranks with `--memory 1500m` and with 12g, on 500M `web` links and on 200M shuffled ones with hashed ids.
+
+`plan` now multiplies vertices by the bytes that `run` checks. Only the count of vertices is estimated. Extrapolating from a sample gave 17.6B pages for a crawl of 3B
+with URLs, because the targets within a huge site look like new pages. For input that comes source by source, it now counts the sources and assumes 1.6 vertices for each, unless ids are dense: 2.4B there,
+and from 19% too few to 31% too many on three other graphs.
