@@ -24,5 +24,8 @@ or has an empty list, is a row without edges, and so survives being saved. A pag
 **A trap.** Reverse edges are normally added while parsing. With changes, that would keep the reverses of replaced links, and let a reverse edge
 replace a row. So `--undirected` with changes shuffles twice: once to apply the changes, and again with the reverses of what is left.
 
+**A second trap,** found by comparing digests. A graph whose weights are all 1 is summed without them, which rounds differently. Whether there are
+weights was decided from all that was read, so a replaced row could change the lowest bits of every rank. With changes it is now decided after the merge.
+
 **Writing.** `import` is an ordinary job with one pass, so it gets the output protocol, `--overwrite` and recovery for nothing. The output API
 gained a binary format for it. Its load keeps the rows, and builds no edges.

@@ -155,6 +155,18 @@ class SavedGraphTest {
   }
 
   @Test
+  void weightsThatChangesHaveReplacedLeaveNoTraceInTheRanks() {
+    String links =
+        new Random(5)
+            .ints(3000, 0, 120_000)
+            .mapToObj(i -> (1 + i / 400) + " " + i % 400 + "\n")
+            .collect(Collectors.joining());
+    tester.file("old", links + "0 5 0.3\n").file("changes", "0 7\n").file("new", links + "0 7\n");
+    assertThat(tester.run(PageRank::new, "--weighted", "--input=old", "--changes=changes").lines())
+        .isEqualTo(tester.run(PageRank::new, "--weighted", "--input=new").lines());
+  }
+
+  @Test
   void aNightMayHaveNoChangesButNotRemoveEverything() {
     tester.file("links", "1 2\n").file("none", "").file("day/_SUCCESS", "").file("all", "1\n");
     assertThat(

@@ -27,6 +27,11 @@ sealed interface LoadCommand {
   record Reverse(Partitioning partitioning) implements LoadCommand {}
 
   /**
+   * Send all rows to their owners, and report the partitions in which changes leave any weights.
+   */
+  record FindWeights(Partitioning partitioning) implements LoadCommand {}
+
+  /**
    * Send the wanted partitions' rows to their owners, and draft a group of those that you own.
    *
    * @param wanted ascending

@@ -88,7 +88,12 @@ public final class Loader {
     }
     RangePartitioner.Cut cut =
         RangePartitioner.cut(rows, placement, scanned.fingerprint(), maxVertices);
-    Layout layout = new Layout(cut.partitioning(), rows.hasWeights(), scanned.recorded());
+    // Weighted sums are rounded differently, so weights that changes have replaced must not count.
+    boolean hasWeights =
+        rows.hasWeights()
+            && (input.changes().locations().isEmpty()
+                || run(new LoadCommand.FindWeights(cut.partitioning()), long[].class).length > 0);
+    Layout layout = new Layout(cut.partitioning(), hasWeights, scanned.recorded());
 
     int[] all = IntStream.range(0, placement.partitions()).toArray();
     long[] groups = build(all, layout);

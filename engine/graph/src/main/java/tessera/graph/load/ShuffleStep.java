@@ -39,7 +39,7 @@ final class ShuffleStep implements Step {
   /** What is done with the rows. */
   @FunctionalInterface
   interface Next {
-    /** Takes this worker's wanted partitions, ascending, and returns the groups that it built. */
+    /** Takes this worker's wanted partitions, ascending, and returns its part of the report. */
     long[] accept(List<PartitionRows> partitions, TaskThreads threads) throws IOException;
   }
 
@@ -113,6 +113,7 @@ final class ShuffleStep implements Step {
   @Override
   public byte[] finish(TaskThreads threads) throws IOException {
     activity = "building the graph";
+    store.keepOnly(owned.values().stream().flatMap(List::stream).toList());
     var partitions = List.copyOf(owned.entrySet());
     PartitionRows[] rows = new PartitionRows[partitions.size()];
     threads.forEach(

@@ -25,6 +25,7 @@ import tessera.graph.layout.LocalGraph;
 import tessera.graph.layout.PopularTarget;
 import tessera.graph.ranges.RowSummary;
 import tessera.graph.rows.PartitionRows;
+import tessera.graph.rows.RowBlocks;
 import tessera.graph.rows.RowCursor;
 import tessera.graph.rows.RowLimits;
 import tessera.graph.rows.RowStore;
@@ -103,14 +104,14 @@ public final class WorkerLoader {
         RowStore rows = store(machine, wanted::contains);
         yield source.step(placement, worker, reread.command(), own, rows);
       }
-      case LoadCommand.Reverse reverse ->
-          new ShuffleStep(
-              store(machine, null),
-              reverse.partitioning().ranges(),
-              IntStream.range(0, placement.partitions()).toArray(),
+      case LoadCommand.Reverse(Partitioning partitioning) ->
+          shuffleAll(
+              partitioning,
               placement,
               worker,
               (partitions, threads) -> addReverses(partitions, machine, threads));
+      case LoadCommand.FindWeights(Partitioning partitioning) ->
+          shuffleAll(partitioning, placement, worker, WorkerLoader::findWeights);
       case LoadCommand.Shuffle shuffle -> {
         RowStore rows = store(machine, null);
         Ranges ranges = under(shuffle.partitioning(), placement, machine).ranges();
@@ -159,6 +160,30 @@ public final class WorkerLoader {
     }
     dropRows();
     return drafts.stream().mapToLong(GroupDraft::identity).toArray();
+  }
+
+  private Step shuffleAll(
+      Partitioning partitioning, Placement placement, int worker, ShuffleStep.Next next) {
+    RowStore rows = store(placement.machines().get(worker), null);
+    int[] all = IntStream.range(0, placement.partitions()).toArray();
+    return new ShuffleStep(rows, partitioning.ranges(), all, placement, worker, next);
+  }
+
+  private static long[] findWeights(List<PartitionRows> partitions, TaskThreads threads)
+      throws IOException {
+    boolean[] found = new boolean[partitions.size()];
+    threads.forEach(
+        found.length,
+        (thread, item) -> {
+          RowCursor rows = partitions.get(item).openWithoutTargets(thread);
+          while (!found[item] && rows.next()) {
+            found[item] = RowBlocks.hasWeights(rows.batch());
+          }
+        });
+    return IntStream.range(0, found.length)
+        .filter(item -> found[item])
+        .mapToLong(item -> partitions.get(item).partition())
+        .toArray();
   }
 
   private long[] addReverses(

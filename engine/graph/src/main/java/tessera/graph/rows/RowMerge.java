@@ -89,7 +89,8 @@ final class RowMerge implements RowCursor {
       blocks.get(nextBlock++).read(codec, withTargets, batch);
       return true;
     }
-    int maxSize = Math.clamp((long) MIN_SIZE_PER_OPEN_BLOCK * open.size(), windowSize, 4 * windowSize);
+    int maxSize =
+        Math.clamp((long) MIN_SIZE_PER_OPEN_BLOCK * open.size(), windowSize, 4 * windowSize);
     for (int size = 0; size < maxSize && nextBlock < blocks.size(); nextBlock++) {
       Open block = spare.isEmpty() ? new Open(batch.weighted) : spare.pop();
       blocks.get(nextBlock).read(codec, withTargets, block.rows);

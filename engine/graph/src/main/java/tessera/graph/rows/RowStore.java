@@ -81,6 +81,12 @@ public final class RowStore implements AutoCloseable {
     return List.copyOf(blocks);
   }
 
+  /** After a shuffle: the blocks that this worker now owns, so that another would move nothing. */
+  public synchronized void keepOnly(List<StoredBlock> owned) {
+    blocks.clear();
+    blocks.addAll(owned);
+  }
+
   /** The lowest source of each writer that was given edges of precedence 0. */
   public synchronized long[] firstSources() {
     return firstSources.stream().mapToLong(Long::longValue).toArray();

@@ -69,7 +69,12 @@ public final class StoredRows implements PartitionRows {
     for (var level : levels.tailMap(1).entrySet()) {
       boolean removes = level.getKey() == StoredBlock.REMOVAL;
       merged =
-          new RowOverlay(merged, merge(level.getValue(), withTargets, thread), removes, weighted, limits.blockSize());
+          new RowOverlay(
+              merged,
+              merge(level.getValue(), withTargets, thread),
+              removes,
+              weighted,
+              limits.blockSize());
     }
     return merged;
   }

@@ -27,7 +27,9 @@ class StoredRowsTest {
   private static final TaskThread THREAD =
       (TaskThread)
           Proxy.newProxyInstance(
-              TaskThread.class.getClassLoader(), new Class<?>[] {TaskThread.class}, (_, _, _) -> 0L);
+              TaskThread.class.getClassLoader(),
+              new Class<?>[] {TaskThread.class},
+              (_, _, _) -> 0L);
 
   private record Edge(long target, double weight) {}
 
@@ -56,7 +58,8 @@ class StoredRowsTest {
         RowBatch batch = rows.batch();
         assertThat(batch.size()).isBetween(1, 10_000);
         for (int row = 0; row < batch.rows; row++) {
-          assertThat(Long.compareUnsigned(previous, batch.sources[row])).isLessThan(row == 0 ? 1 : 0);
+          assertThat(Long.compareUnsigned(previous, batch.sources[row]))
+              .isLessThan(row == 0 ? 1 : 0);
           previous = batch.sources[row];
           List<Edge> edges = found.computeIfAbsent(previous, _ -> new ArrayList<>());
           for (int edge = batch.starts[row]; edge < batch.starts[row + 1]; edge++) {
@@ -71,7 +74,9 @@ class StoredRowsTest {
     }
   }
 
-  /** Sorted or not, with dense or scattered ids, short or long rows, and one row of 20,000 edges. */
+  /**
+   * Sorted or not, with dense or scattered ids, short or long rows, and one row of 20,000 edges.
+   */
   private static Map<Long, List<Edge>> write(RowStore.Writer writer, int seed, Random random) {
     Map<Long, List<Edge>> written = new TreeMap<>();
     int giant = random.nextInt(2000);
