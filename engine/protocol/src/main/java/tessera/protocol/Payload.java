@@ -1,5 +1,6 @@
 package tessera.protocol;
 
+import java.lang.ref.SoftReference;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Queue;
@@ -16,8 +17,8 @@ public final class Payload {
   public static final Payload NONE = new Payload(ByteBuffer.allocate(0));
 
   private static final int SMALL_CAPACITY = 8 << 10;
-  private static final Queue<Payload> SMALL = new ArrayBlockingQueue<>(2048);
-  private static final Queue<Payload> LARGE = new ArrayBlockingQueue<>(1024);
+  private static final Pool SMALL = new Pool(2048);
+  private static final Pool LARGE = new Pool(1024);
 
   private final ByteBuffer buffer;
 
@@ -28,7 +29,7 @@ public final class Payload {
   /** An empty payload with room for at least this many bytes, at most {@link #CAPACITY}. */
   public static Payload withRoomFor(int bytes) {
     boolean small = bytes <= SMALL_CAPACITY;
-    Payload pooled = (small ? SMALL : LARGE).poll();
+    Payload pooled = (small ? SMALL : LARGE).queue().poll();
     if (pooled == null) {
       return new Payload(ByteBuffer.allocate(small ? SMALL_CAPACITY : CAPACITY));
     }
@@ -57,7 +58,26 @@ public final class Payload {
   /** Gives up the payload, which must not be touched again. */
   public void recycle() {
     if (buffer.capacity() > 0) {
-      (buffer.capacity() == SMALL_CAPACITY ? SMALL : LARGE).offer(this);
+      (buffer.capacity() == SMALL_CAPACITY ? SMALL : LARGE).queue().offer(this);
+    }
+  }
+
+  /** Held softly, so that the collector empties it rather than run out of memory. */
+  private static final class Pool {
+    private final int capacity;
+    private volatile SoftReference<Queue<Payload>> held = new SoftReference<>(null);
+
+    Pool(int capacity) {
+      this.capacity = capacity;
+    }
+
+    Queue<Payload> queue() {
+      Queue<Payload> queue = held.get();
+      if (queue == null) {
+        queue = new ArrayBlockingQueue<>(capacity);
+        held = new SoftReference<>(queue);
+      }
+      return queue;
     }
   }
 }

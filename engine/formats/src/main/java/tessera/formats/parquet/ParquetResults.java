@@ -38,9 +38,11 @@ import tessera.core.spi.ColumnFormat;
  */
 public final class ParquetResults implements ColumnFormat {
   /** Each thread that writes holds one in memory. */
-  private static final long ROW_GROUP_BYTES = 32 << 20;
+  private static final long ROW_GROUP_BYTES = 16 << 20;
 
-  private static final int PAGE_BYTES = 1 << 20;
+  /** Under half of the collector's smallest region, or each copy would take two whole regions. */
+  private static final int PAGE_BYTES = 256 << 10;
+
   private static final int FIELDS_BETWEEN_SIZE_CHECKS = 1 << 10;
 
   @Override
