@@ -127,6 +127,36 @@ class PublishedTablesTest {
   }
 
   @Test
+  void lateCopyOfASubmissionDoesNotPublishAnOlderTableAgain() {
+    cluster.offer("nightly", GivenLines::new);
+    List<JobSpec> nights = new ArrayList<>();
+    for (int night = 1; night <= 2; night++) {
+      List<String> options =
+          List.of("--publish=table", "--lines=" + String.join(";", linesWith(night)));
+      nights.add(
+          new JobSpec(
+              "nightly",
+              night,
+              "nightly",
+              new byte[0],
+              options,
+              World.SHARED,
+              5,
+              1,
+              "",
+              PARTITIONS));
+      Submission job = new Submission(cluster, nights.getLast());
+      job.submit();
+      await(() -> job.state().stopped());
+    }
+
+    ask(new Request.Submit(nights.getFirst()));
+    world.eventQueue().runFor(10 * SECOND);
+
+    assertThat(lookUp(describe(), KEYS)).isEqualTo(linesWith(2));
+  }
+
+  @Test
   void copiesThatVanishUnderARunningWorkerAreRepaired() {
     publish(linesWith(7));
     world.eventQueue().runFor(30 * SECOND);

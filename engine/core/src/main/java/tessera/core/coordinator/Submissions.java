@@ -1,6 +1,8 @@
 package tessera.core.coordinator;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -40,6 +42,7 @@ import tessera.protocol.Wire;
  */
 final class Submissions {
   private static final int MAX_STOPPED = 50;
+  private static final int MAX_ERASED = 1000;
 
   /** Of jobs that cannot be forgotten: those under way, and failed ones that hold updates. */
   private static final int MAX_KEPT = 200;
@@ -58,6 +61,8 @@ final class Submissions {
 
   private record Submitter(JobSpec spec, Consumer<Reply> client) {}
 
+  private record Erased(String name, long submission) {}
+
   private final LeaderContext cluster;
   private final Jobs jobs;
   private final JarRetention jars;
@@ -66,6 +71,12 @@ final class Submissions {
   private final Scope scope;
   private final Map<String, Submitter> submitters = new TreeMap<>();
   private final Set<String> reserved = new HashSet<>();
+
+  /**
+   * The jobs that this leader erased last. A copy of a request can be delayed until another job has
+   * taken its job's place, and must not run that job again.
+   */
+  private final Deque<Erased> erased = new ArrayDeque<>();
 
   Submissions(LeaderContext cluster, Jobs jobs, JarRetention jars, Runnable onStarted) {
     this.jars = jars;
@@ -109,9 +120,8 @@ final class Submissions {
   /** The answer to a submission, if the job that now has its name decides it. */
   Optional<Reply> checkName(JobSpec spec) {
     Optional<JobRun> sameName = jobs.named(spec.name());
-    if (sameName
-        .filter(job -> job.metadata().spec().submission() == spec.submission())
-        .isPresent()) {
+    if (sameName.filter(job -> job.metadata().spec().submission() == spec.submission()).isPresent()
+        || erased.contains(new Erased(spec.name(), spec.submission()))) {
       // The client did not hear the first answer.
       return Optional.of(new Reply.Accepted());
     }
@@ -293,6 +303,10 @@ final class Submissions {
       changes.then(
           () -> {
             jobs.forget(job);
+            erased.add(new Erased(job.name(), job.metadata().spec().submission()));
+            if (erased.size() > MAX_ERASED) {
+              erased.remove();
+            }
             reserved.remove(job.name());
           });
     }
