@@ -1,5 +1,6 @@
 package tessera.simulation;
 
+import tessera.jobs.counters.Counters;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.testkit.world.EventQueue.MILLISECOND;
 import static tessera.testkit.world.EventQueue.SECOND;
@@ -75,6 +76,23 @@ class OverloadTest {
 
     assertThat(waits.subList(0, 2)).allMatch(wait -> wait < SECOND);
     assertThat(waits.get(2)).isGreaterThanOrEqualTo(4 * SECOND);
+  }
+
+  @Test
+  void servingJobRecoversBeforeBatchJobsBegin() {
+    Submission batch = running("first", 1);
+    cluster.offer("counters", Counters::new);
+    Submission serving = new Submission(cluster, new JobSpec("counters", 2, "counters", new byte[0], List.of(), "/", WORKERS, 5, "", WORKERS));
+    serving.submit();
+    world.eventQueue().runFor(2 * SECOND);
+    cluster.controllers().getFirst().process().orElseThrow().children().stream()
+        .filter(driver -> driver.job().equals("counters"))
+        .forEach(driver -> driver.process().pauseAlone());
+
+    cluster.workers().get(5).kill();
+
+    await(() -> !events(batch, "recovery").isEmpty());
+    assertThat(events(serving, "recovery")).hasSize(1);
   }
 
   /** From the verdict to the end of the epoch. */

@@ -1,5 +1,6 @@
 package tessera.core.coordinator.job;
 
+import java.util.function.BooleanSupplier;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -65,7 +66,11 @@ final class EpochSupervisor implements Epoch.Outcome {
   /** If storage fails on more than one worker in this many, the store is at fault. */
   private static final int WORKERS_PER_CULPRIT = 8;
 
+  /** How long a batch job's recovery gives way to a serving job's, whose clients are waiting. */
+  private static final int GIVING_WAY_TICKS = 10 * Ticks.PER_SECOND;
+
   private final LeaderContext cluster;
+  private final BooleanSupplier servingJobRecovers;
   private final JobMetadata metadata;
   private final Calls calls;
   private final Outcome outcome;
@@ -92,15 +97,18 @@ final class EpochSupervisor implements Epoch.Outcome {
   private @Nullable Epoch epoch;
   private JobState state = JobState.WAITING;
   private String waitingFor = "";
-  private boolean hadEpoch;
+  private boolean blocked;
+private boolean hadEpoch;
   private boolean over;
   private long endedBefore;
   private long lastEpochsRound;
   private long notBeforeTick;
+private long endedTick;
 
   /** The cause says what interrupted the job, if it has run before. */
   EpochSupervisor(
-      LeaderContext cluster, JobMetadata metadata, Calls calls, String cause, Outcome outcome) {
+      LeaderContext cluster, JobMetadata metadata, Calls calls, String cause, BooleanSupplier servingJobRecovers, Outcome outcome) {
+this.servingJobRecovers = servingJobRecovers;
     this.cluster = cluster;
     this.metadata = metadata;
     this.calls = calls;
@@ -175,20 +183,34 @@ final class EpochSupervisor implements Epoch.Outcome {
         lackOfWorkers
             .or(missingCheckpointFiles::awaitHoldersOrDiscard)
             .or(() -> allocation.lackOfMemory(eligible));
-    if (waitReason.isPresent()) {
+    blocked = waitReason.isPresent();
+if (blocked) {
       allocation.suspend();
       state = JobState.WAITING;
       if (!waitReason.get().equals(waitingFor)) {
         metadata.events.add("waiting", Field.of("message", waitReason.get()));
       }
       waitingFor = waitReason.get();
-    } else if (cluster.clock().now() >= notBeforeTick) {
+    } else if (cluster.clock().now() >= notBeforeTick && !givesWay()) {
       List<Member> usable =
           downtime.isRebalancing() ? eligible : allocation.withoutBusyNewcomers(eligible);
       allocation
           .acquire(usable, health.choose(usable, Readiness.leastWorkers(metadata)))
           .ifPresentOrElse(this::begin, () -> waitingFor = allocation.describeWait(eligible));
     }
+  }
+
+  /** Jobs that recover together share the leader's and the workers' cores, and all end late. */
+  private boolean givesWay() {
+    return !metadata.job().serves()
+        && downtime.isOn()
+        && cluster.clock().now() - endedTick < GIVING_WAY_TICKS
+        && servingJobRecovers.getAsBoolean();
+  }
+
+  /** Whether it has been interrupted, and is not waiting for workers or for memory. */
+  boolean isRecovering() {
+    return !over && downtime.isOn() && !blocked;
   }
 
   private void begin(List<Member> ready) {
@@ -477,7 +499,8 @@ final class EpochSupervisor implements Epoch.Outcome {
 
   /** Nothing that an epoch has begun so far will be recorded. */
   private void invalidateEpoch() {
-    endedBefore = cluster.term().nextStamp();
+    endedTick = cluster.clock().now();
+endedBefore = cluster.term().nextStamp();
     checkpointCoordinator.epochEnded();
   }
 }

@@ -1,5 +1,6 @@
 package tessera.core.coordinator.job;
 
+import java.util.function.BooleanSupplier;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -52,13 +53,13 @@ public final class JobRun {
   private Optional<JobMetadata.Ending> ended;
 
   /** The cause says what interrupted the job, if it has run before. */
-  public JobRun(LeaderContext cluster, JobMetadata metadata, String cause) {
+  public JobRun(LeaderContext cluster, JobMetadata metadata, String cause, BooleanSupplier servingJobRecovers) {
     this.cluster = cluster;
     this.metadata = metadata;
     ended = metadata.ending.get();
     dataset = cluster.store().dataset(metadata.id);
     dataset.adopt(new CheckpointOwner(), metadata.checkpoint.get());
-    supervisor = new EpochSupervisor(cluster, metadata, calls, cause, new SupervisorOutcome());
+    supervisor = new EpochSupervisor(cluster, metadata, calls, cause, servingJobRecovers, new SupervisorOutcome());
     dropFilesIfOver();
     boolean staging =
         ended.isEmpty()
@@ -87,7 +88,11 @@ public final class JobRun {
         && metadata.ending.get().filter(ending -> ending.state() != JobState.FAILED).isEmpty();
   }
 
-  public JobMetadata metadata() {
+  public boolean servesAndIsRecovering() {
+return metadata.job().serves() && supervisor.isRecovering();
+}
+
+public JobMetadata metadata() {
     return metadata;
   }
 
