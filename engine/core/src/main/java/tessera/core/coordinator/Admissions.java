@@ -1,5 +1,6 @@
 package tessera.core.coordinator;
 
+import tessera.core.spi.Environment;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +10,6 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import tessera.core.coordinator.job.LeaderContext;
 import tessera.core.driver.DriverMessage;
 import tessera.core.health.Retries;
 import tessera.core.metadata.JobMetadata;
@@ -36,12 +36,14 @@ final class Admissions {
    */
   private record Aborted(long submission, Failure failure, Status.Job status) {}
 
-  private final LeaderContext cluster;
+  private final Environment environment;
+private final ProcessPool drivers;
   private final Map<String, Attempt> open = new LinkedHashMap<>();
   private final SequencedMap<String, Aborted> aborted = new LinkedHashMap<>();
 
-  Admissions(LeaderContext cluster) {
-    this.cluster = cluster;
+  Admissions(Environment environment, ProcessPool drivers) {
+    this.environment = environment;
+this.drivers = drivers;
   }
 
   /** Calls back once, unless the term ends first. The request is made anew for each driver. */
@@ -102,7 +104,7 @@ final class Admissions {
     private final Consumer<JobMetadata.Submitted> onAdmitted;
     private final Consumer<Failure> onRefused;
     private final Retries retries = new Retries(false);
-    private final long sinceNanos = cluster.environment().scheduler().nowNanos();
+    private final long sinceNanos = environment.scheduler().nowNanos();
     private ProcessPool.Lease driver;
 
     Attempt(
@@ -118,7 +120,7 @@ final class Admissions {
     }
 
     private ProcessPool.Lease startDriver() {
-      var lease = cluster.drivers().acquire(DriverMessage.demand(spec, spec.codeId()), this);
+      var lease = drivers.acquire(DriverMessage.demand(spec, spec.codeId()), this);
 
       lease.send(Wire.encode(DriverMessage.ToDriver.class, request.get()));
       return lease;
@@ -159,7 +161,7 @@ final class Admissions {
     }
 
     Status.Job status() {
-      long seconds = (cluster.environment().scheduler().nowNanos() - sinceNanos) / 1_000_000_000;
+      long seconds = (environment.scheduler().nowNanos() - sinceNanos) / 1_000_000_000;
       return status(JobState.WAITING, "its driver has been in declare for " + seconds + " s");
     }
 

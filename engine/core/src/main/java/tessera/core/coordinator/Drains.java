@@ -1,10 +1,11 @@
 package tessera.core.coordinator;
 
+import tessera.core.health.FailureDetector;
+import tessera.core.health.HealthLedger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import tessera.core.coordinator.job.LeaderContext;
 import tessera.core.metadata.Term;
 import tessera.protocol.Member;
 import tessera.protocol.Reply;
@@ -26,23 +27,27 @@ final class Drains {
 
   private record Unconfirmed(Member worker, long stamp, Consumer<Reply> client) {}
 
-  private final LeaderContext cluster;
+  private final Term term;
+private final HealthLedger health;
+private final FailureDetector failureDetector;
   private final LongSupplier newStamp;
   private final List<Unconfirmed> unconfirmed = new ArrayList<>();
   private final List<Member> drained = new ArrayList<>();
 
   /** Workers must be sent each new stamp, which they echo in their heartbeats. */
-  Drains(LeaderContext cluster, LongSupplier newStamp) {
+  Drains(Term term, HealthLedger health, FailureDetector failureDetector, LongSupplier newStamp) {
     this.newStamp = newStamp;
-    this.cluster = cluster;
+    this.term = term;
+this.health = health;
+this.failureDetector = failureDetector;
   }
 
   /** Takes over the drains of earlier leaders. */
   void inherit() {
-    byte[] recorded = cluster.term().initial().get(KEY);
+    byte[] recorded = term.initial().get(KEY);
     if (recorded != null) {
       drained.addAll(Wire.decode(Listed.class, recorded).workers);
-      drained.forEach(cluster.health()::drain);
+      drained.forEach(health::drain);
     }
   }
 
@@ -51,11 +56,11 @@ final class Drains {
     if (drained.contains(worker)) {
       return;
     }
-    cluster.health().drain(worker);
+    health.drain(worker);
     drained.removeIf(earlier -> earlier.name().equals(worker.name()));
     drained.add(worker);
     drained.subList(0, Math.max(0, drained.size() - MAX_REMEMBERED)).clear();
-    cluster.term().write(new Term.Changes().put(KEY, Listed.class, new Listed(drained)));
+    term.write(new Term.Changes().put(KEY, Listed.class, new Listed(drained)));
   }
 
   /**
@@ -67,8 +72,8 @@ final class Drains {
 
   void tick() {
     for (Unconfirmed drain : List.copyOf(unconfirmed)) {
-      boolean alive = cluster.failureDetector().isAlive(drain.worker);
-      if (!alive || cluster.failureDetector().processes(drain.worker).followed() >= drain.stamp) {
+      boolean alive = failureDetector.isAlive(drain.worker);
+      if (!alive || failureDetector.processes(drain.worker).followed() >= drain.stamp) {
         unconfirmed.remove(drain);
         drain.client.accept(alive ? new Reply.Accepted() : new Reply.Busy());
       }

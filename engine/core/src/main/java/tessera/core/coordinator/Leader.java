@@ -67,7 +67,7 @@ final class Leader {
     jars = new JarRetention(cluster.term(), jarStore, controllers);
     submissions = new Submissions(cluster, jobs, jars, this::updateRequests);
     rollbackCheck = new RollbackCheck(cluster.term(), controllers);
-    drains = new Drains(cluster, () -> requestedStamp = cluster.term().nextStamp());
+    drains = new Drains(cluster.term(), cluster.health(), cluster.failureDetector(), () -> requestedStamp = cluster.term().nextStamp());
     backups = new BackupRequests(cluster, jobs, jars, submissions);
     requests =
         new Requests(

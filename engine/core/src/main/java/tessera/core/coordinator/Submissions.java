@@ -81,7 +81,7 @@ final class Submissions {
   Submissions(LeaderContext cluster, Jobs jobs, JarRetention jars, Runnable onStarted) {
     this.jars = jars;
     this.onStarted = onStarted;
-    admissions = new Admissions(cluster);
+    admissions = new Admissions(cluster.environment(), cluster.drivers());
     this.cluster = cluster;
     this.jobs = jobs;
     scope = new Scope(cluster.environment().scheduler(), _ -> {});

@@ -128,7 +128,7 @@ final class Epoch {
             metadata,
             checkpointCoordinator.checkpoints(),
             allocation);
-    tables = new EpochPublishedTables(cluster, metadata);
+    tables = new EpochPublishedTables(cluster.term(), cluster.catalog(), cluster.store(), metadata);
     driver =
         new DriverProxy(
             cluster.environment().scheduler(),

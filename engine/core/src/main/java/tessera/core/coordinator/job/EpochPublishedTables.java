@@ -1,5 +1,6 @@
 package tessera.core.coordinator.job;
 
+import tessera.core.store.Store;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -20,14 +21,18 @@ import tessera.protocol.Wire;
  * The published tables that one epoch reads, and the one that it writes. Runs on the event loop.
  */
 final class EpochPublishedTables {
-  private final LeaderContext cluster;
+  private final Term term;
+private final Catalog catalog;
+private final Store store;
   private final JobMetadata metadata;
   private final Set<String> followed = new TreeSet<>();
   private Optional<Dataset> staged = Optional.empty();
   private Optional<Catalog.StagedVersion> stagedVersion = Optional.empty();
 
-  EpochPublishedTables(LeaderContext cluster, JobMetadata metadata) {
-    this.cluster = cluster;
+  EpochPublishedTables(Term term, Catalog catalog, Store store, JobMetadata metadata) {
+    this.term = term;
+this.catalog = catalog;
+this.store = store;
     this.metadata = metadata;
   }
 
@@ -47,9 +52,9 @@ final class EpochPublishedTables {
       next.put(key, latestVersion(name));
       Term.Changes changes = new Term.Changes();
       metadata.pins.set(new JobMetadata.Pins(next), changes);
-      cluster.term().write(changes);
+      term.write(changes);
     }
-    return cluster.catalog().info(pins().getOrDefault(key, 0L));
+    return catalog.info(pins().getOrDefault(key, 0L));
   }
 
   /** Whether a table that the job follows has been published or dropped since it was opened. */
@@ -62,7 +67,7 @@ final class EpochPublishedTables {
   }
 
   private long latestVersion(String name) {
-    return cluster.catalog().latest(name).map(TableInfo::version).orElse(0L);
+    return catalog.latest(name).map(TableInfo::version).orElse(0L);
   }
 
   private Map<String, Long> pins() {
@@ -73,7 +78,7 @@ final class EpochPublishedTables {
    * Has the executors write the table's files. Nobody can read them until the job publishes them.
    */
   void write(DriverMessage.WriteTable table, Barrier barrier, Consumer<EpochMessage.Report> done) {
-    staged = Optional.of(cluster.store().create());
+    staged = Optional.of(store.create());
     long dataset = staged.get().id();
     byte[] command =
         Wire.encode(WriteStep.Command.class, new WriteStep.Command(dataset, table.columns()));

@@ -124,8 +124,7 @@ this.servingJobRecovers = servingJobRecovers;
         new CheckpointCoordinator(cluster, metadata, calls, this::checkpointRecorded);
     downtime = new Downtime(cluster.environment().scheduler(), metadata);
     missingCheckpointFiles =
-        new MissingCheckpointFiles(
-            cluster, metadata, checkpointCoordinator.checkpoints(), downtime);
+        new MissingCheckpointFiles(cluster.failureDetector(), cluster.clock(), cluster.term(), metadata, checkpointCoordinator.checkpoints(), downtime);
 
     allocation =
         new ExecutorAllocation(

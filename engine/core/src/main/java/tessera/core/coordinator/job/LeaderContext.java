@@ -12,7 +12,7 @@ import tessera.core.spi.Environment;
 import tessera.core.store.Store;
 import tessera.core.task.TickClock;
 
-/** What all of a leader's jobs share. */
+/** A leader's services, for the classes that assemble others. Those are given only what they use. */
 public record LeaderContext(
     Environment environment,
     TickClock clock,

@@ -1,5 +1,7 @@
 package tessera.core.coordinator.job;
 
+import tessera.core.task.TickClock;
+import tessera.core.health.FailureDetector;
 import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -25,7 +27,9 @@ final class MissingCheckpointFiles {
   /** How long a batch job waits for a checkpoint's holders before it recomputes instead. */
   private static final int TIMEOUT_TICKS = 12 * Ticks.PER_SECOND;
 
-  private final LeaderContext cluster;
+  private final FailureDetector failureDetector;
+private final TickClock clock;
+private final Term term;
   private final JobMetadata metadata;
   private final CheckpointState checkpoints;
   private final Downtime downtime;
@@ -33,8 +37,10 @@ final class MissingCheckpointFiles {
   private boolean holdersWereAbsent;
 
   MissingCheckpointFiles(
-      LeaderContext cluster, JobMetadata metadata, CheckpointState checkpoints, Downtime downtime) {
-    this.cluster = cluster;
+      FailureDetector failureDetector, TickClock clock, Term term, JobMetadata metadata, CheckpointState checkpoints, Downtime downtime) {
+    this.failureDetector = failureDetector;
+this.clock = clock;
+this.term = term;
     this.metadata = metadata;
     this.checkpoints = checkpoints;
     this.downtime = downtime;
@@ -64,7 +70,7 @@ final class MissingCheckpointFiles {
             .checkpoint
             .get()
             .flatMap(
-                manifest -> RestorePlan.outOfReach(manifest, cluster.failureDetector().names()));
+                manifest -> RestorePlan.outOfReach(manifest, failureDetector.names()));
     if (missing.isEmpty()) {
       if (holdersWereAbsent) {
         resetTimeout();
@@ -74,7 +80,7 @@ final class MissingCheckpointFiles {
     holdersWereAbsent = true;
     List<String> absent =
         missing.get().holders().stream()
-            .filter(holder -> !cluster.failureDetector().names().contains(holder))
+            .filter(holder -> !failureDetector.names().contains(holder))
             .toList();
     return keepWaitingOrDiscard("none of " + absent + " is answering")
         ? Optional.of("waiting for " + absent + ", which hold part of its checkpoint")
@@ -83,7 +89,7 @@ final class MissingCheckpointFiles {
 
   /** Returns whether to go on waiting. If not, it has discarded the checkpoint. */
   boolean keepWaitingOrDiscard(String why) {
-    long now = cluster.clock().now();
+    long now = clock.now();
     missedSinceTick = missedSinceTick < 0 ? now : missedSinceTick;
     if (metadata.job().serves() || now - missedSinceTick < TIMEOUT_TICKS) {
       return true;
@@ -101,7 +107,7 @@ final class MissingCheckpointFiles {
     downtime.blame(message);
     Term.Changes changes = new Term.Changes();
     metadata.checkpoint.clear(changes);
-    cluster.term().write(metadata.events.flush(changes), checkpoints::erased);
+    term.write(metadata.events.flush(changes), checkpoints::erased);
   }
 
   /** Makes the next wait for missing files a full one. */
