@@ -99,14 +99,18 @@ class OverloadTest {
   private long timeToLeaveOut(Submission job, int worker) {
     Machine machine = cluster.workers().get(worker);
     String name = cluster.nameOf(machine);
-    machine.setLag(200 * MILLISECOND);
-    await(() -> events(job, "slow_machine").size() == worker);
+    delayPaths(machine, 200 * MILLISECOND);
+await(() -> events(job, "slow_machine").size() == worker);
     long start = world.eventQueue().now();
     await(
         () ->
             job.events().stream().anyMatch(event -> event.get("cause").orElse("").contains(name)));
-    machine.setLag(0);
-    return world.eventQueue().now() - start;
+    delayPaths(machine, 0);
+    return world.eventQueue().now() - start; }
+
+  /** Unlike a lag, this is steady, and never silences the worker for so long that it seems dead. */
+  private void delayPaths(Machine machine, long nanos) {
+    cluster.workers().stream().filter(other -> !other.equals(machine)).forEach(other -> machine.setDelayTo(other, nanos));
   }
 
   private Submission running(String name, int number) {

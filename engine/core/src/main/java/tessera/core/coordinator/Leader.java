@@ -114,8 +114,8 @@ final class Leader {
     if (cluster.clock().now() % REVIEW_TICKS == 0) {
       relaySelection.review(largestJobMembers());
     }
-    for (JobRun job : jobs.all()) {
-      job.tick();
+    // Serving jobs first, so that the others find them recovering from a common fault.
+for (JobRun job : jobs.all().stream().sorted(Comparator.comparing(each -> !each.canServe())).toList()) { job.tick();
       EventLog events = job.metadata().events;
       if (cluster.clock().now() % Ticks.PER_SECOND == 0 && events.hasUnwritten()) {
         cluster.term().write(events.flush(new Term.Changes()));

@@ -53,8 +53,6 @@ public final class JobHealth {
    */
   public record Activity(boolean firstLoad, boolean active, Predicate<Member> awaited) {}
 
-  /** What to do, and the slow members that the next epoch would do without. */
-  public record Decision(Action action, List<Member> slow) {}
 
   private static final class Failures {
     final Backoff exclusion = new Backoff();
@@ -136,7 +134,7 @@ public final class JobHealth {
    *
    * @param available the workers that the next epoch could have
    */
-  public Decision decide(List<Member> available, Judge.Costs costs) {
+  public Action decide(List<Member> available, Judge.Costs costs) {
     // Each new epoch loads the machines and may make another look slow, so removals back off.
     int recent = removals.isActive(ledger.now()) ? removals.failures() : 0;
     double extra = recent < 2 ? 0 : SECOND_REMOVAL_SECONDS * (1 << Math.min(recent - 2, 4));
@@ -144,22 +142,17 @@ public final class JobHealth {
         new Judge.Costs(
             costs.reloadSeconds() + extra, costs.unsavedSeconds(), costs.writingOutput());
     if (suspects.values().stream().allMatch(each -> Judge.decide(each, costs) == Action.STAY)) {
-      return new Decision(Action.STAY, List.of());
+      return Action.STAY;
     }
     // If the job moves anyway, it costs little more to leave out the others that it waited for.
     suspects.values().stream()
         .filter(each -> each.waitedSeconds() >= Judge.LEAST_MOVE_SECONDS)
         .forEach(each -> ledger.nameSlow(each.finding()));
     List<Member> kept = choose(available, 1);
-    List<Member> slow =
-        named().stream().filter(each -> available.contains(each) && !kept.contains(each)).toList();
-    Action action =
-        suspects.values().stream()
-            .filter(each -> slow.contains(each.finding().worker()))
-            .map(each -> Judge.decide(each, raised))
+    return suspects.values().stream().filter(each -> !kept.contains(each.finding().worker()) && available.contains(each.finding().worker())).map(each -> Judge.decide(each, raised))
             .max(Comparator.naturalOrder())
             .orElse(Action.STAY);
-    return new Decision(action, slow);
+    
   }
 
   /** An epoch is about to end because a member is slow. */
@@ -260,7 +253,8 @@ public final class JobHealth {
     return (double) bytes / Math.max(1, heapBytesOf(worker));
   }
 
-  private List<Member> named() {
+  /** The workers that have been named slow since the job began. */
+public List<Member> named() {
     return ledger.namedSince(begunTick).stream().map(Finding::worker).toList();
   }
 

@@ -103,7 +103,7 @@ class JobHealthTest {
       }
       cluster.tick();
       job.charge(members, new JobHealth.Activity(false, true, _ -> false));
-      if (job.decide(members, costs).action() != Action.STAY) {
+      if (job.decide(members, costs) != Action.STAY) {
         return (tick + 1) / Ticks.PER_SECOND;
       }
     }

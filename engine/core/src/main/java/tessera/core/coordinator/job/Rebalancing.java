@@ -69,6 +69,7 @@ final class Rebalancing {
   private long savedCheckpoint;
   private long savedTick;
   private long savingTicks;
+private long idleTicks;
 
   /** When the pass that is writing output began, or -1. */
   private long passTick = -1;
@@ -116,8 +117,9 @@ final class Rebalancing {
   Action tick(boolean stepOpen, Predicate<Member> holdsUpStep, boolean saveStuck) {
     now++;
     setUpTicks = restored ? setUpTicks : now;
-    followCheckpoints();
-    boolean serves = metadata.job().serves();
+    idleTicks = stepOpen ? 0 : idleTicks + 1;
+followCheckpoints();
+boolean serves = metadata.job().serves();
     if (move == null) {
       boolean saveLate =
           savingTicks >= (serves ? SERVING_CHECKPOINT_TICKS : BATCH_CHECKPOINT_TICKS);
@@ -131,7 +133,7 @@ final class Rebalancing {
       health.chargeInFull(move.slow);
     }
     List<Member> available = allocation.withExecutors(ledger.eligible());
-    JobHealth.Decision decision = health.decide(available, costs());
+    Action decision = health.decide(available, costs());
     if (move == null && now >= noMoveBeforeTick) {
       move = reasonToMove(decision, available).orElse(null);
     } else if (move != null && saveStuck && now - move.sinceTick > MOVE_PATIENCE_TICKS) {
@@ -139,7 +141,7 @@ final class Rebalancing {
       noMoveBeforeTick = now + 3 * MOVE_PATIENCE_TICKS;
     }
     // If some other disk is what fails the checkpoint, a rollback would cure nothing.
-    boolean rollBack = decision.action() == Action.ROLL_BACK && mayCheckpoint && !saveStuck;
+    boolean rollBack = decision == Action.ROLL_BACK && mayCheckpoint && !saveStuck;
     return move == null ? Action.STAY : rollBack ? Action.ROLL_BACK : Action.MOVE;
   }
 
@@ -175,21 +177,22 @@ final class Rebalancing {
     savingTicks = advanced || checkpoints.isIdle() ? 0 : savingTicks + 1;
   }
 
-  private Optional<Move> reasonToMove(JobHealth.Decision decision, List<Member> available) {
+  private Optional<Move> reasonToMove(Action decision, List<Member> available) {
     int least = Readiness.leastWorkers(metadata);
     if (ledger.eligible().size() < least) {
       return Optional.empty();
     }
-    if (decision.action() != Action.STAY && (mayCheckpoint || !restored)) {
-      health.noteRemoval();
-      List<Member> slow = decision.slow().stream().filter(members::contains).toList();
-      String cause = Epoch.names(slow) + (slow.size() == 1 ? " is slow" : " are slow");
-      return Optional.of(new Move(cause, now, slow));
+    List<Member> chosen = health.choose(available, least);
+    // A move costs a serving job nothing while it has no calls, and spares its next callers.
+    boolean free = metadata.job().serves() && restored && idleTicks >= Ticks.PER_SECOND;
+    if (free || (decision != Action.STAY && (mayCheckpoint || !restored))) {
+      List<Member> slow = health.named().stream().filter(each -> members.contains(each) && available.contains(each) && !chosen.contains(each)).toList();
+      if (!slow.isEmpty()) {
+        health.noteRemoval();
+        return Optional.of(new Move(Epoch.names(slow) + (slow.size() == 1 ? " is slow" : " are slow"), now, slow));
+      }
     }
-    return restored
-        ? leavers()
-            .or(() -> newcomers(health.choose(available, least)))
-            .map(cause -> new Move(cause, now, List.of()))
+    return restored ? leavers().or(() -> newcomers(chosen)).map(cause -> new Move(cause, now, List.of()))
         : Optional.empty();
   }
 
