@@ -166,26 +166,26 @@ class StripesTest {
   @ParameterizedTest
   @ValueSource(ints = {4, 20})
   void workerWhoseDiskIsTooFullToLoadIsLeftOut(int workers) {
-    SingleJobRun.Ending ending = runWithFullDisks(workers, 1).requireDone();
+    SingleJobRun.Ending ending = runWithFullDisks(workers, 1, 2).requireDone();
 
     assertThat(ranks(ending)).isEqualTo(CLEAN);
     assertThat(ending.events())
-        .anyMatch(event -> event.get("message").orElse("").startsWith("worker-0 is left out"));
+        .anyMatch(event -> event.get("message").orElse("").startsWith("worker-1 is left out"));
   }
 
   @Test
   void jobFailsAndSaysWhyIfEveryDiskIsTooFullToLoad() {
-    assertThat(runWithFullDisks(4, 4).failure().orElseThrow().message()).contains("No space left");
+    assertThat(runWithFullDisks(4, 0, 4).failure().orElseThrow().message()).contains("No space left");
   }
 
-  private static SingleJobRun.Ending runWithFullDisks(int workers, int full) {
+  private static SingleJobRun.Ending runWithFullDisks(int workers, int from, int to) {
     return JOB.run(
         shape(workers, 80),
         Math.max(workers, PARTITIONS),
         workers,
         stage -> {
           stage.cluster().world().eventQueue().runFor(EventQueue.SECOND);
-          for (Machine worker : stage.cluster().workers().subList(0, full)) {
+          for (Machine worker : stage.cluster().workers().subList(from, to)) {
             var _ = worker.disk().health().fill();
           }
         });
