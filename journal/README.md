@@ -54,6 +54,7 @@ are those of the day it was written, often from a busy machine.
 - [published-tables](published-tables.md): tables that outlive their jobs, and lookups with no index in memory.
 - [re-replication](re-replication.md): repairing and moving saved data with no job running; a controller with a full disk.
 - [slow-machines](slow-machines.md): one detector for slow processors, disks and links, and what a job does about them.
+- [judging-machines](judging-machines.md): leaving a machine out by the waiting that it causes, blaming a machine before its job, and 600 workers joining at once.
 - [membership](membership.md): who is dead, slow or out of reach, and one remedy for all three.
 - [heartbeat-relays](heartbeat-relays.md): how controllers hear 1,000 workers on 66 connections, and how an empty round ends.
 - [leadership](leadership.md): who leads, and how a former leader is fenced.

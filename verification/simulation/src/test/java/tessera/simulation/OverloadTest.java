@@ -1,6 +1,5 @@
 package tessera.simulation;
 
-import tessera.jobs.counters.Counters;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.testkit.world.EventQueue.MILLISECOND;
 import static tessera.testkit.world.EventQueue.SECOND;
@@ -17,6 +16,7 @@ import tessera.api.Options;
 import tessera.api.Partitioner;
 import tessera.api.Program;
 import tessera.api.Tables;
+import tessera.jobs.counters.Counters;
 import tessera.protocol.Event;
 import tessera.protocol.JobSpec;
 import tessera.testkit.cluster.Cluster;
@@ -82,7 +82,11 @@ class OverloadTest {
   void servingJobRecoversBeforeBatchJobsBegin() {
     Submission batch = running("first", 1);
     cluster.offer("counters", Counters::new);
-    Submission serving = new Submission(cluster, new JobSpec("counters", 2, "counters", new byte[0], List.of(), "/", WORKERS, 5, "", WORKERS));
+    Submission serving =
+        new Submission(
+            cluster,
+            new JobSpec(
+                "counters", 2, "counters", new byte[0], List.of(), "/", WORKERS, 5, "", WORKERS));
     serving.submit();
     world.eventQueue().runFor(2 * SECOND);
     cluster.controllers().getFirst().process().orElseThrow().children().stream()
@@ -100,17 +104,20 @@ class OverloadTest {
     Machine machine = cluster.workers().get(worker);
     String name = cluster.nameOf(machine);
     delayPaths(machine, 200 * MILLISECOND);
-await(() -> events(job, "slow_machine").size() == worker);
+    await(() -> events(job, "slow_machine").size() == worker);
     long start = world.eventQueue().now();
     await(
         () ->
             job.events().stream().anyMatch(event -> event.get("cause").orElse("").contains(name)));
     delayPaths(machine, 0);
-    return world.eventQueue().now() - start; }
+    return world.eventQueue().now() - start;
+  }
 
   /** Unlike a lag, this is steady, and never silences the worker for so long that it seems dead. */
   private void delayPaths(Machine machine, long nanos) {
-    cluster.workers().stream().filter(other -> !other.equals(machine)).forEach(other -> machine.setDelayTo(other, nanos));
+    cluster.workers().stream()
+        .filter(other -> !other.equals(machine))
+        .forEach(other -> machine.setDelayTo(other, nanos));
   }
 
   private Submission running(String name, int number) {

@@ -175,7 +175,8 @@ class StripesTest {
 
   @Test
   void jobFailsAndSaysWhyIfEveryDiskIsTooFullToLoad() {
-    assertThat(runWithFullDisks(4, 0, 4).failure().orElseThrow().message()).contains("No space left");
+    assertThat(runWithFullDisks(4, 0, 4).failure().orElseThrow().message())
+        .contains("No space left");
   }
 
   private static SingleJobRun.Ending runWithFullDisks(int workers, int from, int to) {

@@ -1,6 +1,5 @@
 package tessera.core.coordinator;
 
-import tessera.core.spi.Environment;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +13,7 @@ import tessera.core.driver.DriverMessage;
 import tessera.core.health.Retries;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.process.ProcessPool;
+import tessera.core.spi.Environment;
 import tessera.core.spi.Launcher;
 import tessera.protocol.Failure;
 import tessera.protocol.JobSpec;
@@ -37,13 +37,13 @@ final class Admissions {
   private record Aborted(long submission, Failure failure, Status.Job status) {}
 
   private final Environment environment;
-private final ProcessPool drivers;
+  private final ProcessPool drivers;
   private final Map<String, Attempt> open = new LinkedHashMap<>();
   private final SequencedMap<String, Aborted> aborted = new LinkedHashMap<>();
 
   Admissions(Environment environment, ProcessPool drivers) {
     this.environment = environment;
-this.drivers = drivers;
+    this.drivers = drivers;
   }
 
   /** Calls back once, unless the term ends first. The request is made anew for each driver. */

@@ -1,11 +1,11 @@
 package tessera.core.coordinator;
 
-import tessera.core.health.FailureDetector;
-import tessera.core.health.HealthLedger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import tessera.core.health.FailureDetector;
+import tessera.core.health.HealthLedger;
 import tessera.core.metadata.Term;
 import tessera.protocol.Member;
 import tessera.protocol.Reply;
@@ -28,8 +28,8 @@ final class Drains {
   private record Unconfirmed(Member worker, long stamp, Consumer<Reply> client) {}
 
   private final Term term;
-private final HealthLedger health;
-private final FailureDetector failureDetector;
+  private final HealthLedger health;
+  private final FailureDetector failureDetector;
   private final LongSupplier newStamp;
   private final List<Unconfirmed> unconfirmed = new ArrayList<>();
   private final List<Member> drained = new ArrayList<>();
@@ -38,8 +38,8 @@ private final FailureDetector failureDetector;
   Drains(Term term, HealthLedger health, FailureDetector failureDetector, LongSupplier newStamp) {
     this.newStamp = newStamp;
     this.term = term;
-this.health = health;
-this.failureDetector = failureDetector;
+    this.health = health;
+    this.failureDetector = failureDetector;
   }
 
   /** Takes over the drains of earlier leaders. */

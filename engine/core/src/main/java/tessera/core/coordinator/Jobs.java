@@ -29,7 +29,9 @@ final class Jobs {
    * @param cause what interrupted the job, if it has run before
    */
   JobRun add(JobMetadata metadata, String cause) {
-    JobRun job = new JobRun(cluster, metadata, cause, () -> all().stream().anyMatch(JobRun::servesAndIsRecovering));
+    JobRun job =
+        new JobRun(
+            cluster, metadata, cause, () -> all().stream().anyMatch(JobRun::servesAndIsRecovering));
     byName.put(job.name(), job);
 
     return job;

@@ -67,7 +67,12 @@ final class Leader {
     jars = new JarRetention(cluster.term(), jarStore, controllers);
     submissions = new Submissions(cluster, jobs, jars, this::updateRequests);
     rollbackCheck = new RollbackCheck(cluster.term(), controllers);
-    drains = new Drains(cluster.term(), cluster.health(), cluster.failureDetector(), () -> requestedStamp = cluster.term().nextStamp());
+    drains =
+        new Drains(
+            cluster.term(),
+            cluster.health(),
+            cluster.failureDetector(),
+            () -> requestedStamp = cluster.term().nextStamp());
     backups = new BackupRequests(cluster, jobs, jars, submissions);
     requests =
         new Requests(
@@ -115,7 +120,9 @@ final class Leader {
       relaySelection.review(largestJobMembers());
     }
     // Serving jobs first, so that the others find them recovering from a common fault.
-for (JobRun job : jobs.all().stream().sorted(Comparator.comparing(each -> !each.canServe())).toList()) { job.tick();
+    for (JobRun job :
+        jobs.all().stream().sorted(Comparator.comparing(each -> !each.canServe())).toList()) {
+      job.tick();
       EventLog events = job.metadata().events;
       if (cluster.clock().now() % Ticks.PER_SECOND == 0 && events.hasUnwritten()) {
         cluster.term().write(events.flush(new Term.Changes()));

@@ -53,7 +53,6 @@ public final class JobHealth {
    */
   public record Activity(boolean firstLoad, boolean active, Predicate<Member> awaited) {}
 
-
   private static final class Failures {
     final Backoff exclusion = new Backoff();
     String reason = "";
@@ -149,10 +148,14 @@ public final class JobHealth {
         .filter(each -> each.waitedSeconds() >= Judge.LEAST_MOVE_SECONDS)
         .forEach(each -> ledger.nameSlow(each.finding()));
     List<Member> kept = choose(available, 1);
-    return suspects.values().stream().filter(each -> !kept.contains(each.finding().worker()) && available.contains(each.finding().worker())).map(each -> Judge.decide(each, raised))
-            .max(Comparator.naturalOrder())
-            .orElse(Action.STAY);
-    
+    return suspects.values().stream()
+        .filter(
+            each ->
+                !kept.contains(each.finding().worker())
+                    && available.contains(each.finding().worker()))
+        .map(each -> Judge.decide(each, raised))
+        .max(Comparator.naturalOrder())
+        .orElse(Action.STAY);
   }
 
   /** An epoch is about to end because a member is slow. */
@@ -254,7 +257,7 @@ public final class JobHealth {
   }
 
   /** The workers that have been named slow since the job began. */
-public List<Member> named() {
+  public List<Member> named() {
     return ledger.namedSince(begunTick).stream().map(Finding::worker).toList();
   }
 

@@ -1,6 +1,5 @@
 package tessera.core.coordinator.job;
 
-import tessera.core.store.Store;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -13,6 +12,7 @@ import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.published.WriteStep;
 import tessera.core.store.Dataset;
+import tessera.core.store.Store;
 import tessera.protocol.EpochMessage;
 import tessera.protocol.TableInfo;
 import tessera.protocol.Wire;
@@ -22,8 +22,8 @@ import tessera.protocol.Wire;
  */
 final class EpochPublishedTables {
   private final Term term;
-private final Catalog catalog;
-private final Store store;
+  private final Catalog catalog;
+  private final Store store;
   private final JobMetadata metadata;
   private final Set<String> followed = new TreeSet<>();
   private Optional<Dataset> staged = Optional.empty();
@@ -31,8 +31,8 @@ private final Store store;
 
   EpochPublishedTables(Term term, Catalog catalog, Store store, JobMetadata metadata) {
     this.term = term;
-this.catalog = catalog;
-this.store = store;
+    this.catalog = catalog;
+    this.store = store;
     this.metadata = metadata;
   }
 

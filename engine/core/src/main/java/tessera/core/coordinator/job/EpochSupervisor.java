@@ -1,6 +1,5 @@
 package tessera.core.coordinator.job;
 
-import java.util.function.BooleanSupplier;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -8,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import tessera.core.checkpoint.RestorePlan;
 import tessera.core.coordinator.assignment.Assignment;
@@ -98,17 +98,22 @@ final class EpochSupervisor implements Epoch.Outcome {
   private JobState state = JobState.WAITING;
   private String waitingFor = "";
   private boolean blocked;
-private boolean hadEpoch;
+  private boolean hadEpoch;
   private boolean over;
   private long endedBefore;
   private long lastEpochsRound;
   private long notBeforeTick;
-private long endedTick;
+  private long endedTick;
 
   /** The cause says what interrupted the job, if it has run before. */
   EpochSupervisor(
-      LeaderContext cluster, JobMetadata metadata, Calls calls, String cause, BooleanSupplier servingJobRecovers, Outcome outcome) {
-this.servingJobRecovers = servingJobRecovers;
+      LeaderContext cluster,
+      JobMetadata metadata,
+      Calls calls,
+      String cause,
+      BooleanSupplier servingJobRecovers,
+      Outcome outcome) {
+    this.servingJobRecovers = servingJobRecovers;
     this.cluster = cluster;
     this.metadata = metadata;
     this.calls = calls;
@@ -124,7 +129,13 @@ this.servingJobRecovers = servingJobRecovers;
         new CheckpointCoordinator(cluster, metadata, calls, this::checkpointRecorded);
     downtime = new Downtime(cluster.environment().scheduler(), metadata);
     missingCheckpointFiles =
-        new MissingCheckpointFiles(cluster.failureDetector(), cluster.clock(), cluster.term(), metadata, checkpointCoordinator.checkpoints(), downtime);
+        new MissingCheckpointFiles(
+            cluster.failureDetector(),
+            cluster.clock(),
+            cluster.term(),
+            metadata,
+            checkpointCoordinator.checkpoints(),
+            downtime);
 
     allocation =
         new ExecutorAllocation(
@@ -183,7 +194,7 @@ this.servingJobRecovers = servingJobRecovers;
             .or(missingCheckpointFiles::awaitHoldersOrDiscard)
             .or(() -> allocation.lackOfMemory(eligible));
     blocked = waitReason.isPresent();
-if (blocked) {
+    if (blocked) {
       allocation.suspend();
       state = JobState.WAITING;
       if (!waitReason.get().equals(waitingFor)) {
@@ -499,7 +510,7 @@ if (blocked) {
   /** Nothing that an epoch has begun so far will be recorded. */
   private void invalidateEpoch() {
     endedTick = cluster.clock().now();
-endedBefore = cluster.term().nextStamp();
+    endedBefore = cluster.term().nextStamp();
     checkpointCoordinator.epochEnded();
   }
 }

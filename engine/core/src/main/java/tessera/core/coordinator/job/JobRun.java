@@ -1,8 +1,8 @@
 package tessera.core.coordinator.job;
 
-import java.util.function.BooleanSupplier;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,13 +53,19 @@ public final class JobRun {
   private Optional<JobMetadata.Ending> ended;
 
   /** The cause says what interrupted the job, if it has run before. */
-  public JobRun(LeaderContext cluster, JobMetadata metadata, String cause, BooleanSupplier servingJobRecovers) {
+  public JobRun(
+      LeaderContext cluster,
+      JobMetadata metadata,
+      String cause,
+      BooleanSupplier servingJobRecovers) {
     this.cluster = cluster;
     this.metadata = metadata;
     ended = metadata.ending.get();
     dataset = cluster.store().dataset(metadata.id);
     dataset.adopt(new CheckpointOwner(), metadata.checkpoint.get());
-    supervisor = new EpochSupervisor(cluster, metadata, calls, cause, servingJobRecovers, new SupervisorOutcome());
+    supervisor =
+        new EpochSupervisor(
+            cluster, metadata, calls, cause, servingJobRecovers, new SupervisorOutcome());
     dropFilesIfOver();
     boolean staging =
         ended.isEmpty()
@@ -89,10 +95,10 @@ public final class JobRun {
   }
 
   public boolean servesAndIsRecovering() {
-return metadata.job().serves() && supervisor.isRecovering();
-}
+    return metadata.job().serves() && supervisor.isRecovering();
+  }
 
-public JobMetadata metadata() {
+  public JobMetadata metadata() {
     return metadata;
   }
 

@@ -12,7 +12,9 @@ import tessera.core.spi.Environment;
 import tessera.core.store.Store;
 import tessera.core.task.TickClock;
 
-/** A leader's services, for the classes that assemble others. Those are given only what they use. */
+/**
+ * A leader's services, for the classes that assemble others. Those are given only what they use.
+ */
 public record LeaderContext(
     Environment environment,
     TickClock clock,

@@ -1,17 +1,17 @@
 package tessera.core.coordinator.job;
 
-import tessera.core.task.TickClock;
-import tessera.core.health.FailureDetector;
 import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.core.checkpoint.RestorePlan;
 import tessera.core.coordinator.checkpoint.CheckpointState;
+import tessera.core.health.FailureDetector;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.store.Manifest;
 import tessera.core.store.SegmentSearch;
+import tessera.core.task.TickClock;
 import tessera.core.task.Ticks;
 import tessera.protocol.Event.Field;
 import tessera.protocol.Failure;
@@ -28,8 +28,8 @@ final class MissingCheckpointFiles {
   private static final int TIMEOUT_TICKS = 12 * Ticks.PER_SECOND;
 
   private final FailureDetector failureDetector;
-private final TickClock clock;
-private final Term term;
+  private final TickClock clock;
+  private final Term term;
   private final JobMetadata metadata;
   private final CheckpointState checkpoints;
   private final Downtime downtime;
@@ -37,10 +37,15 @@ private final Term term;
   private boolean holdersWereAbsent;
 
   MissingCheckpointFiles(
-      FailureDetector failureDetector, TickClock clock, Term term, JobMetadata metadata, CheckpointState checkpoints, Downtime downtime) {
+      FailureDetector failureDetector,
+      TickClock clock,
+      Term term,
+      JobMetadata metadata,
+      CheckpointState checkpoints,
+      Downtime downtime) {
     this.failureDetector = failureDetector;
-this.clock = clock;
-this.term = term;
+    this.clock = clock;
+    this.term = term;
     this.metadata = metadata;
     this.checkpoints = checkpoints;
     this.downtime = downtime;
@@ -69,8 +74,7 @@ this.term = term;
         metadata
             .checkpoint
             .get()
-            .flatMap(
-                manifest -> RestorePlan.outOfReach(manifest, failureDetector.names()));
+            .flatMap(manifest -> RestorePlan.outOfReach(manifest, failureDetector.names()));
     if (missing.isEmpty()) {
       if (holdersWereAbsent) {
         resetTimeout();

@@ -69,7 +69,7 @@ final class Rebalancing {
   private long savedCheckpoint;
   private long savedTick;
   private long savingTicks;
-private long idleTicks;
+  private long idleTicks;
 
   /** When the pass that is writing output began, or -1. */
   private long passTick = -1;
@@ -118,8 +118,8 @@ private long idleTicks;
     now++;
     setUpTicks = restored ? setUpTicks : now;
     idleTicks = stepOpen ? 0 : idleTicks + 1;
-followCheckpoints();
-boolean serves = metadata.job().serves();
+    followCheckpoints();
+    boolean serves = metadata.job().serves();
     if (move == null) {
       boolean saveLate =
           savingTicks >= (serves ? SERVING_CHECKPOINT_TICKS : BATCH_CHECKPOINT_TICKS);
@@ -186,13 +186,20 @@ boolean serves = metadata.job().serves();
     // A move costs a serving job nothing while it has no calls, and spares its next callers.
     boolean free = metadata.job().serves() && restored && idleTicks >= Ticks.PER_SECOND;
     if (free || (decision != Action.STAY && (mayCheckpoint || !restored))) {
-      List<Member> slow = health.named().stream().filter(each -> members.contains(each) && available.contains(each) && !chosen.contains(each)).toList();
+      List<Member> slow =
+          health.named().stream()
+              .filter(
+                  each ->
+                      members.contains(each) && available.contains(each) && !chosen.contains(each))
+              .toList();
       if (!slow.isEmpty()) {
         health.noteRemoval();
-        return Optional.of(new Move(Epoch.names(slow) + (slow.size() == 1 ? " is slow" : " are slow"), now, slow));
+        return Optional.of(
+            new Move(Epoch.names(slow) + (slow.size() == 1 ? " is slow" : " are slow"), now, slow));
       }
     }
-    return restored ? leavers().or(() -> newcomers(chosen)).map(cause -> new Move(cause, now, List.of()))
+    return restored
+        ? leavers().or(() -> newcomers(chosen)).map(cause -> new Move(cause, now, List.of()))
         : Optional.empty();
   }
 
