@@ -16,7 +16,7 @@ import tessera.testkit.world.World;
 /** Graph jobs on small inputs with text ids, which use every part of the dictionary. */
 final class TextIdJobs {
   static final List<SingleJobRun> ALL =
-      IntStream.range(0, 16).mapToObj(TextIdJobs::numbered).toList();
+      IntStream.range(0, 22).mapToObj(TextIdJobs::numbered).toList();
 
   private TextIdJobs() {}
 
@@ -42,6 +42,17 @@ final class TextIdJobs {
                 "--ids=text",
                 "--input=" + directory + "/edges",
                 "--vertices=" + directory + "/vertices"));
+    if (number >= 20) {
+      return withNumberedNames(directory, vertices, random);
+    } else if (number >= 16) {
+      files.put(
+          directory + "/changes",
+          bytes(name(1) + " http://new.org/\n" + name(2) + " " + name(3) + "\n"));
+      files.put(directory + "/removed", bytes(name(3) + "\n"));
+      options.addAll(
+          List.of("--changes=" + directory + "/changes", "--removed=" + directory + "/removed"));
+      options.addAll(number % 4 == 1 ? List.of() : List.of("--by=host", "--max-bad-records=10000"));
+    }
     switch (number % 4) {
       case 0 -> {
         return new SingleJobRun(Components::new, options, files);
@@ -55,6 +66,20 @@ final class TextIdJobs {
     }
     options.add("--iterations=" + random.between(4, 12));
     return new SingleJobRun(PageRank::new, options, files);
+  }
+
+  /** In the layout of Common Crawl's graphs, with files enough for workers to steal some. */
+  private static SingleJobRun withNumberedNames(
+      String directory, int vertices, SeededRandom random) {
+    Map<String, byte[]> files = new TreeMap<>();
+    StringBuilder list = new StringBuilder();
+    IntStream.range(0, vertices).forEach(each -> list.append(each + " org.host" + each + "\n"));
+    files.put(directory + "/vertices/part-0", bytes(list.toString()));
+    for (int file = 0; file < 30; file++) {
+      String edge = random.below(vertices) + " " + random.below(vertices) + "\n";
+      files.put(directory + "/edges/part-" + file, bytes(edge));
+    }
+    return new SingleJobRun(Components::new, List.of("--input=" + directory), files);
   }
 
   private static String name(int vertex) {
