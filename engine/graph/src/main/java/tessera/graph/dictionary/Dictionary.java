@@ -158,12 +158,9 @@ final class Dictionary {
       int shard = layout.shardOf(keys.get(order.get(from)));
       KeyRange range = layout.range(shard);
       List<byte[]> some = new ArrayList<>();
-      for (; to < Math.min(order.size(), from + KEYS_PER_REQUEST); to++) {
-        byte[] key = keys.get(order.get(to));
-        if (!range.endsAbove(key, key.length)) {
-          break;
-        }
-        some.add(key);
+      int limit = Math.min(order.size(), from + KEYS_PER_REQUEST);
+      for (; to < limit && range.endsAbove(keys.get(order.get(to))); to++) {
+        some.add(keys.get(order.get(to)));
       }
       asked.add(new Asked(shard, to, ask(shard, new Request.PositionsOf(shard, some))));
     }

@@ -79,7 +79,7 @@ final class DictionaryLoader {
   record Run(int worker, int chunk, boolean resolved) {}
 
   /** The chunks that a worker wrote in one step. Together they hold exactly these splits. */
-  record Batch(int[] splits, List<Run> runs, long keys) {}
+  record Batch(int[] splits, List<Run> runs) {}
 
   /** A worker's shards, by their index in the layout, and the saved names that each overlaps. */
   record Assigned(Map<Integer, KeyRange> shards, Map<Integer, List<SavedNames.Block>> saved) {}
@@ -188,16 +188,14 @@ final class DictionaryLoader {
     Report held = run(new Command.Survey(loadId, first), Map.of());
     BitSet covered = new BitSet();
     Comparator<Batch> largestFirst = Comparator.comparingInt(batch -> -batch.splits.length);
-    for (Batch batch :
-        held.batches.stream().sorted(largestFirst.thenComparingLong(Batch::keys)).toList()) {
+    for (Batch batch : held.batches.stream().sorted(largestFirst).toList()) {
       if (Arrays.stream(batch.splits).noneMatch(covered::get)) {
         Arrays.stream(batch.splits).forEach(covered::set);
         batches.add(batch);
       }
     }
     for (Placed shard : inOrder(held.shards.stream())) {
-      byte[] lower = shard.range().lower();
-      if (shards.isEmpty() || !shards.getLast().range().endsAbove(lower, lower.length)) {
+      if (shards.isEmpty() || !shards.getLast().range().endsAbove(shard.range().lower())) {
         shards.add(shard);
       }
     }
@@ -288,11 +286,7 @@ final class DictionaryLoader {
         samples.add(new Sample(key, block.keys()));
       }
     }
-    long[] keysRead = new long[workers];
-    for (Batch batch : batches) {
-      batch.runs.stream().limit(1).forEach(run -> keysRead[run.worker] += batch.keys);
-    }
-    return Splitters.cut(missing, samples, keysRead, steps.placement());
+    return Splitters.cut(missing, samples, steps.placement());
   }
 
   private static List<Placed> inOrder(Stream<Placed> shards) {

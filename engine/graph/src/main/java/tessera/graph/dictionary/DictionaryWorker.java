@@ -219,8 +219,7 @@ final class DictionaryWorker {
         held.splits,
         IntStream.range(held.from, held.to)
             .mapToObj(chunk -> new Run(worker, chunk, chunks.get(chunk).isResolved()))
-            .toList(),
-        chunks.subList(held.from, held.to).stream().mapToLong(chunk -> chunk.names.size()).sum());
+            .toList());
   }
 
   /** Takes about so many of the chunks' keys in some ranges, at random distances. */
@@ -318,9 +317,13 @@ final class DictionaryWorker {
                   .toList();
           Chunk chunk = unresolved.get(item).getValue();
           long[] ids = new long[Math.toIntExact(chunk.names.size())];
-          for (int shard = 0, at = 0; shard < answers.size(); shard++) {
+          int at = 0;
+          for (int shard = 0; shard < answers.size(); shard++) {
             byte[] answer = thread.await(answers.get(shard));
             at = DeltaList.decode(answer, shardLayout.firstIds()[shard], ids, at);
+          }
+          if (at != ids.length) {
+            throw new IllegalStateException("the shards numbered only some of a chunk's names");
           }
           chunk.resolve(ids);
         });

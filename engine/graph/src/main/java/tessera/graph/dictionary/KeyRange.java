@@ -7,7 +7,11 @@ record KeyRange(byte[] lower, byte[] upper) {
   static final byte[] UNBOUNDED = {};
 
   boolean contains(byte[] key) {
-    return Arrays.compareUnsigned(lower, key) <= 0 && endsAbove(key, key.length);
+    return Arrays.compareUnsigned(lower, key) <= 0 && endsAbove(key);
+  }
+
+  boolean endsAbove(byte[] key) {
+    return endsAbove(key, key.length);
   }
 
   boolean sameAs(KeyRange other) {

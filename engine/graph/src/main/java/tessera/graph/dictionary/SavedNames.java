@@ -82,12 +82,8 @@ record SavedNames(boolean numbered, List<Block> blocks) {
   List<Block> overlapping(KeyRange range) {
     int first = 0;
     int end = 0;
-    for (; end < blocks.size(); end++) {
-      byte[] key = blocks.get(end).firstKey;
-      if (!range.endsAbove(key, key.length)) {
-        break;
-      }
-      first = Arrays.compareUnsigned(key, range.lower()) <= 0 ? end : first;
+    for (; end < blocks.size() && range.endsAbove(blocks.get(end).firstKey); end++) {
+      first = Arrays.compareUnsigned(blocks.get(end).firstKey, range.lower()) <= 0 ? end : first;
     }
     return blocks.subList(first, end);
   }
