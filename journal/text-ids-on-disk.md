@@ -38,7 +38,45 @@ The sort is about a quarter slower and within the budget, and it makes five requ
   show that nothing mentions it. Closing the gaps would take a second pass over all rows. Every other result depends only on the order.
 - **Common Crawl's lists of names** go through the same sort, with the vertex's number in front of each name as its key.
 
+## Saved graphs
+
+A saved graph's names are one more sorted run in the merge, which shards read straight from the store, in blocks of 8 MiB. Its rows keep the numbers of the job that saved them.
+
+| To give those rows the ids of this load | Why not, or at what cost |
+|---|---|
+| Send each row's names through chunks again | That is the first night's load without the parsing |
+| Shift the old numbers left, and put new names in the gaps | No map is needed, but a new site of a million pages adds 20 bits to every id, and so to every difference that is stored or sent |
+| **Every worker holds the places where old and new numbers move apart** (`StepFunction`) | 5 bytes for each, and 3 ns an edge as profiled on a graph of 8M pages. At 3B pages, far targets will miss the cache |
+
+`--by host` applies after the changes, which replace the rows of pages, so a reader cannot group. Spelling the merged rows out as URLs again would need a lookup for each
+far target: by estimate 300 s in the main job, more than reading the crawl. Instead, the same kind of function gives each page its host's id (`Groups`). On 120M links that loaded
+in 6.1 s, against 9.0 s from the text, in single runs on a busy machine.
+
+## Measurements
+
+400M `crawl` links (25M pages, a quarter of the links leaving their site) in zstd files. Four workers of one thread and `--memory 3g` shared four cores of a quiet machine, at 4d0fd952.
+30 rounds of PageRank with Parquet output and a checkpoint every 5. Three runs each, in turn.
+
+`generate graph --shape crawl --links 400M --seed 8117 --non-local 0.25 --largest-site 0.03 --dangling-pages 0.3 --dangling-links 0.15 --compression zstd --files 64 [--ids urls --rows [--refetched 0.03]]`
+
+| Seconds | Load | Whole job |
+|---|---|---|
+| Numbered pairs, 1.8 GB | 15.1, 16.2, 15.1 | 32.3, 34.7, 32.0 |
+| Rows of URLs, 5.6 GB | 65.2, 68.1, 65.3 | 86.7, 91.2, 87.6 |
+| The saved graph, 1.2 GB, with 3% of its pages changed | 18.6, 18.2, 18.4 | 40.5, 39.4, 40.9 |
+
+Both targets are missed at this size: URLs take 2.7 times as long as numbers, not 2, and the next night loads in 28% of the time, not 25%. URLs add 550 ns a link to the job, or 220 s at 400M links a machine,
+where the estimate above was 180 s. Rounds on four workers are much cheaper than on a hundred, so the ratios there remain to be measured. The next night's load is within 3.3 s of
+that of numbered pairs, so little of it is the names'.
+
+A profile of 120M links gave, in ns a link: zstd 80, parsing 35, looking names up in the chunk 93, sorting and writing chunks 78, merging 11, and translating rows 17.
+
 ## What failed
 
+- Sorting a chunk's names one level at a time, as the first dictionary did in its small shards, missed the cache at every level. Depth first, with names prefetched
+  in groups, took the sorting and writing of chunks from 123 to 78 ns a link.
+- Requests that overtake a step's command go to the step before. A worker answered nothing while it made its next step, and a scan's requests could reach the dictionary.
+  Real processes found the first, and the simulator now catches the second.
+- Giving faster readers larger shards was written and removed: there was no measurement to justify it.
 - Sampling the first key of each block, which the index has in memory, gave one shard nearly everything when chunks had only a block or two: a block's
   first key is its least. Samples are now read from the blocks.
