@@ -36,6 +36,9 @@ public record RowSummary(
 
   private static final int POINTS_IN_ALL = 1 << 18;
 
+  /** A light job gains less from finer ranges than their summary would cost it. */
+  private static final int SIZE_PER_POINT = 1 << 15;
+
   /**
    * How many vertices to sample at most, and at what rate at most: one in {@code 1 << minShift}.
    */
@@ -76,10 +79,10 @@ public record RowSummary(
             .mapToLong(Long::longValue)
             .toArray();
     points.add(new CostHistogram.Points(mentions, (long) MENTION_COST << shift));
-    CostHistogram.Points quantiles =
-        new CostHistogram(points).quantiles(Math.clamp(POINTS_IN_ALL / workers, 256, 4096), worker);
-
     long size = store.blocks().stream().mapToLong(StoredBlock::size).sum();
+    int count = Math.clamp(Math.min(size / SIZE_PER_POINT, POINTS_IN_ALL / workers), 256, 4096);
+    CostHistogram.Points quantiles = new CostHistogram(points).quantiles(count, worker);
+
     Held held =
         new Held(
             worker,

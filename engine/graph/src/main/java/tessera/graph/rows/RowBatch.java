@@ -37,11 +37,11 @@ public final class RowBatch {
   /** Makes room for so many more rows and edges. */
   public void reserve(int moreRows, int moreEdges) {
     if (sources.length < rows + moreRows) {
-      sources = Arrays.copyOf(sources, rows + rows / 2 + moreRows);
+      sources = Arrays.copyOf(sources, rows + rows / 2 + moreRows + moreRows / 4);
       starts = Arrays.copyOf(starts, sources.length + 1);
     }
     if (targets.length < edges() + moreEdges) {
-      targets = Arrays.copyOf(targets, edges() + edges() / 2 + moreEdges);
+      targets = Arrays.copyOf(targets, edges() + edges() / 2 + moreEdges + moreEdges / 4);
       weights = Arrays.copyOf(weights, weighted ? targets.length : 0);
     }
   }

@@ -1,5 +1,8 @@
 package tessera.graph.rows;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.DoubleBuffer;
 import java.util.Arrays;
 import tessera.api.encoding.Varints;
 import tessera.graph.ids.Bits;
@@ -68,26 +71,21 @@ public final class RowBlocks {
     int edges = batch.edges();
     long[] values = column(Math.max(rows, edges));
     buffer(maxBytes(batch.size()));
-    for (int row = 0; row < rows; row++) {
-      values[row] = batch.sources[row] - (row == 0 ? 0 : batch.sources[row - 1]);
-    }
+    subtractSources(batch, values);
     int at = write(values, rows, encoded, HEADER_BYTES);
-    for (int row = 0; row < rows; row++) {
-      values[row] = batch.starts[row + 1] - batch.starts[row];
-    }
+    findDegrees(batch, values);
     at = write(values, rows, encoded, at);
     if (gaps) {
       subtractPrevious(batch, values);
     } else {
       batch.spreadSources(values);
-      for (int edge = 0; edge < edges; edge++) {
-        values[edge] = Varints.zigzag(batch.targets[edge] - values[edge]);
-      }
+      toDifferences(batch.targets, values, edges);
     }
     at = write(values, edges, encoded, at);
     boolean hasWeights = hasWeights(batch);
-    for (int edge = 0; hasWeights && edge < edges; edge++, at += Double.BYTES) {
-      Bytes.putLong(encoded, at, Double.doubleToRawLongBits(batch.weights[edge]));
+    if (hasWeights) {
+      doublesAt(encoded, at).put(batch.weights, 0, edges);
+      at += edges * Double.BYTES;
     }
     Bytes.putInt(encoded, 0, rows);
     Bytes.putInt(encoded, Integer.BYTES, edges);
@@ -112,29 +110,19 @@ public final class RowBlocks {
     batch.rows = rows;
     int at = read(bytes, HEADER_BYTES, rows, batch.sources);
     at = read(bytes, at, rows, values);
-    long source = 0;
-    for (int row = 0, end = 0; row < rows; row++) {
-      batch.sources[row] = source += batch.sources[row];
-      batch.starts[row + 1] = end += (int) values[row];
-    }
+    accumulateRows(batch, values);
     if (withTargets && (flags & GAPS) != 0) {
       read(bytes, at, edges, batch.targets);
       addPrevious(batch);
     } else if (withTargets) {
-      long[] targets = batch.targets;
-      read(bytes, at, edges, targets);
+      read(bytes, at, edges, batch.targets);
       batch.spreadSources(values);
-      for (int edge = 0; edge < edges; edge++) {
-        targets[edge] = Varints.unzigzag(targets[edge]) + values[edge];
-      }
+      fromDifferences(batch.targets, values, edges);
     }
     if (batch.weighted && (flags & WEIGHTS) == 0) {
       Arrays.fill(batch.weights, 0, edges, 1);
     } else if (batch.weighted) {
-      at = length - edges * Double.BYTES;
-      for (int edge = 0; edge < edges; edge++, at += Double.BYTES) {
-        batch.weights[edge] = Double.longBitsToDouble(Bytes.getLong(bytes, at));
-      }
+      doublesAt(bytes, length - edges * Double.BYTES).get(batch.weights, 0, edges);
     }
   }
 
@@ -151,6 +139,46 @@ public final class RowBlocks {
   private long[] column(int length) {
     column = column.length <= length ? new long[length + length / 8 + 1] : column;
     return column;
+  }
+
+  private static DoubleBuffer doublesAt(byte[] bytes, int offset) {
+    return ByteBuffer.wrap(bytes).position(offset).order(ByteOrder.LITTLE_ENDIAN).asDoubleBuffer();
+  }
+
+  // Each loop has a method of its own. In one method, each would have the JIT compile them all
+  // again.
+
+  private static void subtractSources(RowBatch batch, long[] differences) {
+    differences[0] = batch.sources[0];
+    for (int row = 1; row < batch.rows; row++) {
+      differences[row] = batch.sources[row] - batch.sources[row - 1];
+    }
+  }
+
+  private static void findDegrees(RowBatch batch, long[] degrees) {
+    for (int row = 0; row < batch.rows; row++) {
+      degrees[row] = batch.starts[row + 1] - batch.starts[row];
+    }
+  }
+
+  private static void accumulateRows(RowBatch batch, long[] degrees) {
+    long source = 0;
+    for (int row = 0, end = 0; row < batch.rows; row++) {
+      batch.sources[row] = source += batch.sources[row];
+      batch.starts[row + 1] = end += (int) degrees[row];
+    }
+  }
+
+  private static void toDifferences(long[] targets, long[] sources, int count) {
+    for (int edge = 0; edge < count; edge++) {
+      sources[edge] = Varints.zigzag(targets[edge] - sources[edge]);
+    }
+  }
+
+  private static void fromDifferences(long[] targets, long[] sources, int count) {
+    for (int edge = 0; edge < count; edge++) {
+      targets[edge] = Varints.unzigzag(targets[edge]) + sources[edge];
+    }
   }
 
   private static void subtractPrevious(RowBatch batch, long[] gaps) {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import tessera.core.step.TaskThread;
@@ -35,31 +36,40 @@ final class RowMerge implements RowCursor {
     }
   }
 
+  /**
+   * They take megabytes, and fresh memory is slow to touch, so they serve one merge after another.
+   */
+  static final class Buffers {
+    private final RowBlocks codec = new RowBlocks();
+    private final RowSorter sorter = new RowSorter();
+    private final Deque<Open> spare = new ArrayDeque<>();
+    private final RowBatch window;
+    private final RowBatch batch;
+
+    Buffers(boolean weighted) {
+      window = new RowBatch(weighted);
+      batch = new RowBatch(weighted);
+    }
+  }
+
   private final List<StoredBlock> blocks;
+  private final RowStore store;
   private final boolean withTargets;
-  private final int windowSize;
   private final TaskThread thread;
-  private final RowBlocks codec = new RowBlocks();
-  private final RowSorter sorter = new RowSorter();
-  private final RowBatch window;
-  private final RowBatch batch;
+  private final Buffers buffers;
   private final List<Open> open = new ArrayList<>();
-  private final Deque<Open> spare = new ArrayDeque<>();
   private int nextBlock;
+  private boolean ended;
 
   /** The blocks are in {@link #ORDER}. */
-  RowMerge(
-      List<StoredBlock> blocks,
-      boolean weighted,
-      boolean withTargets,
-      int windowSize,
-      TaskThread thread) {
+  RowMerge(List<StoredBlock> blocks, RowStore store, boolean withTargets, TaskThread thread) {
     this.blocks = blocks;
+    this.store = store;
     this.withTargets = withTargets;
-    this.windowSize = windowSize;
     this.thread = thread;
-    window = new RowBatch(weighted);
-    batch = new RowBatch(weighted);
+    buffers =
+        Objects.requireNonNullElseGet(
+            store.mergeBuffers.poll(), () -> new Buffers(store.weighted()));
   }
 
   /** The greatest total size of the blocks, in {@link #ORDER}, that a merge has open at once. */
@@ -83,29 +93,34 @@ final class RowMerge implements RowCursor {
   public boolean next() {
     thread.checkAborted();
     if (nextBlock == blocks.size()) {
+      if (!ended) {
+        store.mergeBuffers.add(buffers);
+      }
+      ended = true;
       return false;
     }
     if (open.isEmpty() && endsBeforeNext(nextBlock)) {
-      blocks.get(nextBlock++).read(codec, withTargets, batch);
+      blocks.get(nextBlock++).read(buffers.codec, withTargets, buffers.batch);
       return true;
     }
+    int windowSize = store.limits().windowSize();
     int maxSize =
         Math.clamp((long) MIN_SIZE_PER_OPEN_BLOCK * open.size(), windowSize, 4 * windowSize);
     for (int size = 0; size < maxSize && nextBlock < blocks.size(); nextBlock++) {
-      Open block = spare.isEmpty() ? new Open(batch.weighted) : spare.pop();
-      blocks.get(nextBlock).read(codec, withTargets, block.rows);
+      Open block = buffers.spare.isEmpty() ? new Open(store.weighted()) : buffers.spare.pop();
+      blocks.get(nextBlock).read(buffers.codec, withTargets, block.rows);
       block.taken = 0;
       open.add(block);
       size += block.rows.size();
     }
     takeUpTo(firstOf(nextBlock));
-    sorter.sort(window, batch);
+    buffers.sorter.sort(buffers.window, buffers.batch);
     return true;
   }
 
   @Override
   public RowBatch batch() {
-    return batch;
+    return buffers.batch;
   }
 
   private boolean endsBeforeNext(int block) {
@@ -121,10 +136,10 @@ final class RowMerge implements RowCursor {
     for (Open block : open) {
       int end = block.rows.firstRowAbove(source, block.taken);
       if (end > block.taken) {
-        window.addRows(block.rows, block.taken, end);
+        buffers.window.addRows(block.rows, block.taken, end);
         block.taken = end;
         if (end == block.rows.rows) {
-          spare.push(block);
+          buffers.spare.push(block);
         }
       }
     }

@@ -4,6 +4,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,9 @@ import tessera.graph.ids.Bits;
 public final class RowStore implements AutoCloseable {
   /** The sources that one writer was given: none if {@code first} is above {@code last}. */
   public record Extent(long first, long last) {}
+
+  /** Those that no merge is using. */
+  final Queue<RowMerge.Buffers> mergeBuffers = new ConcurrentLinkedQueue<>();
 
   private final LocalFiles files;
   private final RowLimits limits;
@@ -109,6 +114,7 @@ public final class RowStore implements AutoCloseable {
   /** Deletes the files. */
   @Override
   public synchronized void close() {
+    mergeBuffers.clear();
     spillFile.close();
     allBuffers.forEach(buffers -> buffers.file.close());
   }

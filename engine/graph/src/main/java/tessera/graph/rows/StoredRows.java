@@ -13,6 +13,7 @@ import tessera.core.step.TaskThread;
 /** A partition's rows, as the blocks that the shuffle left with its owner. */
 public final class StoredRows implements PartitionRows {
   private final int partition;
+  private final RowStore store;
   private final boolean weighted;
   private final RowLimits limits;
 
@@ -22,6 +23,7 @@ public final class StoredRows implements PartitionRows {
   /** If more blocks overlap than a merge can hold, they are first merged in groups into a file. */
   public StoredRows(int partition, List<StoredBlock> blocks, RowStore store, TaskThread thread) {
     this.partition = partition;
+    this.store = store;
     weighted = store.weighted();
     limits = store.limits();
     levels =
@@ -102,7 +104,7 @@ public final class StoredRows implements PartitionRows {
   }
 
   private RowMerge merge(List<StoredBlock> blocks, boolean withTargets, TaskThread thread) {
-    return new RowMerge(blocks, weighted, withTargets, limits.windowSize(), thread);
+    return new RowMerge(blocks, store, withTargets, thread);
   }
 
   /** Sorts as many blocks together as the buffer holds, which divides their overlap by so many. */
@@ -127,8 +129,9 @@ public final class StoredRows implements PartitionRows {
   private List<StoredBlock> mergeAll(List<StoredBlock> blocks, LocalFile file, TaskThread thread) {
     List<StoredBlock> merged = new ArrayList<>();
     Consumer<RowBatch> output = output(blocks, file, merged);
+    RowBatch block = new RowBatch(weighted);
     for (RowMerge rows = merge(blocks, true, thread); rows.next(); ) {
-      output.accept(rows.batch());
+      rows.batch().cut(0, rows.batch().rows, 4 * limits.blockSize(), block, output);
     }
     return merged;
   }
