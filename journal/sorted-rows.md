@@ -16,11 +16,14 @@ out of memory on 100 machines. The driver also sampled the input for 9 to 13 s b
 | Ranges of a partition | One | Several | A worker keeps up to three quarters as many stretches of splits as it has partitions. In a test with 100 workers and 6 scattered files each, under 10% of the rows move; with 12, under 35% |
 | Cutting ranges | From samples taken while writing blocks | From the blocks' indexes | All runs of shuffled input have their block boundaries at the same quantiles, which is too coarse for thousands of partitions |
 
-**Cost.** An edge costs 1. Each vertex that a worker's rows mention costs 4 at that vertex and 4 at a source that mentions it. So a far target counts for its sender
+**Cost.** An edge costs 1, and 3 if it leaves its partition: in a profile of building 400M `crawl` links on a one-core VM, such an edge took about 3.5 times as long.
+Each vertex that a worker's rows mention costs 4 at that vertex and 4 at a source that mentions it. So a far target counts for its sender
 and its receiver, and needs no count across workers. The 4 is a guess from the times of a round's phases, and was not tuned.
 
-**Shares.** A worker that claimed more splits keeps more, up to 1.2 times the mean. A claim counts only if the worker was reading for most of a scan of at least 5 s.
-Otherwise one that started late, or the only reader of one gzip file, would pass for slow or fast. If memory is short, vertices weigh more until every worker's
+**Shares.** The first rule was that a worker which claimed more splits keeps more, up to 1.2 times the mean. It failed both ways. On 16 similar VMs the busiest worker received
+1.25 times the median, against 1.1 before, as chance in the claims became an imbalance in every round. On 100 uneven ones a worker waited 40 s for others' builds; probably slow machines
+had kept too much, since only a split's holders can steal it. Shares now follow the rate at which each worker read, with the old load's limits, which had been tuned on such VMs.
+If memory is short, vertices weigh more until every worker's
 tables fit with room to take over lost partitions, since a crawl's links per page vary severalfold.
 
 ## Shuffled input was slower, and what helped

@@ -30,8 +30,8 @@ import tessera.protocol.Wire;
  * to its own. So what each worker reads stays adjacent in the input.
  */
 final class SplitQueue {
-  /** Each steal costs a request to every victim. */
-  private static final int MAX_VICTIMS = 12;
+  /** Each steal costs a request to every victim. With 16 files each, a worker has about 30. */
+  private static final int MAX_VICTIMS = 32;
 
   /** A split that no other worker holds may go to these neighbours. */
   private static final int[] NEIGHBOURS = {-2, -1, 1, 2};

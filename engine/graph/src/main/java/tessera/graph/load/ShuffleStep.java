@@ -32,8 +32,8 @@ import tessera.protocol.Wire;
  * Brings each wanted partition's rows to its owner's disk, and then hands them to what comes next.
  *
  * <p>A block that lies wholly in one of the worker's own ranges is not touched, and for sorted
- * input that is nearly all of them. Any other is cut at the ranges' ends, and each piece goes to
- * its owner as a block of its own, in one message.
+ * input that is nearly all of them. Any other is sent as it is, or else cut at the ranges' ends,
+ * and each piece goes to its owner as a block of its own, in one message.
  */
 final class ShuffleStep implements Step {
   /** What is done with the rows. */
@@ -145,29 +145,54 @@ final class ShuffleStep implements Step {
 
     void send(StoredBlock block, TaskThread thread) {
       thread.checkAborted();
+      int firstRange = ranges.rangeOf(block.first());
+      int length = block.bytes().length();
+      if (firstRange == ranges.rangeOf(block.last())
+          && HEADER_BYTES + length <= TaskThread.MAX_MESSAGE_BYTES) {
+        send(
+            ranges.partition(firstRange),
+            block,
+            block.bytes().read(codec.buffer(length)),
+            length,
+            thread);
+        return;
+      }
       block.read(codec, batch);
       for (int from = 0, to; from < batch.rows; from = to) {
         int range = ranges.rangeOf(batch.sources[from]);
-        int partition = ranges.partition(range);
         to = batch.firstRowAbove(ranges.last(range), from);
-        if (Arrays.binarySearch(wanted, partition) >= 0) {
-          batch.cut(from, to, PIECE_SIZE, piece, _ -> sendPiece(partition, block, thread));
-        }
+        batch.cut(
+            from, to, PIECE_SIZE, piece, _ -> sendPiece(ranges.partition(range), block, thread));
       }
     }
 
-    private void sendPiece(int partition, StoredBlock block, TaskThread thread) {
+    private void sendPiece(int partition, StoredBlock whole, TaskThread thread) {
       int length = codec.encode(piece, false) + RowBlocks.PADDING;
-      thread
-          .message(placement.ownerOf(partition), HEADER_BYTES + length)
-          .putInt(partition)
-          .putLong(piece.sources[0])
-          .putLong(piece.sources[piece.rows - 1])
-          .putInt(piece.rows)
-          .putInt(piece.edges())
-          .putInt(block.precedence())
-          .put(codec.encoded(), 0, length);
-      thread.send();
+      StoredBlock header =
+          new StoredBlock(
+              whole.bytes(),
+              piece.sources[0],
+              piece.sources[piece.rows - 1],
+              piece.rows,
+              piece.edges(),
+              whole.precedence());
+      send(partition, header, codec.encoded(), length, thread);
+    }
+
+    private void send(
+        int partition, StoredBlock header, byte[] bytes, int length, TaskThread thread) {
+      if (Arrays.binarySearch(wanted, partition) >= 0) {
+        thread
+            .message(placement.ownerOf(partition), HEADER_BYTES + length)
+            .putInt(partition)
+            .putLong(header.first())
+            .putLong(header.last())
+            .putInt(header.rows())
+            .putInt(header.edges())
+            .putInt(header.precedence())
+            .put(bytes, 0, length);
+        thread.send();
+      }
     }
   }
 }

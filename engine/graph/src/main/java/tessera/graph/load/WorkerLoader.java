@@ -90,7 +90,7 @@ public final class WorkerLoader {
         yield source.step(placement, worker, read.command(), own, store(machine, null));
       }
       case LoadCommand.Summarise(RowSummary.Detail detail) -> {
-        RowSummary rows = RowSummary.of(store(machine, null), worker, placement.workers(), detail);
+        RowSummary rows = RowSummary.of(store(machine, null), placement, worker, detail);
         yield Step.reporting(
             Wire.encode(RowSummary.class, rows), (one, other) -> combine(one, other, detail));
       }

@@ -11,6 +11,7 @@ import tessera.graph.ids.Bits;
 import tessera.graph.rows.RowSample;
 import tessera.graph.rows.RowStore;
 import tessera.graph.rows.StoredBlock;
+import tessera.protocol.Placement;
 
 /**
  * What the driver learns of the rows that some workers hold. Its size is bounded for any input, and
@@ -33,6 +34,11 @@ public record RowSummary(
    * to be sent in each round. A near one bears both, for being visited, saved and written.
    */
   private static final int MENTION_COST = 4;
+
+  /**
+   * What an edge costs in addition if it leaves its partition, and so must be sorted and binned.
+   */
+  private static final int EXTERNAL_COST = 2;
 
   private static final int POINTS_IN_ALL = 1 << 18;
 
@@ -63,7 +69,7 @@ public record RowSummary(
   public record Held(
       int worker, long size, long busyNanos, long pointCost, long[] points, long[] firstSources) {}
 
-  public static RowSummary of(RowStore store, int worker, int workers, Detail detail) {
+  public static RowSummary of(RowStore store, Placement placement, int worker, Detail detail) {
     List<RowSample> samples = store.samples();
     int shift = samples.stream().mapToInt(RowSample::vertexShift).max().orElse(0);
     Map<Long, Long> vertices = new HashMap<>();
@@ -71,8 +77,12 @@ public record RowSummary(
     vertices.keySet().removeIf(id -> !RowSample.isSampled(id, shift));
 
     List<CostHistogram.Points> points = new ArrayList<>();
+    double width = idsSpanned(samples) * placement.workers() / placement.partitions();
     for (RowSample sample : samples) {
-      points.add(new CostHistogram.Points(sample.sources(), 1L << sample.edgeShift()));
+      long edges = 1L << sample.edgeShift();
+      points.add(new CostHistogram.Points(sample.sources(), edges));
+      points.add(
+          new CostHistogram.Points(sample.sourcesOfLongEdges(width / 2), EXTERNAL_COST * edges));
     }
     long[] mentions =
         Stream.concat(vertices.keySet().stream(), vertices.values().stream())
@@ -80,7 +90,8 @@ public record RowSummary(
             .toArray();
     points.add(new CostHistogram.Points(mentions, (long) MENTION_COST << shift));
     long size = store.blocks().stream().mapToLong(StoredBlock::size).sum();
-    int count = Math.clamp(Math.min(size / SIZE_PER_POINT, POINTS_IN_ALL / workers), 256, 4096);
+    int count =
+        Math.clamp(Math.min(size / SIZE_PER_POINT, POINTS_IN_ALL / placement.workers()), 256, 4096);
     CostHistogram.Points quantiles = new CostHistogram(points).quantiles(count, worker);
 
     Held held =
@@ -119,6 +130,22 @@ public record RowSummary(
   /** An estimate, by adaptive sampling (Flajolet, 1990). */
   public long vertices() {
     return (long) vertexSample.length << vertexShift;
+  }
+
+  /** How many ids a worker's sources cover, without the few wide gaps between its splits. */
+  private static double idsSpanned(List<RowSample> samples) {
+    long[] sources =
+        Bits.sortUnsigned(
+            samples.stream().flatMapToLong(each -> Arrays.stream(each.sources())).toArray());
+    double[] widths = new double[64];
+    for (int i = 0; i < widths.length && sources.length > 0; i++) {
+      long last = sources.length - 1;
+      widths[i] =
+          sources[(int) (last * (i + 1) / widths.length)]
+              - sources[(int) (last * i / widths.length)];
+    }
+    Arrays.sort(widths);
+    return widths[widths.length / 2] * widths.length;
   }
 
   private static RowSummary bounded(

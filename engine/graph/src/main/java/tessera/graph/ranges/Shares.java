@@ -5,22 +5,22 @@ import java.util.List;
 import tessera.graph.ranges.RowSummary.Held;
 
 /**
- * Each worker's part of the graph. Every round waits for the slowest worker, so one that claimed
- * less of the input keeps less. That holds only among workers that were reading throughout a long
- * scan: one that started late or ran out of splits has shown nothing, and gets an even share.
+ * Each worker's part of the graph. Every step waits for the slowest worker, so one that read its
+ * splits slowly keeps less. How much it claimed says too little: a split can be stolen only by a
+ * few workers, and one that started late claims less without being slow.
  */
 final class Shares {
-  /** A shorter scan shows mostly how soon each JVM was warm. */
+  /** A shorter scan shows mostly how soon a JVM was warm, and gives its worker an even share. */
   private static final long MIN_SCAN_NANOS = 5_000_000_000L;
 
-  /** The part of the longest scan for which a worker must have been reading. */
-  private static final double MIN_BUSY = 0.8;
+  /** Speeds within this factor of the median count as the median: the measure is that noisy. */
+  private static final double NOISE = 1.1;
 
   /** A worker that is slower still is for the job to leave out. */
   private static final double MIN_WEIGHT = 0.4;
 
   /** Reading predicts rounds only roughly, so no worker is trusted to be faster than this. */
-  private static final double MAX_WEIGHT = 1.2;
+  private static final double MAX_WEIGHT = 1.1;
 
   private Shares() {}
 
@@ -31,21 +31,22 @@ final class Shares {
    * @param maxShare the most that memory allows a worker, in even shares; at least 1
    */
   static double[] of(List<Held> workers, int[] partitions, double maxShare) {
-    long longest = workers.stream().mapToLong(Held::busyNanos).max().orElse(0);
-    List<Held> busy =
+    List<Held> measured =
         workers.stream()
-            .filter(each -> each.busyNanos() >= MIN_BUSY * longest && partitions[each.worker()] > 0)
+            .filter(each -> each.busyNanos() >= MIN_SCAN_NANOS && partitions[each.worker()] > 0)
             .toList();
+    double[] speeds =
+        measured.stream()
+            .mapToDouble(
+                each -> (double) each.size() / each.busyNanos() / partitions[each.worker()])
+            .toArray();
+    double median = Arrays.stream(speeds).sorted().skip(speeds.length / 2).findFirst().orElse(0);
     double[] weights = new double[partitions.length];
     Arrays.fill(weights, 1);
-    if (longest >= MIN_SCAN_NANOS && 2 * busy.size() > workers.size()) {
-      double claimedByEach =
-          busy.stream().mapToDouble(Held::size).sum()
-              / busy.stream().mapToInt(each -> partitions[each.worker()]).sum();
-      for (Held each : busy) {
-        double claimed = each.size() / (claimedByEach * partitions[each.worker()]);
-        weights[each.worker()] = Math.clamp(claimed, MIN_WEIGHT, MAX_WEIGHT);
-      }
+    for (int i = 0; i < speeds.length && median > 0; i++) {
+      double speed = speeds[i] / median;
+      double beyondNoise = speed / Math.clamp(speed, 1 / NOISE, NOISE);
+      weights[measured.get(i).worker()] = Math.clamp(beyondNoise, MIN_WEIGHT, MAX_WEIGHT);
     }
     // Water-filling: the weights are scaled up until the capped shares cover the graph.
     double all = Arrays.stream(partitions).sum();

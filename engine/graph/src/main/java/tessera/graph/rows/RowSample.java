@@ -3,6 +3,7 @@ package tessera.graph.rows;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 import tessera.graph.ids.Bits;
 
 /**
@@ -21,10 +22,11 @@ public final class RowSample {
   public long most;
   public boolean hasWeights;
 
-  /** The sources of one edge in every {@code 1 << edgeShift}. */
+  /** One edge in every {@code 1 << edgeShift}. */
   private final long[] sources = new long[CAPACITY];
 
-  private int sourceCount;
+  private final long[] targets = new long[CAPACITY];
+  private int edgeCount;
   private int edgeShift;
   private long edgesToSkip;
 
@@ -48,7 +50,15 @@ public final class RowSample {
   }
 
   public long[] sources() {
-    return Arrays.copyOf(sources, sourceCount);
+    return Arrays.copyOf(sources, edgeCount);
+  }
+
+  /** The sources of those sampled edges whose ends are further apart than this. */
+  public long[] sourcesOfLongEdges(double distance) {
+    return IntStream.range(0, edgeCount)
+        .filter(i -> Math.abs((double) (targets[i] - sources[i])) > distance)
+        .mapToLong(i -> sources[i])
+        .toArray();
   }
 
   public int edgeShift() {
@@ -74,7 +84,7 @@ public final class RowSample {
 
     long edge = edgesToSkip;
     for (; edge < edges; edge += stepToNextEdge()) {
-      addSource(sourceOf(batch, (int) edge));
+      addEdge(sourceOf(batch, (int) edge), batch.targets[(int) edge]);
     }
     edgesToSkip = edge - edges;
     for (int i = 0; (i = nextSampled(batch.sources, i, batch.rows)) < batch.rows; i++) {
@@ -90,7 +100,7 @@ public final class RowSample {
    */
   private long stepToNextEdge() {
     long step = 1L << edgeShift;
-    return step - step / 4 + Long.remainderUnsigned(hash(sourceCount), step / 4 * 2 + 1);
+    return step - step / 4 + Long.remainderUnsigned(hash(edgeCount), step / 4 * 2 + 1);
   }
 
   private int nextSampled(long[] ids, int from, int to) {
@@ -102,13 +112,15 @@ public final class RowSample {
     return i;
   }
 
-  private void addSource(long source) {
-    sources[sourceCount++] = source;
-    if (sourceCount == CAPACITY) {
-      sourceCount /= 2;
+  private void addEdge(long source, long target) {
+    targets[edgeCount] = target;
+    sources[edgeCount++] = source;
+    if (edgeCount == CAPACITY) {
+      edgeCount /= 2;
       edgeShift++;
-      for (int i = 0; i < sourceCount; i++) {
+      for (int i = 0; i < edgeCount; i++) {
         sources[i] = sources[2 * i + 1];
+        targets[i] = targets[2 * i + 1];
       }
     }
   }

@@ -9,8 +9,11 @@ import java.util.function.Consumer;
  * an instance many times.
  */
 final class RunWriter {
-  /** A merge holds one block of each run, so only blocks that needed no sorting are large. */
-  private static final int SORTED_INPUT_BLOCKS = 4;
+  /**
+   * A merge holds one block of each run, so only blocks that needed no sorting are large. They
+   * mostly still fit in a message.
+   */
+  private static final int SORTED_INPUT_BLOCKS = 3;
 
   private final RowLimits limits;
   private final RowSorter sorter;

@@ -66,13 +66,13 @@ class RangePartitionerTest {
   }
 
   @Test
-  void workerThatClaimedLessKeepsLessOnlyIfItWasReadingThroughout() {
+  void workerThatReadSlowlyKeepsLessAndOneThatStartedLateDoesNot() {
     IntUnaryOperator readers = split -> split < 24 ? 0 : 1 + (split - 24) / 56;
     Outcome slow = cut(4, 8, readers, _ -> MINUTE, 1.2);
-    assertThat(slow.shares[0]).isBetween(0.48, 0.52);
-    assertThat(slow.moved).isZero();
+    assertThat(slow.shares[0]).isBetween(0.48, 0.56);
+    assertThat(slow.moved).isLessThan(0.02);
 
-    Outcome late = cut(4, 8, readers, worker -> worker == 0 ? MINUTE / 2 : MINUTE, 1.2);
+    Outcome late = cut(4, 8, readers, worker -> worker == 0 ? MINUTE * 24 / 56 : MINUTE, 1.2);
     assertThat(late.shares[0]).isBetween(0.97, 1.03);
 
     Outcome shortOfMemory = cut(4, 8, readers, _ -> MINUTE, 1.05);
