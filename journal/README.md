@@ -28,6 +28,7 @@ are those of the day it was written, often from a busy machine.
 - [text-ids-on-disk](text-ids-on-disk.md): numbering URLs by an external sort, against fingerprints and a directory; names in saved graphs.
 - [pagerank-bottlenecks](pagerank-bottlenecks.md): PageRank's bottlenecks in the order found, and those that are left.
 - [edge-layout](edge-layout.md): 16-bit slots, rows grouped by length and propagation blocking; loading in little memory.
+- [layout-in-files](layout-in-files.md): the layout in blocks of local files, within a budget; leaving pages without links out of a round.
 - [relays](relays.md): combining at the relay without a cost to recovery, and choosing between one hop and two.
 - [output-format](output-format.md): formatting and compressing ranks, where bytes cost more than digits.
 - [start-up](start-up.md): what starting six JVMs costs, and the caches that shorten it.
