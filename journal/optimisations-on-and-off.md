@@ -25,7 +25,7 @@ Runs on 100 VMs are single, and VMs drift by 10% within minutes, so a difference
 | Compiler directives | See below | | | **Kept** |
 
 The delay before saving a restored checkpoint again went with that save itself, and the special cases for slow machines went with
-[the old judge](one-judge-of-machines.md). Neither was timed alone. Formatting doubles is in [the output's entry](parquet-by-column.md).
+[the old judge](judging-machines.md). Neither was timed alone. Formatting doubles is in [the output's entry](parquet-output.md).
 
 With the differences, the executor used 0.06 s more in a round and the network 0.07 s less. So on these VMs coding a byte costs about as
 much as sending it. Combining at relays did shorten a round with hubs by a seventh, but not the job, and no owner of a hot key needed it.
