@@ -36,7 +36,7 @@ import tessera.testkit.world.SeededRandom;
 import tessera.testkit.world.World;
 
 @Execution(ExecutionMode.CONCURRENT)
-class SlowMachinesTest {
+public class SlowMachinesTest {
   private static final int WORKERS = 12;
   private static final int PARTITIONS = 4 * WORKERS;
   private static final int ROUNDS = 40;
@@ -164,7 +164,7 @@ class SlowMachinesTest {
   }
 
   @Test
-  void ownerOfAHeavyPartitionIsReportedAsSlowestButNotBlamed() {
+  public void ownerOfAHeavyPartitionIsReportedAsSlowestButNotBlamed() {
     SingleJobRun.Ending ending =
         run(
             _ -> {},

@@ -1,5 +1,6 @@
 package tessera.simulation.planted;
 
+import tessera.simulation.SlowMachinesTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -233,13 +234,6 @@ class PlantedBugsTest {
               "broken = false; unacknowledged.clear();",
               "JobsFinish"),
           new PlantedBug(
-              "a processor that is judged by its load and not by its speed",
-              "core/health/Sample",
-              ">= resource.slowCost(medianCost);",
-              ">= (resource == Resource.PROCESSOR ? 0 : resource.slowCost(medianCost));",
-              "OnlySlowMachinesAreBlamed",
-              Simulation.FIRST_SLOW_MACHINE_SEED),
-          new PlantedBug(
               "a link that is judged by its worst path",
               "core/worker/epoch/HealthSampler",
               "roundTripOrWait(peer, now)).min()",
@@ -328,6 +322,25 @@ scheduler.schedule(LENGTH, () -> {
       assertThatThrownBy(() -> test.invoke(type.getConstructor().newInstance(), 1L))
           .cause()
           .hasMessageStartingWith(bug.caughtBy());
+    }
+  }
+
+  /** Few seeds have work so uneven that the others wait for seconds, so a skewed job catches it. */
+  @Test
+  void processorThatIsJudgedByItsLoadIsCaught(@TempDir Path classes) throws Exception {
+    PlantedBug bug =
+        new PlantedBug(
+            "a processor that is judged by its load and not by its speed",
+            "core/health/Sample",
+            ">= resource.slowCost(medianCost);",
+            ">= (resource == Resource.PROCESSOR ? 0 : resource.slowCost(medianCost));",
+            "worker-10 processor");
+    try (URLClassLoader sabotaged = bug.plant(classes)) {
+      Class<?> type = sabotaged.loadClass(SlowMachinesTest.class.getName());
+      Method test = type.getMethod("ownerOfAHeavyPartitionIsReportedAsSlowestButNotBlamed");
+      assertThatThrownBy(() -> test.invoke(type.getConstructor().newInstance()))
+          .cause()
+          .hasMessageContaining(bug.caughtBy());
     }
   }
 
