@@ -108,12 +108,12 @@ public final class JobHealth {
       shares.put(
           worker,
           switch (outlier.resource()) {
-            case PROCESSOR -> idleShare(members);
+            
             // Storage goes around a slow disk, so the others may be idle for another reason.
             case DISK -> activity.awaited.test(worker) ? 1.0 : 0.0;
-            // Loading may send little for a long time, but every round will.
-            case LINK -> activity.firstLoad ? 1.0 : idleShare(members);
-          });
+            // While loading, the others have work of their own. Every later step will wait.
+case PROCESSOR, LINK -> activity.firstLoad ? 1.0 : idleShare(members);
+});
     }
     double tolerated = Math.max(TOLERATED_SHARE, 1.0 / members.size());
     suspects.replaceAll(

@@ -20,7 +20,10 @@ public final class Judge {
   /** A slow processor or disk still finishes a round and a checkpoint, and gets this long to. */
   private static final double SAVING_SECONDS = 20;
 
-  /** From the start of a fault until the leader has a whole sample of it. */
+  /** A job that is writing its output may be about to end, and gets at least this long to. */
+private static final double FINISHING_SECONDS = 5;
+
+/** From the start of a fault until the leader has a whole sample of it. */
   private static final double REPORTING_SECONDS = 1;
 
   /** What a job does about its members. */
@@ -59,9 +62,15 @@ public final class Judge {
     // What the job did at the slow member's pace is quick to repeat.
     double lostSeconds =
         Math.max(0, costs.unsavedSeconds - suspect.slowSeconds - REPORTING_SECONDS);
-    // The checkpoint that a move needs would have to cross the slow link, so it gets less time.
-    boolean savesLate = costs.writingOutput || suspect.finding.resource() == Resource.LINK;
-    double patience = savesLate ? lostSeconds / 2 : Math.max(SAVING_SECONDS, lostSeconds);
+    double patience;
+    if (suspect.finding.resource() == Resource.LINK) {
+      // The checkpoint that a move needs would have to cross the slow link, so it gets less time.
+      patience = lostSeconds / 2;
+    } else if (costs.writingOutput) {
+      patience = Math.max(FINISHING_SECONDS, costs.unsavedSeconds);
+    } else {
+      patience = Math.max(SAVING_SECONDS, lostSeconds);
+    }
     return excess >= patience ? Action.ROLL_BACK : Action.MOVE;
   }
 

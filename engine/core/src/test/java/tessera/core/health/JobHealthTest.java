@@ -82,6 +82,30 @@ class JobHealthTest {
     assertThat(Judge.decide(suspect(Resource.PROCESSOR, 24), costs)).isEqualTo(Action.ROLL_BACK);
   }
 
+  @Test
+  void slowProcessorDuringOutputIsGivenAsLongAsTheRollbackWouldRepeat() {
+    Judge.Costs costs = new Judge.Costs(0.5, 8, true);
+    assertThat(Judge.decide(suspect(Resource.PROCESSOR, 9), costs)).isEqualTo(Action.MOVE);
+    assertThat(Judge.decide(suspect(Resource.PROCESSOR, 10), costs)).isEqualTo(Action.ROLL_BACK);
+  }
+
+  @Test
+  void slowProcessorIsLeftOutOfTheFirstLoadThoughNobodyWaitsYet() {
+    List<Member> members = workers(12);
+    JobHealth job = cluster.newJob(false);
+    for (int tick = 0; tick < 6 * Ticks.PER_SECOND; tick++) {
+      for (Member member : members) {
+        long nanos = FakeCluster.SAMPLE_NANOS;
+        Health.Usage processor = new Health.Usage(nanos, member.equals(members.getFirst()) ? nanos / 4 : nanos);
+        cluster.report(member, new Health(1 + tick / FakeCluster.SAMPLE_TICKS, nanos, processor, Health.Usage.NONE, 0, 0, 0), false, 0);
+      }
+      cluster.tick();
+      job.charge(members, new JobHealth.Activity(true, true, _ -> false));
+    }
+
+    assertThat(job.decide(members, CHEAP)).isEqualTo(Action.MOVE);
+  }
+
   private static Judge.Suspect suspect(Resource resource, double waitedSeconds) {
     return new Judge.Suspect(
         new Finding(FakeCluster.worker("w"), resource, ""), waitedSeconds, waitedSeconds);

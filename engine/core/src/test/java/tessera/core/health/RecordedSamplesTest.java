@@ -34,7 +34,7 @@ class RecordedSamplesTest {
     for (String[] line : lines) {
       while (cluster.clock.now() < Long.parseLong(line[0]) - 1) {
         cluster.tick();
-        job.charge(members, new JobHealth.Activity(false, true, _ -> false));
+        job.charge(members, new JobHealth.Activity(recording.endsWith("load"), true, _ -> false));
         job.decide(members, new Judge.Costs(0, 0, false));
         job.takeFindings()
             .forEach(each -> named.add(each.worker().name() + " " + each.resource().label()));

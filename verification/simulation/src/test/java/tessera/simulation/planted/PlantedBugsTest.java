@@ -243,8 +243,7 @@ class PlantedBugsTest {
           new PlantedBug(
               "a slow processor that no job reacts to",
               "core/health/JobHealth",
-              "case PROCESSOR -> idleShare(members);",
-              "case PROCESSOR -> 0.0;",
+              "case PROCESSOR, LINK ->", "case PROCESSOR -> 0.0; case LINK ->",
               "SlowWorkerIsLeftOut",
               Simulation.FIRST_SLOW_MACHINE_SEED),
           new PlantedBug(
