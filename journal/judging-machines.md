@@ -17,7 +17,7 @@ real faults fell between the detectors: an executor that always crashed on one m
 While a machine's latest sample is an outlier, each job charges it the idle share of its median executor, less a tenth or the machine's share of the
 workers. When the sum reaches the cost of a move, the machine is named and left out, as in ski rental (`Judge`). Storage avoids it after 2 s of outliers.
 
-Three cases are not measured waiting, and say so in the code. A slow link or processor is charged in full during the first load, when the others have work of their own. A slow disk is named without any waiting, since storage goes
+Three cases are not measured waiting, and say so in the code. A slow link or processor is charged for all its busy time during the first load, when the others have work of their own. A slow disk is named without any waiting, since storage goes
 around it. An idle serving job leaves out a named machine at once: without that, seed 6000000054 kept one for 46 s.
 
 As in Lifeguard, a starved observer gives no evidence. A sampler takes its own loop's lateness off its round trips, and probes only peers that it has heard from, so no probe waits for a handshake.
@@ -26,7 +26,7 @@ The best round trip of any job on the machine counts. The leader ignores samples
 The margins stayed at 2.8, 5 and 8 times the median. The costs of a move (1.5 s, plus an eighth of a load or half a recovery) are estimates from [earlier runs](slow-machines.md) on 100 VMs.
 
 On one busy machine, the check's scenarios `slow_worker`, `steadily_slow_worker` and `slow_link` held, and `RecordedSamplesTest` replays their samples. It also replays 100 s of a load on 94 healthy VMs,
-in which the worst machine had 5 outliers in 123 samples, and names nobody.
+in which the worst machine had about ten outliers in 200 samples, and names nobody.
 
 The first version was tried on VMs. It named no link on fresh JVMs, where the old detector had in three runs of three, and left out a slow link after 8 s. It had two faults, **whose corrections have not been run on VMs**:
 

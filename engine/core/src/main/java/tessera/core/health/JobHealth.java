@@ -108,12 +108,13 @@ public final class JobHealth {
       shares.put(
           worker,
           switch (outlier.resource()) {
-            
+
             // Storage goes around a slow disk, so the others may be idle for another reason.
             case DISK -> activity.awaited.test(worker) ? 1.0 : 0.0;
             // While loading, the others have work of their own. Every later step will wait.
-case PROCESSOR, LINK -> activity.firstLoad ? 1.0 : idleShare(members);
-});
+            case PROCESSOR -> activity.firstLoad ? 1 - idleShareOf(worker) : idleShare(members);
+            case LINK -> activity.firstLoad ? 1.0 : idleShare(members);
+          });
     }
     double tolerated = Math.max(TOLERATED_SHARE, 1.0 / members.size());
     suspects.replaceAll(

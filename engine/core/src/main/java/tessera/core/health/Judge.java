@@ -21,9 +21,9 @@ public final class Judge {
   private static final double SAVING_SECONDS = 20;
 
   /** A job that is writing its output may be about to end, and gets at least this long to. */
-private static final double FINISHING_SECONDS = 5;
+  private static final double FINISHING_SECONDS = 5;
 
-/** From the start of a fault until the leader has a whole sample of it. */
+  /** From the start of a fault until the leader has a whole sample of it. */
   private static final double REPORTING_SECONDS = 1;
 
   /** What a job does about its members. */

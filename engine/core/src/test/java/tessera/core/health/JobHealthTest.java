@@ -96,8 +96,14 @@ class JobHealthTest {
     for (int tick = 0; tick < 6 * Ticks.PER_SECOND; tick++) {
       for (Member member : members) {
         long nanos = FakeCluster.SAMPLE_NANOS;
-        Health.Usage processor = new Health.Usage(nanos, member.equals(members.getFirst()) ? nanos / 4 : nanos);
-        cluster.report(member, new Health(1 + tick / FakeCluster.SAMPLE_TICKS, nanos, processor, Health.Usage.NONE, 0, 0, 0), false, 0);
+        Health.Usage processor =
+            new Health.Usage(nanos, member.equals(members.getFirst()) ? nanos / 4 : nanos);
+        cluster.report(
+            member,
+            new Health(
+                1 + tick / FakeCluster.SAMPLE_TICKS, nanos, processor, Health.Usage.NONE, 0, 0, 0),
+            false,
+            0);
       }
       cluster.tick();
       job.charge(members, new JobHealth.Activity(true, true, _ -> false));

@@ -1,6 +1,5 @@
 package tessera.simulation.planted;
 
-import tessera.simulation.SlowMachinesTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +19,7 @@ import org.junit.jupiter.params.provider.FieldSource;
 import tessera.simulation.DrainAfterRestartTest;
 import tessera.simulation.Simulation;
 import tessera.simulation.SimulationTest;
+import tessera.simulation.SlowMachinesTest;
 
 /** A check that cannot fail proves nothing: each invariant must catch a bug that breaks it. */
 // Simulated time cannot end a loop that never waits.
@@ -243,7 +243,8 @@ class PlantedBugsTest {
           new PlantedBug(
               "a slow processor that no job reacts to",
               "core/health/JobHealth",
-              "case PROCESSOR, LINK ->", "case PROCESSOR -> 0.0; case LINK ->",
+              "activity.firstLoad ? 1 - idleShareOf(worker) : idleShare(members);",
+              "0.0;",
               "SlowWorkerIsLeftOut",
               Simulation.FIRST_SLOW_MACHINE_SEED),
           new PlantedBug(

@@ -127,7 +127,9 @@ final class HealthSampler {
 
   private long roundTripOrWait(int peer, long now) {
     Long sentNanos = unansweredSinceNanos.get(peer);
-    long nanos = sentNanos != null ? now - sentNanos : roundTripNanos.getOrDefault(peer, 0L);
+    // The wait so far is only a lower bound, and would make an evenly slow network look uneven.
+    long nanos =
+        Math.max(sentNanos == null ? 0 : now - sentNanos, roundTripNanos.getOrDefault(peer, 0L));
     return Math.max(1, nanos - delayedNanos);
   }
 
