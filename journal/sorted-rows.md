@@ -16,9 +16,11 @@ out of memory on 100 machines. The driver also sampled the input for 9 to 13 s b
 | Ranges of a partition | One | Several | A worker keeps up to three quarters as many stretches of splits as it has partitions. In a test with 100 workers and 6 scattered files each, under 10% of the rows move; with 12, under 35% |
 | Cutting ranges | From samples taken while writing blocks | From the blocks' indexes | All runs of shuffled input have their block boundaries at the same quantiles, which is too coarse for thousands of partitions |
 
-**Cost.** An edge costs 1, and 3 if it leaves its partition: in a profile of building 400M `crawl` links on a one-core VM, such an edge took about 3.5 times as long.
-Each vertex that a worker's rows mention costs 4 at that vertex and 4 at a source that mentions it. So a far target counts for its sender
-and its receiver, and needs no count across workers. The 4 is a guess from the times of a round's phases, and was not tuned.
+**Cost.** An edge costs 1, and 5 if it leaves its partition: in a profile of building 400M `crawl` links on a one-core VM such an edge took about 3.5 times as long, and rounds
+must bin it too. Each vertex that a worker's rows mention costs 8 at that vertex and 8 at a source that mentions it. So a far target counts for its sender and its receiver, and
+needs no count across workers. The ranges for a scaled-down `crawl` on 94 workers were scored by a model of each phase's time. The cost of external edges saved 5% of the job, a mention's
+cost from 4 to 30 changed it by under 2%, and 4 to 8% of the rows moved. The slowest worker's rounds stay about 1.3 times the mean. It owns part of the largest site, and giving away a
+third of its rows hardly reduces its distinct targets, which a cost that adds up cannot express.
 
 **Shares.** The first rule was that a worker which claimed more splits keeps more, up to 1.2 times the mean. It failed both ways. On 16 similar VMs the busiest worker received
 1.25 times the median, against 1.1 before, as chance in the claims became an imbalance in every round. On 100 uneven ones a worker waited 40 s for others' builds; probably slow machines

@@ -33,12 +33,12 @@ public record RowSummary(
    * vertex and at a source that mentions it: for a far target, that is a total to be received and
    * to be sent in each round. A near one bears both, for being visited, saved and written.
    */
-  private static final int MENTION_COST = 4;
+  private static final int MENTION_COST = 8;
 
   /**
    * What an edge costs in addition if it leaves its partition, and so must be sorted and binned.
    */
-  private static final int EXTERNAL_COST = 2;
+  private static final int EXTERNAL_COST = 4;
 
   private static final int POINTS_IN_ALL = 1 << 18;
 
