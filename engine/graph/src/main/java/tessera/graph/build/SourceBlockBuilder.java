@@ -75,7 +75,11 @@ final class SourceBlockBuilder {
   private final Edges popular;
 
   private final int[] popularNumbers;
+
+  /** By slot. */
   private final int[] handles;
+
+  private final int[] batchHandles = new int[BATCH];
   private double[] scaledWeights = new double[0];
 
   // The distinct internal targets, with the sources first.
@@ -100,7 +104,7 @@ final class SourceBlockBuilder {
     internalSlots = new char[capacity];
     internalWeights = new double[weighted ? capacity : 0];
     external = new Edges(Math.min(BATCH, capacity));
-    popular = new Edges(buckets.popularIds.length > 1 ? Math.ceilDiv(capacity, 8) : 0);
+    popular = new Edges(buckets.popularIds.length > 1 ? capacity / 8 + external.room() : 0);
     popularNumbers = new int[popular.room()];
     handles = new int[Math.clamp(edges, 1, sizes.blockVertices())];
   }
@@ -335,29 +339,39 @@ final class SourceBlockBuilder {
     }
 
     private void distributeExternal() {
-      boolean anyPopular = popularNumbers.length > 0;
-      for (int edge = 0; edge < external.count; edge++) {
-        long target = external.targets[edge];
-        double weight = weighted ? external.weights[edge] : 1;
-        int number = anyPopular ? buckets.popularNumber(target) : 0;
-        if (number == 0) {
-          toBuckets.add(handles[external.slots[edge]], target, weight);
-        } else {
-          addPopular(external.slots[edge], number, weight);
+      if (popularNumbers.length > 0) {
+        if (popular.room() <= external.count) {
+          writePopular();
         }
+        takePopular();
       }
+      for (int edge = 0; edge < external.count; edge++) {
+        batchHandles[edge] = handles[external.slots[edge]];
+      }
+      toBuckets.add(batchHandles, external.targets, external.weights, external.count);
       external.count = 0;
     }
 
-    private void addPopular(char from, int number, double weight) {
-      if (popular.room() == 0) {
-        writePopular();
+    /** Moves the edges to popular targets out of the external ones, without a branch. */
+    private void takePopular() {
+      int taken = popular.count;
+      int left = 0;
+      for (int edge = 0; edge < external.count; edge++) {
+        int number = buckets.popularNumber(external.targets[edge]);
+        popularNumbers[taken] = number;
+        popular.slots[taken] = external.slots[edge];
+        external.slots[left] = external.slots[edge];
+        external.targets[left] = external.targets[edge];
+        if (weighted) {
+          popular.weights[taken] = external.weights[edge];
+          external.weights[left] = external.weights[edge];
+        }
+        int stays = (number - 1) >>> 31;
+        left += stays;
+        taken += 1 - stays;
       }
-      if (weighted) {
-        popular.weights[popular.count] = weight;
-      }
-      popular.slots[popular.count] = from;
-      popularNumbers[popular.count++] = number;
+      popular.count = taken;
+      external.count = left;
     }
 
     private void writePopular() {

@@ -36,8 +36,11 @@ final class TargetBuckets {
   private static final int MAX_POPULAR = 63;
   private static final int POPULAR_HASH_BITS = 10;
 
-  /** Large enough to be read from a disk at its full speed. */
-  private static final int MAX_CHUNK_EDGES = 8192;
+  /**
+   * Large enough to be read from a disk at its full speed. Not a power of two, so that the ends of
+   * the chunks do not compete for the same sets of the processor's cache.
+   */
+  private static final int MAX_CHUNK_EDGES = 8168;
 
   /** The chunks that all threads are filling may take so much of the heap. */
   private static final double CHUNK_HEAP = 1.0 / 16;
@@ -79,6 +82,7 @@ final class TargetBuckets {
     private final int chunkLength;
     private final int[] chunks;
     private final int[] lengths = new int[starts.length];
+    private final int[] bucketOf = new int[SourceBlockBuilder.BATCH];
 
     Writer(int threads) {
       double affordable = CHUNK_HEAP * heapBytes / threads / (Integer.BYTES * stride);
@@ -87,26 +91,47 @@ final class TargetBuckets {
       chunks = new int[chunkLength * starts.length];
     }
 
-    void add(int handle, long target, double weight) {
-      int bucket = index.floor(target);
-      int at = bucket * chunkLength + lengths[bucket];
-      chunks[at] = handle;
-      if (wide) {
-        Bits.split(target - starts[bucket], chunks, at + 1);
-      } else {
-        chunks[at + 1] = (int) (target - starts[bucket]);
-      }
-      if (weighted) {
-        Bits.split(Double.doubleToRawLongBits(weight), chunks, at + stride - 2);
-      }
-      lengths[bucket] += stride;
-      if (lengths[bucket] == chunkLength) {
-        write(bucket);
+    /** Adds at most a batch of edges. */
+    void add(int[] handles, long[] targets, double[] weights, int count) {
+      findBuckets(targets, count);
+      for (int next = 0; next < count; ) {
+        next = addUntilFull(handles, targets, weights, next, count);
+        if (lengths[bucketOf[next - 1]] == chunkLength) {
+          write(bucketOf[next - 1]);
+        }
       }
     }
 
     void flush() {
       IntStream.range(0, starts.length).filter(each -> lengths[each] > 0).forEach(this::write);
+    }
+
+    private void findBuckets(long[] targets, int count) {
+      for (int edge = 0; edge < count; edge++) {
+        bucketOf[edge] = index.floor(targets[edge]);
+      }
+    }
+
+    /** Returns the edge after the last one added. It makes no call, so its cache misses overlap. */
+    private int addUntilFull(int[] handles, long[] targets, double[] weights, int from, int to) {
+      for (int edge = from; edge < to; edge++) {
+        int bucket = bucketOf[edge];
+        int at = bucket * chunkLength + lengths[bucket];
+        chunks[at] = handles[edge];
+        if (wide) {
+          Bits.split(targets[edge] - starts[bucket], chunks, at + 1);
+        } else {
+          chunks[at + 1] = (int) (targets[edge] - starts[bucket]);
+        }
+        if (weighted) {
+          Bits.split(Double.doubleToRawLongBits(weights[edge]), chunks, at + stride - 2);
+        }
+        lengths[bucket] += stride;
+        if (lengths[bucket] == chunkLength) {
+          return edge + 1;
+        }
+      }
+      return to;
     }
 
     private void write(int bucket) {

@@ -2,20 +2,14 @@ package tessera.graph.ids;
 
 /**
  * Finds which of some consecutive intervals of ids an id falls in. A directory on the leading bits
- * has many slots for each interval, so nearly every search ends there.
+ * has many slots for each interval, so few slots hold more than one boundary.
  */
 public final class Boundaries {
   private static final int MAX_DIRECTORY_BITS = 16;
 
-  /** In the directory, for a slot that holds a boundary. */
-  private static final char DIVIDED = Character.MAX_VALUE;
-
   private final long[] starts;
   private final long first;
   private final int shift;
-
-  /** The interval that all of a slot's ids fall in. */
-  private final char[] directory;
 
   /** The interval of each slot's first id, and of the id after the last slot. */
   private final int[] lowest;
@@ -33,8 +27,7 @@ public final class Boundaries {
     long span = last + Bits.minUnsigned(~last, margin) - first;
     int bits = Math.min(MAX_DIRECTORY_BITS, Bits.toHold(starts.length) + 6);
     shift = Math.max(0, Bits.toHold(span) - bits);
-    directory = new char[(int) (span >>> shift)];
-    lowest = new int[directory.length + 1];
+    lowest = new int[(int) (span >>> shift) + 1];
     for (int slot = 0, interval = 0; slot < lowest.length; slot++) {
       long id = first + ((long) slot << shift);
       while (interval + 1 < starts.length && Long.compareUnsigned(starts[interval + 1], id) <= 0) {
@@ -42,29 +35,20 @@ public final class Boundaries {
       }
       lowest[slot] = interval;
     }
-    for (int slot = 0; slot < directory.length; slot++) {
-      boolean whole = lowest[slot] == lowest[slot + 1] && lowest[slot] < DIVIDED;
-      directory[slot] = whole ? (char) lowest[slot] : DIVIDED;
-    }
   }
 
-  public int count() {
-    return starts.length;
-  }
-
+  /** Nearly always without an unpredictable branch. */
   public int floor(long id) {
     long slot = (id - first) >>> shift;
-    if (Long.compareUnsigned(slot, directory.length) >= 0) {
+    if (Long.compareUnsigned(slot, lowest.length - 1) >= 0) {
       return search(id, 0, starts.length - 1);
     }
-    char interval = directory[(int) slot];
-    return interval != DIVIDED ? interval : search(id, lowest[(int) slot], lowest[(int) slot + 1]);
-  }
-
-  public void floors(long[] ids, int count, int[] intervals) {
-    for (int i = 0; i < count; i++) {
-      intervals[i] = floor(ids[i]);
+    int low = lowest[(int) slot];
+    int high = lowest[(int) slot + 1];
+    if (high - low > 1) {
+      return search(id, low, high);
     }
+    return high - (Bits.isBelow(id, starts[high]) & high - low);
   }
 
   private int search(long id, int low, int high) {
