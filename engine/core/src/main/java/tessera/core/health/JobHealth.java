@@ -112,7 +112,8 @@ public final class JobHealth {
             // Storage goes around a slow disk, so the others may be idle for another reason.
             case DISK -> activity.awaited.test(worker) ? 1.0 : 0.0;
             // While loading, the others have work of their own. Every later step will wait.
-            case PROCESSOR -> activity.firstLoad ? 1 - idleShareOf(worker) : idleShare(members);
+            case PROCESSOR ->
+                Math.max(idleShare(members), activity.firstLoad ? 1 - idleShareOf(worker) : 0);
             case LINK -> activity.firstLoad ? 1.0 : idleShare(members);
           });
     }

@@ -243,7 +243,7 @@ class PlantedBugsTest {
           new PlantedBug(
               "a slow processor that no job reacts to",
               "core/health/JobHealth",
-              "activity.firstLoad ? 1 - idleShareOf(worker) : idleShare(members);",
+              "Math.max(idleShare(members), activity.firstLoad ? 1 - idleShareOf(worker) : 0);",
               "0.0;",
               "SlowWorkerIsLeftOut",
               Simulation.FIRST_SLOW_MACHINE_SEED),
