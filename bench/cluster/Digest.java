@@ -196,11 +196,13 @@ public final class Digest implements Job {
   private static Program ofParquet(
       Tables tables, String output, boolean textIds, Aggregate<Total> total) {
     Records<String> lines =
-        Records.columns(
+        Records.declare(
+            tables,
+            "lines",
+            Records.columns(
                 FileInput.of(output),
                 List.of("id", "value"),
-                row -> (textIds ? row.getString(0) : row.getLong(0)) + " " + row.getDouble(1))
-            .scan(tables, "lines");
+                row -> (textIds ? row.getString(0) : row.getLong(0)) + " " + row.getDouble(1)));
     Kernel<Codec.Nothing> read =
         tables.kernel(
             "read",

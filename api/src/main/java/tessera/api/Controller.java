@@ -69,20 +69,8 @@ public interface Controller {
   /** Sets the value that kernels read from the next round on. Later changes to it are not seen. */
   <T> void set(Shared<T> shared, T value);
 
-  /**
-   * One of the counts that loading an input table gave, by its name in the {@code loaded} event.
-   */
-  long count(Input<?> input, String name);
-
-  /** How many points were loaded; at least one. */
-  default long pointCount(Points points) {
-    return count(points, "vectors");
-  }
-
-  /** The length of every point. */
-  default int dimensions(Points points) {
-    return Math.toIntExact(count(points, "dimensions"));
-  }
+  /** A number that loading an input gave. The input's handle has a method for each that it has. */
+  long count(Input<?> input, Input.Count count);
 
   /** How many partitions every table has. It is fixed for the life of the job. */
   int partitions();

@@ -1,6 +1,7 @@
 package tessera.api;
 
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Files of records, and how to read them.
@@ -31,16 +32,14 @@ public record FileInput(
     DETECTED;
 
     private static Header from(Options options) {
+      options.describe("--header", "Each text or CSV file starts with a line of column names.");
+      options.describe(
+          "--header-line", "Where that line is, in text files that start with comments.");
       Header unplaced = options.flag("--header") ? PRESENT : ABSENT;
-      String line = options.optionalText("--header-line").orElse("");
-      return switch (line) {
-        case "" -> unplaced;
-        case "after-comments" -> AFTER_COMMENTS;
-        case "last-comment" -> LAST_COMMENT;
-        default ->
-            throw new BadInputException(
-                "--header-line: expected after-comments or last-comment, found \"" + line + "\"");
-      };
+      return options
+          .choice("--header-line", "after-comments", "last-comment")
+          .map(line -> line.equals("after-comments") ? AFTER_COMMENTS : LAST_COMMENT)
+          .orElse(unplaced);
     }
   }
 
@@ -49,19 +48,9 @@ public record FileInput(
     columns = List.copyOf(columns);
   }
 
-  /** With CSV as RFC 4180 defines it. */
-  public FileInput(
-      List<String> locations,
-      List<String> columns,
-      Header header,
-      boolean csv,
-      long maxBadRecords) {
-    this(locations, columns, header, csv, false, maxBadRecords);
-  }
-
   /** One file, directory or glob, with the usual columns and no header. */
   public static FileInput of(String location) {
-    return new FileInput(List.of(location), List.of(), Header.ABSENT, false, 0);
+    return new FileInput(List.of(location), List.of(), Header.ABSENT, false, false, 0);
   }
 
   /**
@@ -69,6 +58,11 @@ public record FileInput(
    * --header-line}, {@code --csv}, {@code --csv-escape} and {@code --max-bad-records}.
    */
   public static FileInput from(Options options) {
+    options.describe("--input", "A file, directory or glob. It may be repeated.");
+    options.describe("--columns", "The columns to read, as A,B: names, or positions from 0.");
+    options.describe("--csv", "Reads text as CSV even in files not named *.csv.");
+    options.describe("--csv-escape", "What escapes a quote in CSV. Spark writes a backslash.");
+    options.describe("--max-bad-records", "Skips and reports this many malformed records.");
     List<String> columns =
         options
             .optionalText("--columns")
@@ -79,17 +73,12 @@ public record FileInput(
           "--columns: expected names or positions with commas between them, found \"%s\""
               .formatted(String.join(",", columns)));
     }
-    String escape = options.optionalText("--csv-escape").orElse("quote");
-    if (!escape.equals("quote") && !escape.equals("backslash")) {
-      throw new BadInputException(
-          "--csv-escape: expected quote or backslash, found \"" + escape + "\"");
-    }
     return new FileInput(
         options.locations("--input"),
         columns,
         Header.from(options),
         options.flag("--csv"),
-        escape.equals("backslash"),
+        options.choice("--csv-escape", "quote", "backslash").equals(Optional.of("backslash")),
         options.integer("--max-bad-records", 0, Long.MAX_VALUE, 0));
   }
 

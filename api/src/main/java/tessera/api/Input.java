@@ -4,12 +4,22 @@ import java.util.List;
 
 /**
  * A handle on an input table: one that is read from files before the program starts, never changes,
- * and is read again after a loss. Libraries define the kinds, such as graphs, and declare them with
- * {@link Tables#input}.
+ * and is read again after a loss. Each kind, such as {@link Records} or a graph, has a static
+ * {@code declare(tables, name, source)}, which calls {@link Tables#input}.
  *
  * @param <V> one partition of the table, as a kernel sees it
  */
 public interface Input<V> {
+  /** What loading an input may count. The {@code loaded} event has these names in lower case. */
+  enum Count {
+    RECORDS,
+    VERTICES,
+    EDGES,
+    VECTORS,
+    DIMENSIONS,
+    TABLE_VERSION
+  }
+
   /** The table's position among the job's input tables. */
   int index();
 

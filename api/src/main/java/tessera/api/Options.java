@@ -8,11 +8,26 @@ import java.util.Optional;
  * is missing, malformed or never asked for throws {@link BadInputException}, before the job starts.
  */
 public interface Options {
+  /**
+   * Says what an option means, for {@code run --help}. A later description replaces an earlier one.
+   */
+  default void describe(String name, String description) {}
+
   /** Whether an option that takes no value was given. */
   boolean flag(String name);
 
   /** An option's value as it was written, if it was given. */
   Optional<String> optionalText(String name);
+
+  /** An option's value, which must be one of the choices, if it was given. */
+  default Optional<String> choice(String name, String... choices) {
+    Optional<String> text = optionalText(name);
+    if (text.isPresent() && !List.of(choices).contains(text.get())) {
+      String all = String.join(", ", choices).replaceFirst(", (?!.*, )", " or ");
+      throw expected(name, all, text.get());
+    }
+    return text;
+  }
 
   /** A URI, or a path made absolute from where the job was submitted. */
   Optional<String> optionalLocation(String name);
@@ -70,15 +85,6 @@ public interface Options {
       // Reported below, as one out of bounds is.
     }
     throw expected(name, "a number from " + least + " to " + most, text.orElseThrow());
-  }
-
-  /** A required vertex id: an unsigned 64-bit number. */
-  default long id(String name) {
-    try {
-      return Long.parseUnsignedLong(text(name));
-    } catch (NumberFormatException e) {
-      throw expected(name, "an unsigned 64-bit id", text(name));
-    }
   }
 
   private static BadInputException missing(String name) {

@@ -2,6 +2,7 @@ package tessera.api;
 
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Locale;
 
 /**
  * One set of part files in a job's output directory. Made by {@link Tables#output}. Nothing appears
@@ -61,15 +62,9 @@ public record Output(
 
     /** Reads {@code --output-format}. */
     public static Format from(Options options) {
-      String name = options.optionalText("--output-format").orElse("text");
-      return switch (name) {
-        case "text" -> TEXT;
-        case "tsv" -> TSV;
-        case "parquet" -> PARQUET;
-        default ->
-            throw new BadInputException(
-                "--output-format: expected text, tsv or parquet, found \"" + name + "\"");
-      };
+      options.describe("--output-format", "The format of the parts; text by default.");
+      String name = options.choice("--output-format", "text", "tsv", "parquet").orElse("text");
+      return valueOf(name.toUpperCase(Locale.ROOT));
     }
 
     /** How the names of part files end. */
@@ -97,15 +92,9 @@ public record Output(
 
     /** Reads {@code --output-compression}. */
     public static Compression from(Options options) {
-      String name = options.optionalText("--output-compression").orElse("none");
-      return switch (name) {
-        case "none" -> NONE;
-        case "gzip" -> GZIP;
-        case "zstd" -> ZSTD;
-        default ->
-            throw new BadInputException(
-                "--output-compression: expected none, gzip or zstd, found \"" + name + "\"");
-      };
+      options.describe("--output-compression", "For text parts; none by default.");
+      String name = options.choice("--output-compression", "none", "gzip", "zstd").orElse("none");
+      return valueOf(name.toUpperCase(Locale.ROOT));
     }
 
     /** How the names of part files end. */

@@ -1,9 +1,10 @@
 package tessera.api;
 
 import java.util.List;
+import java.util.Optional;
 
 /**
- * A table of input vectors that never changes. Made by {@link Tables#points}. Its points are finite
+ * A table of input vectors that never changes. Made by {@link #declare}. Its points are finite
  * float32 vectors of one length, numbered from 0 across the input's files in name order. Each
  * partition holds an equal run of them. Which run depends on where the files are stored.
  *
@@ -13,19 +14,28 @@ import java.util.List;
  */
 public record Points(int index, String name, FileInput files, boolean textIds)
     implements Input<Points.View> {
-  /** One file or directory, with the usual columns. */
-  public Points(int index, String name, String location) {
-    this(index, name, FileInput.of(location), false);
+  /** Adds vectors to a job's tables. */
+  public static Points declare(Tables tables, String name, FileInput files) {
+    return tables.input(index -> new Points(index, name, files, false));
   }
 
-  /** Declares the points that {@code --input}, {@code --columns} and {@code --ids} describe. */
+  /** Adds the vectors that {@code --input}, {@code --columns} and {@code --ids} describe. */
   public static Points declare(Tables tables, String name, Options options) {
     FileInput files = FileInput.from(options);
-    String ids = options.optionalText("--ids").orElse("numbers");
-    if (!ids.equals("numbers") && !ids.equals("text")) {
-      throw new BadInputException("--ids: expected numbers or text, found \"" + ids + "\"");
-    }
-    return tables.input(index -> new Points(index, name, files, ids.equals("text")));
+    options.describe("--columns", "In Parquet, ID,VECTOR or the vector alone.");
+    options.describe("--ids", "How integer ids are written; as numbers by default.");
+    boolean textIds = options.choice("--ids", "numbers", "text").equals(Optional.of("text"));
+    return tables.input(index -> new Points(index, name, files, textIds));
+  }
+
+  /** How many points were loaded; at least one. */
+  public long count(Controller controller) {
+    return controller.count(this, Count.VECTORS);
+  }
+
+  /** The length of every point. */
+  public int dimensions(Controller controller) {
+    return Math.toIntExact(controller.count(this, Count.DIMENSIONS));
   }
 
   /** The files, for messages. */

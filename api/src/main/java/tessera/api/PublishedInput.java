@@ -55,7 +55,7 @@ public record PublishedInput(int index, String name, String table, Mode mode)
     if (mode == Mode.LATEST) {
       throw new IllegalStateException("only kernels can ask for the version of " + name);
     }
-    return controller.count(this, "table_version");
+    return controller.count(this, Count.TABLE_VERSION);
   }
 
   @Override

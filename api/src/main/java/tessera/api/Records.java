@@ -11,16 +11,23 @@ import java.util.function.Function;
  * read where they are stored, but it does not change once the table is loaded.
  *
  * <pre>{@code
- * Records<String> lines = Records.lines(files, line -> line.getString(0)).scan(tables, "lines");
- * Records<Rating> ratings =
- *     Records.columns(files, List.of("user", "stars"), r -> new Rating(r.getLong(0), r.getDouble(1)))
- *         .cache(tables, "ratings", Codec.ofRecord(Rating.class));
+ * Records<String> lines = Records.declare(tables, "lines", Records.lines(files, line -> line.getString(0)));
+ * Records.Source<Rating> rows =
+ *     Records.columns(files, List.of("user", "stars"), r -> new Rating(r.getLong(0), r.getDouble(1)));
+ * Records<Rating> ratings = Records.declare(tables, "ratings", rows.cached(Codec.ofRecord(Rating.class)));
  * }</pre>
- *
- * @param cached how records are kept; empty if each visit reads the files
  */
-public record Records<T>(int index, String name, Source<T> source, Optional<Codec<T>> cached)
+public record Records<T>(int index, String name, Source<T> source)
     implements Input<Records.View<T>> {
+  /**
+   * Adds records to a job's tables. Unless the source is {@link Source#cached cached} they take no
+   * memory: each visit reads and parses the files, and the parser's result goes straight to the
+   * visitor, so it may refer to the {@link Fields}.
+   */
+  public static <T> Records<T> declare(Tables tables, String name, Source<T> source) {
+    return tables.input(index -> new Records<>(index, name, source));
+  }
+
   /**
    * A record for each line, blank or not, without its line ending, in column 0. If the user gives
    * {@code --columns}, or the file is Parquet, the "line" is one text column of each row.
@@ -29,7 +36,7 @@ public record Records<T>(int index, String name, Source<T> source, Optional<Code
     if (files.columns().size() > 1) {
       throw new BadInputException("--columns: expected the one column that holds the text");
     }
-    return new Source<>(files, List.of(), parser);
+    return new Source<>(files, List.of(), parser, Optional.empty());
   }
 
   /**
@@ -48,7 +55,12 @@ public record Records<T>(int index, String name, Source<T> source, Optional<Code
           "--columns: expected %d columns, for %s"
               .formatted(names.size(), String.join(",", names)));
     }
-    return new Source<>(files, List.copyOf(names), parser);
+    return new Source<>(files, List.copyOf(names), parser, Optional.empty());
+  }
+
+  /** How many records there are, if they are cached. */
+  public long count(Controller controller) {
+    return controller.count(this, Count.RECORDS);
   }
 
   @Override
@@ -57,28 +69,19 @@ public record Records<T>(int index, String name, Source<T> source, Optional<Code
   }
 
   /**
-   * Files and their parser, which become a table through {@link #scan} or {@link #cache}.
+   * Files and their parser.
    *
    * @param columns empty for whole lines
    * @param parser is called on several threads, and perhaps several times for a record, so its
    *     result must depend on the record alone. It rejects one by throwing {@link
    *     BadRecordException} or {@link NumberFormatException}
+   * @param codec how records are kept; empty if each visit reads the files
    */
-  public record Source<T>(FileInput files, List<String> columns, Function<Fields, T> parser) {
-    /**
-     * Declares a table that takes no memory: each visit reads and parses the files. The parser's
-     * result goes straight to the visitor, so it may refer to the {@link Fields}.
-     */
-    public Records<T> scan(Tables tables, String name) {
-      return tables.input(index -> new Records<>(index, name, this, Optional.empty()));
-    }
-
-    /**
-     * Declares a table that is parsed before the program starts and kept encoded, in memory or in
-     * local files. {@link Controller#count} gives its size under the name {@code records}.
-     */
-    public Records<T> cache(Tables tables, String name, Codec<T> codec) {
-      return tables.input(index -> new Records<>(index, name, this, Optional.of(codec)));
+  public record Source<T>(
+      FileInput files, List<String> columns, Function<Fields, T> parser, Optional<Codec<T>> codec) {
+    /** The same, parsed before the program starts and kept encoded, in memory or in local files. */
+    public Source<T> cached(Codec<T> codec) {
+      return new Source<>(files, columns, parser, Optional.of(codec));
     }
   }
 

@@ -83,11 +83,6 @@ public interface Tables {
    */
   <I extends Input<?>> I input(IntFunction<I> handle);
 
-  /** A table of input vectors that is loaded before the program starts and never changes. */
-  default Points points(String name, String location) {
-    return input(index -> new Points(index, name, location));
-  }
-
   /** A number that kernels update and the program reads after the round. Shown as progress. */
   LongAggregate longAggregate(String name, Merge.OfLongs merge);
 
@@ -110,8 +105,8 @@ public interface Tables {
   <T> Shared<T> shared(String name, Codec<T> codec);
 
   /**
-   * A copy on every worker of all the records of a small input. Declare the records with {@link
-   * Records.Source#scan}, so that they are not also held by partition.
+   * A copy on every worker of all the records of a small input. Do not declare the records {@link
+   * Records.Source#cached cached}, so that they are not also held by partition.
    *
    * @param collector gets the records in the order of the files. Any that it keeps must not refer
    *     to the parser's {@link Fields}

@@ -15,6 +15,11 @@ public record Endpoint(int port, Optional<Tls> tls) {
   public record Tls(String certificate, String key, Optional<String> clients) {}
 
   public static Endpoint from(Options options) {
+    options.describe("--port", "The gRPC port, on loopback unless TLS is set up.");
+    options.describe("--tls-certificate", "The server's certificate chain, in PEM.");
+    options.describe("--tls-key", "Its private key, in PEM.");
+    options.describe("--tls-clients", "The authorities of clients' certificates, in PEM.");
+    options.describe("--allow-any-client", "With TLS, requires no certificate of clients.");
     int port = (int) options.integer("--port", 1, 65_535);
     Optional<String> certificate = options.optionalLocation("--tls-certificate");
     Optional<String> key = options.optionalLocation("--tls-key");

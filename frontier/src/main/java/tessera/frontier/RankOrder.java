@@ -43,6 +43,7 @@ final class RankOrder {
   }
 
   static Optional<PublishedInput> declare(Tables tables, Options options) {
+    options.describe("--order-by", "A published table of ranks, by which URLs are ordered.");
     return options
         .optionalText("--order-by")
         .map(name -> PublishedInput.declare(tables, "ranks", name, PublishedInput.Mode.LATEST));

@@ -104,8 +104,14 @@ class BroadcastTest {
   private static Records<Long> numbers(Tables tables, long maxBadRecords) {
     var files =
         new FileInput(
-            List.of("/shared/small"), List.of(), FileInput.Header.ABSENT, false, maxBadRecords);
-    return Records.lines(files, line -> Long.parseLong(line.getString(0))).scan(tables, "small");
+            List.of("/shared/small"),
+            List.of(),
+            FileInput.Header.ABSENT,
+            false,
+            false,
+            maxBadRecords);
+    return Records.declare(
+        tables, "small", Records.lines(files, line -> Long.parseLong(line.getString(0))));
   }
 
   /** Each partition reads the copy in several rounds, and then writes its hash code. */

@@ -49,8 +49,10 @@ class PublishedInputTest {
     Job countLines =
         (tables, options) -> {
           var text =
-              Records.lines(FileInput.from(options), line -> line.getString(0))
-                  .scan(tables, "text");
+              Records.declare(
+                  tables,
+                  "text",
+                  Records.lines(FileInput.from(options), line -> line.getString(0)));
           var counts = tables.objects("counts", Codec.STRING, Codec.LONG, Long::sum);
           Output output = tables.output();
           var count =

@@ -51,8 +51,8 @@ class RecordsTest {
           Records.columns(FileInput.from(options), List.of("user", "stars"), Rating::parse);
       Records<Rating> ratings =
           options.text("--mode").equals("cache")
-              ? source.cache(tables, "ratings", Codec.ofRecord(Rating.class))
-              : source.scan(tables, "ratings");
+              ? Records.declare(tables, "ratings", source.cached(Codec.ofRecord(Rating.class)))
+              : Records.declare(tables, "ratings", source);
       LongTable sums = tables.longs("sums", Partitioner.hash(), Merge.sum());
       Output output = tables.output();
       var add =
@@ -123,11 +123,13 @@ class RecordsTest {
     Job job =
         (tables, options) -> {
           Records<LocalDate> days =
-              Records.columns(
+              Records.declare(
+                  tables,
+                  "days",
+                  Records.columns(
                       FileInput.from(options),
                       List.of("user", "day"),
-                      row -> LocalDate.parse(row.getString(1)))
-                  .scan(tables, "days");
+                      row -> LocalDate.parse(row.getString(1))));
           var read = tables.kernel("read", partition -> partition.of(days).forEach(_ -> {}));
           return controller -> controller.pass(read);
         };

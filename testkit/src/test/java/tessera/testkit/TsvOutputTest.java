@@ -25,11 +25,13 @@ class TsvOutputTest {
   private static final Job COPY =
       (tables, options) -> {
         Records<List<String>> rows =
-            Records.columns(
+            Records.declare(
+                tables,
+                "rows",
+                Records.columns(
                     FileInput.from(options),
                     List.of("city", "size"),
-                    row -> List.of(row.getString(0), row.getString(1)))
-                .scan(tables, "rows");
+                    row -> List.of(row.getString(0), row.getString(1))));
         Output output = tables.output();
         var copy =
             tables.kernel(

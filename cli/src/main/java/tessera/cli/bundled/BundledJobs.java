@@ -30,76 +30,63 @@ public final class BundledJobs {
   /**
    * One job.
    *
-   * @param synopsis its own options, as {@code run --help} shows them
+   * @param description empty for a self-test, which runs by name but is not listed
    */
-  public record Entry(String name, Supplier<Job> job, String synopsis, String description) {}
+  public record Entry(String name, Supplier<Job> job, String description) {}
 
-  public static final List<Entry> ALL =
+  private static final List<Entry> ALL =
       List.of(
           new Entry(
               "pagerank",
               PageRank::new,
-              "--input IN --output OUT [--iterations 30] [--damping 0.85] [--tolerance T] [--start RANKS | --start-table NAME]",
               "Ranks pages, with bit-identical results on any number of workers."),
           new Entry(
               "components",
               Components::new,
-              "--input IN --output OUT",
               "Labels each page with the smallest id in its weakly connected component."),
           new Entry(
               "paths",
               Paths::new,
-              "--input IN --output OUT --source ID",
               "Finds each page's shortest distance from the source, along weighted links."),
           new Entry(
               "bfs",
               BreadthFirstSearch::new,
-              "--input IN --output OUT --source ID",
               "Counts the fewest edges from the source to each vertex (LDBC Graphalytics)."),
           new Entry(
               "cdlp",
               LabelPropagation::new,
-              "--input IN --output OUT [--iterations 10]",
               "Detects communities by label propagation (LDBC Graphalytics)."),
           new Entry(
               "lcc",
               ClusteringCoefficient::new,
-              "--input IN --output OUT",
               "Finds each vertex's local clustering coefficient (LDBC Graphalytics)."),
           new Entry(
               "harmonic",
               HarmonicCentrality::new,
-              "--input IN --output OUT [--registers 64]",
               "Estimates each vertex's harmonic centrality by HyperBall."),
           new Entry(
               "import",
               Import::new,
-              "--input IN [--changes PATH]... [--removed FILE] --output GRAPH",
               "Saves a graph in a compact form, which any graph job reads as its --input."),
           new Entry(
               "kmeans",
               KMeans::new,
-              "--input IN --output OUT (--k K [--seed 1] | --centroids FILE) [--columns ID,VECTOR] [--iterations 10] [--tolerance 0]",
               "Clusters .fvecs, .npy or Parquet vectors by Lloyd's algorithm, with bit-identical results on any workers."),
           new Entry(
               "wordcount",
               WordCount::new,
-              "--input IN --output OUT [--columns TEXT]",
               "Counts the words of text, which are split at ASCII white space."),
           new Entry(
               "ledger",
               Ledger::new,
-              "--output OUT --rounds R --senders S --updates U --keys K",
-              "Checks that every update is merged exactly once, and that no read is stale."),
+              ""),
           new Entry(
               "counters",
               Counters::new,
-              "",
-              "Serves the table of sums \"counts\" until it is cancelled; see \"tessera table\"."),
+              ""),
           new Entry(
               Frontier.CODE,
               Frontier::new,
-              "--port PORT [--order-by TABLE] [--tls-certificate FILE --tls-key FILE (--tls-clients FILE | --allow-any-client)]",
               "Serves the URLFrontier gRPC API on every controller until it is cancelled."));
 
   /** The jobs that have a process beside every controller. */
@@ -109,6 +96,11 @@ public final class BundledJobs {
   private static final Set<String> VECTOR_API_USERS = Set.of("kmeans");
 
   private BundledJobs() {}
+
+  /** The jobs that help and completion offer. */
+  public static List<Entry> listed() {
+    return ALL.stream().filter(entry -> !entry.description.isEmpty()).toList();
+  }
 
   public static Sidecar sidecar(String job) {
     return Objects.requireNonNull(SIDECARS.get(job), job).get();

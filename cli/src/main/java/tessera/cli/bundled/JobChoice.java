@@ -1,5 +1,9 @@
 package tessera.cli.bundled;
 
+import java.util.LinkedHashMap;
+import java.util.stream.IntStream;
+import java.util.zip.ZipFile;
+import picocli.CommandLine.Help;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,23 +31,44 @@ public final class JobChoice {
   @Nullable Path jar;
 
   public boolean isNamed() {
-    return !words.isEmpty() && !words.getFirst().startsWith("-");
+    return position() >= 0;
+  }
+
+  /** Where the job is named. Only the job knows which of its options take a value, so after one of them the name is the first word that is a known job. */
+  private int position() {
+    if (!words.isEmpty() && !words.getFirst().startsWith("-")) {
+      return 0;
+    }
+    return IntStream.range(0, words.size()).filter(at -> isJob(words.get(at))).findFirst().orElse(-1);
+  }
+
+  private boolean isJob(String word) {
+    if (jar == null) {
+      return BundledJobs.listed().stream().anyMatch(entry -> entry.name().equals(word));
+    }
+    try (ZipFile classes = new ZipFile(jar.toFile())) {
+      return classes.getEntry(word.replace('.', '/') + ".class") != null;
+    } catch (IOException e) {
+      throw new BadInputException("--jar: cannot read " + jar + ": " + e.getMessage());
+    }
+  }
+
+  /** For {@code --help}. */
+  public static String describeJobs(Help help) {
+    Map<String, String> jobs = new LinkedHashMap<>();
+    BundledJobs.listed().forEach(entry -> jobs.put(entry.name(), entry.description()));
+    return "%nJobs (\"tessera run JOB --help\" lists a job's options):%n%s".formatted(help.createTextTable(jobs));
   }
 
   /** For {@code --help}. It runs the job's declarations in this process. */
-  public String describeOptions() {
+  public String describeOptions(Help help) {
     Map<String, String> options;
     try {
       options = OptionListing.of(BundledJobs.loader().load(code(), readJar()));
     } catch (IOException | BadInputException e) {
       return "%nThe job's options cannot be listed: %s%n".formatted(e.getMessage());
     }
-    StringBuilder text = new StringBuilder("%nOptions of %s:%n".formatted(code()));
-    options.forEach(
-        (option, description) ->
-            text.append("      %-26s %s".formatted(option, description).stripTrailing())
-                .append('\n'));
-    return options.isEmpty() ? "%n%s takes no options.%n".formatted(code()) : text.toString();
+    return options.isEmpty() ? "%n%s takes no options.%n".formatted(code()) : "%nOptions of %s:%n%s".formatted(code(), help.createTextTable(options));
   }
 
   /** A bundled job's name, or that of a class in the jar. */
@@ -51,15 +76,17 @@ public final class JobChoice {
     if (!isNamed()) {
       throw new BadInputException(
           jar == null
-              ? "name a job before its options: " + String.join(", ", new Names())
-              : "name the job's class after the jar");
+              ? "name a job: " + String.join(", ", new Names())
+              : "give the full name of the job's class in " + jar);
     }
-    return words.getFirst();
+    return words.get(position());
   }
 
   /** The job's own options. */
   public List<String> arguments() {
-    return words.stream().skip(1).toList();
+    List<String> options = new ArrayList<>(words);
+    options.remove(position());
+    return options;
   }
 
   /** The jar's bytes; none for a bundled job. */
@@ -80,7 +107,7 @@ public final class JobChoice {
   static final class Names implements Iterable<String> {
     @Override
     public Iterator<String> iterator() {
-      return BundledJobs.ALL.stream().map(BundledJobs.Entry::name).iterator();
+      return BundledJobs.listed().stream().map(BundledJobs.Entry::name).iterator();
     }
   }
 }

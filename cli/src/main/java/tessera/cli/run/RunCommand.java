@@ -1,5 +1,6 @@
 package tessera.cli.run;
 
+import tessera.cli.bundled.JobChoice;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -31,6 +32,10 @@ import tessera.protocol.Status;
     name = "run",
     description = "Runs a job, on a running cluster or on local processes made for it.",
     customSynopsis = {"tessera run JOB [OPTIONS]", "       tessera run --jar FILE CLASS [OPTIONS]"},
+    footer = {"%nExamples:",
+            "  tessera run pagerank --input links --output ranks",
+            "  tessera run pagerank --input hdfs://nn/links --output hdfs://nn/ranks --cluster prod",
+            "  tessera run --jar labels.jar org.example.Labels --input links --output labels"},
     sortOptions = false)
 public final class RunCommand implements Action {
   @Option(
@@ -78,31 +83,9 @@ public final class RunCommand implements Action {
 
   static CommandLine parser(RunCommand command) {
     CommandLine parser = new CommandLine(command);
-    List<String> footer = new ArrayList<>(List.of("%nJobs:"));
-    for (BundledJobs.Entry entry : BundledJobs.ALL) {
-      footer.add("  " + entry.name() + " " + entry.synopsis());
-      footer.add("      " + entry.description());
-    }
-    footer.addAll(
-        List.of(
-            "Graph jobs also take more --inputs (files, directories or globs), --header, --csv, --columns A,B[,W], --max-bad-records N, --ids text, --vertices FILE, --changes PATH, --removed FILE and --undirected. Jobs with an output take"
-                + " --publish NAME, --overwrite, --output-format text|tsv|parquet and --output-compression gzip|zstd.",
-            "%nExamples:",
-            "  tessera run pagerank --input links --output ranks",
-            "  tessera run pagerank --input hdfs://nn/links --output hdfs://nn/ranks --cluster prod",
-            "  tessera run --jar labels.jar org.example.Labels --input links --output labels"));
-    parser.getCommandSpec().usageMessage().footer(footer.toArray(String[]::new));
     // With a job named, its own options take the place of the list of jobs.
-    IHelpSectionRenderer general =
-        Objects.requireNonNull(parser.getHelpSectionMap().get(UsageMessageSpec.SECTION_KEY_FOOTER));
-    parser
-        .getHelpSectionMap()
-        .put(
-            UsageMessageSpec.SECTION_KEY_FOOTER,
-            help ->
-                command.job.choice.isNamed()
-                    ? command.job.choice.describeOptions()
-                    : general.render(help));
+    JobChoice choice = command.job.choice;
+    parser.getHelpSectionMap().put(UsageMessageSpec.SECTION_KEY_FOOTER_HEADING, help -> choice.isNamed() ? choice.describeOptions(help) : JobChoice.describeJobs(help));
     return parser.setUnmatchedOptionsArePositionalParams(true);
   }
 

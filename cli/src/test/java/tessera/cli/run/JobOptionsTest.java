@@ -3,6 +3,15 @@ package tessera.cli.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.cli.bundled.BundledJobs;
+import tessera.cli.bundled.JobChoice;
+import tessera.core.job.OptionListing;
 import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.OptionSpec;
@@ -14,9 +23,33 @@ class JobOptionsTest {
     CommandLine parser = RunCommand.parser();
     parser.parseArgs("pagerank");
     assertThat(parser.getUsageMessage())
-        .containsPattern("--input PATH +required")
-        .containsPattern("--damping X +0 to 1; by default 0.85")
-        .contains("--overwrite");
+        .containsPattern("--damping X +The probability of following")
+        .contains("--csv-escape quote|backslash", "--by host", "--overwrite");
+  }
+
+  @Test
+  void everyOptionOfABundledJobIsDescribed() {
+    for (BundledJobs.Entry entry : BundledJobs.listed()) {
+      OptionListing.of(entry.job().get()).forEach((option, text) -> assertThat(text).as(entry.name() + " " + option).matches("[A-Z0-9].*"));
+    }
+  }
+
+  @Test
+  void selfTestsRunByNameButAreNotListed() throws IOException {
+    assertThat(RunCommand.parser().getUsageMessage()).contains("kmeans").doesNotContain("ledger", "counters");
+    assertThat(parse("counters").job.check().code()).isEqualTo("counters");
+  }
+
+  @Test
+  void aJobsOptionsMayPrecedeItsName(@TempDir Path work) throws IOException {
+    Path jar = work.resolve("job.jar");
+    try (ZipOutputStream zip = new ZipOutputStream(Files.newOutputStream(jar))) {
+      zip.putNextEntry(new ZipEntry("org/example/Labels.class"));
+    }
+    JobChoice choice = parse("--overwrite --input a.txt --jar " + jar + " org.example.Labels --k 3").job.choice;
+    assertThat(choice.code()).isEqualTo("org.example.Labels");
+    assertThat(choice.arguments()).containsExactly("--overwrite", "--input", "a.txt", "--k", "3");
+    assertThat(parse("--overwrite pagerank").job.choice.code()).isEqualTo("pagerank");
   }
 
   @Test
@@ -34,9 +67,13 @@ class JobOptionsTest {
         .isSubsetOf(Arguments.RUN_OPTIONS);
   }
 
-  private static void assertRefused(String words, String message) {
+  private static RunCommand parse(String words) {
     RunCommand command = new RunCommand();
     RunCommand.parser(command).parseArgs(words.split(" "));
-    assertThatThrownBy(command.job::check).hasMessageContaining(message);
+    return command;
+  }
+
+  private static void assertRefused(String words, String message) {
+    assertThatThrownBy(parse(words).job::check).hasMessageContaining(message);
   }
 }

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import tessera.api.FileInput;
 import tessera.api.Points;
 import tessera.formats.vectors.PointTable;
 
@@ -12,7 +13,11 @@ import tessera.formats.vectors.PointTable;
 final class PointWorkers extends InlineWorkers<PointTable> {
   PointWorkers(String location, int workers) {
     super(
-        () -> new PointTable(new Points(0, "vectors", location), Storage.files(), localFiles()),
+        () ->
+            new PointTable(
+                new Points(0, "vectors", FileInput.of(location), false),
+                Storage.files(),
+                localFiles()),
         workers);
   }
 

@@ -39,7 +39,7 @@ class RecordInputTest {
     Records.Source<Integer> source =
         Records.columns(
             FileInput.of(input.toString()), List.of("n"), _ -> parsed.incrementAndGet());
-    Records<Integer> records = new Records<>(0, "numbers", source, Optional.of(Codec.INT));
+    Records<Integer> records = new Records<>(0, "numbers", source.cached(Codec.INT));
     workers =
         new InlineWorkers<>(
             () -> new RecordTable<>(records, Storage.files(), InlineWorkers.localFiles()), 2);
@@ -59,8 +59,7 @@ class RecordInputTest {
     Path file = Files.writeString(input.resolve("large"), "123456789\n".repeat(100_000));
     ObservedStore store = new ObservedStore();
     Records<String> records =
-        new Records<>(
-            0, "lines", Records.lines(FileInput.of(file.toString()), _ -> ""), Optional.empty());
+        new Records<>(0, "lines", Records.lines(FileInput.of(file.toString()), _ -> ""));
     var many =
         new InlineWorkers<>(() -> new RecordTable<>(records, store, InlineWorkers.localFiles()), 1);
     many.load(Optional.empty(), new int[1000]);

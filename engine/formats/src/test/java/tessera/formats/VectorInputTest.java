@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.api.BadInputException;
+import tessera.api.FileInput;
 import tessera.api.Points;
 import tessera.core.input.LocalFile;
 import tessera.core.spi.FileStore;
@@ -163,7 +164,7 @@ class VectorInputTest {
                 input + "/2", List.of(new Block(0, 16, List.of("host0"))));
           }
         };
-    Points points = new Points(0, "vectors", input.toString());
+    Points points = new Points(0, "vectors", FileInput.of(input.toString()), false);
     var workers =
         new InlineWorkers<>(() -> new PointTable(points, store, InlineWorkers.localFiles()), 3);
 

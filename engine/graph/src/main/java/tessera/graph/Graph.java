@@ -42,12 +42,12 @@ public record Graph(int index, String name, GraphInput input) implements Input<G
 
   /** How many distinct ids the edges and the vertex list hold. */
   public long vertexCount(Controller controller) {
-    return controller.count(this, "vertices");
+    return controller.count(this, Count.VERTICES);
   }
 
   /** How many edges were loaded, repeats included. */
   public long edgeCount(Controller controller) {
-    return controller.count(this, "edges");
+    return controller.count(this, Count.EDGES);
   }
 
   @Override

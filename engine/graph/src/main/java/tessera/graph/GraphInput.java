@@ -46,6 +46,10 @@ public record GraphInput(
 
     /** Reads {@code --changes}, which may be repeated, and {@code --removed}. */
     public static Changes from(Options options) {
+      options.describe(
+          "--changes",
+          "Like --input, but each source there loses its earlier edges. It may be repeated.");
+      options.describe("--removed", "Ids, one a line, that lose their edges after all changes.");
       return new Changes(
           options.optionalLocations("--changes"), options.optionalLocation("--removed"));
     }
@@ -65,16 +69,11 @@ public record GraphInput(
 
     /** Reads {@code --ids}. With {@code --by}, ids are text unless it says otherwise. */
     public static Ids from(Options options) {
-      String name =
-          options
-              .optionalText("--ids")
-              .orElse(options.optionalText("--by").isPresent() ? "text" : "numbers");
-      return switch (name) {
-        case "numbers" -> NUMBERS;
-        case "text" -> TEXT;
-        default ->
-            throw new BadInputException("--ids: expected numbers or text, found \"" + name + "\"");
-      };
+      options.describe("--ids", "64-bit numbers by default, or any strings, such as URLs.");
+      String usual = options.optionalText("--by").isPresent() ? "text" : "numbers";
+      return options.choice("--ids", "numbers", "text").orElse(usual).equals("text")
+          ? TEXT
+          : NUMBERS;
     }
   }
 
@@ -149,15 +148,19 @@ public record GraphInput(
             Ids.from(options),
             new EdgeOptions(options.flag("--rows"), false, List.of(), Optional.empty()),
             Changes.from(options));
+    options.describe(
+        "--columns", "SOURCE,TARGET[,WEIGHT], by name or position from 0. TARGET may be a list.");
+    options.describe("--vertices", "Further vertices, one id a line.");
+    options.describe("--vertices-column", "The column of --vertices that holds the ids.");
+    options.describe("--undirected", "Each edge also leads the other way.");
+    options.describe("--rows", "Each line of text is a vertex and then all its targets.");
+    options.describe("--skip-if", "Leaves out edges for which this boolean column is true.");
     Optional<String> skipIf = options.optionalText("--skip-if");
     if (skipIf.isPresent()) {
       input = input.filter(List.of(skipIf.get()), link -> link.isNull(2) || !link.getBoolean(2));
     }
-    Optional<String> by = options.optionalText("--by");
-    if (by.isPresent() && !by.get().equals("host")) {
-      throw new BadInputException("--by: expected host, found \"" + by.get() + "\"");
-    }
-    return by.isPresent() ? input.groupBy(Hosts::of) : input;
+    options.describe("--by", "Replaces each URL by its host, and leaves out edges within a host.");
+    return options.choice("--by", "host").isPresent() ? input.groupBy(Hosts::of) : input;
   }
 
   /**
@@ -197,14 +200,6 @@ public record GraphInput(
     return vertices
         .map(files::auxiliary)
         .map(list -> list.withColumns(vertexColumn.stream().toList()));
-  }
-
-  /**
-   * Reads an option that names a vertex, for {@link VertexIds#parse}. Any text may be an id, since
-   * only the files say whether a saved graph or a list of vertices has names.
-   */
-  public String idOption(Options options, String name) {
-    return options.text(name);
   }
 
   /** The same edges with their weights. */

@@ -33,8 +33,10 @@ public final class InvertedIndex implements Job {
   @Override
   public Program declare(Tables tables, Options options) {
     Records<Document> documents =
-        Records.columns(FileInput.from(options), List.of("id", "text"), Document::parse)
-            .scan(tables, "documents");
+        Records.declare(
+            tables,
+            "documents",
+            Records.columns(FileInput.from(options), List.of("id", "text"), Document::parse));
     ObjectTable<String, Postings> index =
         tables.objects("index", Codec.STRING, Postings.CODEC, Postings::addAll);
     Output postings = tables.output(List.of(Column.text("word"), Column.text("documents")));

@@ -23,7 +23,8 @@ public final class BreadthFirstSearch implements Job {
   public Program declare(Tables tables, Options options) {
     GraphInput input = GraphInput.from(options, GraphInput.Use.FOLLOW);
     Graph graph = Graph.declare(tables, "links", input);
-    String source = input.idOption(options, "--source");
+    options.describe("--source", "The id of the vertex to start from.");
+    String source = options.text("--source");
     LongTable depths = tables.longs("depths", graph.vertices(), Merge.min());
     LongAggregate reached = tables.longAggregate("reached", Merge.sum());
     Output output = tables.output();

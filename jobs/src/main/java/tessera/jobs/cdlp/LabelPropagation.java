@@ -30,6 +30,7 @@ public final class LabelPropagation implements Job {
   public Program declare(Tables tables, Options options) {
     Graph graph =
         Graph.declare(tables, "links", GraphInput.from(options, GraphInput.Use.FOLLOW).bothWays());
+    options.describe("--iterations", "How many rounds.");
     long iterations = options.integer("--iterations", 0, 1_000_000, 10);
     Neighbours neighbours = Neighbours.declare(tables, graph);
     LongTable labels = tables.longs("labels", graph.vertices(), Merge.sum(), Lifetime.ROUND);

@@ -44,6 +44,7 @@ public final class HarmonicCentrality implements Job {
   @Override
   public Program declare(Tables tables, Options options) {
     Graph graph = Graph.declare(tables, "links", GraphInput.from(options, GraphInput.Use.BOTH));
+    options.describe("--registers", "For each vertex; a power of two. More are more exact.");
     int registers = (int) options.integer("--registers", 16, 1024, 64);
     if (Integer.bitCount(registers) != 1) {
       throw new BadInputException("--registers: expected a power of two, found " + registers);

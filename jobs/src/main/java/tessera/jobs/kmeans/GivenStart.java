@@ -4,6 +4,7 @@ import tessera.api.Aggregate;
 import tessera.api.BadInputException;
 import tessera.api.Codec;
 import tessera.api.Controller;
+import tessera.api.FileInput;
 import tessera.api.Kernel;
 import tessera.api.Points;
 import tessera.api.Tables;
@@ -17,7 +18,7 @@ final class GivenStart implements Start {
 
   GivenStart(Tables tables, Points points, String location) {
     this.points = points;
-    given = tables.points("initial", location);
+    given = Points.declare(tables, "initial", FileInput.of(location));
     gathered = tables.aggregate("gathered", Sample.CODEC, Sample::merge);
     gather =
         tables.kernel(
@@ -33,17 +34,17 @@ final class GivenStart implements Start {
 
   @Override
   public Centroids choose(Controller controller) {
-    if (controller.dimensions(given) != controller.dimensions(points)) {
+    if (given.dimensions(controller) != points.dimensions(controller)) {
       throw new BadInputException(
           "%s: the centroids have %d dimensions, but the vectors of %s have %d"
               .formatted(
                   given.location(),
-                  controller.dimensions(given),
+                  given.dimensions(controller),
                   points.location(),
-                  controller.dimensions(points)));
+                  points.dimensions(controller)));
     }
-    Start.checkCount(controller, points, controller.pointCount(given), given.location());
-    controller.pass(gather, (int) controller.pointCount(given));
+    Start.checkCount(controller, points, given.count(controller), given.location());
+    controller.pass(gather, (int) given.count(controller));
     return new Centroids(controller.get(gathered).orElseThrow().points());
   }
 }

@@ -30,6 +30,8 @@ public final class KMeans implements Job {
   public Program declare(Tables tables, Options options) {
     Points points = Points.declare(tables, "vectors", options);
     Start start = start(tables, options, points);
+    options.describe("--iterations", "How many rounds at most.");
+    options.describe("--tolerance", "Stops once no centroid moves farther in a round.");
     long iterations = options.integer("--iterations", 0, Integer.MAX_VALUE, 10);
     double tolerance = options.number("--tolerance", 0, Double.MAX_VALUE, 0);
     Output output = tables.output();
@@ -98,6 +100,9 @@ public final class KMeans implements Job {
   }
 
   private static Start start(Tables tables, Options options, Points points) {
+    options.describe("--centroids", "A file of initial centroids, in place of --k.");
+    options.describe("--k", "How many clusters.");
+    options.describe("--seed", "For the random choice of initial centroids.");
     Optional<String> file = options.optionalLocation("--centroids");
     long k = options.integer("--k", 1, Integer.MAX_VALUE, 0);
     long seed = options.integer("--seed", Long.MIN_VALUE, Long.MAX_VALUE, 1);

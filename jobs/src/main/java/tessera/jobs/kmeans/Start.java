@@ -13,13 +13,13 @@ interface Start {
 
   /** Refuses a number of clusters that the points cannot fill, naming where it came from. */
   static void checkCount(Controller controller, Points points, long clusters, String origin) {
-    long count = controller.pointCount(points);
+    long count = points.count(controller);
     if (clusters > count) {
       throw new BadInputException(
           "%s: k is %d, but %s holds only %d vectors"
               .formatted(origin, clusters, points.location(), count));
     }
-    int dimensions = controller.dimensions(points);
+    int dimensions = points.dimensions(controller);
     if (clusters * dimensions > MAX_ELEMENTS) {
       throw new BadInputException(
           "%s: k is %d, but with %d dimensions it can be at most %d"

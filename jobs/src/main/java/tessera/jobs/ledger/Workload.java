@@ -10,6 +10,10 @@ record Workload(long rounds, long senders, long updates, long keys) {
   static final int HOT_KEYS = 3;
 
   static Workload from(Options options) {
+    options.describe("--rounds", "How many rounds.");
+    options.describe("--senders", "How many senders, spread over the partitions.");
+    options.describe("--updates", "How many each sender sends in a round.");
+    options.describe("--keys", "How many distinct keys.");
     return new Workload(
         options.integer("--rounds", 0, Long.MAX_VALUE - 1),
         options.integer("--senders", 1, Integer.MAX_VALUE),

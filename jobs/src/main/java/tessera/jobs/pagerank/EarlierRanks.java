@@ -48,6 +48,8 @@ final class EarlierRanks {
    */
   static Optional<EarlierRanks> from(
       Options options, Tables tables, Graph links, DoubleTable received) {
+    options.describe("--start", "The output of an earlier run, to start from.");
+    options.describe("--start-table", "The same, from a published table.");
     Optional<String> files = options.optionalLocation("--start");
     Optional<String> name = options.optionalText("--start-table");
     if (files.isPresent() && name.isPresent()) {

@@ -30,6 +30,8 @@ public final class PageRank implements Job {
 
   @Override
   public Program declare(Tables tables, Options options) {
+    options.describe("--weighted", "Divides a page's rank in proportion to its links' weights.");
+    options.describe("--damping", "The probability of following a link.");
     boolean weighted = options.flag("--weighted");
     GraphInput input = GraphInput.from(options, GraphInput.Use.SEND_ALONG);
     Graph links = Graph.declare(tables, "links", weighted ? input.withRelativeWeights() : input);

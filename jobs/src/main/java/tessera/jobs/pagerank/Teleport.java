@@ -25,6 +25,7 @@ import tessera.graph.VertexValues;
  */
 sealed interface Teleport {
   static Teleport from(Options options, Tables tables, Graph links) {
+    options.describe("--seeds", "Ids, one a line, that all random jumps lead to.");
     return options
         .optionalLocation("--seeds")
         .<Teleport>map(location -> new Seeds(tables, links, location))

@@ -26,7 +26,8 @@ public final class Paths implements Job {
   public Program declare(Tables tables, Options options) {
     GraphInput input = GraphInput.from(options, GraphInput.Use.FOLLOW).withWeights();
     Graph links = Graph.declare(tables, "links", input);
-    String source = input.idOption(options, "--source");
+    options.describe("--source", "The id of the vertex to start from.");
+    String source = options.text("--source");
     DoubleTable distances = tables.doubles("distances", links.vertices(), Merge.min());
     LongAggregate changed = tables.longAggregate("changed", Merge.sum());
     Output output = tables.output();

@@ -21,10 +21,12 @@ public final class WordCount implements Job {
   @Override
   public Program declare(Tables tables, Options options) {
     Records<ByteSlice> text =
-        Records.lines(
+        Records.declare(
+            tables,
+            "text",
+            Records.lines(
                 FileInput.from(options),
-                line -> line.isNull(0) ? new ByteSlice() : line.getBytes(0))
-            .scan(tables, "text");
+                line -> line.isNull(0) ? new ByteSlice() : line.getBytes(0)));
     ObjectTable<ByteSlice, Long> counts =
         tables.objects("counts", ByteSlice.CODEC, Codec.LONG, Long::sum);
     Output output = tables.output(List.of(Column.text("word"), Column.int64("count")));

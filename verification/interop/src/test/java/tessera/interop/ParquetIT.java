@@ -98,7 +98,7 @@ class ParquetIT {
     assertThatThrownBy(() -> Store.links(file, 1 << 20)).hasMessageContaining("--ids text");
     EdgeReader source = Storage.links(Store.FILES);
     FileInput input =
-        new FileInput(List.of(file), List.of("2", "to"), FileInput.Header.ABSENT, false, 1);
+        new FileInput(List.of(file), List.of("2", "to"), FileInput.Header.ABSENT, false, false, 1);
     List<String> edges = new ArrayList<>();
     ReadSummary summary =
         source.readText(

@@ -98,13 +98,15 @@ class ParquetListsIT {
     Job job =
         (tables, options) -> {
           Records<String> lists =
-              Records.columns(
+              Records.declare(
+                  tables,
+                  "lists",
+                  Records.columns(
                       FileInput.from(options),
                       List.of("id", "v"),
                       row ->
                           row.getLong(0)
-                              + (row.isNull(1) ? "null" : Arrays.toString(row.getDoubles(1))))
-                  .scan(tables, "lists");
+                              + (row.isNull(1) ? "null" : Arrays.toString(row.getDoubles(1)))));
           Output output = tables.output();
           var write =
               tables.kernel(
@@ -145,11 +147,13 @@ class ParquetListsIT {
     Job job =
         (tables, options) -> {
           Records<Fields> rows =
-              Records.columns(
+              Records.declare(
+                  tables,
+                  "pages",
+                  Records.columns(
                       FileInput.from(options),
                       List.of("page.id", "even", "out.url", "out.ok"),
-                      row -> row)
-                  .scan(tables, "pages");
+                      row -> row));
           Output kept = tables.output(List.of(Column.int64("id"), Column.text("urls").asList()));
           var write =
               tables.kernel("write", p -> p.of(rows).forEach(row -> writeKept(row, p.of(kept))));

@@ -114,8 +114,10 @@ class LocalFilesTest {
   private Job countingLines(int rounds) {
     return (tables, _) -> {
       Records<String> lines =
-          Records.lines(FileInput.of(INPUT), line -> line.getString(0))
-              .cache(tables, "lines", Codec.STRING);
+          Records.declare(
+              tables,
+              "lines",
+              Records.lines(FileInput.of(INPUT), line -> line.getString(0)).cached(Codec.STRING));
       var seen = tables.longAggregate("seen", Merge.sum());
       var count =
           tables.kernel(

@@ -148,7 +148,8 @@ public final class LiveRounds implements Rounds {
 
   @Override
   public long count(int input, String name) {
-    return Objects.requireNonNull(inputs.get(input).counts().get(name), name);
+    return Objects.requireNonNull(
+        inputs.get(input).counts().get(name), "the input has no count of " + name);
   }
 
   @Override

@@ -191,7 +191,10 @@ final class Declarer implements Tables {
   @Override
   public Output output() {
     if (outputs.isEmpty()) {
-      checkOpen("the output");
+      openOutput();
+      options.describe(
+          "--publish",
+          "Also keeps the result in the cluster, as a table of this name. Then --output is optional.");
       Optional<String> table =
           options.optionalText("--publish").map(PublishedInput::requireValidName);
       published =
@@ -210,9 +213,15 @@ final class Declarer implements Tables {
     return outputs.getFirst();
   }
 
+  private void openOutput() {
+    checkOpen("the output");
+    options.describe("--output", "The directory for the result.");
+    options.describe("--overwrite", "Replaces an earlier job's output, once this one is whole.");
+  }
+
   @Override
   public Output binaryOutput() {
-    checkOpen("the output");
+    openOutput();
     if (!outputs.isEmpty()) {
       throw new IllegalArgumentException("a binary output must be declared before any other");
     }

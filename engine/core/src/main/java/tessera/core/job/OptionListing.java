@@ -1,9 +1,11 @@
 package tessera.core.job;
 
 import java.math.BigDecimal;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import tessera.api.Job;
 import tessera.api.Options;
 
@@ -12,22 +14,45 @@ import tessera.api.Options;
  * for. Options that the job reads only when another one is given are not found.
  */
 public final class OptionListing implements Options {
-  private final Map<String, String> descriptions = new LinkedHashMap<>();
+  /** An option with its kind of value, such as "--k N", and the limits on that value. */
+  private record Usage(String label, String limits) {}
+
+  private final Map<String, Usage> usages = new TreeMap<>();
+  private final Map<String, String> descriptions = new HashMap<>();
 
   private OptionListing() {}
 
-  /** Each option with its kind of value, such as "--k N", and what is known of it. */
+  /** Each option with its kind of value, and what is known of it, in the order of their names. */
   public static Map<String, String> of(Job job) {
     OptionListing listing = new OptionListing();
+    String error = "";
     try {
       Declarer declarer = new Declarer(listing);
       job.declare(declarer, listing);
       declarer.close();
     } catch (RuntimeException e) {
-      listing.descriptions.put(
-          "...", "there may be more; without real values the job said: " + e.getMessage());
+      error = "There may be more. Without real values the job said: " + e.getMessage();
     }
-    return listing.descriptions;
+    Map<String, String> rows = new LinkedHashMap<>();
+    listing.usages.forEach(
+        (name, usage) ->
+            rows.put(
+                usage.label, (listing.descriptions.getOrDefault(name, "") + usage.limits).strip()));
+    if (!error.isEmpty()) {
+      rows.put("...", error);
+    }
+    return rows;
+  }
+
+  @Override
+  public void describe(String name, String description) {
+    descriptions.put(name, description);
+  }
+
+  @Override
+  public Optional<String> choice(String name, String... choices) {
+    usages.put(name, new Usage(name + " " + String.join("|", choices), ""));
+    return Optional.empty();
   }
 
   @Override
@@ -81,12 +106,9 @@ public final class OptionListing implements Options {
     return fallback;
   }
 
-  private void note(String name, String value, String description) {
-    boolean seen =
-        descriptions.keySet().stream().anyMatch(key -> (key + " ").startsWith(name + " "));
-    if (!seen || !description.isEmpty()) {
-      descriptions.keySet().removeIf(key -> (key + " ").startsWith(name + " "));
-      descriptions.put(name + value, description);
+  private void note(String name, String value, String limits) {
+    if (!usages.containsKey(name) || !limits.isEmpty()) {
+      usages.put(name, new Usage(name + value, limits.isEmpty() ? "" : " (" + limits + ")"));
     }
   }
 

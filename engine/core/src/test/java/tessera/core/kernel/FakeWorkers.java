@@ -14,10 +14,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import tessera.api.FileInput;
 import tessera.api.Kernel;
 import tessera.api.Keys;
 import tessera.api.Output;
 import tessera.api.Partition;
+import tessera.api.Points;
 import tessera.api.Tables;
 import tessera.core.job.Arguments;
 import tessera.core.job.Declarations;
@@ -85,7 +87,7 @@ final class FakeWorkers {
 
   /** Declares an input table, and returns dense keys over it. */
   static Keys denseKeys(Tables tables) {
-    return new Keys.Dense(tables.points("input", "unread"));
+    return new Keys.Dense(Points.declare(tables, "input", FileInput.of("unread")));
   }
 
   void startEpoch(int workers) {

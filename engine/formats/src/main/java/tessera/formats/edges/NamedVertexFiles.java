@@ -117,12 +117,14 @@ public final class NamedVertexFiles {
     FileInput.Header none = FileInput.Header.ABSENT;
     List<String> location = List.of(vertices);
     if (Recipes.isRecipe(vertices)
-        || !mostLinesHaveNames(new FileInput(location, List.of(), none, false, Long.MAX_VALUE))) {
+        || !mostLinesHaveNames(
+            new FileInput(location, List.of(), none, false, false, Long.MAX_VALUE))) {
       return Optional.empty();
     }
     return Optional.of(
         new Layout(
-            edges, new FileInput(location, List.of("0"), none, false, edges.maxBadRecords())));
+            edges,
+            new FileInput(location, List.of("0"), none, false, false, edges.maxBadRecords())));
   }
 
   /** Judges by the first lines. A file of edges, given by mistake, has numbers in both fields. */

@@ -91,7 +91,7 @@ public final class RecordTable<T> implements KernelInput {
     Scan.Result read = OwnedSplits.load(steps, scan, partitions, hash);
 
     Map<String, Long> counts = sizesOf(scan.splits());
-    if (records.cached().isPresent() || input().maxBadRecords() > 0) {
+    if (records.source().codec().isPresent() || input().maxBadRecords() > 0) {
       counts.put(
           "records",
           read.splits().stream().mapToLong(split -> Wire.decode(Long.class, split.report())).sum());
@@ -144,7 +144,7 @@ public final class RecordTable<T> implements KernelInput {
   private Read<Optional<EncodedRecords<T>>> loadSplit(
       ScanStep.Task task, TaskThread thread, LocalFile file) throws IOException {
     Optional<EncodedRecords<T>> kept =
-        records.cached().map(codec -> new EncodedRecords<>(codec, file));
+        records.source().codec().map(codec -> new EncodedRecords<>(codec, file));
     if (kept.isEmpty() && !(task.isFirstRead() && input().maxBadRecords() > 0)) {
       return Read.deferred(kept);
     }

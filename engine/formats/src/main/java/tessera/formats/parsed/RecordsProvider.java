@@ -48,8 +48,10 @@ public final class RecordsProvider implements InputProvider {
     counts.put("records", count);
     LongSummaryStatistics sizes = new LongSummaryStatistics();
     int stride = Math.ceilDiv(splits.size(), SAMPLED_SPLITS);
-    for (int index = 0; index < splits.size() && records.cached().isPresent(); index += stride) {
-      Codec<T> codec = records.cached().get();
+    for (int index = 0;
+        index < splits.size() && records.source().codec().isPresent();
+        index += stride) {
+      Codec<T> codec = records.source().codec().get();
       long enough = sizes.getCount() + SAMPLED_RECORDS_PER_SPLIT;
       Consumer<T> measure =
           record -> {

@@ -56,6 +56,7 @@ public final class Import implements Job {
 
   @Override
   public Program declare(Tables tables, Options options) {
+    options.describe("--weighted", "Checks and scales weights as pagerank --weighted does.");
     GraphInput input = GraphInput.from(options, GraphInput.Use.SAVE);
     if (input.undirected() || input.edgeOptions().grouping().isPresent()) {
       throw new BadInputException(

@@ -1,6 +1,7 @@
 package tessera.core.driver.program;
 
 import java.util.Deque;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -146,8 +147,8 @@ public final class ProgramRun implements Controller {
   }
 
   @Override
-  public long count(Input<?> input, String name) {
-    return rounds.count(input.index(), name);
+  public long count(Input<?> input, Input.Count count) {
+    return rounds.count(input.index(), count.name().toLowerCase(Locale.ROOT));
   }
 
   @Override
