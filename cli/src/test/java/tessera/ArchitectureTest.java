@@ -52,7 +52,7 @@ class ArchitectureTest {
   })
   void importsPointDownwards(String layer, String below) {
     String[] allowed =
-        Stream.concat(Stream.of(layer), Arrays.stream(below.split(" ")))
+        Stream.concat(Stream.of(layer, "internal"), Arrays.stream(below.split(" ")))
             .map(name -> "tessera." + name + ".")
             .toArray(String[]::new);
     noClasses()
@@ -107,10 +107,10 @@ class ArchitectureTest {
   void theApiNeedsNoLibrary() {
     classes()
         .that()
-        .resideInAPackage("tessera.api..")
+        .resideInAnyPackage("tessera.api..", "tessera.internal")
         .should()
         .onlyDependOnClassesThat()
-        .resideInAnyPackage("tessera.api..", "java..", "org.jspecify..")
+        .resideInAnyPackage("tessera.api..", "tessera.internal", "java..", "org.jspecify..")
         .check(PRODUCT);
   }
 

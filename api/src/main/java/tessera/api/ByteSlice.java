@@ -2,7 +2,7 @@ package tessera.api;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
-import tessera.api.encoding.Varints;
+import tessera.internal.Varints;
 
 /**
  * A range of an array, which can be pointed at another range. A table encodes a key as soon as it

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
-import tessera.api.encoding.Varints;
+import tessera.internal.Varints;
 
 /** Turns values into bytes and back. Equal values must give equal bytes. */
 public interface Codec<T> {

@@ -5,7 +5,10 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
-/** The program's handle on the cluster. Using it from any thread but its own fails the job. */
+/**
+ * The program's handle on the cluster; not the process that {@code tessera controller} starts.
+ * Using it from any thread but its own fails the job.
+ */
 public interface Controller {
   /** Runs the kernel on every partition, and returns once every update has been merged. */
   <A> void round(Kernel<A> kernel, A argument);

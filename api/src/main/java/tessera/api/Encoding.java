@@ -6,10 +6,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import tessera.api.encoding.BigEndian;
-import tessera.api.encoding.ByteSink;
-import tessera.api.encoding.ByteSource;
-import tessera.api.encoding.Varints;
+import tessera.internal.BigEndian;
+import tessera.internal.ByteSink;
+import tessera.internal.ByteSource;
+import tessera.internal.Varints;
 
 /** The byte-level work behind {@link Codec}'s constants. */
 final class Encoding {

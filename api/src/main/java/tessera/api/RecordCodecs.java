@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
-import tessera.api.encoding.RecordSerializer;
-import tessera.api.encoding.Varints;
+import tessera.internal.RecordSerializer;
+import tessera.internal.Varints;
 
 /** The encoding of {@link Codec#ofRecord}. Saved tables depend on it, so it must not change. */
 final class RecordCodecs extends RecordSerializer<DataOutput, DataInput> {

@@ -182,12 +182,12 @@ public class EdgeRounds {
     return made;
   }
 
-  private void sum(List<InternalRows> all, long[] bySlot, EdgeFold combiner) {
+  private void sum(List<InternalRows> all, long[] bySlot, EdgeFold fold) {
     for (InternalRows each : all) {
       int count = each.targets().length();
       Arrays.fill(blockTotals, 0, count, 0);
-      each.rows().mergeInto(blockTotals, 0, bySlot, combiner, buffers);
-      combiner.mergeAll(blockTotals, 0, count, buffers.ints(each.targets()), 0, totals);
+      each.rows().mergeInto(blockTotals, 0, bySlot, fold, buffers);
+      fold.mergeAll(blockTotals, 0, count, buffers.ints(each.targets()), 0, totals);
     }
   }
 

@@ -76,14 +76,8 @@ public final class BundledJobs {
               "wordcount",
               WordCount::new,
               "Counts the words of text, which are split at ASCII white space."),
-          new Entry(
-              "ledger",
-              Ledger::new,
-              ""),
-          new Entry(
-              "counters",
-              Counters::new,
-              ""),
+          new Entry("ledger", Ledger::new, ""),
+          new Entry("counters", Counters::new, ""),
           new Entry(
               Frontier.CODE,
               Frontier::new,

@@ -1,17 +1,17 @@
 package tessera.cli.bundled;
 
-import java.util.LinkedHashMap;
-import java.util.stream.IntStream;
-import java.util.zip.ZipFile;
-import picocli.CommandLine.Help;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Help;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tessera.api.BadInputException;
@@ -34,12 +34,18 @@ public final class JobChoice {
     return position() >= 0;
   }
 
-  /** Where the job is named. Only the job knows which of its options take a value, so after one of them the name is the first word that is a known job. */
+  /**
+   * Where the job is named. Only the job knows which of its options take a value, so after one of
+   * them the name is the first word that is a known job.
+   */
   private int position() {
     if (!words.isEmpty() && !words.getFirst().startsWith("-")) {
       return 0;
     }
-    return IntStream.range(0, words.size()).filter(at -> isJob(words.get(at))).findFirst().orElse(-1);
+    return IntStream.range(0, words.size())
+        .filter(at -> isJob(words.get(at)))
+        .findFirst()
+        .orElse(-1);
   }
 
   private boolean isJob(String word) {
@@ -57,7 +63,8 @@ public final class JobChoice {
   public static String describeJobs(Help help) {
     Map<String, String> jobs = new LinkedHashMap<>();
     BundledJobs.listed().forEach(entry -> jobs.put(entry.name(), entry.description()));
-    return "%nJobs (\"tessera run JOB --help\" lists a job's options):%n%s".formatted(help.createTextTable(jobs));
+    return "%nJobs (\"tessera run JOB --help\" lists a job's options):%n%s"
+        .formatted(help.createTextTable(jobs));
   }
 
   /** For {@code --help}. It runs the job's declarations in this process. */
@@ -68,7 +75,9 @@ public final class JobChoice {
     } catch (IOException | BadInputException e) {
       return "%nThe job's options cannot be listed: %s%n".formatted(e.getMessage());
     }
-    return options.isEmpty() ? "%n%s takes no options.%n".formatted(code()) : "%nOptions of %s:%n%s".formatted(code(), help.createTextTable(options));
+    return options.isEmpty()
+        ? "%n%s takes no options.%n".formatted(code())
+        : "%nOptions of %s:%n%s".formatted(code(), help.createTextTable(options));
   }
 
   /** A bundled job's name, or that of a class in the jar. */

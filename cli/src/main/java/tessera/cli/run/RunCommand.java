@@ -1,22 +1,17 @@
 package tessera.cli.run;
 
-import tessera.cli.bundled.JobChoice;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.IHelpSectionRenderer;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.UsageMessageSpec;
 import picocli.CommandLine.Option;
 import tessera.api.BadInputException;
-import tessera.cli.bundled.BundledJobs;
+import tessera.cli.bundled.JobChoice;
 import tessera.cli.cluster.ThrowawayCluster;
 import tessera.cli.command.Action;
 import tessera.cli.command.Numbers;
@@ -32,10 +27,12 @@ import tessera.protocol.Status;
     name = "run",
     description = "Runs a job, on a running cluster or on local processes made for it.",
     customSynopsis = {"tessera run JOB [OPTIONS]", "       tessera run --jar FILE CLASS [OPTIONS]"},
-    footer = {"%nExamples:",
-            "  tessera run pagerank --input links --output ranks",
-            "  tessera run pagerank --input hdfs://nn/links --output hdfs://nn/ranks --cluster prod",
-            "  tessera run --jar labels.jar org.example.Labels --input links --output labels"},
+    footer = {
+      "%nExamples:",
+      "  tessera run pagerank --input links --output ranks",
+      "  tessera run pagerank --input hdfs://nn/links --output hdfs://nn/ranks --cluster prod",
+      "  tessera run --jar labels.jar org.example.Labels --input links --output labels"
+    },
     sortOptions = false)
 public final class RunCommand implements Action {
   @Option(
@@ -85,7 +82,11 @@ public final class RunCommand implements Action {
     CommandLine parser = new CommandLine(command);
     // With a job named, its own options take the place of the list of jobs.
     JobChoice choice = command.job.choice;
-    parser.getHelpSectionMap().put(UsageMessageSpec.SECTION_KEY_FOOTER_HEADING, help -> choice.isNamed() ? choice.describeOptions(help) : JobChoice.describeJobs(help));
+    parser
+        .getHelpSectionMap()
+        .put(
+            UsageMessageSpec.SECTION_KEY_FOOTER_HEADING,
+            help -> choice.isNamed() ? choice.describeOptions(help) : JobChoice.describeJobs(help));
     return parser.setUnmatchedOptionsArePositionalParams(true);
   }
 

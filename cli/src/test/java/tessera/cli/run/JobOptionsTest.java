@@ -8,14 +8,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
-import org.junit.jupiter.api.io.TempDir;
-import tessera.cli.bundled.BundledJobs;
-import tessera.cli.bundled.JobChoice;
-import tessera.core.job.OptionListing;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.OptionSpec;
+import tessera.cli.bundled.BundledJobs;
+import tessera.cli.bundled.JobChoice;
 import tessera.core.job.Arguments;
+import tessera.core.job.OptionListing;
 
 class JobOptionsTest {
   @Test
@@ -30,13 +30,18 @@ class JobOptionsTest {
   @Test
   void everyOptionOfABundledJobIsDescribed() {
     for (BundledJobs.Entry entry : BundledJobs.listed()) {
-      OptionListing.of(entry.job().get()).forEach((option, text) -> assertThat(text).as(entry.name() + " " + option).matches("[A-Z0-9].*"));
+      OptionListing.of(entry.job().get())
+          .forEach(
+              (option, text) ->
+                  assertThat(text).as(entry.name() + " " + option).matches("[A-Z0-9].*"));
     }
   }
 
   @Test
   void selfTestsRunByNameButAreNotListed() throws IOException {
-    assertThat(RunCommand.parser().getUsageMessage()).contains("kmeans").doesNotContain("ledger", "counters");
+    assertThat(RunCommand.parser().getUsageMessage())
+        .contains("kmeans")
+        .doesNotContain("ledger", "counters");
     assertThat(parse("counters").job.check().code()).isEqualTo("counters");
   }
 
@@ -46,7 +51,8 @@ class JobOptionsTest {
     try (ZipOutputStream zip = new ZipOutputStream(Files.newOutputStream(jar))) {
       zip.putNextEntry(new ZipEntry("org/example/Labels.class"));
     }
-    JobChoice choice = parse("--overwrite --input a.txt --jar " + jar + " org.example.Labels --k 3").job.choice;
+    JobChoice choice =
+        parse("--overwrite --input a.txt --jar " + jar + " org.example.Labels --k 3").job.choice;
     assertThat(choice.code()).isEqualTo("org.example.Labels");
     assertThat(choice.arguments()).containsExactly("--overwrite", "--input", "a.txt", "--k", "3");
     assertThat(parse("--overwrite pagerank").job.choice.code()).isEqualTo("pagerank");

@@ -64,7 +64,7 @@ class InlineWorkers<T extends InputTable> implements Steps, TaskThreads, TaskThr
             tables
                 .get(worker)
                 .step(placement, worker, common, own.getOrDefault(worker, new byte[0]));
-        step.send(this);
+        step.run(this);
         byte[] report = step.finish(this);
         combined = combined == null ? report : step.combine(combined, report);
       }

@@ -15,6 +15,7 @@ import tessera.api.LongTable;
 import tessera.api.Partition;
 import tessera.api.PendingRead;
 import tessera.api.Tables;
+import tessera.internal.IdNumbering;
 
 /**
  * Moves values against a graph's edges: each vertex reads the values of its edges' targets, as the

@@ -6,7 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import tessera.api.encoding.ByteSink;
+import tessera.internal.ByteSink;
 
 /** A frame is its sender's build, one message, and then its payload, if it has one. */
 public final class Frames {

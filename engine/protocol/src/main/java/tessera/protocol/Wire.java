@@ -9,9 +9,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import tessera.api.encoding.ByteSink;
-import tessera.api.encoding.RecordSerializer;
-import tessera.api.encoding.Varints;
+import tessera.internal.ByteSink;
+import tessera.internal.RecordSerializer;
+import tessera.internal.Varints;
 
 /**
  * The encoding of messages and metadata: records by their declared components, as {@link

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import tessera.graph.Graph;
-import tessera.graph.IdNumbering;
+import tessera.internal.IdNumbering;
 
 /**
  * One partition's distinct edges, each listed at the end that is lower by degree and then by id.

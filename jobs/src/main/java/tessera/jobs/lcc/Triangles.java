@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import tessera.api.LongTable;
 import tessera.api.ObjectTable;
-import tessera.graph.IdNumbering;
+import tessera.internal.IdNumbering;
 
 /**
  * Finds the triangles whose lowest vertex is in one partition. Such a vertex lists the middle and

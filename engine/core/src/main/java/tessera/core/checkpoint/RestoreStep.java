@@ -48,7 +48,7 @@ public final class RestoreStep implements Step {
   }
 
   @Override
-  public void send(TaskThreads threads) throws IOException {
+  public void run(TaskThreads threads) throws IOException {
     List<List<Manifest.Chain>> partitions =
         List.copyOf(
             command.chains().stream()

@@ -69,7 +69,7 @@ public abstract class ScanStep implements Step {
   }
 
   @Override
-  public final void send(TaskThreads threads) throws IOException {
+  public final void run(TaskThreads threads) throws IOException {
     threads.forEach(threads.count(), (thread, _) -> readAll(thread));
     flush(threads);
   }

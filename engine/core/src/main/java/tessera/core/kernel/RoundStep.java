@@ -64,7 +64,7 @@ final class RoundStep implements Step {
   }
 
   @Override
-  public void send(TaskThreads threads) throws IOException {
+  public void run(TaskThreads threads) throws IOException {
     try {
       command.shared().forEach(executorContext::setShared);
       boolean serving = command.kernel() == RoundCommand.SERVE;

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Optional;
 import tessera.api.BadInputException;
 import tessera.api.Row;
-import tessera.api.encoding.ByteSink;
 import tessera.core.checkpoint.CheckpointParticipant;
 import tessera.core.input.LocalFile;
 import tessera.core.input.LocalFiles;
@@ -13,6 +12,7 @@ import tessera.core.shuffle.EpochContext;
 import tessera.core.spi.LocalDisk;
 import tessera.core.step.Step;
 import tessera.core.step.TaskThread;
+import tessera.internal.ByteSink;
 import tessera.protocol.Wire;
 import tessera.protocol.rows.TypedLines;
 

@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tessera.api.Row;
-import tessera.api.encoding.ByteSink;
 import tessera.core.checkpoint.CheckpointParticipant;
 import tessera.core.input.LocalFile;
 import tessera.core.shuffle.EpochContext;
@@ -17,6 +16,7 @@ import tessera.core.step.Snapshot;
 import tessera.core.step.Step;
 import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
+import tessera.internal.ByteSink;
 import tessera.protocol.EpochMessage.SavedFileReport;
 import tessera.protocol.TableInfo;
 import tessera.protocol.Wire;
@@ -79,7 +79,7 @@ public final class WriteStep implements Step {
   }
 
   @Override
-  public void send(TaskThreads threads) throws IOException {
+  public void run(TaskThreads threads) throws IOException {
     threads.forEach(
         chunks.size(), (thread, item) -> route(chunks.get(item).read(new byte[0]), thread));
     collected.close();

@@ -17,7 +17,7 @@ public interface Step {
   static Step reporting(byte[] own, BinaryOperator<byte[]> combiner) {
     return new Step() {
       @Override
-      public void send(TaskThreads threads) {}
+      public void run(TaskThreads threads) {}
 
       @Override
       public byte[] finish(TaskThreads threads) {
@@ -31,12 +31,12 @@ public interface Step {
     };
   }
 
-  /** Does the work that sends messages. Called once, on a task. */
-  void send(TaskThreads threads) throws IOException;
+  /** Does the step's work, and sends its messages. Called once, on a task. */
+  void run(TaskThreads threads) throws IOException;
 
   /**
    * Takes a message that some worker, perhaps this one, addressed here. Called on several threads
-   * at once, in any order, at any time before {@link #finish}, even before {@link #send}. It must
+   * at once, in any order, at any time before {@link #finish}, even before {@link #run}. It must
    * not wait for anything but a short lock. A step that sends none need not have it.
    *
    * @param message little-endian, backed by an array, from its position to its limit; valid only
@@ -47,7 +47,7 @@ public interface Step {
   }
 
   /**
-   * Called once, on a task, when every worker's {@link #send} has returned and every message for
+   * Called once, on a task, when every worker's {@link #run} has returned and every message for
    * this worker has been received. It may not send or ask.
    *
    * @return this worker's report
@@ -66,7 +66,7 @@ public interface Step {
   /** Combines two reports into one; commutative and associative. Called after {@link #finish}. */
   byte[] combine(byte[] report, byte[] other);
 
-  /** What {@link #send} or {@link #finish} is at, if the step can say. Callable from any thread. */
+  /** What {@link #run} or {@link #finish} is at, if the step can say. Callable from any thread. */
   default Optional<Activity> activity() {
     return Optional.empty();
   }

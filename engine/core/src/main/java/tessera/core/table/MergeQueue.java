@@ -3,7 +3,7 @@ package tessera.core.table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
-import tessera.api.encoding.ByteSink;
+import tessera.internal.ByteSink;
 
 /**
  * Lets one thread at a time merge writes into a partition, without making the others wait. A thread

@@ -185,7 +185,7 @@ class ScanTest {
 
     private byte[] run(ScanStep step) {
       try {
-        step.send(this);
+        step.run(this);
         return step.finish(this);
       } catch (IOException e) {
         throw new UncheckedIOException(e);

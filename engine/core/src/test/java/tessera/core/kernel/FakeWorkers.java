@@ -138,7 +138,7 @@ final class FakeWorkers {
     steps = IntStream.range(0, shares.size()).mapToObj(w -> begin(w, kernelIndex, calls)).toList();
     try {
       for (Step step : steps) {
-        step.send(new FakeThreads());
+        step.run(new FakeThreads());
         deliver(inFlight.size() / 2);
       }
       deliver(inFlight.size());

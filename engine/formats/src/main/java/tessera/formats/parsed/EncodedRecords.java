@@ -5,9 +5,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import tessera.api.Codec;
-import tessera.api.encoding.ByteSink;
-import tessera.api.encoding.ByteSource;
 import tessera.core.input.LocalFile;
+import tessera.internal.ByteSink;
+import tessera.internal.ByteSource;
 
 /**
  * Records encoded end to end in blocks of a local file. Filled on one thread, and then only read.

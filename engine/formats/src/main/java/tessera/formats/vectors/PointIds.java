@@ -3,10 +3,10 @@ package tessera.formats.vectors;
 import java.util.ArrayList;
 import java.util.List;
 import tessera.api.Output;
-import tessera.api.encoding.ByteSink;
 import tessera.core.input.LocalFile;
 import tessera.formats.records.RecordBatch;
 import tessera.formats.records.ValueType;
+import tessera.internal.ByteSink;
 
 /** The user's ids for one partition's points, in the type that they came in. Filled in order. */
 final class PointIds {

@@ -133,7 +133,7 @@ public final class KeyExchange {
 
   private final class KeysStep implements Step {
     @Override
-    public void send(TaskThreads threads) throws IOException {
+    public void run(TaskThreads threads) throws IOException {
       List<Keys> messages = inSendingOrder(wantedKeys(), this::ownerOf);
       threads.forEach(messages.size(), (thread, item) -> send(messages.get(item), thread));
     }
@@ -284,7 +284,7 @@ public final class KeyExchange {
 
   private final class RepliesStep implements Step {
     @Override
-    public void send(TaskThreads threads) throws IOException {
+    public void run(TaskThreads threads) throws IOException {
       List<Reply> messages = inSendingOrder(List.copyOf(replies), Reply::worker);
       threads.forEach(
           messages.size(),

@@ -3,8 +3,8 @@ package tessera.graph.dictionary;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import tessera.api.encoding.Varints;
 import tessera.core.input.LocalFile;
+import tessera.internal.Varints;
 
 /**
  * Numbers in a local file, each as a varint difference from the one before. One thread writes it.

@@ -373,7 +373,7 @@ final class DictionaryWorker {
     }
 
     @Override
-    public void send(TaskThreads threads) throws IOException {
+    public void run(TaskThreads threads) throws IOException {
       body.run(threads, report);
     }
 

@@ -2,7 +2,7 @@ package tessera.graph.dictionary;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import tessera.api.encoding.Varints;
+import tessera.internal.Varints;
 
 /**
  * Builds a block of front-coded keys. Each entry is the length of the prefix that its key shares

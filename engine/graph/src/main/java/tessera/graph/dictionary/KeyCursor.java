@@ -2,7 +2,7 @@ package tessera.graph.dictionary;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import tessera.api.encoding.Varints;
+import tessera.internal.Varints;
 
 /** Reads front-coded keys in order, from blocks that may be on this disk, remote or saved. */
 final class KeyCursor {

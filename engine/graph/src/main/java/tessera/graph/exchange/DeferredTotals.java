@@ -43,7 +43,7 @@ public final class DeferredTotals {
     }
 
     /** Merges the next values for vertices below this one, in whole groups of eight. */
-    void mergeBelow(int endVertex, long[] scratch, long[] totals, EdgeFold combiner) {
+    void mergeBelow(int endVertex, long[] scratch, long[] totals, EdgeFold fold) {
       int first = nextKey;
       int end = first;
       while (end < route.length() && vertices[end] < endVertex) {
@@ -53,7 +53,7 @@ public final class DeferredTotals {
       int count = Math.min(end, route.length()) - first;
       position = BitPacking.unpack(chunk, position, scratch, count);
       nextKey += count;
-      combiner.mergeAll(scratch, 0, count, vertices, first, totals);
+      fold.mergeAll(scratch, 0, count, vertices, first, totals);
     }
   }
 
@@ -88,7 +88,7 @@ public final class DeferredTotals {
   }
 
   /** Merges and forgets all that was kept, so many vertices at a time. */
-  public synchronized void mergeInto(long[] totals, int blockVertices, EdgeFold combiner) {
+  public synchronized void mergeInto(long[] totals, int blockVertices, EdgeFold fold) {
     if (messages.isEmpty()) {
       return;
     }
@@ -97,7 +97,7 @@ public final class DeferredTotals {
       int to = Math.min(totals.length, from + blockVertices);
       // Stored only so that the compiler keeps the reads.
       scratch[0] = prefetch(totals, from, to);
-      mergeBelow(to, totals, combiner);
+      mergeBelow(to, totals, fold);
     }
     messages.clear();
     held = 0;
@@ -113,10 +113,10 @@ public final class DeferredTotals {
     return bytes;
   }
 
-  private void mergeBelow(int endVertex, long[] totals, EdgeFold combiner) {
+  private void mergeBelow(int endVertex, long[] totals, EdgeFold fold) {
     for (Message message : messages) {
       if (message.nextVertex < endVertex) {
-        message.mergeBelow(endVertex, scratch, totals, combiner);
+        message.mergeBelow(endVertex, scratch, totals, fold);
       }
     }
   }

@@ -34,7 +34,7 @@ public final class Inbound {
   private final LocalGraph graph;
   private final NumberTable table;
   private final BlockSizes sizes;
-  private final EdgeFold combiner;
+  private final EdgeFold fold;
 
   /** By partition. */
   private final Map<Integer, DeferredTotals> deferred = new ConcurrentSkipListMap<>();
@@ -46,7 +46,7 @@ public final class Inbound {
     this.sizes = sizes;
     this.graph = graph;
     this.table = table;
-    combiner = new EdgeFold(table.fold(), false);
+    fold = new EdgeFold(table.fold(), false);
   }
 
   /**
@@ -84,7 +84,7 @@ public final class Inbound {
       DensePartition dense = table.dense(partition);
       synchronized (dense) {
         int vertices = Math.ceilDiv(sizes.blockVertices(), MERGES_PER_BLOCK);
-        totals.mergeInto(dense.pendingForAll(), vertices, combiner);
+        totals.mergeInto(dense.pendingForAll(), vertices, fold);
       }
     }
   }
@@ -106,7 +106,7 @@ public final class Inbound {
   void mergeAt(int partition, int[] vertices, long[] values, int from, int count) {
     DensePartition dense = table.dense(partition);
     synchronized (dense) {
-      combiner.mergeAll(values, from, count, vertices, 0, dense.pendingForAll());
+      fold.mergeAll(values, from, count, vertices, 0, dense.pendingForAll());
     }
   }
 

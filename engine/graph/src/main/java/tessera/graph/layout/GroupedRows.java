@@ -70,13 +70,13 @@ public final class GroupedRows {
    * @param values by slot; the length is a power of two, which spares the loops their range checks
    */
   public void mergeInto(
-      long[] totals, int base, long[] values, EdgeFold combiner, ReadBuffers buffers) {
+      long[] totals, int base, long[] values, EdgeFold edgeFold, ReadBuffers buffers) {
     char[] p = buffers.chars(pieces);
-    if (!combiner.isSum()) {
+    if (!edgeFold.isSum()) {
       merge(
-          p, combiner.weighted() ? buffers.doubles(weights) : null, totals, base, values, combiner);
-    } else if (combiner.weighted()) {
-      WeightedSums.sum(p, ends, buffers.doubles(weights), combiner.scale(), values, totals, base);
+          p, edgeFold.weighted() ? buffers.doubles(weights) : null, totals, base, values, edgeFold);
+    } else if (edgeFold.weighted()) {
+      WeightedSums.sum(p, ends, buffers.doubles(weights), edgeFold.scale(), values, totals, base);
     } else {
       sum1(p, ends[0], ends[1], values, totals, base);
       sum2(p, ends[1], ends[2], values, totals, base);
@@ -158,8 +158,8 @@ public final class GroupedRows {
       long[] totals,
       int base,
       long[] values,
-      EdgeFold combiner) {
-    Fold fold = combiner.fold();
+      EdgeFold edgeFold) {
+    Fold fold = edgeFold.fold();
     int edge = 0;
     for (int length = 1; length <= MAX_LENGTH; length++) {
       for (int at = ends[length - 1]; at < ends[length]; at += 1 + length) {
@@ -167,7 +167,7 @@ public final class GroupedRows {
         long total = totals[target];
         for (int i = 1; i <= length; i++, edge++) {
           long value = values[p[at + i]];
-          total = fold.apply(total, factors == null ? value : combiner.weigh(value, factors[edge]));
+          total = fold.apply(total, factors == null ? value : edgeFold.weigh(value, factors[edge]));
         }
         totals[target] = total;
       }

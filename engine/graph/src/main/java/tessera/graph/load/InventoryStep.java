@@ -35,7 +35,7 @@ record InventoryStep(LocalGraph graph, Placement placement, int worker) implemen
   }
 
   @Override
-  public void send(TaskThreads threads) {}
+  public void run(TaskThreads threads) {}
 
   @Override
   public byte[] finish(TaskThreads threads) {

@@ -79,7 +79,7 @@ final class ShuffleStep implements Step {
   }
 
   @Override
-  public void send(TaskThreads threads) throws IOException {
+  public void run(TaskThreads threads) throws IOException {
     List<StoredBlock> leaving = new ArrayList<>();
     for (StoredBlock block : store.blocks()) {
       int range = ranges.rangeOf(block.first());

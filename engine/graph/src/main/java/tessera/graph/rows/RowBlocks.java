@@ -4,8 +4,8 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.DoubleBuffer;
 import java.util.Arrays;
-import tessera.api.encoding.Varints;
 import tessera.graph.ids.Bits;
+import tessera.internal.Varints;
 import tessera.protocol.encoding.Bytes;
 
 /**

@@ -85,7 +85,7 @@ public final class FakeSteps implements Steps {
     steps = IntStream.range(0, participants.size()).mapToObj(make).toList();
     try {
       for (int worker = 0; worker < steps.size(); worker++) {
-        steps.get(worker).send(new FakeThreads(worker));
+        steps.get(worker).run(new FakeThreads(worker));
       }
       Collections.shuffle(inFlight, random);
       inFlight.forEach(message -> steps.get(message.worker()).receive(message.bytes()));

@@ -218,7 +218,7 @@ final class Probe {
     }
 
     @Override
-    public void send(TaskThreads threads) throws IOException {
+    public void run(TaskThreads threads) throws IOException {
       int[] partitions = placement.partitionsOf(worker);
       threads.forEach(partitions.length, (thread, item) -> runKernel(partitions[item], thread));
       exchange.send(threads);

@@ -1,8 +1,8 @@
 package tessera.protocol.rows;
 
 import java.io.IOException;
-import tessera.api.encoding.ByteSource;
-import tessera.api.encoding.Varints;
+import tessera.internal.ByteSource;
+import tessera.internal.Varints;
 import tessera.protocol.WireException;
 import tessera.protocol.encoding.Bytes;
 

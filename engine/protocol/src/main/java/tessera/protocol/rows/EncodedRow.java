@@ -11,7 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tessera.api.Output;
 import tessera.api.Row;
-import tessera.api.encoding.ByteSink;
+import tessera.internal.ByteSink;
 import tessera.protocol.encoding.Bytes;
 import tessera.protocol.encoding.Decimal;
 

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import tessera.api.Row;
-import tessera.api.encoding.ByteSink;
+import tessera.internal.ByteSink;
 import tessera.protocol.Request;
 import tessera.protocol.TableInfo;
 

@@ -1,10 +1,10 @@
 package tessera.core.table.access;
 
 import java.util.Arrays;
-import tessera.api.encoding.ByteSink;
 import tessera.core.table.EncodedTable;
 import tessera.core.table.log.EntryLimits;
 import tessera.core.table.log.TableCodecs;
+import tessera.internal.ByteSink;
 
 /** A key of an {@link EncodedTable}, equal to another when their bytes are. */
 final class EncodedKey implements Comparable<EncodedKey> {

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
 import tessera.api.Codec;
 import tessera.api.ObjectTable;
-import tessera.api.encoding.ByteSink;
+import tessera.internal.ByteSink;
 
 /** Calls the codecs of a table of objects, and names the table if one of them throws. */
 public final class TableCodecs {

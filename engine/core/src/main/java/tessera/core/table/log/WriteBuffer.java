@@ -2,7 +2,7 @@ package tessera.core.table.log;
 
 import org.jspecify.annotations.Nullable;
 import tessera.api.ObjectTable;
-import tessera.api.encoding.ByteSink;
+import tessera.internal.ByteSink;
 import tessera.protocol.WireException;
 import tessera.protocol.encoding.Bytes;
 

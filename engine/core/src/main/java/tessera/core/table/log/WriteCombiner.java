@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.ObjectTable;
-import tessera.api.encoding.ByteSink;
+import tessera.internal.ByteSink;
 
 /**
  * Groups the writes in a {@link WriteBuffer} by key, and merges each group. Every value is decoded

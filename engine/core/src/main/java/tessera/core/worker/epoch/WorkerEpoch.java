@@ -147,7 +147,7 @@ public final class WorkerEpoch {
     StepShuffle stepShuffle = shuffle.begin(command, step);
     progressReporter.doing(() -> stepShuffle.activity(activity));
 
-    step.send(stepShuffle.threads());
+    step.run(stepShuffle.threads());
     // Taken now, before the step sends on what it held as a relay.
     long bytesSent = stepShuffle.bytesSent();
     long sentNanos = nowNanos();

@@ -1,4 +1,4 @@
-package tessera.api.encoding;
+package tessera.internal;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;

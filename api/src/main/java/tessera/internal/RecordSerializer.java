@@ -1,4 +1,4 @@
-package tessera.api.encoding;
+package tessera.internal;
 
 import java.io.IOException;
 import java.lang.invoke.MethodHandle;

@@ -1,4 +1,4 @@
-package tessera.graph;
+package tessera.internal;
 
 import java.util.Arrays;
 import tessera.api.Partitioner;
