@@ -45,6 +45,9 @@ The later columns include the new layout, which is built through files too.
 - The builder's two passes each merged the runs. Short rows are now merged once, into new blocks, and the first pass skips the targets.
 - The first blocks stay on the heap, up to a fifth of it.
 
+On 100 one-core VMs, the first version loaded 500M `rmat` links in 22 s on fresh JVMs and 12 s on warm ones, against 8.3 and 6.6. With 5M links a worker, much of that was the JIT, which
+compiled each method with several loops once for each loop, and fresh memory for every partition's merge. Those loops now have methods of their own, and merges share their buffers.
+
 A wrong guess: that sorted rows would make the builder cheaper by as much as the sort costs. The old load distributed shuffled edges once and never sorted them whole.
 
 ## Memory
