@@ -174,6 +174,14 @@ class RowsTest {
         .hasMessageContaining("only the targets may be");
   }
 
+  /** The file was written by pyarrow, with a small page size. */
+  @Test
+  void pagesWithoutValuesAreSkipped() throws Exception {
+    Path file = Path.of(RowsTest.class.getResource("empty-pages.parquet").toURI());
+    assertThat(read(Read.input(file, "--columns", "url,out.u"), EdgeOptions.NONE, 1 << 20))
+        .hasSize(657);
+  }
+
   private static void addLeaf(Group group, int field, String value) {
     if (group.getType().getType(field).isPrimitive()) {
       group.add(field, value);

@@ -7,7 +7,10 @@ import java.nio.charset.StandardCharsets;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.ColumnReader;
 import org.apache.parquet.column.impl.ColumnReaderImpl;
+import org.apache.parquet.column.page.DataPage;
+import org.apache.parquet.column.page.DictionaryPage;
 import org.apache.parquet.column.page.PageReadStore;
+import org.apache.parquet.column.page.PageReader;
 import org.apache.parquet.io.api.PrimitiveConverter;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.DecimalLogicalTypeAnnotation;
@@ -17,6 +20,7 @@ import org.apache.parquet.schema.LogicalTypeAnnotation.IntLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.StringLogicalTypeAnnotation;
 import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
+import org.jspecify.annotations.Nullable;
 import tessera.formats.records.RecordBatch;
 import tessera.formats.records.ValueType;
 
@@ -33,13 +37,35 @@ final class ColumnChunkReader {
   /** For decimals, how many digits follow the point; otherwise -1. */
   private final int scale;
 
+  /** Arrow can write pages without values in a list column, which the library cannot read. */
+  private record NonEmptyPages(PageReader pages) implements PageReader {
+    @Override
+    public DictionaryPage readDictionaryPage() {
+      return pages.readDictionaryPage();
+    }
+
+    @Override
+    public long getTotalValueCount() {
+      return pages.getTotalValueCount();
+    }
+
+    @Override
+    public @Nullable DataPage readPage() {
+      DataPage page = pages.readPage();
+      while (page != null && page.getValueCount() == 0) {
+        page = pages.readPage();
+      }
+      return page;
+    }
+  }
+
   ColumnChunkReader(ColumnDescriptor column, int elementLevel, PageReadStore rowGroup) {
     this.elementLevel = elementLevel;
     // A file need not give its writer's version. Without it, the library reads as safely as it can.
     reader =
         new ColumnReaderImpl(
             column,
-            rowGroup.getPageReader(column),
+            new NonEmptyPages(rowGroup.getPageReader(column)),
             new PrimitiveConverter() {},
             /* writerVersion= */ null);
     PrimitiveType field = column.getPrimitiveType();
