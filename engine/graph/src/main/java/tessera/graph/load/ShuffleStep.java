@@ -122,6 +122,7 @@ final class ShuffleStep implements Step {
             rows[i] =
                 new StoredRows(
                     partitions.get(i).getKey(), partitions.get(i).getValue(), store, thread));
+    store.seal();
     return Wire.encode(long[].class, next.accept(List.of(rows), threads));
   }
 

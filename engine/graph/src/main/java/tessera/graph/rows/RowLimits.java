@@ -33,11 +33,11 @@ public record RowLimits(int sortSize, long residentBytes, int threads) {
 
   /** How much a merge sorts at once. */
   int windowSize() {
-    return Math.min(1 << 16, sortSize);
+    return Math.min(1 << 16, sortSize / 8);
   }
 
   /** How much a merge may hold of blocks that it has begun. */
   long mergeSize() {
-    return 4L * sortSize;
+    return 3L * sortSize;
   }
 }

@@ -106,9 +106,10 @@ public final class RowStore implements AutoCloseable {
     return endNanos < startNanos ? 0 : endNanos - startNanos;
   }
 
-  /** Frees the memory for sorting. No more may be written. */
+  /** Frees the memory for sorting and merging. No more may be written. */
   public synchronized void seal() {
     allBuffers.forEach(buffers -> buffers.runs.clear());
+    mergeBuffers.clear();
   }
 
   /** Deletes the files. */

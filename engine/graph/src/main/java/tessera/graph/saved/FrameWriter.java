@@ -1,12 +1,13 @@
 package tessera.graph.saved;
 
-import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 import tessera.formats.compression.Compression;
 import tessera.graph.ids.RadixSort;
 import tessera.graph.rows.RowBatch;
@@ -24,13 +25,10 @@ final class FrameWriter {
   private static final int FRAME_BYTES = 8 << 20;
 
   private final OutputStream file;
-  private final List<Manifest.Frame> frames = new ArrayList<>();
-  private final List<byte[]> blocks = new ArrayList<>();
   private final RowBlocks codec = new RowBlocks();
   private final RowBatch block = new RowBatch(true);
   private final RadixSort sort = new RadixSort();
   private final long[] weightBits = new long[BLOCK_SIZE];
-  private long blockBytes;
 
   FrameWriter(OutputStream file) {
     this.file = file;
@@ -38,19 +36,23 @@ final class FrameWriter {
 
   /** The rows must be weighted. */
   List<Manifest.Frame> write(RowCursor rows) throws IOException {
-    while (rows.next()) {
-      rows.batch().cut(0, rows.batch().rows, BLOCK_SIZE, block, _ -> addBlock());
-      if (blockBytes >= FRAME_BYTES) {
-        endFrame();
+    List<Manifest.Frame> frames = new ArrayList<>();
+    for (boolean more = rows.next(); more; ) {
+      CRC32C checksum = new CRC32C();
+      DataOutputStream stored = new DataOutputStream(new CheckedOutputStream(file, checksum));
+      try (var frame =
+          new DataOutputStream(Compression.ZSTD.compress(stored, Compression.Effort.FASTEST))) {
+        for (; more && frame.size() < FRAME_BYTES; more = rows.next()) {
+          rows.batch().cut(0, rows.batch().rows, BLOCK_SIZE, block, _ -> writeBlock(frame));
+        }
+        frame.writeInt(0);
       }
-    }
-    if (!blocks.isEmpty()) {
-      endFrame();
+      frames.add(new Manifest.Frame(stored.size(), (int) checksum.getValue()));
     }
     return frames;
   }
 
-  private void addBlock() {
+  private void writeBlock(DataOutputStream frame) {
     for (int edge = 0; edge < block.edges(); edge++) {
       weightBits[edge] = Double.doubleToRawLongBits(block.weights[edge]);
     }
@@ -61,24 +63,11 @@ final class FrameWriter {
       block.weights[edge] = Double.longBitsToDouble(weightBits[edge]);
     }
     int length = codec.encode(block, true);
-    blocks.add(Arrays.copyOf(codec.encoded(), length));
-    blockBytes += length;
-  }
-
-  private void endFrame() throws IOException {
-    ByteArrayOutputStream frame = new ByteArrayOutputStream();
-    try (var out =
-        new DataOutputStream(Compression.ZSTD.compress(frame, Compression.Effort.FASTEST))) {
-      for (byte[] each : blocks) {
-        out.writeInt(each.length);
-        out.write(each);
-      }
-      out.writeInt(0);
+    try {
+      frame.writeInt(length);
+      frame.write(codec.encoded(), 0, length);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    byte[] stored = frame.toByteArray();
-    file.write(stored);
-    frames.add(new Manifest.Frame(stored.length, Manifest.checksum(stored, stored.length)));
-    blocks.clear();
-    blockBytes = 0;
   }
 }
