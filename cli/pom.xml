@@ -180,6 +180,13 @@
                   <targetPath>lib/testkit</targetPath>
                 </resource>
                 <resource>
+                  <directory>../client/${build.folder}</directory>
+                  <includes>
+                    <include>tessera-client-${project.version}-all.jar</include>
+                  </includes>
+                  <targetPath>lib/client</targetPath>
+                </resource>
+                <resource>
                   <directory>../engine/graph/${build.folder}</directory>
                   <includes>
                     <include>tessera-graph-${project.version}-sources.jar</include>

@@ -20,4 +20,49 @@
       <artifactId>tessera-net</artifactId>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <!-- One jar with its own Netty, for applications such as Spark that have another version. -->
+      <plugin>
+        <artifactId>maven-shade-plugin</artifactId>
+        <version>3.6.1</version>
+        <executions>
+          <execution>
+            <goals>
+              <goal>shade</goal>
+            </goals>
+            <configuration>
+              <shadedArtifactAttached>true</shadedArtifactAttached>
+              <shadedClassifierName>all</shadedClassifierName>
+              <artifactSet>
+                <includes>
+                  <include>dev.tessera:*</include>
+                  <include>io.netty:*</include>
+                </includes>
+                <!-- Without native code it uses the JDK's sockets and TLS. -->
+                <excludes>
+                  <exclude>io.netty:netty-transport-native-epoll</exclude>
+                  <exclude>io.netty:netty-tcnative-boringssl-static</exclude>
+                </excludes>
+              </artifactSet>
+              <relocations>
+                <relocation>
+                  <pattern>io.netty</pattern>
+                  <shadedPattern>tessera.shaded.io.netty</shadedPattern>
+                </relocation>
+              </relocations>
+              <filters>
+                <filter>
+                  <artifact>*:*</artifact>
+                  <excludes>
+                    <exclude>META-INF/**</exclude>
+                  </excludes>
+                </filter>
+              </filters>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -8,6 +8,7 @@ are those of the day it was written, often from a busy machine.
 - [api](api.md): code does not travel, handles are values, and a recovered program is replayed.
 - [input-tables](input-tables.md): the three interfaces on which graphs are a library, and how the engine finds them.
 - [first-use](first-use.md): what got in the way of someone who had only the guides, and what was changed.
+- [debugging-and-the-client](debugging-and-the-client.md): `run --debug` on real processes, and a client that works inside Spark.
 - [table-stores](table-stores.md): how tables are laid out, so that a checkpoint costs what changed and stops no round.
 - [plain-updates](plain-updates.md): combining, packing and merging updates that do not follow edges; `put`, `fetch` and `keep`.
 

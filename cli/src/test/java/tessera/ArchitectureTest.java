@@ -4,17 +4,22 @@ import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.lang.reflect.Method;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tessera.client.Client;
+import tessera.client.JobHandle;
+import tessera.client.JobRequest;
 
 /** Imports point only downwards. */
 class ArchitectureTest {
@@ -101,6 +106,15 @@ class ArchitectureTest {
         .dependOnClassesThat()
         .resideInAPackage("tessera.core.coordinator..")
         .check(PRODUCT);
+  }
+
+  @Test
+  void theClientShowsNoTypeOfTheEngine() {
+    assertThat(
+            Stream.of(Client.class, JobRequest.class, JobHandle.class)
+                .flatMap(type -> Stream.of(type.getMethods()))
+                .map(Method::toGenericString))
+        .noneMatch(signature -> signature.matches(".*tessera\\.(protocol|net)\\..*"));
   }
 
   @Test

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.api.Row;
 import tessera.client.Client;
+import tessera.client.ProtocolClient;
 import tessera.client.TableClient;
 
 /** Backups of a user's serving job and of a published table, restored on a smaller cluster. */
@@ -145,7 +146,7 @@ class BackupIT {
     for (int i = from; i < to; i++) {
       updates.add(table.update(i % 10, 1, "update-" + i));
     }
-    updates.forEach(Client::await);
+    updates.forEach(ProtocolClient::await);
   }
 
   private static long total(TableClient table) {

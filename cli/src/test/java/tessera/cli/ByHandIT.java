@@ -12,7 +12,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import tessera.client.Client;
+import tessera.client.ProtocolClient;
 import tessera.client.TableClient;
 import tessera.net.cluster.FreePorts;
 import tessera.protocol.Status;
@@ -41,7 +41,7 @@ class ByHandIT {
     start("run", "counters", "--min-workers", 3, "--detach").succeeds();
     assertThat(worker("a").exitsWith(2).err()).contains("in use");
 
-    try (Client client = Client.connect(work.resolve("cluster"))) {
+    try (ProtocolClient client = ProtocolClient.connect(work.resolve("cluster"))) {
       TableClient counts = client.table("counters", "counts");
       addOneToEach(counts);
       assertThat(pids(client))
@@ -61,7 +61,8 @@ class ByHandIT {
       worker("b");
       addOneToEach(counts);
       assertThat(
-              LongStream.range(0, 1000).mapToObj(counts::get).toList().stream().map(Client::await))
+              LongStream.range(0, 1000).mapToObj(counts::get).toList().stream()
+                  .map(ProtocolClient::await))
           .containsOnly(OptionalLong.of(3));
     }
   }
@@ -70,10 +71,10 @@ class ByHandIT {
     LongStream.range(0, 1000)
         .mapToObj(key -> counts.update(key, 1))
         .toList()
-        .forEach(Client::await);
+        .forEach(ProtocolClient::await);
   }
 
-  private static List<Long> pids(Client client) {
+  private static List<Long> pids(ProtocolClient client) {
     return client.status().workers().stream().map(Status.Worker::pid).toList();
   }
 

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.client.Client;
+import tessera.client.ProtocolClient;
 import tessera.client.RequestException;
 import tessera.client.TableClient;
 import tessera.net.cluster.ClusterDirectory;
@@ -37,8 +38,8 @@ class CredentialsIT {
           .contains("the credentials of submit expire at");
 
       AtomicBoolean stop = new AtomicBoolean();
-      try (Client updater = Client.connect(work.resolve("update"));
-          Client reader = Client.connect(work.resolve("read"))) {
+      try (ProtocolClient updater = ProtocolClient.connect(work.resolve("update"));
+          ProtocolClient reader = ProtocolClient.connect(work.resolve("read"))) {
         var updates = CompletableFuture.supplyAsync(() -> countUntil(stop, updater));
         reader.status();
         revoke("read").succeeds();
@@ -85,7 +86,7 @@ class CredentialsIT {
         .isEqualTo("5");
   }
 
-  private void replaceEveryKeyInUse(TestCluster cluster, Client updater) throws Exception {
+  private void replaceEveryKeyInUse(TestCluster cluster, ProtocolClient updater) throws Exception {
     Identity nodes = cluster.leader().identity();
     String client =
         ClusterDirectory.open(work.resolve("update")).credentials().identity().serialText();
@@ -99,7 +100,7 @@ class CredentialsIT {
   }
 
   /** Adds 1 to key 0 again and again, and returns how often. */
-  private static long countUntil(AtomicBoolean stop, Client client) {
+  private static long countUntil(AtomicBoolean stop, ProtocolClient client) {
     TableClient counts = client.table("counters", "counts");
     long count = 0;
     for (; !stop.get(); count++) {
@@ -108,7 +109,7 @@ class CredentialsIT {
     return count;
   }
 
-  private static void assertLockedOut(Client client) {
+  private static void assertLockedOut(ProtocolClient client) {
     assertThatThrownBy(client::status)
         .isInstanceOfSatisfying(
             RequestException.class, e -> assertThat(e.reason().refused()).isTrue())

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import tessera.client.Client;
+import tessera.client.ProtocolClient;
 import tessera.client.RequestException;
 import tessera.net.ClusterKey;
 import tessera.net.ClusterTrust;
@@ -166,7 +166,7 @@ class HttpApiIT {
   void leaderChecksTheRoleAndRevocationOfAForwardedRequest() throws Exception {
     grant("read", "leaving");
     Identity leaving = ClusterDirectory.open(work.resolve("leaving")).credentials().identity();
-    Client forwarding = cluster.client().onBehalfOf(leaving);
+    ProtocolClient forwarding = cluster.client().onBehalfOf(leaving);
     assertThat(forwarding.status().workers()).hasSize(1);
     assertThatThrownBy(() -> forwarding.cancel("any")).hasMessageContaining("permission denied");
 

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import tessera.client.Client;
+import tessera.client.ProtocolClient;
 import tessera.client.TableClient;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.net.cluster.FreePorts;
@@ -91,7 +91,7 @@ class SavedStateIT {
   void stateAndBackupsOfEveryReleaseAreRead(String archive) throws Exception {
     unpack(ARCHIVES.resolve(archive));
     try (TestCluster cluster = new TestCluster(work, 2, 1)) {
-      Client client = cluster.client();
+      ProtocolClient client = cluster.client();
       assertThat(client.revoked()).containsExactly(REVOKED);
       assertThat(client.watch("paths", 0).state()).isEqualTo(JobState.DONE);
       assertThat(client.watch("paths", 0).events()).anyMatch(event -> event.kind().equals("done"));
@@ -108,7 +108,7 @@ class SavedStateIT {
     }
   }
 
-  private static void checkCounters(Client client, String job) {
+  private static void checkCounters(ProtocolClient client, String job) {
     TableClient counts = client.table(job, "counts");
     // Its id was saved too, so this changes nothing.
     counts.update(0, 1, "update-0").join();
@@ -122,7 +122,7 @@ class SavedStateIT {
     return 1L + ((long) key << key % 50);
   }
 
-  private static void checkDistances(Client client, String table) {
+  private static void checkDistances(ProtocolClient client, String table) {
     Map<String, Double> found = new HashMap<>();
     client.published(table).snapshot().scan(row -> found.put(row.getText(0), row.getDouble(1)));
     assertThat(found)
@@ -171,7 +171,7 @@ class SavedStateIT {
   }
 
   private static void fill(TestCluster cluster, Path work) throws Exception {
-    Client client = cluster.client();
+    ProtocolClient client = cluster.client();
     client.revoke(REVOKED, false);
 
     submit(client, "counters");
@@ -179,7 +179,7 @@ class SavedStateIT {
     IntStream.range(0, KEYS)
         .mapToObj(key -> counts.update(-key, valueOf(key), "update-" + key))
         .toList()
-        .forEach(Client::await);
+        .forEach(ProtocolClient::await);
 
     Path edges = work.resolve("edges");
     Files.write(
@@ -210,7 +210,7 @@ class SavedStateIT {
     client.cancel("frontier");
   }
 
-  private static void submit(Client client, String job, String... arguments) {
+  private static void submit(ProtocolClient client, String job, String... arguments) {
     client.submit(
         new JobSpec(
             job, 1, job, new byte[0], List.of(arguments), "/", 2, JobSpec.AUTOMATIC, "", 4));

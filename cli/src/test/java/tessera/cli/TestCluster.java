@@ -5,13 +5,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import tessera.client.Client;
+import tessera.client.ProtocolClient;
 import tessera.protocol.Status;
 
 /** A cluster of real processes, from {@code cluster up} to {@code cluster down}. */
 final class TestCluster implements AutoCloseable {
   private final Path work;
-  private final Client client;
+  private final ProtocolClient client;
 
   /** Commands run in {@code work}, and the cluster's directory is "cluster" within it. */
   TestCluster(Path work, int workers, int controllers) throws IOException {
@@ -24,7 +24,7 @@ final class TestCluster implements AutoCloseable {
     List<Object> size =
         List.of("--workers", workers, "--threads", threads, "--controllers", controllers);
     Command.start(work, "cluster", "up", "cluster", size, List.of(options)).succeeds();
-    client = Client.connect(work.resolve("cluster"));
+    client = ProtocolClient.connect(work.resolve("cluster"));
   }
 
   /** With the tests' own jobs in "user.jar" beside it. */
@@ -33,7 +33,7 @@ final class TestCluster implements AutoCloseable {
     return new TestCluster(work, workers, controllers);
   }
 
-  Client client() {
+  ProtocolClient client() {
     return client;
   }
 

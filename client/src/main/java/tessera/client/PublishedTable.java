@@ -15,13 +15,13 @@ import tessera.protocol.Request;
  * fails with {@link RequestException.Reason#BAD_REQUEST}.
  */
 public final class PublishedTable extends TableLookups {
-  private final Client client;
+  private final ProtocolClient client;
   private final String name;
 
   /** The version that was seen last. A lookup in it is refused if it is no longer the latest. */
   private volatile @Nullable TableSnapshot known;
 
-  PublishedTable(Client client, String name) {
+  PublishedTable(ProtocolClient client, String name) {
     this.client = client;
     this.name = name;
   }

@@ -26,10 +26,10 @@ import tessera.protocol.rows.TopRows;
 public final class TableSnapshot extends TableLookups {
   private static final int SEGMENTS_AHEAD = 4;
 
-  private final Client client;
+  private final ProtocolClient client;
   private final TableInfo info;
 
-  TableSnapshot(Client client, TableInfo info) {
+  TableSnapshot(ProtocolClient client, TableInfo info) {
     this.client = client;
     this.info = info;
   }

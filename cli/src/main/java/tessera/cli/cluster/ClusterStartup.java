@@ -11,7 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import tessera.cli.command.CommandFailure;
-import tessera.client.Client;
+import tessera.client.ProtocolClient;
 import tessera.client.RequestException;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.protocol.Status;
@@ -38,7 +38,7 @@ final class ClusterStartup {
     boolean wasDown = localProcesses.call().isEmpty();
     try {
       startMissing();
-      try (Client client = Client.connect(cluster)) {
+      try (ProtocolClient client = ProtocolClient.connect(cluster)) {
         return awaitAll(client.withTimeout(Duration.ofSeconds(2)));
       }
     } catch (IOException | RuntimeException e) {
@@ -49,7 +49,7 @@ final class ClusterStartup {
     }
   }
 
-  private Status awaitAll(Client client) throws IOException {
+  private Status awaitAll(ProtocolClient client) throws IOException {
     int fewestAbsent = Integer.MAX_VALUE;
     long progressNanos = 0;
     while (true) {
@@ -74,7 +74,7 @@ final class ClusterStartup {
     }
   }
 
-  private static Optional<Status> describe(Client client) {
+  private static Optional<Status> describe(ProtocolClient client) {
     try {
       return Optional.of(client.status());
     } catch (RequestException _) {

@@ -8,7 +8,7 @@ import tessera.cli.command.Action;
 import tessera.cli.command.Numbers;
 import tessera.cli.dashboard.Dashboard;
 import tessera.cli.http.HttpApi;
-import tessera.client.Client;
+import tessera.client.ProtocolClient;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.server.ControllerProcess;
 
@@ -57,7 +57,7 @@ public final class ControllerCommand implements Action {
     ControllerProcess.Options options =
         new ControllerProcess.Options(cluster, node.state, id, listen, dashboard.url());
     ControllerProcess process = ControllerProcess.start(options);
-    Client client = Client.within(cluster, process.scheduler(), process.network());
+    ProtocolClient client = ProtocolClient.within(cluster, process.scheduler(), process.network());
     process.acceptHttp(new HttpApi(client, cluster.credentials()));
     dashboard.open(client);
     process.awaitEnd();

@@ -13,7 +13,7 @@ import tessera.cli.command.Action;
 import tessera.cli.command.Json;
 import tessera.cli.operate.StatusJson;
 import tessera.cli.operate.StatusText;
-import tessera.client.Client;
+import tessera.client.ProtocolClient;
 import tessera.client.RequestException;
 import tessera.net.cluster.Authority.Grant;
 import tessera.net.cluster.ClusterDirectory;
@@ -64,7 +64,7 @@ final class CredentialsCommand implements Action {
   }
 
   private static Optional<List<Long>> revoked(ClusterDirectory cluster) throws IOException {
-    try (Client client = Client.connect(cluster)) {
+    try (ProtocolClient client = ProtocolClient.connect(cluster)) {
       return Optional.of(client.withTimeout(TIMEOUT).revoked());
     } catch (RequestException e) {
       System.err.println("Cannot tell which are revoked: " + e.getMessage());

@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tessera.api.BadInputException;
 import tessera.cli.command.Action;
-import tessera.client.Client;
+import tessera.client.ProtocolClient;
 import tessera.client.RequestException;
 import tessera.net.cluster.Authority;
 import tessera.net.cluster.ClusterDirectory;
@@ -50,7 +50,7 @@ final class RevokeCommand implements Action {
       throw new BadInputException(
           directory + " itself has these credentials; renew them, then give the old ones' serial");
     }
-    try (Client client = Client.connect(cluster)) {
+    try (ProtocolClient client = ProtocolClient.connect(cluster)) {
       for (long serial : serials) {
         revoke(client, serial);
         System.err.println("Revoked " + HexFormat.of().toHexDigits(serial) + ".");
@@ -58,7 +58,7 @@ final class RevokeCommand implements Action {
     }
   }
 
-  private void revoke(Client client, long serial) {
+  private void revoke(ProtocolClient client, long serial) {
     try {
       client.revoke(serial, force);
     } catch (RequestException e) {

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import tessera.api.BadInputException;
-import tessera.client.Client;
+import tessera.client.ProtocolClient;
 import tessera.client.RequestException;
 import tessera.formats.Storage;
 import tessera.net.cluster.ClusterDirectory;
@@ -128,7 +128,7 @@ public final class ThrowawayCluster implements AutoCloseable {
 
   /** Stops a job, which makes the controller remove its unfinished output. Says how it ended. */
   public JobState cancel(String job) throws IOException {
-    try (Client client = Client.connect(directory).withTimeout(CANCEL_PATIENCE)) {
+    try (ProtocolClient client = ProtocolClient.connect(directory).withTimeout(CANCEL_PATIENCE)) {
       client.cancel(job);
       return client.watch(job, Long.MAX_VALUE).state();
     } catch (RequestException _) {
@@ -142,7 +142,7 @@ public final class ThrowawayCluster implements AutoCloseable {
     if (Files.notExists(cluster.path().resolve(MARKER))) {
       return;
     }
-    try (Client client = Client.connect(cluster).withTimeout(CANCEL_PATIENCE)) {
+    try (ProtocolClient client = ProtocolClient.connect(cluster).withTimeout(CANCEL_PATIENCE)) {
       new LocalProcesses(cluster.path()).killAll();
       try {
         client.status().jobs().forEach(job -> client.cancel(job.name()));

@@ -3,7 +3,7 @@ package tessera.cli.command;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
-import tessera.client.Client;
+import tessera.client.ProtocolClient;
 import tessera.net.cluster.ClusterDirectory;
 
 /** The {@code --cluster} option, where it is required. */
@@ -20,7 +20,7 @@ public final class ClusterOption {
     return ClusterDirectory.open(directory);
   }
 
-  public Client connect() throws IOException {
-    return Client.connect(open());
+  public ProtocolClient connect() throws IOException {
+    return ProtocolClient.connect(open());
   }
 }

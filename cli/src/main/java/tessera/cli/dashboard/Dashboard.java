@@ -12,7 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.BadInputException;
 import tessera.cli.command.Token;
-import tessera.client.Client;
+import tessera.client.ProtocolClient;
 import tessera.net.cluster.Address;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.net.cluster.FreePorts;
@@ -70,7 +70,7 @@ public final class Dashboard {
   }
 
   /** Begins to answer, on daemon threads. */
-  public void open(Client client) {
+  public void open(ProtocolClient client) {
     opening.accept(new LeaderSource(client));
   }
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tessera.client.Client;
+import tessera.client.ProtocolClient;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.protocol.Status;
@@ -19,11 +20,11 @@ final class LeaderSource implements ClusterSource {
   private static final long LEAST_AGE_NANOS = Duration.ofMillis(500).toNanos();
   private static final long AGE_NANOS_EACH_WORKER = Duration.ofMillis(2).toNanos();
 
-  private final Client client;
+  private final ProtocolClient client;
   private @Nullable CompletableFuture<Status> latest;
   private long askedNanos;
 
-  LeaderSource(Client client) {
+  LeaderSource(ProtocolClient client) {
     this.client = client.withTimeout(PATIENCE);
   }
 

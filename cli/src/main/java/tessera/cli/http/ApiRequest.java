@@ -3,7 +3,7 @@ package tessera.cli.http;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import tessera.client.Client;
+import tessera.client.ProtocolClient;
 
 /**
  * A request that has been routed and admitted.
@@ -11,7 +11,8 @@ import tessera.client.Client;
  * @param leader a client with the caller's role and limits
  * @param path the variable segments of the path, decoded
  */
-record ApiRequest(Client leader, List<String> path, Map<String, List<String>> query, byte[] body) {
+record ApiRequest(
+    ProtocolClient leader, List<String> path, Map<String, List<String>> query, byte[] body) {
   /** The job or table that the path names first. */
   String name() {
     return path.getFirst();

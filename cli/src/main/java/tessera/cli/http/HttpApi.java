@@ -2,7 +2,7 @@ package tessera.cli.http;
 
 import io.netty.channel.Channel;
 import java.time.Duration;
-import tessera.client.Client;
+import tessera.client.ProtocolClient;
 import tessera.core.task.FairQuota;
 import tessera.net.ConnectionLimiter;
 import tessera.net.HttpAcceptor;
@@ -17,11 +17,11 @@ public final class HttpApi implements HttpAcceptor {
   /** Shared by the requests in progress, in the units of {@link Route#cost}. */
   private static final int CAPACITY = 256;
 
-  private final Client leader;
+  private final ProtocolClient leader;
   private final Credentials credentials;
   private final FairQuota openRequests = new FairQuota(CAPACITY);
 
-  public HttpApi(Client client, Credentials credentials) {
+  public HttpApi(ProtocolClient client, Credentials credentials) {
     leader = client.withTimeout(TIMEOUT);
     this.credentials = credentials;
   }

@@ -18,14 +18,14 @@ import org.slf4j.LoggerFactory;
 import tessera.api.BadInputException;
 import tessera.cli.http.ApiException.Code;
 import tessera.cli.http.HttpConnection.Response;
-import tessera.client.Client;
+import tessera.client.ProtocolClient;
 import tessera.client.RequestException;
 import tessera.core.task.FairQuota;
 import tessera.net.cluster.Credentials;
 import tessera.protocol.Identity;
 
 /** Checks one client's requests against its certificate and its quota, and runs them. */
-record Router(Client leader, Identity peer, Credentials credentials, FairQuota openRequests)
+record Router(ProtocolClient leader, Identity peer, Credentials credentials, FairQuota openRequests)
     implements HttpConnection.Handler {
   static final List<Route> ROUTES =
       List.of(

@@ -10,7 +10,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tessera.api.BadInputException;
 import tessera.cli.command.Action;
-import tessera.client.Client;
+import tessera.client.ProtocolClient;
 import tessera.core.backup.BackupContents;
 import tessera.core.backup.BackupDirectory;
 import tessera.protocol.Request.BackUp.Kind;
@@ -77,7 +77,7 @@ public final class BackupCommand implements Action {
           default -> throw new BadInputException("--kind takes job or table, not " + kind);
         };
     BackupDirectory directory = TransferOptions.directoryAt(to);
-    try (Client client = Client.connect(cluster)) {
+    try (ProtocolClient client = ProtocolClient.connect(cluster)) {
       BackupContents backup =
           transfer.clientFor(directory, client).backUp(new SecureRandom().nextLong(), name, wanted);
       System.err.printf(

@@ -11,7 +11,7 @@ import tessera.cli.command.Action;
 import tessera.cli.command.ClusterOption;
 import tessera.cli.command.CommandFailure;
 import tessera.cli.command.Exit;
-import tessera.client.Client;
+import tessera.client.ProtocolClient;
 import tessera.protocol.JobState;
 import tessera.protocol.Status;
 
@@ -28,7 +28,7 @@ public final class CancelCommand implements Action {
 
   @Override
   public void perform() throws IOException {
-    try (Client client = cluster.connect()) {
+    try (ProtocolClient client = cluster.connect()) {
       Status status = client.status();
       // A job that is still being admitted has the id 0, and no submission to tell.
       Optional<Status.Job> recorded =

@@ -9,7 +9,7 @@ import picocli.CommandLine.Parameters;
 import tessera.cli.command.Action;
 import tessera.cli.command.ClusterOption;
 import tessera.cli.command.Numbers;
-import tessera.client.Client;
+import tessera.client.ProtocolClient;
 
 /** {@code tessera drain}. */
 @Command(
@@ -34,7 +34,7 @@ public final class DrainCommand implements Action {
 
   @Override
   public void perform() throws IOException {
-    try (Client client = cluster.connect()) {
+    try (ProtocolClient client = cluster.connect()) {
       client.withTimeout(timeout).drain(worker);
     }
     System.err.println(worker + " is drained, and can be stopped.");

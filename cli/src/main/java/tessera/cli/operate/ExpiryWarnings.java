@@ -7,7 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import tessera.client.Client;
+import tessera.client.ProtocolClient;
 import tessera.client.RequestException;
 import tessera.net.cluster.Authority;
 import tessera.net.cluster.ClusterDirectory;
@@ -21,7 +21,8 @@ final class ExpiryWarnings {
   private ExpiryWarnings() {}
 
   /** Of the nodes', of the asker's own, and of the clients' if the asker has the authority. */
-  static List<String> of(Status status, ClusterDirectory directory, Client client, Instant now)
+  static List<String> of(
+      Status status, ClusterDirectory directory, ProtocolClient client, Instant now)
       throws IOException {
     Map<Identity, List<String>> users = new LinkedHashMap<>();
     status
@@ -39,7 +40,7 @@ final class ExpiryWarnings {
 
   /** Those that are still valid, and that no later ones of their name have replaced. */
   private static List<Authority.Grant> expiringClients(
-      ClusterDirectory directory, Client client, Instant now) throws IOException {
+      ClusterDirectory directory, ProtocolClient client, Instant now) throws IOException {
     Optional<Authority> authority = directory.authority();
     if (authority.isEmpty()) {
       return List.of();

@@ -16,6 +16,7 @@ import tessera.cli.command.Action;
 import tessera.cli.command.ClusterOption;
 import tessera.cli.command.Numbers;
 import tessera.client.Client;
+import tessera.client.ProtocolClient;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.protocol.Status;
@@ -50,8 +51,8 @@ public final class LogsCommand implements Action {
 
   @Override
   public void perform() throws IOException {
-    try (Client connection = cluster.connect()) {
-      Client client = connection.withTimeout(Duration.ofSeconds(15));
+    try (ProtocolClient connection = cluster.connect()) {
+      ProtocolClient client = connection.withTimeout(Duration.ofSeconds(15));
       Status status = client.status();
       List<String> nodes =
           Stream.concat(
@@ -71,7 +72,7 @@ public final class LogsCommand implements Action {
     }
   }
 
-  private void printJob(Client client, List<String> nodes) {
+  private void printJob(ProtocolClient client, List<String> nodes) {
     List<String> entries = new ArrayList<>();
     for (int from = 0; from < nodes.size(); from += NODES_AT_ONCE) {
       nodes.subList(from, Math.min(nodes.size(), from + NODES_AT_ONCE)).stream()
@@ -87,7 +88,7 @@ public final class LogsCommand implements Action {
   }
 
   /** One node's entries about the job, with the node's name after each time. */
-  private CompletableFuture<List<String>> fetchSigned(Client client, String node) {
+  private CompletableFuture<List<String>> fetchSigned(ProtocolClient client, String node) {
     return fetch(client, node, name)
         .thenApply(
             entries ->
@@ -99,7 +100,7 @@ public final class LogsCommand implements Action {
             });
   }
 
-  private CompletableFuture<List<String>> fetch(Client client, String node, String job) {
+  private CompletableFuture<List<String>> fetch(ProtocolClient client, String node, String job) {
     return client
         .send(new Request.Log(node, job, tail))
         .thenApply(reply -> ((Reply.Logged) reply).entries());

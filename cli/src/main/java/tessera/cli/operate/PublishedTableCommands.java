@@ -18,6 +18,7 @@ import tessera.cli.command.Action;
 import tessera.cli.command.Numbers;
 import tessera.cli.operate.TableCommand.Connection;
 import tessera.client.Client;
+import tessera.client.ProtocolClient;
 import tessera.client.TableSnapshot;
 import tessera.core.job.Arguments;
 import tessera.protocol.TableInfo;
@@ -27,7 +28,7 @@ final class PublishedTableCommands {
   private PublishedTableCommands() {}
 
   /** Prints a key's value, or "absent". */
-  static void get(Client client, String name, String key) throws IOException {
+  static void get(ProtocolClient client, String name, String key) throws IOException {
     Optional<Row> row = client.published(name).readLatest(version -> lookUp(version, key));
     if (row.isPresent()) {
       print(List.of(row.get()), 1);
@@ -69,7 +70,7 @@ final class PublishedTableCommands {
 
     @Override
     public void perform() throws IOException {
-      try (Client client = connection.open()) {
+      try (ProtocolClient client = connection.open()) {
         List<TableInfo> tables = client.publishedTables();
         if (json) {
           StatusJson.tables(tables).print();
@@ -120,7 +121,7 @@ final class PublishedTableCommands {
 
     @Override
     public void perform() throws IOException {
-      try (Client client = connection.open()) {
+      try (ProtocolClient client = connection.open()) {
         print(client.published(name).top(count), 0);
       }
     }
@@ -169,7 +170,7 @@ final class PublishedTableCommands {
               overwrite,
               Output.Format.from(options),
               Output.Compression.from(options));
-      try (Client client = connection.open()) {
+      try (ProtocolClient client = connection.open()) {
         new TableExport(output).write(client.published(name));
       }
     }
@@ -186,7 +187,7 @@ final class PublishedTableCommands {
 
     @Override
     public void perform() throws IOException {
-      try (Client client = connection.open()) {
+      try (ProtocolClient client = connection.open()) {
         client.dropTable(name);
       }
     }

@@ -14,7 +14,7 @@ import tessera.api.BadInputException;
 import tessera.cli.command.Action;
 import tessera.cli.command.ClusterOption;
 import tessera.cli.command.Numbers;
-import tessera.client.Client;
+import tessera.client.ProtocolClient;
 import tessera.core.backup.BackupClient;
 import tessera.core.backup.BackupContents;
 import tessera.core.backup.BackupDirectory;
@@ -93,7 +93,7 @@ public final class RestoreCommand implements Action {
     BackupDirectory directory = TransferOptions.directoryAt(from);
     BackupDirectory.Stored stored = directory.open();
     long id = new SecureRandom().nextLong();
-    try (Client client = cluster.connect()) {
+    try (ProtocolClient client = cluster.connect()) {
       BackupClient backups = transfer.clientFor(directory, client);
       if (stored.backup().subject() instanceof BackupContents.Job job) {
         JobSpec spec = job.spec();

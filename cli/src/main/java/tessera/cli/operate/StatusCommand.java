@@ -11,7 +11,7 @@ import tessera.cli.command.Action;
 import tessera.cli.command.ClusterOption;
 import tessera.cli.command.Numbers;
 import tessera.cli.command.Token;
-import tessera.client.Client;
+import tessera.client.ProtocolClient;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.protocol.Status;
 
@@ -45,7 +45,7 @@ public final class StatusCommand implements Action {
       return;
     }
     ClusterDirectory directory = cluster.open();
-    try (Client client = Client.connect(directory).withTimeout(timeout)) {
+    try (ProtocolClient client = ProtocolClient.connect(directory).withTimeout(timeout)) {
       Status status = client.status();
       List<String> warnings = ExpiryWarnings.of(status, directory, client, Instant.now());
       if (json) {

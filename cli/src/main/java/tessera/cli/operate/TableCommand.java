@@ -15,6 +15,7 @@ import tessera.cli.command.CommandFailure;
 import tessera.cli.command.Exit;
 import tessera.cli.command.Numbers;
 import tessera.client.Client;
+import tessera.client.ProtocolClient;
 import tessera.client.RequestException;
 import tessera.client.TableClient;
 
@@ -51,7 +52,7 @@ public final class TableCommand {
         description = "How long to keep trying. Default: 60.")
     Duration timeout = Duration.ofSeconds(60);
 
-    Client open() throws IOException {
+    ProtocolClient open() throws IOException {
       return cluster.connect().withTimeout(timeout);
     }
   }
@@ -86,7 +87,7 @@ public final class TableCommand {
 
     @Override
     public void perform() throws IOException {
-      try (Client client = connection.open()) {
+      try (ProtocolClient client = connection.open()) {
         if (servedKey == null) {
           PublishedTableCommands.get(client, name, keyOrTable);
         } else {
@@ -131,7 +132,7 @@ public final class TableCommand {
       if (id != null && id.isEmpty()) {
         throw new BadInputException("--id must not be empty");
       }
-      try (Client client = connection.open()) {
+      try (ProtocolClient client = connection.open()) {
         TableClient table = client.table(job, name);
         Client.await(id == null ? table.update(key, value) : table.update(key, value, id));
       } catch (RequestException e) {

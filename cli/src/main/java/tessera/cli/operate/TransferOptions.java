@@ -7,6 +7,7 @@ import java.util.concurrent.locks.LockSupport;
 import picocli.CommandLine.Option;
 import tessera.cli.command.Numbers;
 import tessera.client.Client;
+import tessera.client.ProtocolClient;
 import tessera.core.backup.BackupClient;
 import tessera.core.backup.BackupDirectory;
 import tessera.core.job.Arguments;
@@ -39,7 +40,7 @@ final class TransferOptions {
   }
 
   /** One that reports its progress on standard error every few seconds. */
-  BackupClient clientFor(BackupDirectory directory, Client client) {
+  BackupClient clientFor(BackupDirectory directory, ProtocolClient client) {
     BackupClient.Session session =
         new BackupClient.Session() {
           private long reportedNanos = System.nanoTime();

@@ -5,7 +5,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Optional;
 import tessera.api.BadInputException;
-import tessera.client.Client;
+import tessera.client.ProtocolClient;
 import tessera.client.RequestException;
 import tessera.core.job.Arguments;
 import tessera.protocol.JobSpec;
@@ -21,7 +21,7 @@ public final class Attach {
    *
    * @return the job to follow
    */
-  public static JobSpec orSubmit(Client client, JobSpec wanted) {
+  public static JobSpec orSubmit(ProtocolClient client, JobSpec wanted) {
     Optional<JobSpec> existing = attach(client, wanted);
     if (existing.isPresent()) {
       return existing.get();
@@ -38,7 +38,7 @@ public final class Attach {
     }
   }
 
-  private static Optional<JobSpec> attach(Client client, JobSpec wanted) {
+  private static Optional<JobSpec> attach(ProtocolClient client, JobSpec wanted) {
     JobSpec existing;
     try {
       existing = client.specification(wanted.name());
@@ -60,7 +60,7 @@ public final class Attach {
   }
 
   /** A later version will do, since readers are promised only this version or a later one. */
-  private static void requireItsTable(Client client, JobSpec job) {
+  private static void requireItsTable(ProtocolClient client, JobSpec job) {
     Optional<String> table =
         new Arguments(job.arguments(), job.directory()).optionalText("--publish");
     if (table.isPresent()

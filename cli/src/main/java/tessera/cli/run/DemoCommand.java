@@ -47,9 +47,9 @@ public final class DemoCommand implements Action {
     Path ranks = cluster.directory().path().resolve("ranks");
     List<String> arguments =
         List.of("--input", "generated:web?seed=1&links=" + links, "--output", ranks.toString());
-    Submission pageRank =
-        new Submission("pagerank", new byte[0], arguments, "/", 5, "", 0, JobSpec.DEFAULT_MEMORY);
-    new LocalRun(cluster, pageRank.as("demo", WORKERS), progress)
+    JobSpec pageRank =
+        new JobSpec("demo", 1, "pagerank", new byte[0], arguments, "/", WORKERS, 5, "", 0);
+    new LocalRun(cluster, pageRank, progress)
         .run(event -> react(event, cluster), () -> showTop(ranks));
   }
 

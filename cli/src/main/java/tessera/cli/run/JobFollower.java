@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 import tessera.cli.command.CommandFailure;
 import tessera.cli.command.Exit;
 import tessera.cli.operate.StatusText;
-import tessera.client.Client;
+import tessera.client.ProtocolClient;
 import tessera.client.RequestException;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.protocol.Event;
@@ -22,14 +22,15 @@ import tessera.protocol.Reply;
 final class JobFollower {
   private static final Duration QUIET = Duration.ofSeconds(5);
 
-  private final Client client;
+  private final ProtocolClient client;
   private final String job;
   private final Progress progress;
   private final Supplier<Optional<String>> collapse;
   private String lastExcuse = "";
 
   /** {@code collapse} says why the cluster will never answer again, once that is so. */
-  JobFollower(Client client, String job, Progress progress, Supplier<Optional<String>> collapse) {
+  JobFollower(
+      ProtocolClient client, String job, Progress progress, Supplier<Optional<String>> collapse) {
     this.client = client.withTimeout(QUIET);
     this.job = job;
     this.progress = progress;
@@ -37,7 +38,8 @@ final class JobFollower {
   }
 
   /** Follows a job that outlives this command: Ctrl-C only lets go of it. */
-  static void followNamed(ClusterDirectory cluster, Client client, JobSpec job, EventsFile events) {
+  static void followNamed(
+      ClusterDirectory cluster, ProtocolClient client, JobSpec job, EventsFile events) {
     Progress progress = Progress.onStandardError();
     String options = job.name() + " --cluster " + cluster.path();
     IntSupplier detach =
@@ -88,7 +90,7 @@ final class JobFollower {
     }
   }
 
-  private <T> T patiently(Function<Client, T> request) {
+  private <T> T patiently(Function<ProtocolClient, T> request) {
     while (true) {
       Optional<String> why = collapse.get();
       if (why.isPresent()) {

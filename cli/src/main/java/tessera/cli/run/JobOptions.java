@@ -2,6 +2,8 @@ package tessera.cli.run;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tessera.cli.bundled.BundledJobs;
@@ -9,6 +11,8 @@ import tessera.cli.bundled.JobChoice;
 import tessera.cli.command.Numbers;
 import tessera.core.job.Arguments;
 import tessera.core.job.Declarations;
+import tessera.frontier.Endpoint;
+import tessera.frontier.Frontier;
 import tessera.protocol.JobSpec;
 import tessera.server.WorkerMemory;
 
@@ -51,25 +55,37 @@ final class JobOptions {
           "Bounds the job's process on each worker, heap and native, such as 12g, and waits until that is free. Input may exceed it, in files. By default the job may use what other jobs leave.")
   String memory = "";
 
+  /** The job as a new submission. */
+  JobSpec spec(String name, int workers) throws IOException {
+    String directory = Path.of("").toAbsolutePath().toString();
+    return new JobSpec(
+        name,
+        ThreadLocalRandom.current().nextLong() ^ ProcessHandle.current().pid(),
+        choice.code(),
+        choice.readJar(),
+        choice.arguments(),
+        directory,
+        workers,
+        checkpointEvery,
+        checkpoints.isEmpty() ? "" : Arguments.resolve(directory, checkpoints),
+        partitions,
+        memory.isEmpty() ? JobSpec.DEFAULT_MEMORY : WorkerMemory.parseSize("--memory", memory));
+  }
+
   /**
    * Runs a bundled job's declarations here, so that a mistake is refused before anything starts. A
    * user's code may exit or hang, so it is left to the job's driver.
+   *
+   * @return where the job is to listen, if it is a frontier
    */
-  Submission check() throws IOException {
-    String directory = Path.of("").toAbsolutePath().toString();
-    Submission submission =
-        new Submission(
-            choice.code(),
-            choice.readJar(),
-            choice.arguments(),
-            directory,
-            checkpointEvery,
-            checkpoints.isEmpty() ? "" : Arguments.resolve(directory, checkpoints),
-            partitions,
-            memory.isEmpty() ? JobSpec.DEFAULT_MEMORY : WorkerMemory.parseSize("--memory", memory));
-    if (submission.jar().length == 0) {
-      Declarations.of(submission.as("", 1), BundledJobs.loader());
+  Optional<Endpoint> check() throws IOException {
+    JobSpec spec = spec("", 1);
+    if (spec.jar().length > 0) {
+      return Optional.empty();
     }
-    return submission;
+    Declarations.of(spec, BundledJobs.loader());
+    return spec.code().equals(Frontier.CODE)
+        ? Optional.of(Endpoint.from(new Arguments(spec.arguments(), spec.directory())))
+        : Optional.empty();
   }
 }

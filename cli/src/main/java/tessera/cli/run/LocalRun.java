@@ -10,7 +10,7 @@ import tessera.cli.cluster.ThrowawayCluster;
 import tessera.cli.command.Action;
 import tessera.cli.command.CommandFailure;
 import tessera.cli.command.Exit;
-import tessera.client.Client;
+import tessera.client.ProtocolClient;
 import tessera.client.RequestException;
 import tessera.protocol.Event;
 import tessera.protocol.JobSpec;
@@ -29,7 +29,7 @@ final class LocalRun {
   private final Progress progress;
 
   /** Set while the job may be under way, and so may have staged output. */
-  private @Nullable Client following;
+  private @Nullable ProtocolClient following;
 
   private boolean succeeded;
 
@@ -43,7 +43,7 @@ final class LocalRun {
   void run(Consumer<Event> listener, Action afterwards) throws IOException {
     try (Interruption _ = new Interruption(this::interrupt)) {
       try {
-        Client client = start();
+        ProtocolClient client = start();
         submit(client.withTimeout(SUBMIT_POLL));
         CompletableFuture.delayedExecutor(WORTH_WATCHING.toMillis(), TimeUnit.MILLISECONDS)
             .execute(this::showDashboard);
@@ -59,9 +59,9 @@ final class LocalRun {
     }
   }
 
-  private synchronized Client start() throws IOException {
+  private synchronized ProtocolClient start() throws IOException {
     cluster.start();
-    following = Client.connect(cluster.directory());
+    following = ProtocolClient.connect(cluster.directory());
     return following;
   }
 
@@ -76,7 +76,7 @@ final class LocalRun {
   }
 
   /** Asks for a little while at a time, so that a controller that cannot start is noticed. */
-  private void submit(Client client) {
+  private void submit(ProtocolClient client) {
     for (int poll = 1; ; poll++) {
       try {
         client.submit(spec);

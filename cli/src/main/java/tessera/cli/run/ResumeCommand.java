@@ -9,7 +9,7 @@ import picocli.CommandLine.Parameters;
 import tessera.cli.command.Action;
 import tessera.cli.command.ClusterOption;
 import tessera.cli.command.CommandFailure;
-import tessera.client.Client;
+import tessera.client.ProtocolClient;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.protocol.Failure;
 import tessera.protocol.JobState;
@@ -34,7 +34,7 @@ public final class ResumeCommand implements Action {
   public void perform() throws IOException {
     ClusterDirectory directory = cluster.open();
     events.open();
-    try (Client client = Client.connect(directory)) {
+    try (ProtocolClient client = ProtocolClient.connect(directory)) {
       client.resume(job);
       if (detach) {
         requireResumable(client, job);
@@ -45,7 +45,7 @@ public final class ResumeCommand implements Action {
   }
 
   /** The leader leaves a job that has ended for good as it is, and counts on us to say so. */
-  static void requireResumable(Client client, String job) {
+  static void requireResumable(ProtocolClient client, String job) {
     if (client.jobs().stream()
         .noneMatch(each -> each.name().equals(job) && each.state().stopped())) {
       return;

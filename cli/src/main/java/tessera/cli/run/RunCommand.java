@@ -2,6 +2,7 @@ package tessera.cli.run;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +16,9 @@ import tessera.cli.bundled.JobChoice;
 import tessera.cli.cluster.ThrowawayCluster;
 import tessera.cli.command.Action;
 import tessera.cli.command.Numbers;
-import tessera.client.Client;
+import tessera.client.ProtocolClient;
 import tessera.client.RequestException;
+import tessera.frontier.Endpoint;
 import tessera.frontier.grpc.FrontierPort;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.protocol.JobSpec;
@@ -70,6 +72,12 @@ public final class RunCommand implements Action {
           "With --name: follows that job if it exists with the same arguments, resuming it if it has failed. Otherwise submits it.")
   boolean attach;
 
+  @Option(
+      names = "--debug",
+      description =
+          "Without --cluster: waits for a debugger at the printed port, and tolerates any pause.")
+  boolean debug;
+
   @Mixin JobOptions job = new JobOptions();
   @Mixin EventsFile events = new EventsFile();
 
@@ -117,17 +125,21 @@ public final class RunCommand implements Action {
     if (workers > 0 && job.minWorkers > workers) {
       throw new BadInputException("--min-workers is more than --workers, so the job cannot start");
     }
-    Submission submission = job.check();
-    if (submission.isFrontier()) {
-      FrontierPort.checkUsable(submission.endpoint());
+    if (debug && Math.max(workers, job.minWorkers) > 1) {
+      throw new BadInputException("--debug runs one worker; use --threads and --partitions");
     }
+    job.check().ifPresent(FrontierPort::checkUsable);
     events.open();
 
-    ThrowawayCluster cluster = new ThrowawayCluster(workers, threads, job.minWorkers);
-
-    cluster.checkMemory(submission.memoryBytes());
+    ThrowawayCluster cluster =
+        new ThrowawayCluster(
+            debug ? 1 : workers, debug ? Math.max(1, threads) : threads, job.minWorkers);
     int joined = job.minWorkers > 0 ? job.minWorkers : cluster.size().workers();
-    JobSpec spec = submission.as(name.isEmpty() ? submission.usualName() : name, joined);
+    JobSpec spec = job.spec(name.isEmpty() ? JobSpec.usualName(job.choice.code()) : name, joined);
+    cluster.checkMemory(spec.memoryBytes());
+    if (debug) {
+      DebugOutput.show(cluster.directory().path());
+    }
     new LocalRun(cluster, spec, Progress.onStandardError()).run(events::append, () -> {});
   }
 
@@ -135,25 +147,28 @@ public final class RunCommand implements Action {
     if (workers > 0 || threads > 0) {
       System.err.println("With --cluster, --workers and --threads have no effect.");
     }
-    Submission submission = job.check();
+    if (debug) {
+      throw new BadInputException("--debug starts local processes; leave out --cluster");
+    }
+    Optional<Endpoint> frontier = job.check();
     ClusterDirectory cluster = ClusterDirectory.open(path);
-    boolean frontierHere = submission.isFrontier() && FrontierPort.hasControllerHere(cluster);
+    boolean frontierHere = frontier.isPresent() && FrontierPort.hasControllerHere(cluster);
     events.open();
-    try (Client client = Client.connect(cluster)) {
+    try (ProtocolClient client = ProtocolClient.connect(cluster)) {
       // A frontier that is being attached to has the port already.
       if (frontierHere && !(attach && isRunning(client))) {
-        FrontierPort.checkUsable(submission.endpoint());
+        FrontierPort.checkUsable(frontier.orElseThrow());
       }
       JobSpec accepted =
           attach
-              ? Attach.orSubmit(client, submission.as(name, Math.max(1, job.minWorkers)))
-              : submit(client, submission);
+              ? Attach.orSubmit(client, job.spec(name, Math.max(1, job.minWorkers)))
+              : submit(client);
       if (detach) {
         if (attach) {
           ResumeCommand.requireResumable(client, name);
         }
         if (frontierHere) {
-          FrontierPort.awaitOpen(submission.endpoint());
+          FrontierPort.awaitOpen(frontier.orElseThrow());
         }
         System.out.println(accepted.name());
       } else {
@@ -162,17 +177,18 @@ public final class RunCommand implements Action {
     }
   }
 
-  private boolean isRunning(Client client) {
+  private boolean isRunning(ProtocolClient client) {
     return client.jobs().stream()
         .anyMatch(each -> each.name().equals(name) && !each.state().stopped());
   }
 
   /** A name of our own choosing may be taken meanwhile: then try the next. */
-  private JobSpec submit(Client client, Submission submission) {
+  private JobSpec submit(ProtocolClient client) throws IOException {
     while (true) {
-      String chosen = name.isEmpty() ? freeName(client.status(), submission.usualName()) : name;
+      String chosen =
+          name.isEmpty() ? freeName(client.status(), JobSpec.usualName(job.choice.code())) : name;
       try {
-        JobSpec spec = submission.as(chosen, Math.max(1, job.minWorkers));
+        JobSpec spec = job.spec(chosen, Math.max(1, job.minWorkers));
         client.submit(spec);
         return spec;
       } catch (RequestException e) {

@@ -39,7 +39,7 @@ public final class TrainCommand implements Action {
             home + "/events");
     EventsFile events = run.events;
     events.open();
-    new LocalRun(cluster, run.job.check().as("training", WORKERS), Progress.onStandardError())
+    new LocalRun(cluster, run.job.spec("training", WORKERS), Progress.onStandardError())
         .run(events::append, cluster::retire);
   }
 }

@@ -42,7 +42,7 @@ class JobOptionsTest {
     assertThat(RunCommand.parser().getUsageMessage())
         .contains("kmeans")
         .doesNotContain("ledger", "counters");
-    assertThat(parse("counters").job.check().code()).isEqualTo("counters");
+    assertThat(parse("counters").job.check()).isEmpty();
   }
 
   @Test

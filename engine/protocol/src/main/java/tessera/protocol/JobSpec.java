@@ -2,6 +2,7 @@ package tessera.protocol;
 
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 
@@ -67,6 +68,11 @@ public record JobSpec(
         checkpoints,
         partitions,
         DEFAULT_MEMORY);
+  }
+
+  /** What to call a job that is given no name: a bundled job's name, or its class's. */
+  public static String usualName(String code) {
+    return code.replaceFirst(".*[.$]", "").replaceAll("\\W", "_").toLowerCase(Locale.ROOT);
   }
 
   /** Equal for jobs of the same jar, which may use one process in turn. */

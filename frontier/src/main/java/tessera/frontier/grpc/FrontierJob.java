@@ -3,6 +3,7 @@ package tessera.frontier.grpc;
 import io.grpc.Status;
 import java.util.List;
 import tessera.client.Client;
+import tessera.client.ProtocolClient;
 import tessera.client.RequestException;
 import tessera.frontier.Frontier;
 import tessera.frontier.protocol.Answer;
@@ -20,7 +21,7 @@ interface FrontierJob {
   List<Answer> call(List<Envelope> envelopes);
 
   /** The job of this name in the client's cluster. */
-  static FrontierJob named(String name, Client client) {
+  static FrontierJob named(String name, ProtocolClient client) {
     return envelopes -> {
       List<byte[]> requests = envelopes.stream().map(Envelope.CODEC::encode).toList();
       try {

@@ -10,16 +10,16 @@ import java.net.InetSocketAddress;
 import java.util.Optional;
 import javax.net.ssl.SSLException;
 import tessera.api.BadInputException;
-import tessera.client.Client;
+import tessera.client.ProtocolClient;
 import tessera.frontier.Endpoint;
 import tessera.net.cluster.ClusterDirectory;
 
 /** One frontier's gRPC server, and its connection to the cluster. */
 final class Gateway implements AutoCloseable {
   private final FrontierServer server;
-  private final Client client;
+  private final ProtocolClient client;
 
-  private Gateway(FrontierServer server, Client client) {
+  private Gateway(FrontierServer server, ProtocolClient client) {
     this.server = server;
     this.client = client;
   }
@@ -29,7 +29,7 @@ final class Gateway implements AutoCloseable {
       throws IOException {
     Optional<SslContext> context = tls.map(Gateway::credentials);
     // A client of its own keeps the crawlers' traffic off the controller's loop.
-    Client client = Client.connect(cluster);
+    ProtocolClient client = ProtocolClient.connect(cluster);
     try {
       FrontierJob frontier = FrontierJob.named(job, client);
       return new Gateway(

@@ -23,7 +23,7 @@ import org.apache.hadoop.yarn.exceptions.ApplicationNotFoundException;
 import org.apache.hadoop.yarn.exceptions.YarnException;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
-import tessera.client.Client;
+import tessera.client.ProtocolClient;
 import tessera.client.RequestException;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.net.cluster.DurableFiles;
@@ -184,7 +184,7 @@ public final class YarnCluster implements AutoCloseable {
 
   private void requireNothingSaved() throws IOException {
     List<String> saved = new ArrayList<>();
-    try (Client client = Client.connect(directory).withTimeout(ANSWER_TIMEOUT)) {
+    try (ProtocolClient client = ProtocolClient.connect(directory).withTimeout(ANSWER_TIMEOUT)) {
       // Jobs first: one that ends between the two questions has published its table by the second.
       for (Status.Job job : client.jobs()) {
         if (job.state() != JobState.DONE && job.state() != JobState.CANCELLED) {
@@ -211,7 +211,8 @@ public final class YarnCluster implements AutoCloseable {
     int tolerated = FAILURES_AT_START + spec.workers() / 10;
     long start = System.nanoTime();
     String said = "";
-    try (Client client = Client.connect(directory).withTimeout(Duration.ofSeconds(1))) {
+    try (ProtocolClient client =
+        ProtocolClient.connect(directory).withTimeout(Duration.ofSeconds(1))) {
       while (true) {
         ApplicationReport report = requireRunning(application);
         MasterState state = application.staging().state();
@@ -245,7 +246,7 @@ public final class YarnCluster implements AutoCloseable {
     }
   }
 
-  private static Optional<Status> ask(Client client) {
+  private static Optional<Status> ask(ProtocolClient client) {
     try {
       return Optional.of(client.status());
     } catch (RequestException _) {

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
-import tessera.client.Client;
+import tessera.client.ProtocolClient;
 import tessera.protocol.Status;
 
 /**
@@ -35,7 +35,7 @@ class YarnIT {
   @TempDir static Path scratch;
   private static SecureHadoop hadoop;
   private static Path cluster;
-  private static Client client;
+  private static ProtocolClient client;
   private static List<String> ranks;
 
   @BeforeAll
@@ -44,7 +44,7 @@ class YarnIT {
     hadoop.start();
     cluster = scratch.resolve("cluster");
     Machine.run(up("--workers 3 --memory 2g --controller-memory 2g"));
-    client = Client.connect(cluster);
+    client = ProtocolClient.connect(cluster);
     Machine.run(pageRank("generated:web?links=200K&seed=5", scratch.resolve("expected")));
     ranks = sortedLines(scratch.resolve("expected"));
     assertThat(ranks).hasSizeGreaterThan(15_000);

@@ -23,6 +23,7 @@ public final class Arguments implements Options {
           "--checkpoint-every",
           "--checkpoints",
           "--cluster",
+          "--debug",
           "--detach",
           "--events",
           "--help",

@@ -81,7 +81,7 @@ public final class ProcessPool {
 
   public ProcessPool(Launcher launcher, Optional<Launcher.Options> spare, int mostIdle) {
     this.launcher = launcher;
-    this.spare = spare;
+    this.spare = launcher.isDebugging() ? Optional.empty() : spare;
     this.mostIdle = mostIdle;
   }
 
@@ -253,7 +253,9 @@ public final class ProcessPool {
       if (tick % MEASURE_TICKS == 0) {
         residentBytes = child.residentBytes();
       }
-      if (resetting) {
+      if (launcher.isDebugging()) {
+        silentTicks++;
+      } else if (resetting) {
         if (++silentTicks > (started ? RESET_TICKS : START_TICKS)) {
           end(
               new ProcessExit(

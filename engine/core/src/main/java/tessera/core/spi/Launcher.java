@@ -12,6 +12,11 @@ public interface Launcher {
    */
   Child launch(Options options, Listener listener);
 
+  /** Whether children run under a debugger, and so may be silent for any length of time. */
+  default boolean isDebugging() {
+    return false;
+  }
+
   /** What a child process does. */
   enum Role {
     /** Runs a job's {@code declare} and its program, beside the leading controller. */

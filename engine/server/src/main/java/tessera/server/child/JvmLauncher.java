@@ -37,6 +37,9 @@ public final class JvmLauncher implements Launcher {
   /** Every process that a child starts inherits this variable, and so can be found afterwards. */
   private static final String MARKER = "TESSERA_CHILD";
 
+  /** Beside the state directories of a cluster that {@code run --debug} made. */
+  public static final String DEBUG_FOLDER = "throwaway-debug";
+
   private static final String LAST_CRASH = "last-crash.log";
   private static final Path SETPRIV = Path.of("/usr/bin/setpriv");
   private static final int SIGNAL_BASE = 128;
@@ -63,6 +66,7 @@ public final class JvmLauncher implements Launcher {
   private final Scheduler scheduler;
   private final Path state;
   private final List<String> arguments;
+  private final boolean debugging;
   private long children;
 
   /** Belongs to the starter's thread. */
@@ -75,6 +79,12 @@ public final class JvmLauncher implements Launcher {
     this.scheduler = scheduler;
     this.state = state;
     this.arguments = arguments;
+    debugging = Files.isDirectory(state.resolveSibling(DEBUG_FOLDER));
+  }
+
+  @Override
+  public boolean isDebugging() {
+    return debugging;
   }
 
   /** Whether {@code tessera train} is running, when each JVM writes a cache as it exits. */
@@ -155,6 +165,9 @@ public final class JvmLauncher implements Launcher {
       builder.environment().put(MARKER + "_HEAP", String.valueOf(heapBytes));
       builder.environment().put(MARKER + "_VECTOR_API", String.valueOf(options.vectorApi()));
       builder.environment().put(MARKER + "_CRASH_LOG", crashLog().toString());
+      builder
+          .environment()
+          .put(MARKER + "_DEBUG", debugging ? state.resolveSibling(DEBUG_FOLDER).toString() : "");
       try {
         startCleaner();
         Process started = builder.start();

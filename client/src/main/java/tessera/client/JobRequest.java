@@ -1,0 +1,95 @@
+package tessera.client;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import tessera.protocol.Frames;
+import tessera.protocol.JobSpec;
+
+/** A job to submit with {@link Client#run}. Its settings are those of {@code tessera run}. */
+public final class JobRequest {
+  private final String job;
+  private final List<String> options;
+  private String name = "";
+  private byte[] jar = {};
+  private int minWorkers = 1;
+  private int checkpointEvery = JobSpec.AUTOMATIC;
+  private String checkpoints = "";
+  private int partitions;
+  private long memoryBytes = JobSpec.DEFAULT_MEMORY;
+
+  /**
+   * Describes a job with the default settings.
+   *
+   * @param job a bundled job's name, or a class in the {@link #jar}
+   * @param options the job's own. Relative paths start from the current directory
+   */
+  public JobRequest(String job, String... options) {
+    this.job = job;
+    this.options = List.of(options);
+  }
+
+  /** Reads the jar that holds the job's class. */
+  public JobRequest jar(Path file) throws IOException {
+    jar = Files.readAllBytes(file);
+    Frames.checkSize("the jar", jar.length);
+    return this;
+  }
+
+  /** By default the job's own, with a random suffix. */
+  public JobRequest name(String name) {
+    this.name = name;
+    return this;
+  }
+
+  /** Starts once this many workers have joined. */
+  public JobRequest minWorkers(int minWorkers) {
+    this.minWorkers = minWorkers;
+    return this;
+  }
+
+  /** Saves every so many rounds; 0 for never. By default Tessera picks the interval. */
+  public JobRequest checkpointEvery(int checkpointEvery) {
+    this.checkpointEvery = checkpointEvery;
+    return this;
+  }
+
+  /** An absolute path or a URI. By default, the workers' own disks. */
+  public JobRequest checkpoints(String checkpoints) {
+    this.checkpoints = checkpoints;
+    return this;
+  }
+
+  /** How many each table has. The default suits the cluster. */
+  public JobRequest partitions(int partitions) {
+    this.partitions = partitions;
+    return this;
+  }
+
+  /** Bounds the job's process on each worker. By default it may use what other jobs leave. */
+  public JobRequest memoryBytes(long memoryBytes) {
+    this.memoryBytes = memoryBytes;
+    return this;
+  }
+
+  JobSpec toSpec() {
+    long submission = new SecureRandom().nextLong();
+    String chosen =
+        name.isEmpty() ? "%s-%08x".formatted(JobSpec.usualName(job), (int) submission) : name;
+    String directory = Path.of("").toAbsolutePath().toString();
+    return new JobSpec(
+        chosen,
+        submission,
+        job,
+        jar,
+        options,
+        directory,
+        minWorkers,
+        checkpointEvery,
+        checkpoints,
+        partitions,
+        memoryBytes);
+  }
+}

@@ -1,0 +1,234 @@
+package tessera.client;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Codec;
+import tessera.api.ServedTable;
+import tessera.api.TableReply;
+import tessera.api.TableRequest;
+import tessera.net.ClientProcess;
+import tessera.net.cluster.ClusterDirectory;
+import tessera.protocol.Identity;
+import tessera.protocol.JarPart;
+import tessera.protocol.JobSpec;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.protocol.Status;
+import tessera.protocol.TableInfo;
+import tessera.protocol.spi.Network;
+import tessera.protocol.spi.Scheduler;
+
+/**
+ * A {@link Client} that also sends the protocol's own messages. It is for Tessera's commands and
+ * gateways, and may change in any release.
+ */
+public final class ProtocolClient extends Client {
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(60);
+
+  private final LeaderConnection leader;
+  private final Executor callbacks;
+  private final Runnable release;
+  private final Duration timeout;
+  private final @Nullable Identity onBehalfOf;
+
+  private ProtocolClient(
+      LeaderConnection leader,
+      Executor callbacks,
+      Runnable release,
+      Duration timeout,
+      @Nullable Identity onBehalfOf) {
+    this.onBehalfOf = onBehalfOf;
+    this.leader = leader;
+    this.callbacks = callbacks;
+    this.release = release;
+    this.timeout = timeout;
+  }
+
+  public static ProtocolClient connect(Path clusterDirectory) throws IOException {
+    return connect(ClusterDirectory.open(clusterDirectory));
+  }
+
+  /** Returns at once: the cluster need not be up yet. */
+  public static ProtocolClient connect(ClusterDirectory cluster) throws IOException {
+    ClientProcess process = ClientProcess.open(cluster);
+    return on(cluster, process.scheduler(), process.network(), process::close);
+  }
+
+  /** A client inside a process that has a scheduler and a network already. */
+  public static ProtocolClient within(
+      ClusterDirectory cluster, Scheduler scheduler, Network network) {
+    return on(cluster, scheduler, network, () -> {});
+  }
+
+  private static ProtocolClient on(
+      ClusterDirectory cluster, Scheduler scheduler, Network network, Runnable release) {
+    // Its one thread ends when idle, so nothing needs to shut it down.
+    Executor callbacks =
+        new ThreadPoolExecutor(
+            0,
+            1,
+            10,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            new DefaultThreadFactory("tessera-client", true));
+    LeaderConnection leader = new LeaderConnection(cluster.controllers(), scheduler, network);
+    return new ProtocolClient(leader, callbacks, release, DEFAULT_TIMEOUT, null);
+  }
+
+  @Override
+  public ProtocolClient withTimeout(Duration limit) {
+    return new ProtocolClient(leader, callbacks, release, limit, onBehalfOf);
+  }
+
+  /**
+   * The same connection, with the role and limits of another certificate. Controllers use this to
+   * forward the requests of the HTTP API; only a node's credentials may.
+   */
+  public ProtocolClient onBehalfOf(Identity client) {
+    return new ProtocolClient(leader, callbacks, release, timeout, client);
+  }
+
+  @Override
+  public <Q, R> ServiceClient<Q, R> service(
+      String job, String service, Codec<Q> requestCodec, Codec<R> replyCodec) {
+    return service(job, service, requestCodec, replyCodec, callbacks);
+  }
+
+  private <Q, R> ServiceClient<Q, R> service(
+      String job, String service, Codec<Q> requestCodec, Codec<R> replyCodec, Executor completer) {
+    return new ServiceClient<>(
+        job,
+        service,
+        requestCodec,
+        replyCodec,
+        request -> leader.ask(request, timeout, onBehalfOf),
+        CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS, Runnable::run),
+        completer);
+  }
+
+  @Override
+  public TableClient table(String job, String table) {
+    String name = ServedTable.serviceName(table);
+    var direct = service(job, name, TableRequest.CODEC, TableReply.CODEC, Runnable::run);
+    return new TableClient(
+        service(job, name, TableRequest.CODEC, TableReply.CODEC),
+        new Stamps(() -> direct.call(new TableRequest.GetStamp()), System::nanoTime, callbacks),
+        timeout,
+        callbacks);
+  }
+
+  @Override
+  public PublishedTable published(String name) {
+    return new PublishedTable(this, name);
+  }
+
+  /** The latest version of every published table, in the order of their names. */
+  public List<TableInfo> publishedTables() {
+    return ((Reply.Tables) ask(new Request.ListTables())).tables();
+  }
+
+  @Override
+  public void dropTable(String name) {
+    ask(new Request.DropTable(name, published(name).snapshot().info().version()));
+  }
+
+  @Override
+  public JobHandle run(JobRequest request) {
+    JobSpec spec = request.toSpec();
+    submit(spec);
+    return new JobHandle(this, spec.name(), spec.submission());
+  }
+
+  @Override
+  public JobHandle job(String name) {
+    return new JobHandle(this, name, specification(name).submission());
+  }
+
+  /** Returns once the job is recorded; it then outlives this client. */
+  public void submit(JobSpec spec) {
+    Request submit = new Request.Submit(spec.withJarDigest());
+    while (ask(submit) instanceof Reply.JarMissing) {
+      JarPart.upload(spec, this::ask);
+    }
+  }
+
+  /** The job's events after this serial, 0 for all. Waits up to a second if there are none. */
+  public Reply.Progress watch(String job, long afterSerial) {
+    return (Reply.Progress) ask(new Request.Watch(job, afterSerial));
+  }
+
+  public Status status() {
+    return ((Reply.Described) ask(new Request.Describe())).status();
+  }
+
+  /** The jobs alone, which is cheap enough to ask for often. */
+  public List<Status.Job> jobs() {
+    return ((Reply.Listed) ask(new Request.ListJobs())).jobs();
+  }
+
+  /** The job as it was submitted, but with the digest of its jar in place of the jar. */
+  public JobSpec specification(String job) {
+    return ((Reply.Specified) ask(new Request.Specify(job))).spec();
+  }
+
+  /** Returns once the job that has this name has stopped. */
+  public void cancel(String job) {
+    ask(new Request.Cancel(job));
+  }
+
+  /** The same, but leaves alone a job of that name with another {@link JobSpec#submission}. */
+  public void cancel(String job, long submission) {
+    ask(new Request.Cancel(job, Optional.of(submission)));
+  }
+
+  /** Continues a job from its checkpoint if it has failed, and otherwise does nothing. */
+  public void resume(String job) {
+    ask(new Request.Resume(job));
+  }
+
+  /** Returns once no job needs the worker, so that it can be stopped with no rollback. */
+  public void drain(String worker) {
+    ask(new Request.Drain(worker));
+  }
+
+  /**
+   * Returns once the certificate with this serial is revoked for good.
+   *
+   * @param force even if a node still uses it
+   */
+  public void revoke(long serial, boolean force) {
+    ask(new Request.Revoke(serial, force));
+  }
+
+  /** The serials of all revoked certificates. */
+  public List<Long> revoked() {
+    return ((Reply.Revoked) ask(new Request.ListRevoked())).serials();
+  }
+
+  /** Any request, without waiting for its reply. */
+  public CompletableFuture<Reply> send(Request request) {
+    return leader
+        .ask(request, timeout, onBehalfOf)
+        .whenCompleteAsync((result, failure) -> {}, callbacks);
+  }
+
+  private Reply ask(Request request) {
+    return await(leader.ask(request, timeout, onBehalfOf));
+  }
+
+  @Override
+  public void close() {
+    leader.close().join();
+    release.run();
+  }
+}
