@@ -16,7 +16,10 @@ leased again, and two crawlers receive it at almost the same moment. Considered:
   which renews the same leases. The token also makes a resent lease harmless.
 
 The cost is that leases and politeness delays last up to half a second longer than asked. The
-reference server counts whole seconds, and so is up to a second late too.
+reference server counts whole seconds, and so is up to a second late too. Even so, URLFrontier's own `testUpdates` failed on a
+2 s lease that lasted 2.5 s. So for terms under 5 s the gateway now tells the owner once it has passed the URLs on, and the lease ends one term after that.
+The message follows the delivery, so the term is still whole, and losing it only leaves the grace. It costs a second round, which longer terms do not pay.
+Holding the answer until the grace had passed would have added half a second to every such call.
 
 **Repeated completions.** "Fetch again at once", repeated after another crawler has leased or
 finished the URL, would free it. Making dates only ever move later would stop that, but it would also

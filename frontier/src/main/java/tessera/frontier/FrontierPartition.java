@@ -101,6 +101,8 @@ final class FrontierPartition {
                   new LeaseBatch(round, lease, queues, leases, queueScheduler, order, shareBytes)
                       ::make)
               : new Answer.Leased(List.of(), 0, false, 0);
+      case Command.Delivered(long token, long termMillis) ->
+          new Answer.Done(leases.shorten(round, token, termMillis));
       case Command.Once(long token, Change change) ->
           new Answer.Done(deduplicationLog.once(round, token, () -> make(round, change)));
       case Command.Total total -> QueueQueries.total(queues, total);

@@ -1,5 +1,6 @@
 package tessera.frontier;
 
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -66,6 +67,20 @@ final class Leases {
     return renewed;
   }
 
+  /**
+   * Ends a token's leases after this long at the latest, and returns their number. That is not
+   * saved, since a recovery may make a term longer.
+   */
+  int shorten(RoundWrites round, long token, long millis) {
+    long endNanos = round.nanos() + TimeUnit.MILLISECONDS.toNanos(millis);
+    List<Held> granted = List.copyOf(byToken.getOrDefault(token, Collections.emptyNavigableSet()));
+    for (Held held : granted) {
+      forget(held);
+      remember(new Held(held.queue, held.slot, token, Math.min(held.endNanos, endNanos)));
+    }
+    return granted.size();
+  }
+
   boolean holds(Queue queue, int slot) {
     return byKey.containsKey(queue.key(slot));
   }
@@ -78,14 +93,11 @@ final class Leases {
 
   /** Ends a URL's lease, and says whether it had one. */
   boolean end(RoundWrites round, Queue queue, int slot) {
-    Held held = queue.leased == 0 ? null : byKey.remove(queue.key(slot));
+    Held held = queue.leased == 0 ? null : byKey.get(queue.key(slot));
     if (held == null) {
       return false;
     }
-    byEnd.remove(held);
-    byToken.computeIfPresent(
-        held.token, (_, granted) -> granted.remove(held) && granted.isEmpty() ? null : granted);
-    queue.leased--;
+    forget(held);
     round.leases().remove(held.key());
     return true;
   }
@@ -113,12 +125,23 @@ final class Leases {
 
   private void hold(RoundWrites round, Queue queue, int slot, Saved lease) {
     long endNanos = round.nanos() + TimeUnit.MILLISECONDS.toNanos(lease.millis);
-    Held held = new Held(queue, slot, lease.token, endNanos);
+    remember(new Held(queue, slot, lease.token, endNanos));
+  }
+
+  private void remember(Held held) {
     if (byKey.put(held.key(), held) != null) {
-      throw new IllegalStateException("a URL of " + queue.name + " was leased twice");
+      throw new IllegalStateException("a URL of " + held.queue.name + " was leased twice");
     }
     byEnd.add(held);
-    byToken.computeIfAbsent(lease.token, _ -> new TreeSet<>(BY_END)).add(held);
-    queue.leased++;
+    byToken.computeIfAbsent(held.token, _ -> new TreeSet<>(BY_END)).add(held);
+    held.queue.leased++;
+  }
+
+  private void forget(Held held) {
+    byKey.remove(held.key());
+    byEnd.remove(held);
+    byToken.computeIfPresent(
+        held.token, (_, granted) -> granted.remove(held) && granted.isEmpty() ? null : granted);
+    held.queue.leased--;
   }
 }

@@ -6,7 +6,10 @@ import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
 import io.grpc.netty.shaded.io.netty.channel.ChannelInboundHandlerAdapter;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,12 +23,14 @@ import tessera.net.ConnectionLimiter;
 final class CrawlerConnection extends ChannelInboundHandlerAdapter
     implements ConnectionLimiter.Connection {
   private static final int MAX_CLUSTER_REQUESTS = 32;
+  private static final long MAX_UNREAD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final UnpooledByteBufAllocator buffers =
       new UnpooledByteBufAllocator(
           /* preferDirect= */ false, /* disableLeakDetector= */ true, /* tryNoCleaner= */ false);
   private final AtomicLong objectBytes = new AtomicLong();
   private final Semaphore clusterRequests = new Semaphore(MAX_CLUSTER_REQUESTS, true);
+  private final Map<Object, Long> blockedSinceNanos = new ConcurrentHashMap<>();
   private final String host;
   private final Consumer<CrawlerConnection> whenClosed;
   private volatile long lastUsedNanos = System.nanoTime();
@@ -90,6 +95,20 @@ final class CrawlerConnection extends ChannelInboundHandlerAdapter
 
   void used() {
     lastUsedNanos = System.nanoTime();
+  }
+
+  /** Notes whether a call's answers are queued because the crawler has yet to read earlier ones. */
+  void setBlocked(Object call, boolean blocked) {
+    if (blocked) {
+      blockedSinceNanos.putIfAbsent(call, System.nanoTime());
+    } else {
+      blockedSinceNanos.remove(call);
+    }
+  }
+
+  boolean hasStoppedReading() {
+    long now = System.nanoTime();
+    return blockedSinceNanos.values().stream().anyMatch(since -> now - since > MAX_UNREAD_NANOS);
   }
 
   void addHeld(long bytes) {

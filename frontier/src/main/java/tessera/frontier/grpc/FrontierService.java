@@ -92,13 +92,13 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
   @Override
   public void getURLs(GetParams asked, StreamObserver<URLInfo> out) {
     int queues = unsigned(asked.getMaxQueues(), Integer.MAX_VALUE);
-    Context call = Context.current();
+    OpenCall call = OpenCall.current();
     respond(
         asked,
         out,
         () ->
             leasing.lease(
-                wanted(asked), queues, call::isCancelled, url -> out.onNext(Items.info(url))));
+                wanted(asked), queues, () -> !call.mayLease(), url -> out.onNext(Items.info(url))));
   }
 
   private static Command.Wanted wanted(GetParams asked) {

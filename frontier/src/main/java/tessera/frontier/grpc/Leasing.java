@@ -13,7 +13,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import tessera.frontier.protocol.Answer.Done;
 import tessera.frontier.protocol.Answer.Leased;
+import tessera.frontier.protocol.Command.Delivered;
 import tessera.frontier.protocol.Command.Lease;
 import tessera.frontier.protocol.Command.Wanted;
 import tessera.frontier.protocol.QueueName;
@@ -26,9 +28,14 @@ import tessera.frontier.protocol.Url;
  * take longer than the term. So the owner adds a grace to each term, and an answer is passed on
  * only if it came within that grace. Otherwise the leases are renewed first. Either way the crawler
  * has its whole term, counted from when the URL leaves here.
+ *
+ * <p>A grace would lengthen a short term noticeably, so the owner of such a lease is told once it
+ * has been delivered.
  */
 final class Leasing {
   static final long FIRST_GRACE_MILLIS = 500;
+
+  private static final long SHORT_TERM_MILLIS = 10 * FIRST_GRACE_MILLIS;
 
   /** How much one call may take in URLs that are each larger than their partition's share. */
   private static final int LARGE_URL_BYTES = 12 << 20;
@@ -56,8 +63,10 @@ final class Leasing {
     int spareBytes = LARGE_URL_BYTES;
     int left = queues;
     while (left > 0 && !candidates.isEmpty()) {
+      long token = tokens.nextLong();
+      Map<Integer, Delivered> delivered = new HashMap<>();
       Map<Integer, Leased> answers =
-          leaseInTime(wanted, shares(left, candidates, rooms), cancelled);
+          leaseInTime(token, wanted, shares(left, candidates, rooms), cancelled);
       List<Integer> again = new ArrayList<>();
       for (int partition : candidates) {
         Leased answer = answers.get(partition);
@@ -68,6 +77,7 @@ final class Leasing {
         left -= answer.queues();
         if (!answer.urls().isEmpty()) {
           rooms.remove(partition);
+          delivered.put(partition, new Delivered(token, wanted.termMillis()));
         }
         if (answer.neededBytes() > 0 && answer.neededBytes() <= spareBytes) {
           spareBytes -= answer.neededBytes();
@@ -76,6 +86,9 @@ final class Leasing {
         } else if (answer.more()) {
           again.add(partition);
         }
+      }
+      if (wanted.termMillis() < SHORT_TERM_MILLIS) {
+        var _ = partitions.ask(delivered, Done.class);
       }
       candidates = again;
     }
@@ -104,8 +117,7 @@ final class Leasing {
   }
 
   private Map<Integer, Leased> leaseInTime(
-      Wanted wanted, Map<Integer, Share> shares, BooleanSupplier cancelled) {
-    long token = tokens.nextLong();
+      long token, Wanted wanted, Map<Integer, Share> shares, BooleanSupplier cancelled) {
     Map<Integer, Leased> answers = new LinkedHashMap<>();
     long grace = FIRST_GRACE_MILLIS;
     long tookBeforeNanos = 0;

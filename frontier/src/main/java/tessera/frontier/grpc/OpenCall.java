@@ -37,6 +37,7 @@ final class OpenCall {
   private final Semaphore clusterBytes;
   private final String authority;
   private final Context context = Context.current();
+  private boolean leases;
   private long heldBytes;
   private long queuedBytes;
   private boolean ended;
@@ -98,7 +99,8 @@ final class OpenCall {
 
       @Override
       public void onReady() {
-        open.sending(true);
+        // The notice may be an old one, which waited for the handler to return.
+        open.sending(call.isReady());
         super.onReady();
       }
     };
@@ -107,6 +109,15 @@ final class OpenCall {
   /** The host and port by which the client knows this frontier. */
   String authority() {
     return authority;
+  }
+
+  /**
+   * Whether this call may lease more URLs. It may not while its connection leaves leased URLs
+   * unread, since other crawlers could be fetching them.
+   */
+  synchronized boolean mayLease() {
+    leases = true;
+    return !context.isCancelled() && !connection.hasStoppedReading();
   }
 
   /** Counts more bytes, or fewer if the number is negative. */
@@ -121,11 +132,13 @@ final class OpenCall {
     long change = queueIsShort ? -queuedBytes : QUEUED_MESSAGE_BYTES;
     queuedBytes += change;
     hold(change);
+    connection.setBlocked(this, leases && !queueIsShort && !ended);
   }
 
   private synchronized void end() {
     hold(-heldBytes);
     ended = true;
+    connection.setBlocked(this, false);
   }
 
   /**

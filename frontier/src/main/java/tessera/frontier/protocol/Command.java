@@ -100,4 +100,10 @@ public sealed interface Command {
    * least one if there is any.
    */
   record ListCrawls(Optional<String> after) implements Command {}
+
+  /**
+   * Says that a token's leases have been passed to the crawler, so that they end one term from now
+   * at the latest, without the rest of their grace. Answered by {@link Answer.Done}.
+   */
+  record Delivered(long token, long termMillis) implements Command {}
 }

@@ -79,6 +79,31 @@ class HostileCrawlerTest {
   }
 
   @Test
+  void aConnectionThatLeavesUrlsUnreadIsLeasedNoMore() throws Exception {
+    StringList padding = StringList.newBuilder().addValues("x".repeat(100_000)).build();
+    URLInfo.Builder large = URLInfo.newBuilder().setCrawlID("large").putMetadata("x", padding);
+    stubs.put(
+        IntStream.range(0, 100)
+            .mapToObj(host -> discovered(large.setUrl("http://host" + host + "/").build()))
+            .toArray(URLItem[]::new));
+    stubs.put(discovered("http://wanted/"));
+    ManagedChannel hostile = connect();
+    var unread = start(hostile, URLFrontierGrpc.getGetURLsMethod());
+    unread.sendMessage(GetParams.newBuilder().setCrawlID("large").build());
+    unread.halfClose();
+
+    GetParams.Builder wanted = GetParams.newBuilder().setKey("wanted");
+    await()
+        .atMost(PATIENCE)
+        .until(
+            () -> {
+              frontier.advance(Duration.ofMinutes(1));
+              return !URLFrontierGrpc.newBlockingStub(hostile).getURLs(wanted.build()).hasNext();
+            });
+    assertThat(stubs.get(wanted)).containsExactly("http://wanted/");
+  }
+
+  @Test
   void unreadAcknowledgementsAreDroppedWithTheirConnection() throws Exception {
     ManagedChannel hostile = connect();
     AtomicBoolean disconnected = watchForDisconnection(hostile);

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tessera.frontier.protocol.Answer;
@@ -79,6 +80,30 @@ class SlowClusterTest {
       frontier.advance(Duration.ofSeconds(10));
       assertThat(stubs.get()).isEmpty();
       frontier.advance(Duration.ofSeconds(2));
+      assertThat(stubs.get()).hasSize(1);
+    }
+  }
+
+  @Test
+  void aShortLeaseEndsOneTermAfterItsDelivery() throws Exception {
+    try (Stubs stubs = new Stubs(frontier)) {
+      stubs.put(discovered("http://a.example/"));
+      Partitions partitions =
+          new Partitions(
+              envelopes -> {
+                List<Answer> answers = frontier.call(envelopes);
+                frontier.advance(Duration.ofMillis(100));
+                return answers;
+              });
+      AtomicLong deliveredNanos = new AtomicLong();
+      Command.Wanted wanted = new Command.Wanted(Optional.empty(), Optional.empty(), 9, 2_000);
+      new Leasing(partitions, frontier::nanoTime)
+          .lease(wanted, 1, () -> false, _ -> deliveredNanos.set(frontier.nanoTime()));
+
+      frontier.advance(
+          Duration.ofMillis(1_999).minusNanos(frontier.nanoTime() - deliveredNanos.get()));
+      assertThat(stubs.get()).isEmpty();
+      frontier.advance(Duration.ofMillis(1));
       assertThat(stubs.get()).hasSize(1);
     }
   }
