@@ -21,7 +21,7 @@ import tessera.protocol.spi.Network.Connection;
  * receiver takes only the next number in sequence, so each is delivered once and in order. A stream
  * that makes no progress has its path repaired, and if that does not help is reported as
  * unreachable; only the leader can give up on it, by ending the epoch. The numbers make a change of
- * path safe, even for values that were combined.
+ * path safe.
  */
 public final class Streams {
 

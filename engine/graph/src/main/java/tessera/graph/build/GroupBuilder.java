@@ -18,7 +18,11 @@ import tessera.graph.layout.GroupFiles;
 import tessera.graph.layout.PopularTarget;
 import tessera.graph.rows.PartitionRows;
 
-/** Drafts a group from the rows of its partitions. */
+/**
+ * Builds the edge layout of the partitions that a worker loads together, a <em>group</em>, from
+ * their rows. The result is a draft, which {@link KeyExchange} completes. The package comment lists
+ * the stages.
+ */
 public final class GroupBuilder {
   private static final int SAMPLED_TARGETS = 1 << 16;
   private static final int REPORTED_TARGETS = 8;

@@ -32,6 +32,9 @@ import tessera.protocol.Wire;
  *   exchange keys                         exchange the keys that are new
  * </pre>
  *
+ * <p>Each step is a {@link LoadCommand}. {@link WorkerLoader#step} shows which class carries it
+ * out.
+ *
  * <p>An undirected graph's reverse edges are added while reading. But if it has changes, they must
  * be the reverses of what the changes leave, so its rows are shuffled twice.
  */
@@ -51,7 +54,7 @@ public final class Loader {
   private static final double MAX_VERTEX_SKEW = 2.5;
 
   /**
-   * What is recorded of a load.
+   * What is recorded of a load, so that it can be repeated. It is not the layout of the edges.
    *
    * @param hasWeights whether weights are wanted, and any is not 1
    * @param source what the {@link RowSource} recorded

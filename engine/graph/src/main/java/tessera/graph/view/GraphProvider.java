@@ -22,7 +22,10 @@ import tessera.graph.layout.BlockSizes;
 import tessera.graph.load.RowSource;
 import tessera.graph.values.ValueTable;
 
-/** Implements {@link Graph} and {@link VertexValues}. */
+/**
+ * Implements {@link Graph} and {@link VertexValues}. Every graph is a {@link GraphTable} within a
+ * {@link NamedGraphTable}, because only the input's files show whether its vertices have names.
+ */
 public final class GraphProvider implements InputProvider {
   @Override
   public Optional<KernelInput> open(

@@ -24,7 +24,10 @@ import tessera.graph.rows.PartitionRows;
 import tessera.protocol.HotKey;
 import tessera.protocol.Placement;
 
-/** A job's graph on one node. The instance that directs the load holds no edges. */
+/**
+ * A job's graph in one process. In the driver it runs the {@link Loader}, and holds no edges. In an
+ * executor it passes each step to the {@link WorkerLoader}, and gives kernels their views.
+ */
 public final class GraphTable implements KernelInput, KeyRanges {
   private final Graph graph;
   private final GraphInput input;

@@ -23,9 +23,10 @@ import tessera.protocol.Wire;
  *   <li>{@link #begin}: at a barrier, {@code CheckpointCoordinator} sends {@code Save} down the
  *       command tree. No message is in flight at a barrier, so the frozen tables are a consistent
  *       cut.
- *   <li>Each worker pins a snapshot of its partitions, and rounds continue. Its {@link
+ *   <li>Each worker pins a snapshot of its partitions. Its {@link
  *       tessera.core.checkpoint.CheckpointParticipant} writes the snapshots as one file to several
- *       disks. {@code FilesDurable} reports are combined on their way up the tree.
+ *       disks. The next round may wait for the processors meanwhile, but not for the disks. {@code
+ *       FilesDurable} reports are combined on their way up the tree.
  *   <li>{@link #filesDurable}: the reports give the next {@link Manifest}, which also holds the
  *       program's history. One fenced write puts it in the metadata store. That write is the commit
  *       point.
