@@ -208,6 +208,14 @@ class SavedGraphTest {
         .isInstanceOf(BadInputException.class);
   }
 
+  @Test
+  void aFilterThatCannotApplyIsNotedAndAnEmptyListOfVerticesIsAllowed() {
+    tester.file("links", "1 2\n").file("none", "");
+    save("graph", "--input=links", "--vertices=none");
+    assertThat(tester.run(Components::new, "--input=graph", "--skip-if=nofollow").notes())
+        .anyMatch(note -> note.contains("applies only to its --changes"));
+  }
+
   /** If this fails, the format has changed: give it a new version, and keep reading this one. */
   @Test
   void formatOneStaysReadable() {

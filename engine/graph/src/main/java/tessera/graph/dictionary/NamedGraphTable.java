@@ -238,6 +238,9 @@ public final class NamedGraphTable implements KernelInput {
         return loadEdges(Kind.NUMBERS, new FileRows(input, files));
       }
       Optional<SavedGraph> saved = files.saved();
+      if (saved.isPresent() && before.isEmpty() && !input.edgeOptions().filters().isEmpty()) {
+        steps.note("a saved graph has no columns, so --skip-if applies only to its --changes");
+      }
       SavedNames savedNames =
           saved.map(each -> SavedNames.of(each.manifest())).orElse(SavedNames.NONE);
       boolean hasNames = !savedNames.blocks().isEmpty();

@@ -284,6 +284,7 @@ public final class ProgramRun implements Controller {
             + did
             + " at round "
             + round
-            + ", unlike the first time. Decide only from options and from what the controller returns");
+            + ", unlike the first time. Decide only from options and from what the controller returns."
+            + " If an upgrade has changed the program, cancel the job and run it again");
   }
 }
