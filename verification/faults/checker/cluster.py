@@ -95,6 +95,17 @@ class Machine:
                     return True
         return False
 
+    def temporary_files(self):
+        """Paths that reach the files without names that its executors hold on its disk."""
+        paths = []
+        for pid in self.children_as("executor"):
+            for path in _descriptors(pid):
+                with contextlib.suppress(OSError):
+                    target = os.readlink(path)
+                    if target.startswith(f"{self.disk.state}/") and target.endswith(" (deleted)"):
+                        paths.append(path)
+        return paths
+
     def signal_children(self, number):
         for pid in self.children():
             with contextlib.suppress(ProcessLookupError):
@@ -219,6 +230,13 @@ class Cluster:
         )
         enter = self.network.enter(host) if self.network else []
         return Machine(name, host, disk, enter + line, self.logs / f"{name}.log", self.environment)
+
+
+def _descriptors(pid):
+    try:
+        return list(Path(f"/proc/{pid}/fd").iterdir())
+    except OSError:
+        return []
 
 
 def _next_ports(count):

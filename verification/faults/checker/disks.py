@@ -15,6 +15,22 @@ WITHOUT_FLUSHING = 2
 SECONDS_TO_LET_GO = 10
 
 
+def damage_file(file, how, draw):
+    """Damages an open file in place. Returns whether it had any content."""
+    if not (size := os.fstat(file.fileno()).st_size):
+        return False
+    if how == "cut":
+        file.truncate(draw.randrange(size))
+    elif how == "zero":
+        place = draw.randrange(size)
+        os.pwrite(file.fileno(), bytes(min(4096, size - place)), place)
+    else:
+        for place in draw.sample(range(size), min(size, draw.choice([1, 20]))):
+            for byte in os.pread(file.fileno(), 1, place):
+                os.pwrite(file.fileno(), bytes([byte ^ 1 << draw.randrange(8)]), place)
+    return True
+
+
 class Disk:
     """A plain directory. Its content may be replaced only while its process is down."""
 

@@ -6,6 +6,7 @@ import signal
 import threading
 import time
 
+from .disks import damage_file
 from .network import CLIENT
 from .record import in_background, now
 
@@ -113,6 +114,34 @@ class Faults:
             machine.process.send_signal(signal.SIGSTOP)
             yield
             machine.process.send_signal(signal.SIGCONT)
+
+    def damage_input(self, machine, draw):
+        """Flips bits in, zeroes a page of or cuts short each file of input that is in use there.
+
+        Returns how many it damaged.
+        """
+        how, damaged = draw.choice(["flip", "flip", "zero", "cut"]), 0
+        for path in machine.temporary_files():
+            with contextlib.suppress(OSError), open(path, "r+b", buffering=0) as file:
+                damaged += damage_file(file, how, draw)
+        with self._recorded(f"damage of {'input files' if damaged else 'no input file'}", [machine]):
+            return damaged
+
+    @contextlib.contextmanager
+    def failing_executors(self, machine, number):
+        """Every executor there gets this signal as soon as it starts, and those that run, now."""
+
+        def send():
+            for pid in machine.children_as("executor"):
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(pid, number)
+
+        def finish():
+            machine.signal_children(signal.SIGCONT)
+
+        name = f"{signal.Signals(number).name} for every executor"
+        with self._alternate(name, [machine], send, 0.05, lambda: None, 0, finish):
+            yield
 
     def damage(self, machine, damage, draw=None):
         """For a machine that another fault has brought down."""

@@ -13,6 +13,7 @@ from .references.graphs import Components, Paths
 from .references.kmeans import KMeans
 from .references.ledger import Ledger
 from .references.medley import Medley
+from .references.nights import Nights, pipeline
 from .references.pagerank import PageRank
 from .sharing import Sharing
 
@@ -73,11 +74,17 @@ class Load:
         if shared:
             self._start_sharing()
 
+    def start_nights(self):
+        """Adds a nightly pipeline of saved graphs and changes, with URLs and numbers in turn."""
+        crawls = [Nights(self._files, self._seed, 20_000, *spell) for spell in ((), (str,))]
+        self._other_turns.append([code for nights in crawls for code in nights.codes()])
+        self._spawn(self._run_nights, crawls)
+
     def expect_others_to_move(self, seconds):
         """Only records it, for the verdict, so that the next faults can strike meanwhile."""
         self._awaited = []
-        for in_turn in self._other_turns:
-            codes, since = [reference.code for reference in in_turn], now()
+        for codes in self._other_turns:
+            since = now()
             self._recorder.add("expect_movement", since, codes=codes, seconds=seconds)
             self._awaited.append((codes, since, seconds))
 
@@ -164,8 +171,8 @@ class Load:
         references = [kind(self._seed) for kind in (KMeans, Components, Paths)]
         for reference in references:
             reference.write_input(self._files, f"{reference.code}-input")
-        self._other_turns = [references, [Medley(self._commands.own_jar(self._logs.parent))]]
-        for in_turn in self._other_turns:
+        for in_turn in (references, [Medley(self._commands.own_jar(self._logs.parent))]):
+            self._other_turns.append([reference.code for reference in in_turn])
             self._spawn(self._run_batches, *in_turn)
 
     def _run_batches(self, *references):
@@ -185,6 +192,18 @@ class Load:
             self._jobs.append(job)
             if self._stopping.wait(0.2):
                 return
+
+    def _run_nights(self, crawls):
+        for number, nights in enumerate(itertools.cycle(crawls)):
+            for name, reference in pipeline(nights, self._files, f"nights-{number}"):
+                parts = self._commands, self._recorder, self._files, self._logs
+                job = BatchJob(*parts, name, reference)
+                self._watch(name, job.events)
+                job.start("--checkpoint-every", 3, *self._job_options)
+                job.follow(self._late)
+                self._jobs.append(job)
+                if job.end() != 0 or self._stopping.wait(0.2):
+                    return
 
     def _late(self):
         return now() > self._deadline

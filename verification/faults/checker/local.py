@@ -22,7 +22,7 @@ def run(package, directory, recorder, seed, faults, isolated, short):
         play(cluster, seed, steps, ("--partitions", 12), shared=not short)
 
 
-def play(cluster, seed, steps, job_options, others=False, shared=False):
+def play(cluster, seed, steps, job_options, others=False, shared=False, nights=False):
     """Starts the load, and waits for everything to recover after each step."""
     cluster.recorder.add("settings", seed=seed, clock_step_seconds=0)
     files = Directory(cluster.directory / "files")
@@ -31,6 +31,8 @@ def play(cluster, seed, steps, job_options, others=False, shared=False):
     load = Load(cluster.commands, cluster.recorder, files, cluster.logs, seed, tolerance)
     try:
         _start(cluster, load, cluster.directory, job_options, others, shared)
+        if nights:
+            load.start_nights()
         _try_ports(cluster, cluster.directory)
         for step in steps:
             step()

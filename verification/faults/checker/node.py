@@ -44,7 +44,10 @@ class Node:
             if is_controller and not self._leads(moment - 1):
                 continue
             self._rest_until(moment)
-            hold(self._fault(entry.fault), entry.length)
+            if entry.fault == timetable.DAMAGED_INPUT:
+                self._faults.damage_input(self.machine, self._draw)
+            else:
+                hold(self._fault(entry.fault), entry.length)
 
     def _rest_until(self, moment):
         self.replace_if_ended()

@@ -14,6 +14,7 @@ SECONDS_BETWEEN_BURSTS = 20
 SECONDS_TO_STRIKE = 4
 FAULTS_IN_A_BURST = 22
 LEADER = "leader"
+DAMAGED_INPUT = "damaged input"
 LENGTHS = {"restart": (0, 0), "kill": (0.2, 2), "pause": (0.2, 5), "slow": (2, 5), "full": (2, 4)}
 LENGTHS |= {"pause of executor": (1, 5), "pause of driver": (4, 5)}
 KINDS = ["restart", "kill", "pause"] * 3 + ["slow", "full"]
@@ -40,3 +41,9 @@ def draw(seed, bursts, workers):
         for machine, fault in [*zip(struck, faults), (LEADER, next(of_the_leader))]:
             second = burst * SECONDS_BETWEEN_BURSTS + draws.uniform(0, SECONDS_TO_STRIKE)
             yield Entry(second, machine, fault, draws.uniform(*LENGTHS.get(fault, (0, 1))))
+        # Drawn apart, so that the faults above are those that each seed has always had.
+        apart = random.Random(f"{seed} {burst}")
+        spared = [worker for worker in workers if worker not in struck]
+        for machine in apart.sample(spared, min(2, len(spared))):
+            second = burst * SECONDS_BETWEEN_BURSTS + apart.uniform(0, SECONDS_TO_STRIKE)
+            yield Entry(second, machine, DAMAGED_INPUT, 0)

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from . import acknowledged, aimed, beyond, frontier, operations, own_jobs, saved_data
 from . import credentials, isolation, last_copies, loading, ownership, stripes, variations
-from . import shared_tables
+from . import faulty_machines, input_files, saved_graphs, shared_tables
 from ..cluster import Cluster
 from ..files import Directory
 from ..record import Recorder
@@ -15,6 +15,15 @@ NEEDS = {
     variations.many_workers: ("isolated", "large"),
     variations.five_controllers: ("isolated",),
     variations.outside_record_and_checkpoints: ("isolated",),
+    saved_graphs.nights_under_load: ("isolated",),
+    saved_graphs.nights_of_urls: ("isolated",),
+    saved_graphs.nights_of_numbers: ("isolated",),
+    saved_graphs.damaged_graphs: (),
+    input_files.damaged_input_files: (),
+    input_files.full_disks_under_input: ("isolated",),
+    faulty_machines.failing_executors: (),
+    faulty_machines.healthy_machines: (),
+    stripes.restored_checkpoint_is_repaired: (),
     aimed.phases_on_files: (),
     aimed.phases_on_hdfs: ("isolated", "hdfs"),
     aimed.phases_on_s3: ("s3",),

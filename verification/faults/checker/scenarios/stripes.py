@@ -5,9 +5,21 @@ import random
 from ..episodes import DAMAGES
 from ..faults import Faults, hold
 from ..references.pagerank import Generated
+from ..references.reference import Values
 
 SMALLEST_STRIPED = 512 * 1024
 ROUNDS = 60
+SECONDS_TO_REPAIR = 20
+
+
+class Waiting(Values):
+    """jobs/Waiting.java."""
+
+    code = "--jar"
+
+    def __init__(self, jar, until):
+        self.options = [jar, "Waiting", "--until", until]
+        self.values = {str(key): 6 * key * key * 1_000_003 for key in range(600_000)}
 
 
 def large_checkpoint_files(setting):
@@ -16,6 +28,33 @@ def large_checkpoint_files(setting):
 
 def large_checkpoint_files_on_racks(setting):
     _lose_pairs(setting, count=5, size=2, jobs=2)
+
+
+def restored_checkpoint_is_repaired(setting):
+    """No later checkpoint is taken, so only repair can carry this one through the next loss."""
+    with setting.cluster(7) as cluster:
+        draw, faults = random.Random(setting.seed), Faults(cluster)
+        until = setting.directory / "until"
+        reference = Waiting(cluster.commands.own_jar(setting.directory), until)
+        cluster.expect_everyone()
+        job = cluster.batch_job(setting.files(), "waiting", reference)
+        job.start("--checkpoint-every", 2)
+        _await_striped_checkpoint(cluster, job)
+        workers = draw.sample(cluster.workers, 7)
+        for first in (0, 2, 4, 5):
+            seen = len(job.events.copied)
+            hold(faults.kill(workers[first : first + 2], draw, "empty"), 0)
+            cluster.expect_everyone()
+            job.wait(seconds=SECONDS_TO_REPAIR)
+            kept = not job.events.of("checkpoint_lost", seen)
+            cluster.recorder.claim("saved-means-saved", kept, "the restored checkpoint is kept")
+        # Whoever runs the job now, it must read the checkpoint once more.
+        hold(faults.kill(cluster.workers, draw), 0)
+        until.touch()
+        job.wait()
+        job.end()
+        kept = "checkpoint_lost" not in job.events.seen
+        cluster.recorder.claim("saved-means-saved", kept, "it outlasts every one of its first disks")
 
 
 def _lose_pairs(setting, count, size, jobs):
