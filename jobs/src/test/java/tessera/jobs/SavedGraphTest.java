@@ -168,7 +168,7 @@ class SavedGraphTest {
 
   @Test
   void aNightMayHaveNoChangesButNotRemoveEverything() {
-    tester.file("links", "1 2\n").file("none", "").file("day/_SUCCESS", "").file("all", "1\n");
+    tester.file("links", "1 2\n").file("day/_SUCCESS", "").file("all", "1\n");
     assertThat(
             tester.run(Components::new, "--input=links", "--changes=day", "--removed=none").lines())
         .containsExactly("1 1", "2 1");
@@ -209,9 +209,9 @@ class SavedGraphTest {
   }
 
   @Test
-  void aFilterThatCannotApplyIsNotedAndAnEmptyListOfVerticesIsAllowed() {
-    tester.file("links", "1 2\n").file("none", "");
-    save("graph", "--input=links", "--vertices=none");
+  void aFilterThatCannotApplyIsNoted() {
+    tester.file("links", "1 2\n");
+    save("graph", "--input=links");
     assertThat(tester.run(Components::new, "--input=graph", "--skip-if=nofollow").notes())
         .anyMatch(note -> note.contains("applies only to its --changes"));
   }

@@ -60,7 +60,7 @@ public record GraphFiles(
     List<List<Split>> inputs = new ArrayList<>();
     inputs.add(saved.isPresent() ? saved.get().splits(store) : List.of());
     inputs.add(saved.isPresent() ? List.of() : split(edges, splitBytes));
-    inputs.add(vertices.isPresent() ? splitUnlessEmpty(vertices.get(), splitBytes) : List.of());
+    inputs.add(vertices.isPresent() ? split(vertices.get(), splitBytes) : List.of());
     inputs.add(
         changes.removed().isPresent()
             ? splitUnlessEmpty(edges.auxiliary(changes.removed().get()), splitBytes)
@@ -75,9 +75,7 @@ public record GraphFiles(
     return SavedGraph.refuseAmong(reader.split(input, splitBytes));
   }
 
-  /**
-   * Having no edges is a mistake, but there may well be no listed vertices, changes or removals.
-   */
+  /** An empty input is a mistake, but a night may well have no changes or no removals. */
   private List<Split> splitUnlessEmpty(FileInput input, long splitBytes) throws IOException {
     String location = input.name();
     Optional<FileStore.Entry> entry =
