@@ -1,7 +1,45 @@
 # Journal
 
 Why things are as they are. An entry gives the problem, the options, the numbers and the wrong guesses. Its figures
-are those of the day it was written, often from a busy machine.
+are those of the day it was written, often from a busy machine. The line under its title says whether it still stands. Paths and class names in it are also those of its day.
+
+## Standing decisions
+
+An optimisation stays only while it saves 5% of a job in paired runs, or protects a promise. Sizes are lines of main Java code without blanks, comments and imports,
+counted on 2027-01-05 over the mechanism's own classes. They leave out its calls elsewhere, and "not counted" means that it has no class of its own.
+
+| Mechanism | Measured gain | Lines | Remove it when |
+|---|---|--:|---|
+| [One scan, and local files for input](one-input-mechanism.md) | K-means runs in 400 MiB, in 8.8 s against 6.0 with ample memory | 976 | Never: every input uses it |
+| [A graph's load as an external sort](sorted-rows.md) | 500M links load in 1,500 MiB. It used 30 to 40% more processor time than the load in memory | 2,210 | Never, while edges may exceed the heap |
+| [The edge layout, in files](layout-in-files.md) | A round is about 6 times as fast as with plain updates ([costs](../docs/costs.md)). 500M links in 1,500 MiB take 1.2 times as long as with ample memory | 2,959 | Plain updates come within 5% of it |
+| [Rounds that leave out pages without links](layout-in-files.md) | 8 to 18% of PageRank on `crawl` | Not counted | Real crawls gain under 5% |
+| [Text ids by an external sort](text-ids-on-disk.md) | URLs need not fit in memory. They take 2.7 times as long as numbers | 2,784 | Inputs arrive numbered |
+| [Saved graphs and changes](saved-graphs.md) | The next night loads in 28% of the time | 542 | No graph is read twice |
+| [A parser for lines of plain numbers](text-parser.md) | 17 ns a link against 27 | 214 | Parsing is under 5% of a job |
+| [Parquet written by column](parquet-output.md) | 7.3 bytes a line against 12.0; 1.6 s against 3.5 | 158 | The library's own writer is as fast |
+| [Our own formatting of integers](parquet-output.md) | The generator takes 2.6 processor seconds against 6.4 | 49 | The JDK's is as fast |
+| [Combining updates at the sender](plain-updates.md) | Not measured alone. With that entry's other changes, plain updates are 1.6 to 3.3 times as fast | 373 | A part of it saves under 5%, and protects no hot key's owner |
+| [Two hops for light rounds](optimisations-on-and-off.md) | An empty round on 100 VMs takes 84 ms against 158 | 23 | It saves under 5% of a job of light rounds |
+| [A vote to end a round without messages](optimisations-on-and-off.md) | The same round takes 64 ms against 84 | 41 | The same |
+| [Compiler directives](optimisations-on-and-off.md) | 6% of a job on 16 cores, and 12% on one | Not counted | A new JDK brings that under 5% |
+| [Start-up caches](start-up.md) | A tiny job takes 2.9 to 3.5 s against 3.7 to 4.5 | Not counted | They save under 5% of a small job |
+| [Distance bounds in k-means](kmeans-arithmetic.md) | About twice as fast on clustered data; little on uniform data | 75 | Real data gains under 5% |
+| [Striped checkpoints](stripes.md) | A checkpoint takes 0.61 s against 0.91 | 96 | Three copies cost a job under 5% more |
+| [Hedged writes of checkpoints](slow-holders.md) | Not measured in pairs. Without them, one full disk stopped a serving job for 186 s | 89 | Never: a promise depends on them |
+| [Direct I/O for checkpoints](slow-holders.md) | The slowest writer takes 167 ms against 255. Not measured for a whole job | 78 | It saves under 5% of a job |
+| [One store for saved files](one-store.md) | Not measured. It replaced two rules of retention and two schedulers | 1,700 | Never: a promise depends on it |
+| [A long history saved in pages](one-store.md) | A neighbouring job's slowest save takes 0.09 s against 3.9 | 100 | Histories leave the metadata store |
+| [Leaving out slow and faulty machines](judging-machines.md) | Not measured in pairs. With none, one slow disk or link [made the job over 3 times as long](slow-machines.md) | 682 | It costs healthy clusters more than it saves others |
+| [A silence limit that follows recent lateness](membership.md) | A silent death is noticed in 1.3 s against 3 | 34 | That is under 5% of a job with a death |
+| [Heartbeat relays](heartbeat-relays.md) | 66 connections at a controller against 1,001, in simulation | 216 | A one-core controller can hear 1,000 workers directly |
+| [Going around silent DataNodes](silent-datanode.md) | Writing past one takes 4 s against about 68 | 199 | Hadoop's client does as well |
+| [Output to DataNodes that are already in use](hdfs-output.md) | Not measured | 201 | A paired run on hundreds of machines gains under 5% |
+| [Keeping finished parts of an output](hdfs-output.md) | 25 and 50 of 64 parts were kept after a death. Not measured in pairs | 168 | It saves under 5% of a job with a death during output |
+| [Processes for each job](isolation.md) | Twelve hostile jobs made no other job recover. Light rounds cost 22% more | 1,507 | Never: a promise depends on them |
+| [The guard against old disks](old-disks.md) | Not measured: it is for safety | 324 | ZooKeeper gives that guarantee itself |
+| [Claims on an output](output-ownership.md) | Without them, 5 of 80 pairs of rival jobs both succeeded | 151 | Never: a promise depends on them |
+| [Jars on the controllers' disks](jars.md) | Not measured: they keep jars from filling the metadata store | 477 | Jars come from a shared store |
 
 ## The model
 
@@ -30,6 +68,8 @@ are those of the day it was written, often from a busy machine.
 - [pagerank-bottlenecks](pagerank-bottlenecks.md): PageRank's bottlenecks in the order found, and those that are left.
 - [edge-layout](edge-layout.md): 16-bit slots, rows grouped by length and propagation blocking; loading in little memory.
 - [layout-in-files](layout-in-files.md): the layout in blocks of local files, within a budget; leaving pages without links out of a round.
+- [optimisations-on-and-off](optimisations-on-and-off.md): ten optimisations timed on and off, and which were removed.
+- [earlier-ranks](earlier-ranks.md): when starting PageRank from earlier ranks pays.
 - [relays](relays.md): combining at the relay without a cost to recovery, and choosing between one hop and two.
 - [output-format](output-format.md): formatting and compressing ranks, where bytes cost more than digits.
 - [start-up](start-up.md): what starting six JVMs costs, and the caches that shorten it.

@@ -1,5 +1,7 @@
 # The shape of the API
 
+Date: 2027-01-04. Status: standing.
+
 **The problem.** A job's author should write plain Java and nothing about recovery, bundled jobs may use
 nothing that a user cannot, and nothing may need Java serialisation.
 

@@ -1,5 +1,7 @@
 # Backups
 
+Date: 2027-01-05. Status: partly replaced by [one-store](one-store.md): how files are pinned and copied.
+
 **The problem.** A frontier cannot be computed again, and it lived only on its cluster's disks. One `cancel` destroyed it, and it could not be moved
 to another cluster. The same held for published tables.
 

@@ -1,5 +1,7 @@
 # The baseline
 
+Date: 2027-01-04. Status: standing.
+
 The tag `baseline` is commit b1c18ac: the first that passed the real-process tests, before the speed work of
 [pagerank-bottlenecks.md](pagerank-bottlenecks.md) and [start-up.md](start-up.md). It was not slowed for the purpose. It already had
 the parallel loader and the precomputed edge layout, which is why it is 15 times faster than Spark.

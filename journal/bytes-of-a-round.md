@@ -1,5 +1,8 @@
 # The bytes of a round
 
+Date: 2027-01-05. Status: replaced by [optimisations-on-and-off](optimisations-on-and-off.md), which removed the differences.
+`PredictiveCoding` is no longer in the code.
+
 **The problem.** With 40B `web` links on 100 one-core VMs, a worker sends 23M totals a round, in 82 MB. Most of them are the value of
 a single edge, so there is nothing to combine. A byte costs such a VM about 7 ns at each end in its network tunnel and kernel, and the
 executor about 5 ns more for both ends. With hashed ids and 67M links a machine, a worker sends 190 MB. Ranks must stay bit-identical,

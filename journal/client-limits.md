@@ -1,5 +1,7 @@
 # Bounding what a client can make a server hold
 
+Date: 2027-01-05. Status: standing.
+
 A crawler that called `GetURLs` and never read the answers exhausted the leader's memory: gRPC queues whatever is sent, without limit. Reading the code found more of the kind.
 
 | Where | What was unbounded |

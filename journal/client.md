@@ -1,5 +1,7 @@
 # How a client finds the leader
 
+Date: 2027-01-04. Status: standing.
+
 **The problem.** A client must get past a leader that is dead, paused or cut off, and must say truthfully whether
 a failed update may have counted (exit status 3).
 

@@ -1,5 +1,7 @@
 # Running a table of faults on many machines
 
+Date: 2027-01-04. Status: standing.
+
 **The problem.** A minute of 1,000 machines costs 17 core-hours. Earlier runs were started, broken and checked by hand,
 most of their outputs were never checked, and [half the aims were not run](scale.md). Now one command on every machine
 [does a whole table](../bench/cluster/README.md). Results are in `bench/results/cluster/`, in the folders named below.

@@ -1,5 +1,8 @@
 # Rereading the whole tree
 
+Date: 2027-01-04. Status: standing.
+`LinksView` is no longer in the code.
+
 **The problem.** 71,000 lines had been written quickly, and most had been read only by their authors. One package had 56 files and
 another 41, and the leader's `JobRun` was growing into the coordinator that does everything. Every check had passed, so we
 expected to find bad shapes and few bugs.

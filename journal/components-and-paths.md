@@ -1,5 +1,8 @@
 # Components and paths on deep graphs
 
+Date: 2027-01-04. Status: standing.
+`Links` is no longer in the code.
+
 **Problem.** If every page starts with its own id as its label, then on a road map with ids in order
 nearly every label falls in every round, for thousands of rounds.
 

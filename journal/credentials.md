@@ -1,5 +1,7 @@
 # Credentials: an authority, roles and revocation
 
+Date: 2027-01-05. Status: standing.
+
 One self-signed key, valid until 9999, served every node and client. The reasoning had been that whoever can submit a job can run code
 anyway. But most clients only read or update a table, and each of them held a key that could run code on every machine, and that could not be taken back.
 

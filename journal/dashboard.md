@@ -1,5 +1,7 @@
 # Seeing what happens, without paying for it
 
+Date: 2027-01-04. Status: standing.
+
 **The dashboard is a client.** It asks the leader what `status` asks, and follows a job's events as `resume` does. So
 a standby shows the same, history outlasts a leader with no store of its own, and nothing runs while nobody looks.
 One status is shared by all viewers for half a second, or 2 ms for each worker. For 1,000 made-up workers it is 129 kB;

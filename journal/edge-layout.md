@@ -1,8 +1,8 @@
 # The edge layout
 
-Status: the loops stand. Loading, bins and postponed edges are replaced by [layout-in-files](layout-in-files.md).
+Date: 2027-01-05. Status: partly replaced by [layout-in-files](layout-in-files.md): the loops stand, but not the loading, the bins or the postponed edges.
 
-**The problem.** Memory set the number of machines: 15 bytes an edge in rounds, so Larkspur's graph needed 179 machines of
+**The problem.** Memory set the number of machines: 15 bytes an edge in rounds, so the main job's graph needed 179 machines of
 4 GiB. The [earlier layout](pagerank-bottlenecks.md) kept a 4-byte source for every edge, sorted by target, and 40 bytes for each
 vertex. A round made five passes over the vertices, and sent even a worker's own totals through a table of keys.
 

@@ -1,5 +1,7 @@
 # A newcomer's try
 
+Date: 2027-01-04. Status: standing.
+
 Someone who had not seen the code used a fresh clone, with the README and the guides alone.
 
 **Tried.** The demo (18 s with the build, and JDK 17 on the path); `tessera new`; label propagation, with a test;

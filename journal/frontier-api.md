@@ -1,5 +1,7 @@
 # Serving the whole URLFrontier API
 
+Date: 2027-01-05. Status: standing.
+
 **The problem.** The frontier served the ten calls that a crawler needs. Tools could not list, limit or delete a crawl, and nobody could export one.
 
 **The version.** 2.5 was the newest `urlfrontier-API` artifact that we could obtain; 2.6 did not resolve. All 17 of its calls are served, and a test compares the service with the

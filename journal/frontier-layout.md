@@ -1,5 +1,7 @@
 # How the frontier lays out 100M URLs
 
+Date: 2027-01-04. Status: standing.
+
 **Problem.** Leasing needs each queue's URLs in order, but an object table is a hash map. Whatever
 gives the order must not be an object for each URL, and is lost in every recovery unless it is saved.
 

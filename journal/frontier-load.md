@@ -1,5 +1,7 @@
 # The frontier under load
 
+Date: 2027-01-04. Status: standing.
+
 Unless a section says otherwise, figures are from one 32-core machine that other work shared, with TLS between nodes, three copies
 of each checkpoint, and four workers, one controller and the load generator together on 16 cores.
 Crawlers reach the gateway over plain loopback. Hosts follow Zipf's law over a million, and URLs have

@@ -1,5 +1,7 @@
 # Frontier commands that arrive twice, or are answered late
 
+Date: 2027-01-04. Status: standing.
+
 **Problem.** The client library sends a call again after two seconds of silence, so a copy can arrive
 even after its answer. And an answer is held until its round is saved, which in a fault can be longer
 than a lease's term. Both were found by reasoning, before any run.

@@ -1,6 +1,7 @@
 # A kernel that fills the heap
 
-All of this was replaced by [processes for each job](isolation.md).
+Date: 2027-01-04. Status: replaced by [isolation](isolation.md).
+`FullHeapIT`, `Headroom`, `RestartTest` and `Starvations` are no longer in the code.
 
 **The problem.** Such a kernel must fail its own job, in bounded time, and leave the cluster whole. It did not. When
 the loop was the one to find the heap full, the worker halted, and the job went on to the survivors. With a kernel

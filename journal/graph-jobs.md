@@ -1,5 +1,7 @@
 # Gathering neighbours, and vectors along edges
 
+Date: 2027-01-05. Status: standing.
+
 ## The problem
 
 The only fast graph operation was `sendAlong` of one number under a merge. Label propagation needs every neighbour's label, HITS sends against

@@ -1,8 +1,6 @@
 # Loading links, and keeping them through a death
 
-Status: replaced by [sorted-rows](sorted-rows.md).
-
-The steps are still these. The formats and the sorting have [changed](edge-layout.md).
+Date: 2027-01-04. Status: replaced by [sorted-rows](sorted-rows.md).
 
 **The problem.** In every native engine that we measured, loading takes several times as long as 30 rounds.
 Ids are any 64-bit numbers in any order, a one-core machine must load 67M links in 4 GiB, and one death

@@ -1,5 +1,7 @@
 # Output on a network that dislikes new paths
 
+Date: 2027-01-04. Status: standing.
+
 **The problem.** On 600 machines output took 13, 40 and 68 s when it finished at all, and on 1,000 it never did
 ([scale](scale.md)). HDFS picks two DataNodes at random for each block, some machines could open no new path, and one
 failed writer made all write again. What follows was measured on 8 one-core VMs with 536M `web` links, which give 156 MB

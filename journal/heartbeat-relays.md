@@ -1,5 +1,7 @@
 # Heartbeats through relays
 
+Date: 2027-01-04. Status: standing.
+
 **The problem.** Every worker sent its heartbeats to every controller. With 1,000 simulated workers a controller held
 1,001 connections and took in 1,181 messages a second. Nothing else did that: plans, jars, orders, aggregates, shared
 values and checkpoint reports pass between the leader and the root of the tree alone, and metrics ride on heartbeats.

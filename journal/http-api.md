@@ -1,5 +1,7 @@
 # The HTTP API and the Python package
 
+Date: 2027-01-05. Status: standing.
+
 **The problem.** Data teams schedule their work from Python. The client's binary protocol changes with every build, so a second
 implementation of it would have to be released in step with the cluster.
 

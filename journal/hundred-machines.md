@@ -1,5 +1,7 @@
 # The main job on 100 machines
 
+Date: 2027-01-05. Status: standing.
+
 **The latest run misses the aim of 200 s, and meets the alternative:** 455 s is 3.7 times what ce631d0 took on the same VMs for a sixth of the links, and 4.4 was allowed.
 See [the last run](#the-last-run). It is one pair of runs on slow VMs, and no run has yet been shorter than the first ones.
 

@@ -1,5 +1,7 @@
 # Reading files as other tools write them
 
+Date: 2027-01-05. Status: standing.
+
 The reader took numbers in text, gzip and Parquet, and was written around edges. A crawl comes as CSV with headers, in zstd, under
 a glob, with a few bad lines, and later jobs need records that are not edges at all. Four of its habits also gave wrong answers or
 crashed. On ce631d0, with files of two rows: a Delta table was read as plain Parquet; the id -1 came back as 18446744073709551615;

@@ -1,5 +1,7 @@
 # Graphs as a library
 
+Date: 2027-01-05. Status: standing. [one-input-mechanism](one-input-mechanism.md) adds what all inputs share.
+
 **The problem.** The engine's `table` package imported its `links` package, 28% of the engine served graphs, and the API had a
 method for each kind of input. A new kind, such as lines of text, meant changing nine files of the core.
 

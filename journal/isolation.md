@@ -1,5 +1,7 @@
 # A job's code in processes of its own
 
+Date: 2027-01-05. Status: partly replaced by [one-input-mechanism](one-input-mechanism.md) (what `--memory` bounds) and [judging-machines](judging-machines.md) (crashes).
+
 **The problem.** A careless job could stop every other. `System.exit` in a kernel killed each worker in turn, and in a program
 each controller. A cancelled kernel that spun kept its core. A job that outgrew the heap failed the `counters` job beside it in 5
 of 8 tries, in spite of [five mechanisms](full-heap.md) against that. Nothing inside a JVM stops a thread or keeps memory for another.

@@ -1,5 +1,7 @@
 # K-means that is fast, and gives the same bits everywhere
 
+Date: 2027-01-04. Status: standing.
+
 **Problem.** The fast way to find a nearest centroid is a float32 matrix product,
 `|x|² + |c|² - 2 x·c`. It cancels for data far from the origin, and its bits depend on the width of
 the processor. Sums of doubles depend on how points are partitioned. Centroids must depend on neither.

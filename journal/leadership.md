@@ -1,5 +1,7 @@
 # Leadership and the metadata store on ZooKeeper
 
+Date: 2027-01-04. Status: standing.
+
 Figures are from `bench/server/run`, on a 32-core machine whose load average was about 30.
 
 **Who leads.** The usual recipe is an ephemeral node. But the controller that dies often holds

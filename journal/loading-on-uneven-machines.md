@@ -1,6 +1,6 @@
 # Loading on uneven machines
 
-Status: replaced by [sorted-rows](sorted-rows.md).
+Date: 2027-01-05. Status: replaced by [sorted-rows](sorted-rows.md). Its work stealing stands, in [one-input-mechanism](one-input-mechanism.md).
 
 **The problem.** Loading 40B edges on [100 one-core VMs](hundred-machines.md) took 95 to 123 s, while a fast worker needed only 43 s of processor
 time. VMs differ by a factor of two or more, and each of the load's three steps waits for the slowest.

@@ -1,5 +1,7 @@
 # Other threads, large values and changed inputs
 
+Date: 2027-01-05. Status: standing.
+
 Three small ways in which a job gave a wrong answer or failed for no good reason.
 
 ## A kernel's own threads

@@ -1,5 +1,7 @@
 # The network, the loop and the credentials
 
+Date: 2027-01-04. Status: partly replaced by [credentials](credentials.md): the one pinned certificate.
+
 **One loop.** A worker has one core, so the engine's loop is a Netty event loop, and with one thread
 it also moves the bytes. With more threads, bytes get loops of their own, so that bulk TLS does not
 delay heartbeats. A separate loop on one core was not built or measured.

@@ -1,5 +1,7 @@
 # A controller that comes back with an old or empty disk
 
+Date: 2027-01-04. Status: standing.
+
 **The problem.** A ZooKeeper member votes with whatever its disk holds. A and B acknowledge a write
 that C lacks; A stops; B comes back from a backup; B and C elect a leader without the write. B cannot
 know that its disk is old, so every start has to be treated as if it were.

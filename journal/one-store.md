@@ -1,6 +1,7 @@
 # One store for saved files
 
 Date: 2027-01-05. Status: standing.
+`Rereplication` and `ResavePolicy` are no longer in the code.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Publishing that a deposed leader cannot disturb
 
+Date: 2027-01-04. Status: standing.
+
 **The problem.** Epochs fence messages and the metadata store, but a file store takes any request that reaches it. Two
 exceptions were known: a paused leader could remove `_SUCCESS` on S3, or write it early during a later job's
 overwrite. Reading every step for a pause just before it showed three more, all of which put an earlier job's part

@@ -1,5 +1,7 @@
 # Cheaper output
 
+Date: 2027-01-05. Status: partly replaced by [parquet-output](parquet-output.md): the JDK now formats doubles.
+
 **The problem.** Output was a tenth of the main job on 600 machines: 8 to 10 s for 5 million lines a machine, or 1,700 ns a line. On 100
 machines each writes 30 million. Formatting was 125 ns of that. The rest goes with the bytes: a line has 33, and with three copies each
 machine sends and receives every byte twice, at about 7 ns each time. So only fewer bytes can save much.

@@ -1,5 +1,7 @@
 # Ownership of an output, held in the store
 
+Date: 2027-01-05. Status: standing. [overwrite](overwrite.md) adds what `--overwrite` may remove.
+
 **The problem.** The leader refused a second job by comparing the text of `--output`. With `real/out` and `link/out`, or with two
 clusters, both jobs ran, and in 5 of 80 tries both succeeded over a mixed, old or foreign output. Each removed the other's
 staging directory, and a move whose source is gone counts as done if the target exists. `_SUCCESS` was empty, so nobody could tell

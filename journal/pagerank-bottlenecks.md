@@ -1,6 +1,6 @@
 # The main job's bottlenecks, in the order found
 
-The layout that this describes has been [replaced](edge-layout.md).
+Date: 2027-01-04. Status: replaced by [edge-layout](edge-layout.md).
 
 All on 500M `rmat` links, 4 workers of 4 threads, 16 cores of an Intel Xeon VM (2 MB of L2 a core). Other work
 kept the machine's load average between 10 and 90 throughout, and equal runs differed by up to 2x. So most

@@ -1,6 +1,7 @@
 # Parquet by column, and numbers by the JDK
 
 Date: 2027-01-05. Status: standing.
+`Schubfach` is no longer in the code.
 
 **The problem.** Output took 63 s of the main job's 414, and its cost goes with its bytes. Parquet took 11.6 bytes a line, where 5.3 had been counted as possible.
 

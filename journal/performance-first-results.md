@@ -1,5 +1,7 @@
 # The first measurements on one machine
 
+Date: 2027-01-04. Status: replaced by [the current figures](../docs/performance.md).
+
 These were the published figures up to ce631d0. [docs/performance.md](../docs/performance.md) has the current ones.
 
 The main job is 30 rounds of PageRank over 500M `rmat` links, from text files to text files, with TLS and a

@@ -1,5 +1,8 @@
 # Plain updates, and the other operations on tables
 
+Date: 2027-01-04. Status: standing.
+`KeyBlocks` and `PendingBin` are no longer in the code.
+
 **The problem.** Only `sendAlong` was fast. At ce631d0, on 16 cores, 500M updates to 40M random long keys took 9.5 s, where a
 throw-away loop in one process took 1.0 s. 100M updates to 10M string keys took 17.9 s, against 1.4 to 2.1 s. A list that grew was
 decoded and encoded again for every update that reached its owner.

@@ -1,6 +1,6 @@
 # Foreseeing memory
 
-Status: replaced by [sorted-rows](sorted-rows.md).
+Date: 2027-01-04. Status: replaced by [sorted-rows](sorted-rows.md).
 
 **Problem.** Bytes for each link are not a constant: `rmat` holds about 8 and `web` 9.5, with 25 and 13 links a page, and
 the peak of loading is half as much again for one and no higher for the other. Pages, and each worker's distinct

@@ -1,5 +1,7 @@
 # Published tables
 
+Date: 2027-01-05. Status: partly replaced by [one-store](one-store.md): how files are kept, repaired and requested.
+
 **The problem.** Tables ended with their job. To share a result, a job wrote files, and whoever wanted one key had to load them all. A published
 table has to outlive its job and be served by workers, which run no job's code and have at most 512 MB of heap.
 

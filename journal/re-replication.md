@@ -1,5 +1,7 @@
 # Looking after saved data when its job is not running
 
+Date: 2027-01-05. Status: partly replaced by [one-store](one-store.md): one scheduler makes all copies.
+
 **The problem.** Only a running epoch made copies again: it restored the tables, and saved them on the workers that it
 had. A failed job had no epoch. An independent check failed `counters`, then drained, erased and restarted each worker
 in turn. Every `drain` succeeded, because it did not ask failed jobs, and `resume` found no copy of acknowledged updates.

@@ -1,5 +1,7 @@
 # Records that a job parses itself
 
+Date: 2027-01-05. Status: partly replaced by [one-input-mechanism](one-input-mechanism.md): how splits are placed and records are cached.
+
 A job could read only edges and `.fvecs` vectors, so a word count could not be written. The readers for text, CSV and Parquet
 [existed](input-formats.md), and so did the [interface for input tables](input-tables.md). These are the choices made in joining them.
 Options without numbers were rejected by reasoning, not built.

@@ -1,6 +1,9 @@
 # Relays: combining, and when to use them
 
-Above 80 workers a value takes two hops, so a machine at Larkspur's load sent and received 32 MB a round in place
+Date: 2027-01-04. Status: partly replaced by [optimisations-on-and-off](optimisations-on-and-off.md): relays no longer combine.
+`LinksView` is no longer in the code.
+
+Above 80 workers a value takes two hops, so a machine at the main job's load sent and received 32 MB a round in place
 of 16. [At first](scale.md) a relay only forwarded.
 
 Unless a line says otherwise, figures are from 16 one-core VMs in a grid of 4 by 4, with two hops forced, TLS, warm JVMs,
@@ -39,7 +42,7 @@ of 25 on 600 machines 26%. That has not been measured. With 100 worker processes
 almost nothing, the round took 0.099 s either way and the ranks were identical.
 
 A relay decides for each partition, from the keys: it forwards if combining would save under a tenth. It forwards
-everything if combining would take over a twelfth of its heap. By arithmetic it takes about 55 MB at Larkspur's load;
+everything if combining would take over a twelfth of its heap. By arithmetic it takes about 55 MB at the main job's load;
 `tessera plan` [makes its own estimate](plan.md). **Plain updates and the links of the shuffle are only forwarded.** Links have
 nothing to merge, and updates would need a hash table at the relay, at 20 to 40 ns each; that was not tried.
 
@@ -75,7 +78,7 @@ relay there has seen no keys, and only forwards.
 
 ## What a round is made of
 
-At Larkspur's load on the 16 VMs, of a worker's own time: the scan 38%, the kernel 19%, binning 7%, TLS and sockets 10%,
+At the main job's load on the 16 VMs, of a worker's own time: the scan 38%, the kernel 19%, binning 7%, TLS and sockets 10%,
 merging 7%, packing 4%, combining 3%.
 
 *Kept:* the near sources are now read in order before their edges are scanned, as a bin is. On `web` they

@@ -1,5 +1,7 @@
 # Releasing, and documents for outsiders
 
+Date: 2027-01-05. Status: standing.
+
 [docs/releases.md](../docs/releases.md) says what a user gets. The alternatives here were rejected by reasoning, not built.
 
 ## Depending on Tessera before it is published

@@ -1,5 +1,7 @@
 # The first measurements on 8 to 600 machines
 
+Date: 2027-01-04. Status: replaced by [the current figures](../docs/scaling.md).
+
 These were the published figures at 217e1e0, before a job had finished on 1,000 machines. [docs/scaling.md](../docs/scaling.md) has the current ones.
 The main job took 142 s here, and 79 s at ce631d0 on other VMs. The code changed little in between, so the difference is mostly the
 machines': only old and new, run in turn on the same machines, can be compared.

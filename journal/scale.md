@@ -1,5 +1,7 @@
 # What broke first at each size
 
+Date: 2027-01-04. Status: standing.
+
 One-core VMs with 4 GiB, whose processors differ by up to 2.5 times and whose network is tunnelled. The figures
 are in [scaling](../docs/scaling.md), and every run's events in `bench/results/cluster/`, the failed ones too. The first
 four sections are about the runs in `first-tries` there.

@@ -1,5 +1,7 @@
 # A silent DataNode
 
+Date: 2027-01-04. Status: standing.
+
 **The problem.** In the run that we measure, a machine dies silently, and it is a DataNode too.
 The NameNode goes on offering it. With one of four DataNodes stopped (`kill -STOP`), Hadoop's own
 shell took 67, 68 and 72 s to write 20 MB, and 63 s to read 138 MB. The whole job has 120 s.

@@ -1,5 +1,7 @@
 # A simulator that runs the real engine
 
+Date: 2027-01-04. Status: standing.
+
 **The problem.** The protocols' bugs sit in windows of microseconds: a leader that dies between a
 write and its tidying, a worker that wakes in the middle of a checkpoint file. Real processes give a few faults
 a minute and never the same one twice.

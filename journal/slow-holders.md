@@ -1,5 +1,7 @@
 # Checkpoints that wait for no single disk
 
+Date: 2027-01-05. Status: standing.
+
 **The problem.** A checkpoint file was saved only when every one of its three to six holders had synced. One full disk among six
 workers stopped a serving job for the 186 s until that worker was killed. On 90 machines, one disk at 5 MiB/s made a
 checkpoint take 7.2 s instead of 0.8. Besides, a checkpoint kept a third array of values for the rest of the job: 240 MB at

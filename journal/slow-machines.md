@@ -1,6 +1,7 @@
 # Slow machines
 
-Status: replaced by [judging-machines](judging-machines.md), apart from what is measured.
+Date: 2027-01-05. Status: partly replaced by [judging-machines](judging-machines.md): only what is measured stands.
+`SlowMachines` and `WorkerSelection` are no longer in the code.
 
 **The problem.** On 90 machines, one disk at 5 MiB/s made the main job 3.2 times as long, and one link at 20 Mbit/s 3.6
 times. A dead machine cost 5 to 8 s. Four estimators existed (a probe before loading, kernel times, late ticks, and weights

@@ -1,5 +1,7 @@
 # Where a checkpoint cuts the job
 
+Date: 2027-01-04. Status: standing.
+
 **The problem.** A checkpoint has to be a state that the job really was in, and it must be written
 while later rounds run. Updates are always in flight somewhere, so each one has to fall on exactly one
 side of the cut.

@@ -1,5 +1,8 @@
 # Why a split that is read where it lies still opened new paths
 
+Date: 2027-01-04. Status: partly replaced by [one-input-mechanism](one-input-mechanism.md): how splits are assigned.
+`Readers` is no longer in the code.
+
 **The problem.** On 600 machines, loading took 32 to 153 s, against 20 on 64. Five epochs of 25 s each ended because a
 worker could reach none of a block's three DataNodes ([scale](scale.md)). Yet a split is given to a machine that holds it.
 

@@ -1,5 +1,7 @@
 # Starting and stopping a local cluster
 
+Date: 2027-01-04. Status: standing.
+
 **The problem.** `run` without `--cluster` starts six JVMs for the main job, and their start counts in its
 time. The aim was under 1.5 s for everything outside the job itself. The first demo took 7.0 s for a job of
 3.4 s.

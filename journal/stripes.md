@@ -1,5 +1,7 @@
 # Making a checkpoint cheaper
 
+Date: 2027-01-04. Status: standing.
+
 **The problem.** At 67M links a machine, a checkpoint is 24 MB a machine. With three copies it took about two rounds
 from barrier to record on eight machines, and made the round beside it over twice as long. The aim is half a round.
 **It is still missed:** a checkpoint now takes 1.1 to 1.4 rounds there, and costs the job about a third less.

@@ -1,5 +1,7 @@
 # How tables are held and saved
 
+Date: 2027-01-04. Status: standing.
+
 **The problem.** A checkpoint is written while later rounds run, must cost what changed, and its chain of
 segments must stay short over 100,000 rounds. Tables range from ranks that all change each round to 100M
 URLs of which few do.

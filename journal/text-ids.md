@@ -1,6 +1,6 @@
 # URLs as ids
 
-Status: replaced by [text-ids-on-disk](text-ids-on-disk.md).
+Date: 2027-01-05. Status: replaced by [text-ids-on-disk](text-ids-on-disk.md).
 
 ## The problem
 

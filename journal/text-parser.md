@@ -1,5 +1,7 @@
 # Parsing links
 
+Date: 2027-01-04. Status: standing.
+
 **The problem.** In every native engine that we measured, loading takes several times as long as
 all 30 rounds, and GAP spends 65 of its 74 s on parsing. We wanted 1 GB/s a core.
 

@@ -1,6 +1,7 @@
 # Uneven machines, and links that stay where they were read
 
-*The probe, the shares by speed and the estimators below were replaced: see [slow machines](slow-machines.md).*
+Date: 2027-01-04. Status: replaced by [sorted-rows](sorted-rows.md) and [judging-machines](judging-machines.md).
+`Allotment`, `Gauge`, `ReadersTest` and `Stalls` are no longer in the code.
 
 **The problem.** Every step waits for the slowest machine, and on 64 one-core VMs a typical one was idle for half of a
 round. On 600, loading took 24 to 35 s against 14 on 64.

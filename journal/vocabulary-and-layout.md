@@ -1,5 +1,8 @@
 # Standard terms, and modules that say what they do
 
+Date: 2027-01-05. Status: standing.
+`Guard`, `Holders`, `Holdings`, `Inlet`, `Outlet`, `Poll`, `Roster`, `Tally`, `Workbench` and `Workshop` are no longer in the code.
+
 **The problem.** The protocols were sound, but a newcomer could not read the engine. It had about sixty concepts, most with
 invented names, and one module held the coordinator, the worker and everything between. One remote update passed 26 files.
 

@@ -1,5 +1,7 @@
 # Running on YARN
 
+Date: 2027-01-05. Status: standing.
+
 **The problem.** YARN gives out containers on machines of its choice, takes them away, and deletes their files. Tessera's controllers have fixed
 addresses, and its promises rest on the nodes' own disks. [docs/yarn.md](../docs/yarn.md) says what a user gets. The alternatives below were
 rejected by reasoning, not built and measured.
