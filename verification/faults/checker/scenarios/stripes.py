@@ -84,7 +84,7 @@ def _lose_pairs(setting, count, size, jobs):
         calm = start("calm")
         calm.wait()
         calm.end()
-        last, before = (event["dangling"] for event in calm.events.of("round")[:-3:-1])
+        last, before = (event["passed-on"] for event in calm.events.of("round")[:-3:-1])
         cluster.recorder.claim("check", last != before, "ranks still move in the last round")
         for number in range(jobs):
             job = start(f"pagerank-{number}")
