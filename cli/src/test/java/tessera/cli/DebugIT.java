@@ -35,7 +35,7 @@ class DebugIT {
     var arguments = connector.defaultArguments();
     Objects.requireNonNull(arguments.get("hostname")).setValue("127.0.0.1");
     Objects.requireNonNull(arguments.get("port"))
-        .setValue(run.err().replaceFirst("(?s).*localhost:(\\d+).*", "$1"));
+        .setValue(run.err().replaceFirst("(?s).*?localhost:(\\d+).*", "$1"));
 
     VirtualMachine executor = connector.attach(arguments);
     assertThat(executor.allThreads()).allMatch(thread -> thread.isSuspended());

@@ -1,8 +1,8 @@
 package tessera.cli.run;
 
 import java.io.BufferedReader;
+import java.io.FileReader;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +14,8 @@ import tessera.server.child.JvmLauncher;
  */
 final class DebugOutput {
   private static final String AGENT_LINE = "Listening for transport dt_socket at address: ";
+  private static final String KERNELS = "The kernels wait for a debugger at localhost:";
+  private static final String PROGRAM = "To stop in the program too, first attach another to ";
   private static final long POLL_MILLIS = 50;
 
   private DebugOutput() {}
@@ -21,25 +23,27 @@ final class DebugOutput {
   /** Called before the cluster starts. */
   static void show(Path cluster) throws IOException {
     Path folder = Files.createDirectory(cluster.resolve(JvmLauncher.DEBUG_FOLDER));
-    follow(folder.resolve("executor"), "The kernels wait for a debugger at localhost:");
-    follow(folder.resolve("driver"), "The program's debugger is optional, and attaches first: ");
+    BufferedReader executor = create(folder.resolve("executor"));
+    BufferedReader driver = create(folder.resolve("driver"));
+    Thread.startVirtualThread(() -> follow(executor, driver));
   }
 
-  private static void follow(Path file, String announcement) throws IOException {
-    var in =
-        new InputStreamReader(Files.newInputStream(Files.createFile(file)), StandardCharsets.UTF_8);
-    Thread.startVirtualThread(() -> copy(new BufferedReader(in), announcement));
+  private static BufferedReader create(Path file) throws IOException {
+    return new BufferedReader(
+        new FileReader(Files.createFile(file).toFile(), StandardCharsets.UTF_8));
   }
 
-  private static void copy(BufferedReader lines, String announcement) {
-    try (lines) {
+  private static void follow(BufferedReader executor, BufferedReader driver) {
+    try (executor;
+        driver) {
+      // The port at which the job waits is the first to be shown.
+      while (!executor.ready()) {
+        Thread.sleep(POLL_MILLIS);
+      }
       while (true) {
-        String line = lines.readLine();
-        if (line == null) {
-          Thread.sleep(POLL_MILLIS);
-        } else {
-          System.err.println(line.replace(AGENT_LINE, announcement));
-        }
+        executor.lines().forEach(line -> System.err.println(line.replace(AGENT_LINE, KERNELS)));
+        driver.lines().forEach(line -> System.err.println(line.replace(AGENT_LINE, PROGRAM)));
+        Thread.sleep(POLL_MILLIS);
       }
     } catch (IOException | InterruptedException e) {
       System.err.println("Cannot show what the job prints: " + e);

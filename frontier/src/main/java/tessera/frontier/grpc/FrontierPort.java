@@ -28,7 +28,7 @@ public final class FrontierPort {
 
   /** Refuses a port that is taken, and credentials that cannot be used. */
   public static void checkUsable(Endpoint endpoint) {
-    endpoint.tls().ifPresent(Gateway::credentials);
+    endpoint.tls().ifPresent(FrontierSidecar::credentials);
     try {
       retry(RELEASE, () -> checkFree(address(endpoint)));
     } catch (IOException e) {

@@ -1,14 +1,23 @@
 package tessera.frontier.grpc;
 
+import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.shaded.io.netty.handler.ssl.ClientAuth;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.api.BadInputException;
+import tessera.client.ProtocolClient;
 import tessera.core.job.Arguments;
 import tessera.frontier.Endpoint;
 import tessera.net.cluster.ClusterDirectory;
@@ -16,15 +25,15 @@ import tessera.protocol.JobSpec;
 import tessera.server.Sidecar;
 
 /**
- * Serves one frontier's gRPC API beside one controller. Controllers that share a host all want the
- * same port: one sidecar gets it, and the others keep trying, so that one of them takes over when
- * it dies.
+ * The gateway: serves one frontier's gRPC API beside one controller. Controllers that share a host
+ * all want the same port: one sidecar gets it, and the others keep trying, so that one of them
+ * takes over when it dies.
  */
 public final class FrontierSidecar implements Sidecar {
   private static final Logger LOG = LoggerFactory.getLogger(FrontierSidecar.class);
   private static final Duration PAUSE = Duration.ofMillis(250);
 
-  private final List<Gateway> open = new ArrayList<>();
+  private final List<FrontierServer> open = new ArrayList<>();
   private final Set<String> complaints = new HashSet<>();
 
   @Override
@@ -42,7 +51,7 @@ public final class FrontierSidecar implements Sidecar {
       ClusterDirectory cluster, String job, InetSocketAddress address, Endpoint endpoint) {
     try {
       FrontierPort.checkFree(address);
-      open.add(Gateway.open(cluster, job, address, endpoint.tls()));
+      open.add(listen(cluster, job, address, endpoint.tls().map(FrontierSidecar::credentials)));
       LOG.info("{}: serving at {}", job, address);
       return true;
     } catch (IOException | RuntimeException e) {
@@ -54,6 +63,31 @@ public final class FrontierSidecar implements Sidecar {
             e.getMessage());
       }
       return false;
+    }
+  }
+
+  private static FrontierServer listen(
+      ClusterDirectory cluster, String job, InetSocketAddress address, Optional<SslContext> tls)
+      throws IOException {
+    ProtocolClient client = ProtocolClient.connect(cluster);
+    try {
+      return new FrontierServer(
+          FrontierJob.named(job, client), address, tls, FrontierServer.Limits.DEFAULT);
+    } catch (IOException | RuntimeException e) {
+      client.close();
+      throw e;
+    }
+  }
+
+  static SslContext credentials(Endpoint.Tls tls) {
+    try {
+      SslContextBuilder builder =
+          GrpcSslContexts.forServer(new File(tls.certificate()), new File(tls.key()));
+      tls.clients()
+          .ifPresent(file -> builder.trustManager(new File(file)).clientAuth(ClientAuth.REQUIRE));
+      return builder.build();
+    } catch (SSLException | IllegalArgumentException e) {
+      throw new BadInputException("cannot use the frontier's TLS credentials: " + e.getMessage());
     }
   }
 }

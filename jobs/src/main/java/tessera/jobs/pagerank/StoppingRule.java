@@ -17,7 +17,8 @@ import tessera.graph.Graph;
 sealed interface StoppingRule {
   static StoppingRule from(Options options, Tables tables, Graph links, int minIterations) {
     options.describe("--tolerance", "Stops once a round changes the ranks by less, in total.");
-    options.describe("--iterations", "How many rounds; with --tolerance, at most (1000).");
+    options.describe(
+        "--iterations", "How many rounds. With --tolerance, a limit that defaults to 1000.");
     double tolerance = options.number("--tolerance", 0, 2, 0);
     long iterations =
         options.integer("--iterations", minIterations, 1_000_000, tolerance == 0 ? 30 : 1000);
