@@ -11,9 +11,9 @@ size was watched.
 On the way I found that every controller already fetched a full status four times a second, to learn of frontier
 jobs, and that building one took time quadratic in the workers. Both are gone.
 
-**Libraries.** The JDK's HTTP server, and no Micrometer: every metric is a number in a status that exists anyway, so
-a registry would only have to be filled and emptied again. The charts are a hundred lines of SVG. A throw-away
-cluster's controller takes a port at once and loads the server 1.5 s later.
+**Libraries.** The HTTP API's connections on Netty (at first the JDK's server, a second stack with its own limits), and no Micrometer: every metric is a number in a status that exists anyway, so
+a registry would only have to be filled and emptied again. The charts are a hundred lines of SVG. The port is
+bound with the JDK's own channel, so that announcing it does not wait for Netty to load.
 
 **Hot keys.** Counting every update would add a hash lookup to the hottest path. Instead one key of each batch of 512
 goes into a ring of 2,048, which is counted every two seconds. Links never pass that way, so theirs come from the

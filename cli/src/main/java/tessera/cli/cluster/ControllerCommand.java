@@ -53,7 +53,7 @@ public final class ControllerCommand implements Action {
     ClusterDirectory cluster = node.enter();
     node.whenOrphaned(() -> ThrowawayCluster.clearAfterOwner(cluster));
     Dashboard dashboard =
-        node.tied ? Dashboard.deferred() : Dashboard.bind(cluster, id, dashboardAddress);
+        node.tied ? Dashboard.onLoopback(0) : Dashboard.bind(cluster, id, dashboardAddress);
     ControllerProcess.Options options =
         new ControllerProcess.Options(cluster, node.state, id, listen, dashboard.url());
     ControllerProcess process = ControllerProcess.start(options);

@@ -11,6 +11,7 @@ import picocli.CommandLine.Parameters;
 import tessera.api.BadInputException;
 import tessera.cli.command.Action;
 import tessera.cli.command.Numbers;
+import tessera.cli.operate.StatusJson;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.protocol.Status;
 
@@ -71,9 +72,7 @@ final class UpCommand implements Action {
       System.err.printf(
           "Up. Controllers: %d. Workers: %d. Threads for each: %d.%n",
           status.controllers().size(), status.workers().size(), size.threads());
-      status.controllers().stream()
-          .filter(controller -> controller.leader() && !controller.dashboard().isEmpty())
-          .forEach(controller -> System.err.println("Dashboard: " + controller.dashboard()));
+      System.err.println("Dashboard: " + StatusJson.dashboard(status));
     }
   }
 

@@ -8,14 +8,15 @@ import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tessera.protocol.Event;
 
 /**
- * The members of a JSON object, in order. A value is text, a number, a boolean, another object, a
- * collection or null. Gson's streaming writer formats it: its tree model and data binding load some
- * sixty more classes, which every command would wait for.
+ * The members of a JSON object, in order. A value is text, a number, a boolean, an enum constant,
+ * another object, a collection or null. Gson's streaming writer formats it: its tree model and data
+ * binding load some sixty more classes, which every command would wait for.
  */
 public final class Json {
   private final Map<String, @Nullable Object> members = new LinkedHashMap<>();
@@ -26,6 +27,11 @@ public final class Json {
     // Tessera's own fields come first, and an aggregate of the same name must not replace one.
     event.fields().forEach(field -> json.members.putIfAbsent(field.name(), field));
     return json;
+  }
+
+  /** How an enum constant is written. */
+  public static String label(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
   }
 
   public Json put(String name, @Nullable Object value) {
@@ -61,6 +67,7 @@ public final class Json {
       case null -> out.nullValue();
       case Boolean truth -> out.value(truth);
       case Number number when Double.isFinite(number.doubleValue()) -> out.value(number);
+      case Enum<?> constant -> out.value(label(constant));
       case Event.Field field when field.text() -> out.value(field.value());
       case Event.Field number -> out.jsonValue(number.value());
       case Json object -> {

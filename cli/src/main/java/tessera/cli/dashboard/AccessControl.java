@@ -1,24 +1,22 @@
 package tessera.cli.dashboard;
 
-import com.sun.net.httpserver.HttpExchange;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import tessera.cli.http.Response;
 
 /** Decides who may look: anyone on this machine if there is no token, or else whoever has it. */
-record AccessControl(Optional<String> token) {
+record AccessControl(Optional<String> token, int port) {
   private static final String BEARER = "Bearer ";
 
   /** The answer to a request that may not go on as it is. */
-  Optional<Response> stop(HttpExchange request, Map<String, String> query) {
+  Optional<Response> stop(HttpHeaders request, String path, String tokenInQuery) {
     if (token.isEmpty()) {
       // A web page can point a name of its own at loopback, but cannot hide that name.
-      String host = Objects.toString(request.getRequestHeaders().getFirst("Host"), "localhost");
+      String host = request.get("Host", "localhost");
       return host.matches("(?i)(localhost|127(\\.\\d+){3}|\\[::1])(:\\d+)?")
           ? Optional.empty()
           : Optional.of(
@@ -26,29 +24,26 @@ record AccessControl(Optional<String> token) {
                   403, "Ask for localhost, or start the controller with --dashboard HOST:PORT."));
     }
     // Cookies are shared by all ports of a host, and so by the dashboards of several clusters.
-    String cookie = "tessera-" + request.getLocalAddress().getPort() + "=";
-    boolean inQuery = matches(query.getOrDefault("token", ""));
-    if (inQuery && request.getRequestURI().getPath().equals("/")) {
-      request
-          .getResponseHeaders()
-          .add("Set-Cookie", cookie + token.get() + "; HttpOnly; SameSite=Lax");
-      request.getResponseHeaders().add("Location", "./");
-      return Optional.of(Response.text(303, "The token is now in a cookie."));
+    String cookie = "tessera-" + port + "=";
+    boolean inQuery = matches(tokenInQuery);
+    if (inQuery && path.equals("/")) {
+      return Optional.of(
+          Response.text(303, "The token is now in a cookie.")
+              .with("Set-Cookie", cookie + token.get() + "; HttpOnly; SameSite=Lax")
+              .with("Location", "./"));
     }
     if (inQuery
         || Stream.concat(after(BEARER, request, "Authorization"), after(cookie, request, "Cookie"))
             .anyMatch(this::matches)) {
       return Optional.empty();
     }
-    request.getResponseHeaders().add("WWW-Authenticate", "Bearer");
-    return Optional.of(
-        Response.text(
-            401,
-            "Add ?token=TOKEN to the address. \"tessera status --cluster DIR --token\" prints it."));
+    String advice =
+        "Add ?token=TOKEN to the address. \"tessera status --cluster DIR --token\" prints it.";
+    return Optional.of(Response.text(401, advice).with("WWW-Authenticate", "Bearer"));
   }
 
-  private static Stream<String> after(String prefix, HttpExchange request, String header) {
-    return request.getRequestHeaders().getOrDefault(header, List.of()).stream()
+  private static Stream<String> after(String prefix, HttpHeaders request, String header) {
+    return request.getAll(header).stream()
         .flatMap(line -> Arrays.stream(line.split("; *")))
         .filter(part -> part.startsWith(prefix))
         .map(part -> part.substring(prefix.length()));

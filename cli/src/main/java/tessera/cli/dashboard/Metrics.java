@@ -10,13 +10,12 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import tessera.cli.command.Json;
 import tessera.cli.operate.StatusJson;
 import tessera.protocol.Event;
 import tessera.protocol.Identity;
@@ -33,7 +32,7 @@ final class Metrics {
 
   private Metrics() {}
 
-  static String of(Status status) throws IOException {
+  static byte[] of(Status status) throws IOException {
     Metrics metrics = new Metrics();
     metrics.add("workers", "Workers that are answering.", Labels.EMPTY, status.workers().size());
     for (Status.Controller controller : status.controllers()) {
@@ -60,7 +59,7 @@ final class Metrics {
     metrics.families.forEach((name, family) -> snapshots.add(snapshot("tessera_" + name, family)));
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     PrometheusTextFormatWriter.create().write(text, new MetricSnapshots(snapshots));
-    return text.toString(StandardCharsets.UTF_8);
+    return text.toByteArray();
   }
 
   private void worker(Status.Worker worker) {
@@ -97,7 +96,7 @@ final class Metrics {
       add(
           "job_state",
           "1 for the state that a job is in.",
-          labels.add("state", state.name().toLowerCase(Locale.ROOT)),
+          labels.add("state", Json.label(state)),
           state == job.state() ? 1 : 0);
     }
     add("job_round", "The last round to reach its barrier.", labels, job.round());
@@ -124,15 +123,8 @@ final class Metrics {
     for (String field :
         List.of("seconds", "compute_seconds", "exchange_seconds", "bytes", "bytes_sent")) {
       String help = "The field %s of a job's last %s event.".formatted(field, event.kind());
-      event
-          .get(field)
-          .ifPresent(
-              value ->
-                  add(
-                      "job_last_" + event.kind() + "_" + field,
-                      help,
-                      labels,
-                      Double.parseDouble(value)));
+      String name = "job_last_" + event.kind() + "_" + field;
+      event.get(field).ifPresent(value -> add(name, help, labels, Double.parseDouble(value)));
     }
   }
 
@@ -140,26 +132,16 @@ final class Metrics {
     Labels ofJob = Labels.of("name", job.name());
     List<JobProgress> shares = new ArrayList<>();
     for (Status.Worker worker : workers) {
-      Overview.share(worker, job.id())
-          .ifPresent(
-              share -> {
-                shares.add(share);
-                Labels labels = ofJob.add("worker", worker.member().name());
-                add(
-                    "worker_compute_seconds",
-                    "A worker's own work in a recent step.",
-                    labels,
-                    Overview.mean(share, Timing::computeMicros) / 1e6);
-              });
+      for (JobProgress share : Overview.share(worker, job.id()).stream().toList()) {
+        shares.add(share);
+        Labels labels = ofJob.add("worker", worker.member().name());
+        double seconds = Overview.mean(share, Timing::computeMicros) / 1e6;
+        add("worker_compute_seconds", "A worker's own work in a recent step.", labels, seconds);
+      }
     }
+    String help = "What a table holds on all workers.";
     Overview.tableBytes(shares.stream())
-        .forEach(
-            (table, bytes) ->
-                add(
-                    "table_bytes",
-                    "What a table holds on all workers.",
-                    ofJob.add("table", table),
-                    bytes));
+        .forEach((table, bytes) -> add("table_bytes", help, ofJob.add("table", table), bytes));
   }
 
   private void add(String name, String help, Labels labels, double value) {

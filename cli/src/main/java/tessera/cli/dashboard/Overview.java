@@ -34,8 +34,8 @@ final class Overview {
     List<JobProgress> shares =
         status.workers().stream().flatMap(worker -> share(worker, id).stream()).toList();
     return new Json()
-        .put("chosen", chosen.map(Status.Job::name).orElse(""))
         .put("controllers", status.controllers().stream().map(StatusJson::controller).toList())
+        .put("chosen", chosen.map(Status.Job::name).orElse(""))
         .put(
             "jobs",
             status.jobs().stream()
@@ -73,12 +73,9 @@ final class Overview {
 
   private static Json job(Status.Job job) {
     Json latest = new Json();
-    job.events()
-        .forEach(
-            eventCount ->
-                latest.put(
-                    eventCount.last().kind(),
-                    Json.of(eventCount.last()).put("count", eventCount.count())));
+    for (Status.EventCount each : job.events()) {
+      latest.put(each.last().kind(), Json.of(each.last()).put("count", each.count()));
+    }
     return StatusJson.job(job)
         .put("id", String.valueOf(job.id()))
         .put("age", job.ageMillis() / 1000.0)
@@ -86,16 +83,7 @@ final class Overview {
   }
 
   private static Json worker(Status.Worker worker, long job) {
-    Json json =
-        new Json()
-            .put("id", worker.member().name())
-            .put("address", worker.member().address())
-            .put("rack", worker.member().rack())
-            .put("threads", worker.member().threads())
-            .put("heap", worker.member().heapBytes())
-            .put("partitions", worker.partitions())
-            .put("excluded", worker.excluded())
-            .put("slow", worker.slow());
+    Json json = StatusJson.worker(worker);
     share(worker, job)
         .filter(share -> !share.tableBytes().isEmpty())
         .ifPresent(

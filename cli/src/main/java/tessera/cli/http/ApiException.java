@@ -1,6 +1,5 @@
 package tessera.cli.http;
 
-import java.util.Locale;
 import tessera.cli.command.Json;
 import tessera.client.RequestException;
 
@@ -57,9 +56,7 @@ final class ApiException extends RuntimeException {
         message);
   }
 
-  Json toJson() {
-    return new Json()
-        .put("error", code.name().toLowerCase(Locale.ROOT))
-        .put("message", getMessage());
+  Response toResponse() {
+    return Response.json(code.status, new Json().put("error", code).put("message", getMessage()));
   }
 }

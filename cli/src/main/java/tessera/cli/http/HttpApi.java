@@ -7,7 +7,9 @@ import tessera.core.task.FairQuota;
 import tessera.net.ConnectionLimiter;
 import tessera.net.HttpAcceptor;
 import tessera.net.cluster.Credentials;
+import tessera.protocol.Frames;
 import tessera.protocol.Identity;
+import tessera.protocol.Role;
 
 /** One controller's HTTP API. Nothing else of it is loaded until a client connects. */
 public final class HttpApi implements HttpAcceptor {
@@ -16,6 +18,11 @@ public final class HttpApi implements HttpAcceptor {
 
   /** Shared by the requests in progress, in the units of {@link Route#cost}. */
   private static final int CAPACITY = 256;
+
+  static final int MAX_BODY_BYTES = 1 << 20;
+
+  /** For a client that may submit jobs: the largest jar in Base64, and its arguments. */
+  private static final int MAX_SUBMISSION_BYTES = Frames.MAX_VALUE_BYTES / 3 * 4 + MAX_BODY_BYTES;
 
   private final ProtocolClient leader;
   private final Credentials credentials;
@@ -29,6 +36,9 @@ public final class HttpApi implements HttpAcceptor {
   @Override
   public void accept(Channel channel, Identity peer, ConnectionLimiter limiter) {
     Router router = new Router(leader.onBehalfOf(peer), peer, credentials, openRequests);
-    HttpConnection.install(channel, peer, limiter, router);
+    int bodyBytes = peer.role().includes(Role.SUBMIT) ? MAX_SUBMISSION_BYTES : MAX_BODY_BYTES;
+    var limits =
+        new HttpConnection.Limits("the credentials " + peer.serialText(), bodyBytes, 60, 60);
+    HttpConnection.install(channel, limits, limiter, router);
   }
 }

@@ -9,7 +9,6 @@ import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -18,17 +17,16 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import tessera.net.ConnectionLimiter;
-import tessera.protocol.Frames;
-import tessera.protocol.Identity;
-import tessera.protocol.Role;
 
 /**
- * One client's HTTP/1.1 connection. Its state belongs to the channel's event loop.
+ * One client's HTTP/1.1 connection, to the API or the dashboard. Its state belongs to the channel's
+ * event loop.
  *
  * <pre>
  * idle --headers--> reading the body --last chunk--> answering --response written--> idle
@@ -39,36 +37,34 @@ import tessera.protocol.Role;
  * the port's {@link ConnectionLimiter}.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends the connection.
-final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
+public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     implements ConnectionLimiter.Connection {
-  static final int MAX_BODY_BYTES = 1 << 20;
-
-  /** For a client that may submit jobs: the largest jar in Base64, and its arguments. */
-  private static final int MAX_SUBMISSION_BYTES = Frames.MAX_VALUE_BYTES / 3 * 4 + MAX_BODY_BYTES;
 
   /** Enough for the longest text key, percent-encoded. */
   private static final int MAX_REQUEST_LINE_BYTES = 50 << 10;
 
-  /** For a client to send its next request, and again to read a response. */
-  private static final int DEADLINE_SECONDS = 60;
+  /** A browser sends the cookies of every server on the host. */
+  private static final int MAX_HEADER_BYTES = 32 << 10;
 
   /** Answers a complete request. It may block. */
-  interface Handler {
-    Response answer(String method, String uri, byte[] body);
+  public interface Handler {
+    Response answer(HttpRequest head, byte[] body) throws IOException;
   }
 
-  /** A status and a JSON body. */
-  record Response(int status, byte[] body) {
-    static Response of(ApiException failure) {
-      return new Response(failure.code.status, failure.toJson().toLine());
-    }
-  }
+  /**
+   * What a client is allowed.
+   *
+   * @param client its name for the {@link ConnectionLimiter}
+   * @param requestSeconds for it to send its next request
+   * @param responseSeconds for it to be answered, and again to read the response
+   */
+  public record Limits(String client, int bodyBytes, int requestSeconds, int responseSeconds) {}
 
   private final Channel channel;
-  private final Identity peer;
+  private final Limits limits;
   private final ConnectionLimiter limiter;
   private final Handler handler;
-  private final int maxBodyBytes;
+
   private @Nullable HttpRequest request;
   private ByteArrayOutputStream body = new ByteArrayOutputStream();
   private boolean answering;
@@ -77,20 +73,22 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private volatile long lastUsedNanos = System.nanoTime();
 
   private HttpConnection(
-      Channel channel, Identity peer, ConnectionLimiter limiter, Handler handler) {
+      Channel channel, Limits limits, ConnectionLimiter limiter, Handler handler) {
     this.channel = channel;
-    this.peer = peer;
+    this.limits = limits;
     this.limiter = limiter;
     this.handler = handler;
-    maxBodyBytes = peer.role().includes(Role.SUBMIT) ? MAX_SUBMISSION_BYTES : MAX_BODY_BYTES;
   }
 
-  static void install(Channel channel, Identity peer, ConnectionLimiter limiter, Handler handler) {
-    HttpConnection connection = new HttpConnection(channel, peer, limiter, handler);
-    HttpDecoderConfig limits =
-        new HttpDecoderConfig().setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES);
-    channel.pipeline().addLast(new HttpServerCodec(limits), connection);
-    connection.restartDeadline();
+  public static void install(
+      Channel channel, Limits limits, ConnectionLimiter limiter, Handler handler) {
+    HttpConnection connection = new HttpConnection(channel, limits, limiter, handler);
+    HttpDecoderConfig sizes =
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
+            .setMaxHeaderSize(MAX_HEADER_BYTES);
+    channel.pipeline().addLast(new HttpServerCodec(sizes), connection);
+    connection.restartDeadline(limits.requestSeconds);
     limiter.add(connection);
     channel.closeFuture().addListener(_ -> connection.closed());
   }
@@ -114,7 +112,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private void begin(HttpRequest headers) {
     lastUsedNanos = System.nanoTime();
     request = headers;
-    if (HttpUtil.getContentLength(headers, 0L) > maxBodyBytes) {
+    if (HttpUtil.getContentLength(headers, 0L) > limits.bodyBytes) {
       refuseAsTooLarge();
     } else if (HttpUtil.is100ContinueExpected(headers)) {
       channel.writeAndFlush(
@@ -123,7 +121,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   }
 
   private void append(HttpRequest headers, HttpContent chunk) {
-    if (chunk.content().readableBytes() > maxBodyBytes - body.size()) {
+    if (chunk.content().readableBytes() > limits.bodyBytes - body.size()) {
       refuseAsTooLarge();
       return;
     }
@@ -140,40 +138,49 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     body = new ByteArrayOutputStream();
     request = null;
     answering = true;
-    restartDeadline();
+    restartDeadline(limits.responseSeconds);
     return complete;
   }
 
   private void answer(HttpRequest headers, byte[] content) {
-    Response response = handler.answer(headers.method().name(), headers.uri(), content);
+    Response response = responseTo(headers, content);
     boolean keepAlive =
-        HttpUtil.isKeepAlive(headers) && response.status != ApiException.Code.UNAUTHORIZED.status;
+        HttpUtil.isKeepAlive(headers) && response.status() != ApiException.Code.UNAUTHORIZED.status;
     channel.eventLoop().execute(() -> send(response, keepAlive));
+  }
+
+  private Response responseTo(HttpRequest headers, byte[] content) {
+    try {
+      return handler.answer(headers, content);
+    } catch (IOException | RuntimeException e) {
+      LoggerFactory.getLogger(HttpConnection.class).error("an HTTP request failed", e);
+      return new ApiException(ApiException.Code.INTERNAL, e.toString()).toResponse();
+    }
   }
 
   private void refuseAsTooLarge() {
     refuse(
         new ApiException(
             ApiException.Code.TOO_LARGE,
-            "the body of a request may have " + maxBodyBytes + " bytes at most"));
+            "the body of a request may have " + limits.bodyBytes + " bytes at most"));
   }
 
   private void refuse(ApiException failure) {
     takeBody();
-    send(Response.of(failure), false);
+    send(failure.toResponse(), false);
   }
 
   private void send(Response response, boolean keepAlive) {
     FullHttpResponse message =
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1,
-            HttpResponseStatus.valueOf(response.status),
-            Unpooled.wrappedBuffer(response.body));
-    message.headers().set(HttpHeaderNames.CONTENT_TYPE, "application/json");
-    HttpUtil.setContentLength(message, response.body.length);
+            HttpResponseStatus.valueOf(response.status()),
+            Unpooled.wrappedBuffer(response.body()));
+    message.headers().set(response.headers());
+    HttpUtil.setContentLength(message, response.body().length);
     HttpUtil.setKeepAlive(message, keepAlive);
-    hold(response.body.length);
-    restartDeadline();
+    hold(response.body().length);
+    restartDeadline(limits.responseSeconds);
     channel
         .writeAndFlush(message)
         .addListener(
@@ -181,7 +188,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
               heldBytes = 0;
               if (written.isSuccess() && keepAlive) {
                 answering = false;
-                restartDeadline();
+                restartDeadline(limits.requestSeconds);
               } else {
                 channel.close();
               }
@@ -194,10 +201,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     limiter.allocated(Math.max(0, added));
   }
 
-  private void restartDeadline() {
+  private void restartDeadline(int seconds) {
     cancelDeadline();
     if (channel.isOpen()) {
-      deadline = channel.eventLoop().schedule(this::disconnect, DEADLINE_SECONDS, TimeUnit.SECONDS);
+      deadline = channel.eventLoop().schedule(this::disconnect, seconds, TimeUnit.SECONDS);
     }
   }
 
@@ -220,7 +227,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   @Override
   public String client() {
-    return "the credentials " + peer.serialText();
+    return limits.client;
   }
 
   @Override

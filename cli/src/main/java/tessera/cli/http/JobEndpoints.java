@@ -1,24 +1,17 @@
 package tessera.cli.http;
 
 import java.util.Base64;
-import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import tessera.cli.command.Json;
 import tessera.cli.operate.StatusJson;
 import tessera.cli.run.Attach;
 import tessera.core.job.Arguments;
-import tessera.protocol.Event;
-import tessera.protocol.Failure;
 import tessera.protocol.Frames;
 import tessera.protocol.JobSpec;
-import tessera.protocol.Reply;
 import tessera.server.WorkerMemory;
 
-/**
- * Submitting, following and stopping jobs. Serials are text, because JavaScript would round them.
- */
+/** Submitting, following and stopping jobs. */
 final class JobEndpoints {
   private JobEndpoints() {}
 
@@ -104,24 +97,7 @@ final class JobEndpoints {
 
   static Json events(ApiRequest request) {
     long after = request.number("after", 0);
-    Reply.Progress progress = request.leader().watch(request.name(), after);
-    List<Event> events = progress.events();
-    return new Json()
-        .put("events", events.stream().map(Json::of).toList())
-        .put("after", String.valueOf(events.isEmpty() ? after : events.getLast().serial()))
-        .put("state", label(progress.state()))
-        .put("failure", progress.failure().map(JobEndpoints::failure).orElse(null));
-  }
-
-  private static Json failure(Failure failure) {
-    return new Json()
-        .put("kind", label(failure.kind()))
-        .put("message", failure.message())
-        .put("stack", failure.stack());
-  }
-
-  private static String label(Enum<?> constant) {
-    return constant.name().toLowerCase(Locale.ROOT);
+    return StatusJson.events(request.leader().watch(request.name(), after), after);
   }
 
   static Json cancel(ApiRequest request) {

@@ -8,16 +8,15 @@ import static tessera.protocol.Role.READ;
 import static tessera.protocol.Role.SUBMIT;
 import static tessera.protocol.Role.UPDATE;
 
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.net.URLDecoder;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.List;
 import java.util.stream.Stream;
-import org.slf4j.LoggerFactory;
 import tessera.api.BadInputException;
 import tessera.cli.http.ApiException.Code;
-import tessera.cli.http.HttpConnection.Response;
 import tessera.client.ProtocolClient;
 import tessera.client.RequestException;
 import tessera.core.task.FairQuota;
@@ -56,22 +55,19 @@ record Router(ProtocolClient leader, Identity peer, Credentials credentials, Fai
   private static final int BYTES_PER_COST = 64 << 10;
 
   @Override
-  public Response answer(String method, String uri, byte[] body) {
+  public Response answer(HttpRequest head, byte[] body) {
     try {
-      return new Response(200, route(method, new QueryStringDecoder(uri), body));
+      return route(head.method().name(), new QueryStringDecoder(head.uri()), body);
     } catch (ApiException e) {
-      return Response.of(e);
+      return e.toResponse();
     } catch (RequestException e) {
-      return Response.of(ApiException.of(e));
+      return ApiException.of(e).toResponse();
     } catch (BadInputException | IllegalArgumentException e) {
-      return Response.of(ApiException.badRequest(String.valueOf(e.getMessage())));
-    } catch (RuntimeException e) {
-      LoggerFactory.getLogger(Router.class).error("an HTTP request failed", e);
-      return Response.of(new ApiException(Code.INTERNAL, e.toString()));
+      return ApiException.badRequest(String.valueOf(e.getMessage())).toResponse();
     }
   }
 
-  private byte[] route(String method, QueryStringDecoder uri, byte[] body) {
+  private Response route(String method, QueryStringDecoder uri, byte[] body) {
     if (credentials.hasLapsed(peer)) {
       throw new ApiException(Code.UNAUTHORIZED, "these credentials have expired or were revoked");
     }
@@ -90,11 +86,9 @@ record Router(ProtocolClient leader, Identity peer, Credentials credentials, Fai
       throw new ApiException(Code.BUSY, "these credentials have too many requests in progress");
     }
     try {
-      List<String> parameters = route.match(path).orElseThrow();
-      return route
-          .action()
-          .apply(new ApiRequest(leader, parameters, uri.parameters(), body))
-          .toLine();
+      ApiRequest request =
+          new ApiRequest(leader, route.match(path).orElseThrow(), uri.parameters(), body);
+      return Response.json(200, route.action().apply(request));
     } finally {
       openRequests.release(peer.serial(), cost);
     }

@@ -1,14 +1,19 @@
 package tessera.cli.operate;
 
 import java.util.List;
-import java.util.Locale;
 import java.util.stream.Stream;
 import tessera.cli.command.Json;
+import tessera.protocol.Event;
+import tessera.protocol.Failure;
 import tessera.protocol.Identity;
+import tessera.protocol.Reply;
 import tessera.protocol.Status;
 import tessera.protocol.TableInfo;
 
-/** A cluster's status for scripts. Fields may be added, but none may change. */
+/**
+ * A cluster's status for scripts, the HTTP API and the dashboard. Fields may be added, but none may
+ * change.
+ */
 public final class StatusJson {
   private StatusJson() {}
 
@@ -21,16 +26,12 @@ public final class StatusJson {
   }
 
   /** The leader's dashboard, or empty. */
-  static String dashboard(Status status) {
+  public static String dashboard(Status status) {
     return status.controllers().stream()
         .filter(Status.Controller::leader)
         .map(Status.Controller::dashboard)
         .findFirst()
         .orElse("");
-  }
-
-  static String state(Status.Job job) {
-    return job.state().name().toLowerCase(Locale.ROOT);
   }
 
   public static Json controller(Status.Controller controller) {
@@ -47,7 +48,7 @@ public final class StatusJson {
         .put("problem", controller.problem());
   }
 
-  private static Json worker(Status.Worker worker) {
+  public static Json worker(Status.Worker worker) {
     return new Json()
         .put("id", worker.member().name())
         .put("host", worker.member().host())
@@ -91,7 +92,7 @@ public final class StatusJson {
   }
 
   public static List<String> columns(TableInfo table) {
-    return table.columns().stream().map(type -> type.name().toLowerCase(Locale.ROOT)).toList();
+    return table.columns().stream().map(Json::label).toList();
   }
 
   private static List<Long> pids(long node, List<Long> children) {
@@ -110,7 +111,7 @@ public final class StatusJson {
     Json json = new Json();
     job.step().ifPresent(step -> json.put("step", step(step)));
     return json.put("name", job.name())
-        .put("state", state(job))
+        .put("state", job.state())
         .put("round", job.round())
         .put("saved_round", job.savedRound())
         .put("waiting_for", job.waitingFor().stream().map(Status.Waiting::worker).toList())
@@ -132,5 +133,22 @@ public final class StatusJson {
         .put("activity", waiting.activity().phase())
         .put("partitions", waiting.activity().partitions())
         .put("seconds", waiting.millis() / 1000.0);
+  }
+
+  /** A job's events after a serial. Serials are text, because JavaScript would round them. */
+  public static Json events(Reply.Progress progress, long after) {
+    List<Event> events = progress.events();
+    return new Json()
+        .put("events", events.stream().map(Json::of).toList())
+        .put("after", String.valueOf(events.isEmpty() ? after : events.getLast().serial()))
+        .put("state", progress.state())
+        .put("failure", progress.failure().map(StatusJson::failure).orElse(null));
+  }
+
+  private static Json failure(Failure failure) {
+    return new Json()
+        .put("kind", failure.kind())
+        .put("message", failure.message())
+        .put("stack", failure.stack());
   }
 }

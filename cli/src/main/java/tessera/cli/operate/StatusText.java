@@ -6,6 +6,7 @@ import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import tessera.cli.command.Json;
 import tessera.cli.command.Numbers;
 import tessera.protocol.Activity;
 import tessera.protocol.Status;
@@ -58,7 +59,7 @@ public final class StatusText {
             each ->
                 List.of(
                     each.name(),
-                    StatusJson.state(each),
+                    Json.label(each.state()),
                     each.round(),
                     each.savedRound(),
                     holdUp(each))));

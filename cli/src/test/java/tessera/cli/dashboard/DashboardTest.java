@@ -4,13 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static tessera.cli.Browser.get;
 
-import com.sun.net.httpserver.HttpServer;
+import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -23,11 +24,12 @@ import tessera.protocol.TableInfo;
 
 /** The server and the page, on a made-up cluster. */
 class DashboardTest {
-  private HttpServer server;
+  private EventLoopGroup server;
+  private int port;
 
   @AfterEach
   void stop() {
-    server.stop(0);
+    server.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
   }
 
   @Test
@@ -81,6 +83,7 @@ class DashboardTest {
     serve(Optional.empty());
     assertThat(statusLine("GET /metrics", "localhost:1")).contains("200");
     assertThat(statusLine("GET /metrics", "localhost.example.org")).contains("403");
+    assertThat(statusLine("HEAD /", "localhost")).contains("200");
     assertThat(statusLine("POST /metrics", "localhost")).contains("405");
     assertThat(statusLine("GET /../Routes.class", "localhost")).contains("404");
     assertThat(statusLine("GET /api/events?after=x", "localhost")).contains("400");
@@ -104,7 +107,7 @@ class DashboardTest {
   void hostWithTooManyOpenRequestsIsRefusedMoreButGetsMetrics() throws IOException {
     CompletableFuture<Reply.Progress> news = new CompletableFuture<>();
     AtomicInteger waiting = new AtomicInteger();
-    server = Dashboard.listen(new Address(Address.LOOPBACK, 0));
+
     ClusterSource source =
         new ClusterSource() {
           @Override
@@ -126,9 +129,9 @@ class DashboardTest {
           @Override
           public void probe() {}
         };
-    Dashboard.serve(server, source, Optional.empty());
+    serve(source, Optional.empty());
     for (int i = 0; i < Routes.MAX_OPEN_REQUESTS / 2; i++) {
-      try (Socket socket = new Socket(Address.LOOPBACK, server.getAddress().getPort())) {
+      try (Socket socket = new Socket(Address.LOOPBACK, port)) {
         String head = "GET /api/events HTTP/1.1\r\nHost: localhost\r\n\r\n";
         socket.getOutputStream().write(head.getBytes(StandardCharsets.UTF_8));
       }
@@ -143,14 +146,19 @@ class DashboardTest {
   }
 
   private String serve(Optional<String> token) throws IOException {
-    server = Dashboard.listen(new Address(Address.LOOPBACK, 0));
-    Dashboard.serve(server, new ThousandWorkers(), token);
-    return "http://127.0.0.1:" + server.getAddress().getPort();
+    return serve(new ThousandWorkers(), token);
+  }
+
+  private String serve(ClusterSource source, Optional<String> token) throws IOException {
+    Dashboard dashboard = new Dashboard(Dashboard.onLoopback(0).port(), Address.LOOPBACK, token);
+    port = dashboard.port().socket().getLocalPort();
+    server = dashboard.serve(source);
+    return dashboard.url();
   }
 
   /** By hand, because a proper client will not send a host or a path that is wrong. */
   private String statusLine(String request, String host) throws IOException {
-    try (Socket socket = new Socket(Address.LOOPBACK, server.getAddress().getPort())) {
+    try (Socket socket = new Socket(Address.LOOPBACK, port)) {
       String head = request + " HTTP/1.1\r\nHost: " + host + "\r\n\r\n";
       socket.getOutputStream().write(head.getBytes(StandardCharsets.UTF_8));
       return new String(socket.getInputStream().readNBytes(12), StandardCharsets.UTF_8);

@@ -156,15 +156,13 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   private static ChannelInitializer<SocketChannel> pipeline(
       SslContext context, Function<SocketChannel, FramedConnection> connection) {
-    return new ChannelInitializer<>() {
-      @Override
-      protected void initChannel(SocketChannel channel) {
-        Transport.configure(channel);
-        channel
-            .pipeline()
-            .addLast(Tls.handler(context, channel.alloc()), connection.apply(channel));
-      }
-    };
+    return Transport.initializer(
+        channel -> {
+          Transport.configure(channel);
+          channel
+              .pipeline()
+              .addLast(Tls.handler(context, channel.alloc()), connection.apply(channel));
+        });
   }
 
   /** Stops listening. Connections on the scheduler's loop end when the scheduler is closed. */

@@ -7,6 +7,7 @@ import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -23,6 +24,8 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.nio.channels.ServerSocketChannel;
+import java.util.function.Consumer;
 
 /** Netty's threads, sockets and buffers as Tessera sets them up: epoll on Linux, NIO elsewhere. */
 public final class Transport {
@@ -76,6 +79,30 @@ public final class Transport {
         .option(ChannelOption.SO_REUSEADDR, true)
         .option(ChannelOption.SO_BACKLOG, BACKLOG)
         .option(ChannelOption.AUTO_READ, false);
+  }
+
+  /** Accepts connections at a port that is bound already, on a daemon thread of its own. */
+  public static EventLoopGroup serve(
+      String name, ServerSocketChannel port, Consumer<SocketChannel> acceptor) {
+    DefaultThreadFactory threads = new DefaultThreadFactory(name, true);
+    EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, threads, NioIoHandler.newFactory());
+    ChannelFactory<ServerChannel> channel = () -> new NioServerSocketChannel(port);
+    var unused =
+        new ServerBootstrap()
+            .group(loop)
+            .channelFactory(channel)
+            .childHandler(initializer(acceptor))
+            .register();
+    return loop;
+  }
+
+  static ChannelInitializer<SocketChannel> initializer(Consumer<SocketChannel> action) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(SocketChannel channel) {
+        action.accept(channel);
+      }
+    };
   }
 
   static void configure(SocketChannel channel) {

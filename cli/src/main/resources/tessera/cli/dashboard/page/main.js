@@ -32,7 +32,7 @@ async function catchUp(job) {
     news = await ask('api/events', { job: job.name, after: history.after });
     const events = history.events.concat(news.events);
     const firstKept = events.length - MOST_EVENTS;
-    history = { ...history, ...news, state: job.state };
+    history = { ...history, ...news, ended: hasStopped(news), state: job.state };
     history.events = events.filter((event, i) => i >= firstKept || !ROUTINE.has(event.event));
   } while (news.events.length > 1000);
 }

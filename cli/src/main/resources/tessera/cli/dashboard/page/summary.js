@@ -19,7 +19,7 @@ export function showNavigation({ jobs, chosen, controllers, workers }) {
   show('cluster',
     row('Workers', html('b', {}, count(workers.length))),
     row('Threads', html('b', {}, count(sum(workers.map(worker => worker.threads))))),
-    row('Heap', html('b', {}, bytes(sum(workers.map(worker => worker.heap))))));
+    row('Heap', html('b', {}, bytes(sum(workers.map(worker => worker.heap_bytes))))));
 }
 
 export function showTitle(job) {
@@ -39,7 +39,7 @@ export function showFigures(job, events, { tables, workers }) {
   const typical = field => median(rounds.map(round => round[field]));
   const recoveries = events.filter(event => event.event === 'recovery');
   const held = sum(tables.map(table => table.bytes));
-  const fullest = Math.max(0, ...workers.map(worker => (worker.memory ?? 0) / worker.heap));
+  const fullest = Math.max(0, ...workers.map(worker => (worker.memory ?? 0) / worker.heap_bytes));
   const expected = job.latest.round?.expected_rounds;
   show('figures',
     figure('Round', expected ? `${count(job.round)} of ${count(expected)}` : count(job.round), job.latest.checkpoint ? `saved up to ${count(job.saved_round)}` : 'nothing saved yet'),
@@ -76,7 +76,7 @@ function waitingFor(waiting) {
     waiting.length > MOST_NAMED && ` and ${count(waiting.length - MOST_NAMED)} more`, '. '];
 }
 
-export function showBarrier(job, { stack }) {
+export function showBarrier(job, { failure }) {
   const waiting = awaited(job);
   const calm = {
     running: 'Nothing is holding up the barrier.',
@@ -91,5 +91,5 @@ export function showBarrier(job, { stack }) {
   show('barrier',
     waiting.length > 0 && waitingFor(waiting),
     job.detail || (waiting.length === 0 && calm[job.state]),
-    job.state === 'failed' && Boolean(stack) && html('pre', {}, stack));
+    job.state === 'failed' && Boolean(failure?.stack) && html('pre', {}, failure.stack));
 }

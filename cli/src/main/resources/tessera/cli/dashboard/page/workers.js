@@ -9,6 +9,7 @@ const MEASURES = { compute: seconds, exchange: seconds, received: bytes, memory:
 const RAMP = [[236, 242, 251], [146, 183, 232], [59, 111, 212], [60, 42, 140], [34, 10, 60]];
 const inOrder = new Intl.Collator('en', { numeric: true }).compare;
 
+const seen = new Map();
 let measure = 'compute';
 let redraw = () => {};
 
@@ -40,13 +41,23 @@ function tooltip(worker) {
 function cell(worker, top, named, late) {
   const value = worker.excluded ? undefined : worker[measure];
   const style = value === undefined ? {} : { background: shade(value / top), color: value / top > 0.42 ? '#fff' : '#1c2330' };
-  const marks = [worker.excluded && 'excluded', worker.slow && 'slow', late.has(worker.id) && 'awaited'].filter(Boolean).join(' ');
+  const marks = [worker.excluded && 'excluded', worker.lost && 'lost', worker.slow && 'slow', late.has(worker.id) && 'awaited'].filter(Boolean).join(' ');
   const figure = value !== undefined ? MEASURES[measure](value) : remark(worker) || 'idle';
   return html('div', { class: marks, style, title: tooltip(worker) }, named && [worker.id, html('b', {}, figure)]);
 }
 
-export function showWorkers(workers, job) {
-  redraw = () => showWorkers(workers, job);
+// The leader lists only workers that answer. One that this page has seen keeps its cell, marked as lost.
+function withLost(answering) {
+  for (const { id, address, rack } of seen.values()) {
+    seen.set(id, { id, address, rack, partitions: 0, excluded: 'stopped answering', lost: true });
+  }
+  answering.forEach(worker => seen.set(worker.id, worker));
+  return [...seen.values()];
+}
+
+export function showWorkers(answering, job) {
+  redraw = () => showWorkers(answering, job);
+  const workers = withLost(answering);
   show('measures', Object.keys(MEASURES).map(name =>
     html('button', { 'data-measure': name, 'aria-pressed': name === measure }, name)));
   const format = MEASURES[measure];
@@ -67,5 +78,5 @@ export function showWorkers(workers, job) {
     working.length > 0 && html('div', { class: 'scale faint' },
       '0', html('i', { style: { background: `linear-gradient(90deg, ${RAMP.map(each => `rgb(${each})`)})` } }), format(top),
       html('span', {}, `median ${format(usual)} · most: ${working[0].id}, ${format(working[0][measure])}`)),
-    ...workers.filter(worker => worker.slow).map(worker => html('div', { class: 'scale' }, `${worker.id} has a slow ${worker.slow}`)));
+    ...workers.filter(worker => worker.slow || worker.lost).map(worker => html('div', { class: 'scale' }, `${worker.id} ${remark(worker)}`)));
 }
