@@ -1,6 +1,7 @@
 package tessera.formats;
 
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -12,8 +13,13 @@ import tessera.formats.generate.Recipes;
 import tessera.formats.local.LocalFiles;
 import tessera.formats.optional.OptionalLibraries;
 import tessera.formats.remote.InterruptibleCall;
+import tessera.formats.remote.StoreUri;
 
-/** Passes each call to the store that its location's scheme names. */
+/**
+ * Passes each call to the store that its location's scheme names. A {@code viewfs://} location
+ * under a mount point goes to the store that is mounted there, so it has that store's guarantees,
+ * locality and handling of silent machines.
+ */
 final class FilesByScheme implements FileStore {
   private final FileStore local = new LocalFiles();
   private final FileStore generated = new GeneratedVectors();
@@ -34,7 +40,7 @@ final class FilesByScheme implements FileStore {
       case "file" -> local;
       case "hdfs" -> hdfs();
       case "s3", "s3a" -> OptionalLibraries.instance(FileStore.class, "tessera.formats.s3.S3Files");
-      case "viewfs" -> new MountedFiles(hadoop(), this);
+
       default -> hadoop();
     };
   }
@@ -75,29 +81,45 @@ final class FilesByScheme implements FileStore {
     }
   }
 
+  /** Where the mount table puts a location. Any other location is its own. */
+  private static String unmounted(String location) throws IOException {
+    String target = scheme(location).equals("viewfs") ? hadoop().resolveLinks(location) : location;
+    return target.equals(location) ? location : unmounted(target);
+  }
+
   @Override
   public Optional<Entry> describe(String location) throws IOException {
-    return storeOf(location).describe(location);
+    String target = unmounted(location);
+    return storeOf(target).describe(target).map(entry -> renamed(entry, location));
   }
 
   @Override
   public List<Entry> list(String directory) throws IOException {
-    return storeOf(directory).list(directory);
+    String target = unmounted(directory);
+    return storeOf(target).list(target).stream()
+        .map(child -> renamed(child, StoreUri.child(directory, child.name())))
+        .toList();
+  }
+
+  private static Entry renamed(Entry entry, String location) {
+    return new Entry(location, entry.directory(), entry.bytes(), entry.version());
   }
 
   @Override
   public Map<String, List<Block>> blocks(String location) throws IOException {
-    return storeOf(location).blocks(location);
+    String target = unmounted(location);
+    Map<String, List<Block>> blocks = new LinkedHashMap<>();
+    for (Map.Entry<String, List<Block>> file : storeOf(target).blocks(target).entrySet()) {
+      String child = StoreUri.child(location, file.getKey().replaceFirst("(?s).*/", ""));
+      blocks.put(file.getKey().equals(target) ? location : child, file.getValue());
+    }
+    return blocks;
   }
 
   @Override
   public boolean liesIn(String location, String directory) throws IOException {
     return FileStore.super.liesIn(location, directory)
         || liesInUnmounted(unmounted(location), unmounted(directory));
-  }
-
-  private static String unmounted(String location) throws IOException {
-    return scheme(location).equals("viewfs") ? hadoop().resolveLinks(location) : location;
   }
 
   private boolean liesInUnmounted(String location, String directory) throws IOException {
@@ -109,62 +131,73 @@ final class FilesByScheme implements FileStore {
 
   @Override
   public String resolveLinks(String location) throws IOException {
-    return storeOf(location).resolveLinks(location);
+    String target = unmounted(location);
+    return storeOf(target).resolveLinks(target);
   }
 
   @Override
   public void makeDirectory(String directory) throws IOException {
-    storeOf(directory).makeDirectory(directory);
+    String target = unmounted(directory);
+    storeOf(target).makeDirectory(target);
   }
 
   @Override
   public void makePrivate(String directory) throws IOException {
-    storeOf(directory).makePrivate(directory);
+    String target = unmounted(directory);
+    storeOf(target).makePrivate(target);
   }
 
   @Override
   public Writer create(String location) throws IOException {
-    return storeOf(location).create(location);
+    String target = unmounted(location);
+    return storeOf(target).create(target);
   }
 
   @Override
   public Writer createUncached(String location) throws IOException {
-    return storeOf(location).createUncached(location);
+    String target = unmounted(location);
+    return storeOf(target).createUncached(target);
   }
 
   @Override
   public Reader open(String location) throws IOException {
-    return storeOf(location).open(location);
-  }
-
-  @Override
-  public void move(Map<String, String> targets) throws IOException {
-    if (targets.isEmpty()) {
-      return;
-    }
-    String first = targets.keySet().iterator().next();
-    targets.forEach(
-        (source, target) -> {
-          if (!scheme(source).equals(scheme(first)) || !scheme(target).equals(scheme(first))) {
-            throw new IllegalArgumentException(
-                "a move spans two stores: " + source + ", " + target);
-          }
-        });
-    storeOf(first).move(targets);
+    String target = unmounted(location);
+    return storeOf(target).open(target);
   }
 
   @Override
   public void makeBin(String bin) throws IOException {
-    storeOf(bin).makeBin(bin);
-  }
-
-  @Override
-  public void discard(String directory, List<String> names, String bin) throws IOException {
-    storeOf(directory).discard(directory, names, bin);
+    String target = unmounted(bin);
+    storeOf(target).makeBin(target);
   }
 
   @Override
   public void delete(String location) throws IOException {
-    storeOf(location).delete(location);
+    String target = unmounted(location);
+    storeOf(target).delete(target);
+  }
+
+  @Override
+  public void discard(String directory, List<String> names, String bin) throws IOException {
+    String target = unmounted(directory);
+    storeOf(target).discard(target, names, unmounted(bin));
+  }
+
+  @Override
+  public void move(Map<String, String> targets) throws IOException {
+    Map<String, String> moves = new LinkedHashMap<>();
+    String first = null;
+    for (Map.Entry<String, String> move : targets.entrySet()) {
+      String source = unmounted(move.getKey());
+      String target = unmounted(move.getValue());
+      first = first == null ? source : first;
+      if (!scheme(source).equals(scheme(first)) || !scheme(target).equals(scheme(first))) {
+        throw new IllegalArgumentException("a move spans two stores: " + source + ", " + target);
+      }
+      moves.put(source, target);
+    }
+    if (first != null) {
+      storeOf(first).move(moves);
+    }
   }
 }

@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import tessera.core.spi.FileStore;
+import tessera.formats.remote.StoreUri;
 
 /** Files at plain paths and {@code file:} URIs. A name is durable once its directory is synced. */
 public final class LocalFiles implements FileStore {
@@ -54,17 +55,18 @@ public final class LocalFiles implements FileStore {
     }
     long bytes = (Long) Objects.requireNonNull(attributes.get("size"));
     // Not the change time, which chmod, chown and a new hard link advance too.
-    String version = bytes + "-" + nanos(attributes, "lastModifiedTime");
+    FileTime modified = (FileTime) Objects.requireNonNull(attributes.get("lastModifiedTime"));
+    String version = bytes + "-" + modified.to(TimeUnit.NANOSECONDS);
     boolean directory = Boolean.TRUE.equals(attributes.get("isDirectory"));
     return Optional.of(new Entry(location, directory, directory ? 0 : bytes, version));
   }
 
   @Override
   public List<Entry> list(String directory) throws IOException {
-    String prefix = directory.endsWith("/") ? directory : directory + "/";
+
     List<Entry> entries = new ArrayList<>();
     for (Path child : children(path(directory))) {
-      String location = prefix + child.getFileName();
+      String location = StoreUri.child(directory, child.getFileName().toString());
       Optional<Entry> entry = describe(location);
       if (entry.isPresent()) {
         entries.add(entry.get());
@@ -252,10 +254,6 @@ public final class LocalFiles implements FileStore {
     } catch (NoSuchFileException _) {
       // Removed since, with all that was in it.
     }
-  }
-
-  private static long nanos(Map<String, Object> attributes, String name) {
-    return ((FileTime) Objects.requireNonNull(attributes.get(name))).to(TimeUnit.NANOSECONDS);
   }
 
   private static Path parent(Path path) {
