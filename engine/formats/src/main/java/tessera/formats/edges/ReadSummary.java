@@ -33,11 +33,10 @@ public record ReadSummary(
   /** For ids that were read before, in a known type. {@code idBits} is their bitwise or. */
   public static ReadSummary ofIds(IdType type, long idBits, String location) {
     Optional<String> highBitIn = idBits < 0 ? Optional.of(location) : Optional.empty();
+    Optional<String> none = Optional.empty();
     return type == IdType.UINT64
-        ? new ReadSummary(
-            BadRecords.NONE, 0, 0, idBits, Optional.empty(), highBitIn, Optional.empty())
-        : new ReadSummary(
-            BadRecords.NONE, 0, bit(type), 0, highBitIn, Optional.empty(), Optional.empty());
+        ? new ReadSummary(BadRecords.NONE, 0, 0, idBits, none, highBitIn, none)
+        : new ReadSummary(BadRecords.NONE, 0, bit(type), 0, highBitIn, none, none);
   }
 
   public ReadSummary with(ReadSummary other) {
@@ -95,12 +94,7 @@ public record ReadSummary(
   }
 
   static int bit(IdType type) {
-    return switch (type) {
-      case INT32 -> 1;
-      case UINT32 -> 2;
-      case INT64 -> 4;
-      case UINT64 -> 8;
-    };
+    return 1 << type.ordinal();
   }
 
   private boolean has(IdType type) {

@@ -1,7 +1,7 @@
 package tessera.formats.edges;
 
-import java.nio.charset.StandardCharsets;
 import tessera.formats.records.RecordBatch;
+import tessera.protocol.encoding.Decimal;
 
 /**
  * A batch of edges whose ids are ranges of one array, each of at most {@link #LONGEST_ID_BYTES}. An
@@ -14,8 +14,6 @@ public final class TextEdges {
 
   static final int NO_TARGET = -1;
 
-  private static final int LONGEST_DECIMAL_BYTES = 20;
-
   private final int[] sourceStarts = new int[CAPACITY];
   private final int[] sourceEnds = new int[CAPACITY];
   private final int[] targetStarts = new int[CAPACITY];
@@ -26,7 +24,8 @@ public final class TextEdges {
 
   /** Passes numeric edges on with their ids in unsigned decimal. */
   static EdgeReader.Sink inDecimal(EdgeReader.TextSink sink) {
-    return spelling(TextEdges::appendDecimal, LONGEST_DECIMAL_BYTES, sink);
+    return spelling(
+        (id, text, at) -> Decimal.writeUnsigned(text, at, id), Decimal.ROOM_BYTES, sink);
   }
 
   /** Turns a number into a text id. */
@@ -56,12 +55,6 @@ public final class TextEdges {
         edges.handTo(sink, text, size);
       }
     };
-  }
-
-  private static int appendDecimal(long id, byte[] text, int start) {
-    byte[] digits = Long.toUnsignedString(id).getBytes(StandardCharsets.US_ASCII);
-    System.arraycopy(digits, 0, text, start, digits.length);
-    return start + digits.length;
   }
 
   /** Hands over the first {@code size} edges in the arrays. */

@@ -6,8 +6,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.stream.Collectors;
-import tessera.api.BadInputException;
 
 /**
  * All that decides a generated graph.
@@ -101,20 +99,14 @@ public record GraphRecipe(
     /** URLs of about 70 bytes, whose last run of digits is the dense id. */
     URLS;
 
-    public static Ids parse(String name) {
-      for (Ids ids : values()) {
-        // Jobs read URLs with "--ids text", so that spelling works here too.
-        if (ids.toString().equals(name) || (ids == URLS && name.equals("text"))) {
-          return ids;
-        }
-      }
-      String choices = Arrays.stream(values()).map(Ids::toString).collect(Collectors.joining(", "));
-      throw new BadInputException("ids: expected one of " + choices + ", found \"" + name + "\"");
-    }
-
-    @Override
-    public String toString() {
-      return name().toLowerCase(Locale.ROOT);
+    static Ids parse(String name) {
+      // Jobs read URLs with "--ids text", so that spelling works here too.
+      require(
+          name.matches("dense|sparse|hashed|urls|text"),
+          "ids",
+          "one of dense, sparse, hashed, urls",
+          name);
+      return name.equals("text") ? URLS : valueOf(name.toUpperCase(Locale.ROOT));
     }
   }
 
@@ -137,11 +129,8 @@ public record GraphRecipe(
     require(List.of("rmat", "web", "crawl").contains(shape), "shape", "rmat, web or crawl", shape);
     require(query.optionalText("links").isPresent(), "links", "a size such as links=500M", "");
     for (String name : List.of("pages", "largest-site", "dangling-pages", "dangling-links")) {
-      require(
-          shape.equals("crawl") || query.optionalText(name).isEmpty(),
-          name,
-          "the shape crawl",
-          shape);
+      boolean given = query.optionalText(name).isPresent();
+      require(!given || shape.equals("crawl"), name, "the shape crawl", shape);
     }
     require(
         !shape.equals("rmat") || query.optionalText("non-local").isEmpty(),

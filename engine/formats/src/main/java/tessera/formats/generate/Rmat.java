@@ -1,6 +1,7 @@
 package tessera.formats.generate;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.function.LongFunction;
 
@@ -35,10 +36,8 @@ final class Rmat implements GraphShape {
   @Override
   public void fill(long first, int count, long[] sources, long[] targets) {
     int rolls = Math.ceilDiv(scale, 2 * LEVELS);
-    for (int i = 0; i < count; i++) {
-      sources[i] = 0;
-      targets[i] = 0;
-    }
+    Arrays.fill(sources, 0, count, 0);
+    Arrays.fill(targets, 0, count, 0);
     for (int roll = 0; roll < rolls; roll++) {
       descend(first * rolls + roll, rolls, count, sources, targets);
     }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.util.Arrays;
 import java.util.function.LongFunction;
 import tessera.formats.generate.GraphShape.Site;
+import tessera.protocol.encoding.Decimal;
 
 /**
  * Gives each vertex of a generated graph a URL of about 70 bytes. For one thread.
@@ -15,7 +16,7 @@ import tessera.formats.generate.GraphShape.Site;
  */
 final class Urls {
   /** The room that {@link #append} needs. */
-  static final int MAX_BYTES = 136;
+  static final int MAX_BYTES = 136 + Decimal.ROOM_BYTES;
 
   private static final byte[][] SCHEMES = choices("https://,https://,https://,http://");
   private static final byte[][] SUBDOMAINS = choices("www.,www.,www.,www.,,,blog.,shop.");
@@ -84,7 +85,7 @@ final class Urls {
       end = pick(words, path >>> 12 * word, text, end);
       text[end++] = '-';
     }
-    return pick(ENDINGS, host >>> 47, text, decimal(vertex, text, end));
+    return pick(ENDINGS, host >>> 47, text, Decimal.writeUnsigned(text, end, vertex));
   }
 
   /** Copies the choice that the low bits name. The number of choices is a power of two. */
@@ -92,18 +93,6 @@ final class Urls {
     byte[] choice = choices[(int) bits & (choices.length - 1)];
     System.arraycopy(choice, 0, text, start, choice.length);
     return start + choice.length;
-  }
-
-  private static int decimal(long number, byte[] text, int start) {
-    int end = start + 1;
-    for (long power = 10; power <= number; power *= 10) {
-      end++;
-    }
-    long left = number;
-    for (int at = end - 1; at >= start; at--, left /= 10) {
-      text[at] = (byte) ('0' + left % 10);
-    }
-    return end;
   }
 
   private static byte[][] choices(String commaSeparated) {

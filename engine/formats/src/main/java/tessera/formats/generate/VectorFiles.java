@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.function.IntToLongFunction;
 import tessera.core.spi.FileStore;
 
 /** Writes generated vectors as {@code .fvecs} files, which hold them in order when read by name. */
@@ -18,16 +19,10 @@ public record VectorFiles(FileStore store, VectorRecipe recipe) {
     long count = PartFiles.start(recipe.count(), part + 1, parts) - first;
     int files =
         Math.clamp(Math.ceilDiv(count * recipe.recordBytes(), FILE_BYTES), 1, PartFiles.MOST);
-    new PartFiles(store, location, part, parts)
-        .write(
-            files,
-            ".fvecs",
-            overwrite,
-            (out, file) ->
-                writeVectors(
-                    out,
-                    first + PartFiles.start(count, file, files),
-                    first + PartFiles.start(count, file + 1, files)));
+    IntToLongFunction start = file -> first + PartFiles.start(count, file, files);
+    PartFiles.Content content =
+        (out, file) -> writeVectors(out, start.applyAsLong(file), start.applyAsLong(file + 1));
+    new PartFiles(store, location, part, parts).write(files, ".fvecs", overwrite, content);
   }
 
   private void writeVectors(OutputStream out, long start, long end) throws IOException {
