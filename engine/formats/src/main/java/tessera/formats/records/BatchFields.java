@@ -91,14 +91,10 @@ public final class BatchFields implements Fields {
       return slice(column)
           .set(batch.bytes(), values.starts[at], values.ends[at] - values.starts[at]);
     }
-    String shown =
-        switch (values.type) {
-          case REAL -> Double.toString(values.reals[at]);
-          case UINT64 -> Long.toUnsignedString(values.integers[at]);
-          case INT32, UINT32, INT64 -> Long.toString(values.integers[at]);
-          case BOOLEAN -> Boolean.toString(values.integers[at] != 0);
-          default -> throw expected("text", column);
-        };
+    if (!values.type.isNumber() && values.type != ValueType.BOOLEAN) {
+      throw expected("text", column);
+    }
+    String shown = values.numberAsText(at);
     return slice(column).set(shown.getBytes(StandardCharsets.US_ASCII), 0, shown.length());
   }
 

@@ -32,9 +32,6 @@ final class DelimitedLines implements LineParser {
     batch.flush();
   }
 
-  @Override
-  public void finish() {}
-
   private int parseLine(byte[] text, int start, long base) {
     int next =
         tabSeparated && splitsAtTabs(text, start)

@@ -10,5 +10,5 @@ public interface LineParser {
   void parse(byte[] text, int start, int limit, long base);
 
   /** Passes on whatever is still held, after the last line. */
-  void finish();
+  default void finish() {}
 }

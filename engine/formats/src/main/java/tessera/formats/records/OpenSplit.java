@@ -1,6 +1,8 @@
 package tessera.formats.records;
 
+import java.io.Closeable;
 import java.io.IOException;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
 import tessera.core.input.Split;
@@ -11,16 +13,30 @@ import tessera.formats.compression.BulkInput;
  * A split whose file is open. It remembers whether the store failed, because decoders report that,
  * which is worth a retry, just as they report damage, which is not.
  */
-public final class OpenSplit {
+public final class OpenSplit implements Closeable {
   private final Split split;
   private final FileStore.Reader reader;
   private final long fileBytes;
+  private final CRC32C checksum = new CRC32C();
+  private final boolean summed;
   private @Nullable IOException storeFailure;
 
   OpenSplit(Split split, FileStore.Reader reader, long fileBytes) {
     this.split = split;
     this.reader = reader;
     this.fileBytes = fileBytes;
+    // These stores give every change a new version.
+    summed = !split.location().matches("(hdfs|s3a?)://.*");
+  }
+
+  /** Of the bytes that were read, in that order. The same reads of the same file give the same. */
+  int checksum() {
+    return (int) checksum.getValue();
+  }
+
+  @Override
+  public void close() throws IOException {
+    reader.close();
   }
 
   public Split split() {
@@ -83,6 +99,7 @@ public final class OpenSplit {
         storeFailure = e;
         throw e;
       }
+      checksum.update(into, offset, summed ? wanted : 0);
       position += wanted;
       return wanted;
     }

@@ -53,6 +53,16 @@ public final class RecordBatch {
       return type == ValueType.UINT64 && whole < 0 ? 0x1p64 + (double) whole : (double) whole;
     }
 
+    /** Of a column of numbers or booleans. */
+    String numberAsText(int index) {
+      return switch (type) {
+        case REAL -> Double.toString(reals[index]);
+        case UINT64 -> Long.toUnsignedString(integers[index]);
+        case BOOLEAN -> Boolean.toString(integers[index] != 0);
+        default -> Long.toString(integers[index]);
+      };
+    }
+
     /** For formats: the column that is to hold the elements of these lists. */
     public Column elementsOfType(ValueType element) {
       elements = elements == null ? new Column(element) : elements;
@@ -188,9 +198,7 @@ public final class RecordBatch {
     return switch (column.type) {
       case TEXT -> Printable.quoted(bytes, column.starts[record], column.ends[record]);
       case LIST, NUMBER_LIST -> "a list of " + (column.ends[record] - column.starts[record]);
-      case REAL -> Double.toString(column.reals[record]);
-      case UINT64 -> Long.toUnsignedString(column.integers[record]);
-      default -> Long.toString(column.integers[record]);
+      default -> column.numberAsText(record);
     };
   }
 

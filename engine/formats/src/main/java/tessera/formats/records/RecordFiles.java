@@ -19,8 +19,7 @@ import tessera.core.spi.FileStore;
  * changed since it was split, throw {@link BadInputException} naming the place. An {@link
  * IOException} is a failure of the store, and worth a retry.
  */
-public final class RecordFiles {
-  private final FileStore files;
+public record RecordFiles(FileStore files) {
 
   /**
    * What a read found besides the records.
@@ -29,10 +28,6 @@ public final class RecordFiles {
    *     version
    */
   public record Result(BadRecords badRecords, int checksum) {}
-
-  public RecordFiles(FileStore files) {
-    this.files = files;
-  }
 
   /** Cuts the input into splits, in the order of its locations and then of names. Never empty. */
   public List<Split> split(FileInput input, long targetBytes) throws IOException {
@@ -48,17 +43,12 @@ public final class RecordFiles {
    * bad records of all splits, and checks the total.
    */
   public Result read(Split split, RecordSink sink) throws IOException {
-    long fileBytes = unchanged(split).bytes();
     BadRecordLog log = new BadRecordLog(split);
     int checksum;
-    try (FileStore.Reader file = open(split)) {
-      ChecksumReader summed = new ChecksumReader(file);
-      // These stores give every change a new version.
-      FileStore.Reader reader = split.location().matches("(hdfs|s3a?)://.*") ? file : summed;
-      OpenSplit input = new OpenSplit(split, reader, fileBytes);
+    try (OpenSplit input = open(split)) {
       FormatDetection.of(input, sink.textLayout() == RecordSink.TextLayout.LINES)
           .read(input, sink, log);
-      checksum = summed.checksum();
+      checksum = input.checksum();
     } catch (IOException | BadInputException e) {
       // A file that is being rewritten looks malformed, but that is not the cause.
       if (!Thread.currentThread().isInterrupted()) {
@@ -72,9 +62,7 @@ public final class RecordFiles {
 
   /** The footer of the split's file, if that is Parquet. */
   public Optional<Footer> footer(Split split) throws IOException {
-    long fileBytes = unchanged(split).bytes();
-    try (FileStore.Reader reader = open(split)) {
-      OpenSplit input = new OpenSplit(split, reader, fileBytes);
+    try (OpenSplit input = open(split)) {
       return FormatDetection.of(input, /* wholeLines= */ false).footer(input);
     }
   }
@@ -92,17 +80,16 @@ public final class RecordFiles {
   }
 
   private double estimateRecords(Split split, Optional<RecordSink> sink) throws IOException {
-    long fileBytes = unchanged(split).bytes();
-    try (FileStore.Reader reader = open(split)) {
-      OpenSplit input = new OpenSplit(split, reader, fileBytes);
+    try (OpenSplit input = open(split)) {
       return FormatDetection.of(input, /* wholeLines= */ true).recordsPerByte(input, sink)
           * (split.end() - split.start());
     }
   }
 
-  private FileStore.Reader open(Split split) throws IOException {
+  private OpenSplit open(Split split) throws IOException {
+    long fileBytes = unchanged(split).bytes();
     try {
-      return files.open(split.location());
+      return new OpenSplit(split, files.open(split.location()), fileBytes);
     } catch (NoSuchFileException _) {
       throw missing(split);
     } catch (AccessDeniedException _) {

@@ -24,7 +24,4 @@ final class WholeLines implements LineParser {
     }
     batch.flush();
   }
-
-  @Override
-  public void finish() {}
 }

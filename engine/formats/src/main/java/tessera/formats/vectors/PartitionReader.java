@@ -10,7 +10,12 @@ import java.util.zip.CRC32C;
 import tessera.core.input.Scan;
 import tessera.core.spi.FileStore;
 import tessera.core.step.TaskThread;
+import tessera.formats.records.RecordBatch;
 import tessera.formats.records.RecordFiles;
+import tessera.formats.records.RecordSink;
+import tessera.formats.records.Schema;
+import tessera.formats.records.Selection;
+import tessera.formats.records.ValueType;
 
 /** Fills one partition from the files, checking every vector. */
 final class PartitionReader {
@@ -19,24 +24,26 @@ final class PartitionReader {
   private final FileStore store;
   private final PointFiles input;
   private final PointPartition partition;
+  private final TaskThread thread;
   private final CRC32C checksum = new CRC32C();
 
-  PartitionReader(FileStore store, PointFiles input, PointPartition partition) {
+  PartitionReader(FileStore store, PointFiles input, PointPartition partition, TaskThread thread) {
+    this.thread = thread;
     this.store = store;
     this.input = input;
     this.partition = partition;
   }
 
   /** Reads up to the partition's first flaw, and describes it if there is one. */
-  Optional<String> read(TaskThread thread) throws IOException {
+  Optional<String> read() throws IOException {
     long fileFirst = 0;
     for (PointFile file : input.files()) {
       long fileEnd = fileFirst + file.count();
       if (Math.max(fileFirst, partition.first()) < Math.min(fileEnd, partition.end())) {
         Optional<String> flaw =
             file.encoding() == PointFile.Encoding.PARQUET
-                ? readParquet(thread, file, fileFirst)
-                : readFixedSize(thread, file, fileFirst);
+                ? readParquet(file, fileFirst)
+                : readFixedSize(file, fileFirst);
         if (flaw.isPresent()) {
           return flaw;
         }
@@ -51,16 +58,14 @@ final class PartitionReader {
     return (int) checksum.getValue();
   }
 
-  private Optional<String> readParquet(TaskThread thread, PointFile file, long fileFirst)
-      throws IOException {
-    ParquetPoints rows = new ParquetPoints(input, file, fileFirst, partition, thread);
+  private Optional<String> readParquet(PointFile file, long fileFirst) throws IOException {
+    ParquetPoints rows = new ParquetPoints(file, fileFirst);
     int sum = new RecordFiles(store).read(PointFile.wholeOf(file.entry()), rows).checksum();
     checksum.update(ByteBuffer.allocate(Integer.BYTES).putInt(sum).array());
-    return rows.flaw();
+    return rows.flaw;
   }
 
-  private Optional<String> readFixedSize(TaskThread thread, PointFile file, long fileFirst)
-      throws IOException {
+  private Optional<String> readFixedSize(PointFile file, long fileFirst) throws IOException {
     long from = Math.max(0, partition.first() - fileFirst);
     long to = Math.min(file.count(), partition.end() - fileFirst);
     int recordBytes = file.encoding().recordBytes(input.dimensions());
@@ -81,13 +86,10 @@ final class PartitionReader {
             flaw = partition.checkFinite();
           }
           if (flaw.isPresent()) {
-            String place =
-                file.location()
-                    + ": vector "
-                    + at
-                    + " at byte "
-                    + (file.headerBytes() + at * recordBytes);
-            flaw = Optional.of(place + ": " + flaw.get());
+            long offset = file.headerBytes() + at * recordBytes;
+            flaw =
+                Optional.of(
+                    file.location() + ": vector " + at + " at byte " + offset + ": " + flaw.get());
           }
         }
       }
@@ -142,6 +144,66 @@ final class PartitionReader {
         }
       }
       case PARQUET -> throw new IllegalArgumentException("Parquet rows have no fixed size");
+    }
+  }
+
+  /** Takes the rows of one Parquet file that belong to a partition, up to the first flaw. */
+  private final class ParquetPoints implements RecordSink {
+    private final PointFile file;
+
+    /** The number of the file's first vector. */
+    private final long fileFirst;
+
+    private Optional<String> flaw = Optional.empty();
+
+    ParquetPoints(PointFile file, long fileFirst) {
+      this.file = file;
+      this.fileFirst = fileFirst;
+    }
+
+    @Override
+    public RowRange rows() {
+      return new RowRange(Math.max(0, partition.first() - fileFirst), partition.end() - fileFirst);
+    }
+
+    @Override
+    public Selection select(Schema schema) {
+      int textColumns = input.idType().equals(Optional.of(ValueType.TEXT)) ? 1 : 0;
+      return new Selection(file.columns(), textColumns, 0, Integer.MAX_VALUE, "");
+    }
+
+    @Override
+    public void accept(RecordBatch batch) {
+      thread.checkAborted();
+      for (int record = 0; record < batch.count() && flaw.isEmpty(); record++) {
+        Optional<String> problem = take(batch, record);
+        if (problem.isPresent()) {
+          flaw = Optional.of(batch.placeOf(file.location(), record) + ": " + problem.get());
+        }
+      }
+    }
+
+    private Optional<String> take(RecordBatch batch, int record) {
+      if (input.idType().isPresent()) {
+        if (batch.column(0).missing[record]) {
+          return Optional.of("expected an id, found null");
+        }
+        partition.addId(batch, record);
+      }
+      RecordBatch.Column vectors = batch.column(file.columns().size() - 1);
+      int start = vectors.starts[record];
+      int length = vectors.ends[record] - start;
+      if (length != input.dimensions()) {
+        return Optional.of(
+            "expected %d dimensions, the mean over the first row group, found %s"
+                .formatted(input.dimensions(), vectors.missing[record] ? "null" : length));
+      }
+      int offset = partition.addPoint();
+      float[] block = partition.openBlock();
+      for (int i = 0; i < length; i++) {
+        block[offset + i] = (float) vectors.elements().number(start + i);
+      }
+      return partition.checkFinite();
     }
   }
 }

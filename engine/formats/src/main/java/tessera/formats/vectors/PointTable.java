@@ -143,9 +143,9 @@ public final class PointTable implements KernelInput {
         own,
         (task, thread) -> {
           PointPartition partition = new PointPartition(input, task.split(), file, fits);
-          PartitionReader reader = new PartitionReader(store, input, partition);
+          PartitionReader reader = new PartitionReader(store, input, partition, thread);
           // A flaw is reported and not thrown, so that the driver can name the earliest.
-          byte[] flaw = reader.read(thread).orElse("").getBytes(StandardCharsets.UTF_8);
+          byte[] flaw = reader.read().orElse("").getBytes(StandardCharsets.UTF_8);
           partition.finish();
           return new OwnedSplits.Read<>(
               partition, new ScanStep.Outcome(reader.checksum(), BadRecords.NONE, flaw));
