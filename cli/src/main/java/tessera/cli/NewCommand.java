@@ -7,11 +7,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 import tessera.api.BadInputException;
 import tessera.cli.command.Action;
+import tessera.net.cluster.DurableFiles;
 
 /** {@code tessera new}. */
 @Command(
@@ -32,7 +32,10 @@ final class NewCommand implements Action {
 
   @Override
   public void perform() throws IOException {
-    requireEmpty();
+    if (!DurableFiles.isMissingOrEmpty(directory)) {
+      throw new BadInputException(
+          directory + " already holds something; name a new or empty directory");
+    }
     String name =
         String.valueOf(directory.toAbsolutePath().normalize().getFileName())
             .replaceAll("[^A-Za-z0-9_.-]", "-");
@@ -55,21 +58,6 @@ final class NewCommand implements Action {
               --input 'generated:rmat?links=1M&seed=1' --source 0 --output target/hops
         """,
         directory, name);
-  }
-
-  private void requireEmpty() throws IOException {
-    if (!Files.exists(directory)) {
-      return;
-    }
-    if (Files.isDirectory(directory)) {
-      try (Stream<Path> contents = Files.list(directory)) {
-        if (contents.findAny().isEmpty()) {
-          return;
-        }
-      }
-    }
-    throw new BadInputException(
-        directory + " already holds something; name a new or empty directory");
   }
 
   private static String fill(String template, String name, String version) throws IOException {

@@ -1,5 +1,6 @@
 package tessera.cli;
 
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -9,6 +10,7 @@ import picocli.CommandLine.ScopeType;
 import tessera.cli.cluster.ClusterCommand;
 import tessera.cli.cluster.ControllerCommand;
 import tessera.cli.cluster.WorkerCommand;
+import tessera.cli.command.Numbers;
 import tessera.cli.generate.GenerateCommand;
 import tessera.cli.operate.BackupCommand;
 import tessera.cli.operate.CancelCommand;
@@ -87,7 +89,19 @@ final class TesseraCommand {
     }
     CommandLine parser = new CommandLine(new TesseraCommand());
     commands.forEach((name, make) -> parser.addSubcommand(name, make.get()));
-    return parser.setExpandAtFiles(false).setUsageHelpWidth(100);
+    // Unless an option names another converter, an int is a count from 1 and a duration is seconds.
+    parser.registerConverter(int.class, new Numbers.Positive());
+    parser.registerConverter(Duration.class, new Numbers.Seconds());
+    listOptionsAsDeclared(parser);
+    return parser
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setUsageHelpWidth(100);
+  }
+
+  private static void listOptionsAsDeclared(CommandLine command) {
+    command.getCommandSpec().usageMessage().sortOptions(false);
+    command.getSubcommands().values().forEach(TesseraCommand::listOptionsAsDeclared);
   }
 
   static final class Version implements CommandLine.IVersionProvider {

@@ -16,7 +16,6 @@ import tessera.server.ControllerProcess;
 @Command(
     name = "controller",
     description = "Runs one of a cluster's controllers, until it is killed.",
-    sortOptions = false,
     footer = {
       "%nExample:",
       "  tessera controller --cluster prod --state /var/lib/tessera/controller --id 0"

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Command;
@@ -39,28 +40,22 @@ final class CredentialsCommand implements Action {
     List<Grant> grants = cluster.requireAuthority().issued();
     Optional<List<Long>> revoked = revoked(cluster);
     if (json) {
-      List<Json> listed =
-          grants.stream()
-              .map(
-                  grant ->
-                      StatusJson.credentials(grant.identity())
-                          .put("name", grant.name())
-                          .put("state", state(grant.identity(), revoked)))
-              .toList();
+      List<Json> listed = new ArrayList<>();
+      for (Grant grant : grants) {
+        Json credentials = StatusJson.credentials(grant.identity()).put("name", grant.name());
+        listed.add(credentials.put("state", state(grant.identity(), revoked)));
+      }
       new Json().put("credentials", listed).print();
     } else {
-      System.out.println(
-          StatusText.table(
-              List.of("SERIAL", "NAME", "ROLE", "EXPIRES", "STATE"),
-              grants,
-              grant ->
-                  List.of(
-                      grant.identity().serialText(),
-                      grant.name(),
-                      grant.identity().role().label(),
-                      grant.identity().expiry(),
-                      state(grant.identity(), revoked))));
+      String headings = "SERIAL,NAME,ROLE,EXPIRES,STATE";
+      System.out.println(StatusText.table(headings, grants, grant -> cells(grant, revoked)));
     }
+  }
+
+  private static List<?> cells(Grant grant, Optional<List<Long>> revoked) {
+    Identity own = grant.identity();
+    return List.of(
+        own.serialText(), grant.name(), own.role().label(), own.expiry(), state(own, revoked));
   }
 
   private static Optional<List<Long>> revoked(ClusterDirectory cluster) throws IOException {

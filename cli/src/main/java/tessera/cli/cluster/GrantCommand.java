@@ -2,13 +2,10 @@ package tessera.cli.cluster;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.TypeConversionException;
 import tessera.cli.command.Action;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.protocol.Identity;
@@ -21,7 +18,6 @@ import tessera.protocol.Role;
       "Issues credentials, in a directory that then serves as --cluster, and prints their serial.",
       "The cluster need not be running. Granting to the same DIR2 again replaces its credentials."
     },
-    sortOptions = false,
     footer = {
       "%nRoles, each of which includes those above it:",
       "  read     status, events, logs, and reading tables",
@@ -41,7 +37,6 @@ final class GrantCommand implements Action {
       names = "--role",
       required = true,
       paramLabel = "ROLE",
-      converter = RoleConverter.class,
       description = "read, update, submit or node.")
   Role role;
 
@@ -71,18 +66,5 @@ final class GrantCommand implements Action {
     String last = String.valueOf(output.toAbsolutePath().normalize().getFileName());
     String plain = last.replaceAll("[^A-Za-z0-9._-]", "-").replaceFirst("^[._-]+", "");
     return plain.isEmpty() ? role.label() : plain.substring(0, Math.min(plain.length(), 64));
-  }
-
-  static final class RoleConverter implements ITypeConverter<Role> {
-    @Override
-    public Role convert(String text) {
-      return Stream.of(Role.values())
-          .filter(role -> role.label().equals(text))
-          .findFirst()
-          .orElseThrow(
-              () ->
-                  new TypeConversionException(
-                      "expected read, update, submit or node, found \"" + text + "\""));
-    }
   }
 }

@@ -69,18 +69,12 @@ record LocalCluster(Path directory, int controllers, ClusterSize size, boolean t
             .redirectInput(tied ? Redirect.PIPE : Redirect.from(Path.of("/dev/null").toFile()));
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
     if (!name.startsWith(CONTROLLER)) {
-      shareMachine(builder.environment());
+      // A worker gets its part of the memory and the cores. The user's own settings win.
+      shareMemory(builder.environment());
+      String cores = "-XX:ActiveProcessorCount=" + size.threads();
+      builder.environment().merge("TESSERA_JAVA_OPTS", cores, (own, _) -> cores + " " + own);
     }
     return builder.start();
-  }
-
-  /** Gives a worker its part of the memory and the cores. The user's own settings win. */
-  private void shareMachine(Map<String, String> environment) {
-    shareMemory(environment);
-    environment.merge(
-        "TESSERA_JAVA_OPTS",
-        "-XX:ActiveProcessorCount=" + size.threads(),
-        (theirs, ours) -> ours + " " + theirs);
   }
 
   private void shareMemory(Map<String, String> environment) {

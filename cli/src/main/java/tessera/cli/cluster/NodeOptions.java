@@ -6,9 +6,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import tessera.api.BadInputException;
 import tessera.cli.command.ClusterOption;
 import tessera.net.cluster.ClusterDirectory;
+import tessera.net.cluster.DurableFiles;
 
 /** What {@code controller} and {@code worker} have in common. */
 final class NodeOptions {
@@ -30,10 +30,8 @@ final class NodeOptions {
    */
   ClusterDirectory enter() throws IOException {
     ClusterDirectory directory = cluster.open();
-    if (Files.exists(state) && !Files.isDirectory(state)) {
-      throw new BadInputException(state + " is a file, not a directory");
-    }
-    state = Files.createDirectories(state).toRealPath();
+
+    state = DurableFiles.createDirectory(state).toRealPath();
     if (directory.onLoopback() && Files.isWritable(directory.path())) {
       new LocalProcesses(directory.path()).sign(state);
     }

@@ -6,12 +6,12 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import tessera.api.BadInputException;
 import tessera.client.ProtocolClient;
 import tessera.client.RequestException;
@@ -118,12 +118,7 @@ public final class ThrowawayCluster implements AutoCloseable {
 
   /** Lets every JVM exit in good order, as it must to write a start-up cache. */
   public synchronized void retire() throws IOException {
-    List<Process> retiring = List.copyOf(processes.values());
-    processes.clear();
-    List<ProcessHandle> children = retiring.stream().flatMap(Process::children).toList();
-    retiring.forEach(process -> process.toHandle().destroy());
-    awaitExit(retiring);
-    LocalProcesses.awaitEnd(children);
+    end(ProcessHandle::destroy);
   }
 
   /** Stops a job, which makes the controller remove its unfinished output. Says how it ended. */
@@ -160,21 +155,24 @@ public final class ThrowawayCluster implements AutoCloseable {
       return;
     }
     closed = true;
-    List<ProcessHandle> children = processes.values().stream().flatMap(Process::children).toList();
-    processes.values().forEach(process -> process.toHandle().destroyForcibly());
-    awaitExit(processes.values());
-    LocalProcesses.awaitEnd(children);
+    end(ProcessHandle::destroyForcibly);
     new LocalProcesses(home).killAll();
     Storage.files().delete(home.toString());
   }
 
-  private static void awaitExit(Collection<Process> processes) throws IOException {
+  /** Signals every process, and waits until they and their children are gone. */
+  private void end(Consumer<ProcessHandle> signal) throws IOException {
+    List<Process> ending = List.copyOf(processes.values());
+    processes.clear();
+    List<ProcessHandle> children = ending.stream().flatMap(Process::children).toList();
+    ending.forEach(process -> signal.accept(process.toHandle()));
     try {
-      for (Process process : processes) {
+      for (Process process : ending) {
         process.waitFor();
       }
     } catch (InterruptedException _) {
       throw new InterruptedIOException("interrupted while the local processes were ending");
     }
+    LocalProcesses.awaitEnd(children);
   }
 }

@@ -2,7 +2,6 @@ package tessera.cli.cluster;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import picocli.CommandLine.Command;
@@ -10,9 +9,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tessera.api.BadInputException;
 import tessera.cli.command.Action;
-import tessera.cli.command.Numbers;
 import tessera.cli.operate.StatusJson;
 import tessera.net.cluster.ClusterDirectory;
+import tessera.net.cluster.DurableFiles;
 import tessera.protocol.Status;
 
 /** {@code tessera cluster up}. */
@@ -23,7 +22,6 @@ import tessera.protocol.Status;
       "For a DIR that was used before, starts whichever processes are missing, with their saved"
           + " state. Its jobs then go on."
     },
-    sortOptions = false,
     footer = {"%nExample:", "  tessera cluster up mine --workers 4 --controllers 3"})
 final class UpCommand implements Action {
   @Parameters(paramLabel = "DIR", description = "Holds credentials, state and logs.")
@@ -32,21 +30,18 @@ final class UpCommand implements Action {
   @Option(
       names = "--workers",
       paramLabel = "N",
-      converter = Numbers.Positive.class,
       description = "By default as before, or to fit the machine.")
   int workers;
 
   @Option(
       names = "--threads",
       paramLabel = "T",
-      converter = Numbers.Positive.class,
       description = "For each worker. By default as before, or to fit the machine.")
   int threads;
 
   @Option(
       names = "--controllers",
       paramLabel = "C",
-      converter = Numbers.Positive.class,
       description = "Default: 1. Three survive the loss of one.")
   int controllers;
 
@@ -55,10 +50,8 @@ final class UpCommand implements Action {
 
   @Override
   public void perform() throws IOException {
-    if (Files.exists(directory) && !Files.isDirectory(directory)) {
-      throw new BadInputException(directory + " is a file, not a directory");
-    }
-    Path home = Files.createDirectories(directory).toRealPath();
+
+    Path home = DurableFiles.createDirectory(directory).toRealPath();
     try (FileChannel _ = LocalCluster.lock(home)) {
       ClusterDirectory cluster = openOrCreate(home);
       if (!cluster.zooKeeper().isEmpty()) {

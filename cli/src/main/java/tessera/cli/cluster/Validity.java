@@ -1,8 +1,6 @@
 package tessera.cli.cluster;
 
 import java.time.Duration;
-import java.time.temporal.ChronoUnit;
-import java.util.Map;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.TypeConversionException;
@@ -23,20 +21,13 @@ public final class Validity {
   }
 
   static final class Converter implements ITypeConverter<Duration> {
-    private static final Map<Character, ChronoUnit> UNITS =
-        Map.of(
-            'd', ChronoUnit.DAYS,
-            'h', ChronoUnit.HOURS,
-            'm', ChronoUnit.MINUTES,
-            's', ChronoUnit.SECONDS);
 
     @Override
     public Duration convert(String text) {
       if (!text.matches("[1-9]\\d{0,8}[dhms]")) {
         throw new TypeConversionException("expected a time such as 90d, found \"" + text + "\"");
       }
-      int last = text.length() - 1;
-      return Duration.of(Long.parseLong(text.substring(0, last)), UNITS.get(text.charAt(last)));
+      return Duration.parse((text.endsWith("d") ? "P" : "PT") + text);
     }
   }
 }

@@ -6,7 +6,6 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tessera.cli.command.Action;
-import tessera.cli.command.Numbers;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.net.cluster.PortRange;
 import tessera.server.WorkerProcess;
@@ -15,7 +14,6 @@ import tessera.server.WorkerProcess;
 @Command(
     name = "worker",
     description = "Runs a worker, until it is killed. It may start before the controllers.",
-    sortOptions = false,
     footer = {
       "%nIts jobs share 80%% of the machine's or container's memory; TESSERA_MEMORY=12g sets another figure.",
       "%nExample:",
@@ -27,7 +25,6 @@ public final class WorkerCommand implements Action {
   @Option(
       names = "--threads",
       paramLabel = "T",
-      converter = Numbers.Positive.class,
       description = "How many kernels run at once. By default, one for each core.")
   int threads;
 

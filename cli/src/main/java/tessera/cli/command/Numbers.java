@@ -82,4 +82,10 @@ public final class Numbers {
   public static String grouped(long count) {
     return String.format(Locale.ROOT, "%,d", count);
   }
+
+  /** The first three, and how many more there are. */
+  public static String firstFew(List<String> names) {
+    String few = String.join(", ", names.subList(0, Math.min(3, names.size())));
+    return names.size() > 3 ? few + " and " + (names.size() - 3) + " more" : few;
+  }
 }

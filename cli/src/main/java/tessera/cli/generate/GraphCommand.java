@@ -11,7 +11,6 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import tessera.api.BadInputException;
 import tessera.cli.command.Action;
-import tessera.cli.command.Numbers;
 import tessera.formats.Storage;
 import tessera.formats.compression.Compression;
 import tessera.formats.generate.GraphFiles;
@@ -21,7 +20,6 @@ import tessera.formats.generate.GraphRecipe;
 @Command(
     name = "graph",
     description = "Writes a graph as lines of \"source target\".",
-    sortOptions = false,
     footer = {
       "%nExample:",
       "  tessera generate graph --shape web --links 500M --seed 1 --output links",
@@ -41,12 +39,11 @@ final class GraphCommand implements Action {
       names = "--links",
       required = true,
       paramLabel = "COUNT",
-      converter = Numbers.Count.class,
       description = "How many links, such as 500M.")
-  long links;
+  String links;
 
   @Option(names = "--seed", paramLabel = "N", description = "Default: 1.")
-  long seed = 1;
+  String seed;
 
   @Mixin Destination destination = new Destination();
 
@@ -54,14 +51,13 @@ final class GraphCommand implements Action {
       names = "--hubs",
       paramLabel = "N",
       description = "Gives N pages a fifth of all links each.")
-  int hubs;
+  String hubs;
 
   @Option(
       names = "--fan-out",
       paramLabel = "COUNT",
-      converter = Numbers.Count.class,
       description = "Makes this many links leave a single page.")
-  long fanOut;
+  String fanOut;
 
   @Option(
       names = "--ids",
@@ -81,38 +77,34 @@ final class GraphCommand implements Action {
       names = "--non-local",
       paramLabel = "SHARE",
       description = "The share of links that leave their site. Default for web: 0.1.")
-  double nonLocal;
+  String nonLocal;
 
-  @Option(
-      names = "--pages",
-      paramLabel = "COUNT",
-      converter = Numbers.Count.class,
-      description = "For crawl: how many pages.")
-  long pages;
+  @Option(names = "--pages", paramLabel = "COUNT", description = "For crawl: how many pages.")
+  String pages;
 
   @Option(
       names = "--largest-site",
       paramLabel = "SHARE",
       description = "For crawl: its share of all pages.")
-  double largestSite;
+  String largestSite;
 
   @Option(
       names = "--dangling-pages",
       paramLabel = "SHARE",
       description = "For crawl: the share of pages that have no links.")
-  double danglingPages;
+  String danglingPages;
 
   @Option(
       names = "--dangling-links",
       paramLabel = "SHARE",
       description = "For crawl: the share of links that go to those pages.")
-  double danglingLinks;
+  String danglingLinks;
 
   @Option(
       names = "--refetched",
       paramLabel = "SHARE",
       description = "Writes only this share of the pages, with some links changed, for --changes.")
-  double refetched;
+  String refetched;
 
   @Option(names = "--rows", description = "Writes each page once, followed by all its targets.")
   boolean rows;
@@ -128,7 +120,6 @@ final class GraphCommand implements Action {
   @Option(
       names = "--files",
       paramLabel = "N",
-      converter = Numbers.Positive.class,
       description = "How many files. By default, to suit the size.")
   int files;
 
@@ -139,6 +130,7 @@ final class GraphCommand implements Action {
   public void perform() throws IOException {
     Destination.Part part = destination.part;
     Compression format = Compression.forWriting("--compression", compression);
+    // The recipe checks these options, as it does those of a "generated:" input.
     Map<String, String> parameters = new HashMap<>();
     for (OptionSpec given : command.commandLine().getParseResult().matchedOptions()) {
       parameters.put(given.longestName().substring(2), String.valueOf(given.<Object>getValue()));

@@ -14,7 +14,6 @@ import tessera.formats.generate.VectorRecipe;
 @Command(
     name = "vectors",
     description = "Writes clustered vectors as .fvecs files.",
-    sortOptions = false,
     footer = {
       "%nExample:",
       "  tessera generate vectors --count 10M --dimensions 128 --seed 1 --output vectors",
@@ -30,11 +29,7 @@ final class VectorsCommand implements Action {
       description = "How many vectors, such as 10M.")
   long count;
 
-  @Option(
-      names = "--dimensions",
-      paramLabel = "N",
-      converter = Numbers.Positive.class,
-      description = "Default: 128.")
+  @Option(names = "--dimensions", paramLabel = "N", description = "Default: 128.")
   int dimensions = VectorRecipe.USUAL_DIMENSIONS;
 
   @Option(names = "--seed", paramLabel = "N", description = "Default: 1.")

@@ -9,6 +9,7 @@ import tessera.cli.run.Attach;
 import tessera.core.job.Arguments;
 import tessera.protocol.Frames;
 import tessera.protocol.JobSpec;
+import tessera.protocol.Status;
 import tessera.server.WorkerMemory;
 
 /** Submitting, following and stopping jobs. */
@@ -24,14 +25,12 @@ final class JobEndpoints {
   }
 
   static Json describe(ApiRequest request) {
-    return request.leader().jobs().stream()
-        .filter(job -> job.name().equals(request.name()))
-        .findFirst()
-        .map(StatusJson::job)
-        .orElseThrow(
-            () ->
-                new ApiException(
-                    ApiException.Code.NOT_FOUND, "there is no job named " + request.name()));
+    for (Status.Job job : request.leader().jobs()) {
+      if (job.name().equals(request.name())) {
+        return StatusJson.job(job);
+      }
+    }
+    throw new ApiException(ApiException.Code.NOT_FOUND, "there is no job named " + request.name());
   }
 
   static Json submit(ApiRequest request) {

@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Row;
 import tessera.cli.command.Json;
 import tessera.cli.operate.StatusJson;
@@ -44,48 +46,31 @@ final class PublishedTableEndpoints {
   }
 
   static Json get(ApiRequest request) {
-    return table(request)
-        .readLatest(
-            version -> {
-              Optional<Row> row = Client.await(version.get(request.path().get(1)));
-              return header(version)
-                  .put("row", row.map(PublishedTableEndpoints::values).orElse(null));
-            });
+    String key = request.path().get(1);
+    return read(request, "row", version -> valuesOrNull(Client.await(version.get(key))));
   }
 
   static Json lookUp(ApiRequest request) {
     List<String> keys = JsonBody.parse(request.body(), "keys").texts("keys");
-    return table(request)
-        .readLatest(
-            version -> {
-              checkSize(keys.size(), version.info().maxValueBytes());
-              List<Optional<Row>> rows = Client.await(version.getAll(keys));
-              return header(version)
-                  .put(
-                      "rows",
-                      rows.stream()
-                          .map(row -> row.map(PublishedTableEndpoints::values).orElse(null))
-                          .toList());
-            });
+    return read(request, "rows", version -> lookUp(version, keys));
+  }
+
+  private static List<?> lookUp(TableSnapshot version, List<String> keys) {
+    checkSize(keys.size(), version.info().maxValueBytes());
+    return Client.await(version.getAll(keys)).stream().map(row -> valuesOrNull(row)).toList();
   }
 
   static Json top(ApiRequest request) {
     long count = request.number("count", 10);
-    return table(request)
-        .readLatest(
-            version -> {
-              TableInfo table = version.info();
-              // Keys are counted at their average size, since the greatest is not recorded.
-              long averageBytes =
-                  table.rows() == 0 ? 0 : table.bytes() / Math.max(MAX_ROWS, table.rows());
-              checkSize(count, Math.max(table.maxValueBytes(), averageBytes));
-              return header(version)
-                  .put(
-                      "rows",
-                      version.top((int) count).stream()
-                          .map(PublishedTableEndpoints::values)
-                          .toList());
-            });
+    return read(request, "rows", version -> top(version, count));
+  }
+
+  private static List<?> top(TableSnapshot version, long count) {
+    TableInfo table = version.info();
+    // Keys are counted at their average size, since the greatest is not recorded.
+    long averageBytes = table.rows() == 0 ? 0 : table.bytes() / Math.max(MAX_ROWS, table.rows());
+    checkSize(count, Math.max(table.maxValueBytes(), averageBytes));
+    return version.top((int) count).stream().map(PublishedTableEndpoints::values).toList();
   }
 
   /**
@@ -129,10 +114,20 @@ final class PublishedTableEndpoints {
     return request.leader().published(request.name());
   }
 
-  private static Json header(TableSnapshot version) {
-    return new Json()
-        .put("version", version.info().version())
-        .put("columns", StatusJson.columns(version.info()));
+  /** Describes the latest version, with one more member that is read from it. */
+  private static Json read(
+      ApiRequest request, String member, Function<TableSnapshot, @Nullable Object> reader) {
+    return table(request)
+        .readLatest(
+            version ->
+                new Json()
+                    .put("version", version.info().version())
+                    .put("columns", version.info().columns())
+                    .put(member, reader.apply(version)));
+  }
+
+  private static @Nullable List<Object> valuesOrNull(Optional<Row> row) {
+    return row.map(PublishedTableEndpoints::values).orElse(null);
   }
 
   private static List<Object> values(Row row) {

@@ -16,39 +16,32 @@ import tessera.protocol.Role;
  * @param cost its share of the requests that a controller has in progress
  * @param parameters the names that its query may have
  */
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
 record Route(
     String method,
     String pattern,
     Role role,
     int cost,
     Function<ApiRequest, Json> action,
-    List<String> parameters) {
+    String... parameters) {
   /** The cost of a request whose response is small. */
   static final int LIGHT = 1;
 
   /** The cost of one that may take megabytes, or milliseconds of the leader's time. */
   static final int HEAVY = 16;
 
-  Route(String method, String pattern, Role role, int cost, Function<ApiRequest, Json> action) {
-    this(method, pattern, role, cost, action, List.of());
-  }
-
-  Route taking(String... names) {
-    return new Route(method, pattern, role, cost, action, List.of(names));
-  }
-
   /** A misspelt parameter must not be ignored: a drop would then take the latest version. */
   void check(Map<String, List<String>> query) {
-    query.forEach(
-        (name, values) -> {
-          if (!parameters.contains(name)) {
-            throw ApiException.badRequest(
-                "unknown parameter \"" + name + "\"; expected " + parameters);
-          }
-          if (values.size() > 1) {
-            throw ApiException.badRequest("the parameter " + name + " is given twice");
-          }
-        });
+    List<String> known = List.of(parameters);
+    for (Map.Entry<String, List<String>> given : query.entrySet()) {
+      String name = given.getKey();
+      if (!known.contains(name)) {
+        throw ApiException.badRequest("unknown parameter \"" + name + "\"; expected " + known);
+      }
+      if (given.getValue().size() > 1) {
+        throw ApiException.badRequest("the parameter " + name + " is given twice");
+      }
+    }
   }
 
   /** The segments in the places of the stars, if the path matches. */

@@ -33,7 +33,7 @@ record Router(ProtocolClient leader, Identity peer, Credentials credentials, Fai
           new Route("GET", "/v1/jobs/*", READ, LIGHT, JobEndpoints::describe),
           new Route("PUT", "/v1/jobs/*", SUBMIT, HEAVY, JobEndpoints::submit),
           new Route("GET", "/v1/jobs/*/submission", SUBMIT, HEAVY, JobEndpoints::submission),
-          new Route("GET", "/v1/jobs/*/events", READ, LIGHT, JobEndpoints::events).taking("after"),
+          new Route("GET", "/v1/jobs/*/events", READ, LIGHT, JobEndpoints::events, "after"),
           new Route("POST", "/v1/jobs/*/cancel", SUBMIT, LIGHT, JobEndpoints::cancel),
           new Route("POST", "/v1/jobs/*/resume", SUBMIT, LIGHT, JobEndpoints::resume),
           new Route("GET", "/v1/jobs/*/tables/*/keys/*", READ, LIGHT, ServedTableEndpoints::get),
@@ -42,14 +42,21 @@ record Router(ProtocolClient leader, Identity peer, Credentials credentials, Fai
               "POST", "/v1/jobs/*/tables/*/updates", UPDATE, LIGHT, ServedTableEndpoints::update),
           new Route("GET", "/v1/tables", READ, LIGHT, PublishedTableEndpoints::list),
           new Route("GET", "/v1/tables/*", READ, LIGHT, PublishedTableEndpoints::describe),
-          new Route("DELETE", "/v1/tables/*", SUBMIT, LIGHT, PublishedTableEndpoints::drop)
-              .taking("version"),
+          new Route(
+              "DELETE", "/v1/tables/*", SUBMIT, LIGHT, PublishedTableEndpoints::drop, "version"),
           new Route("GET", "/v1/tables/*/keys/*", READ, LIGHT, PublishedTableEndpoints::get),
           new Route("POST", "/v1/tables/*/lookup", READ, HEAVY, PublishedTableEndpoints::lookUp),
-          new Route("GET", "/v1/tables/*/top", READ, HEAVY, PublishedTableEndpoints::top)
-              .taking("count"),
-          new Route("GET", "/v1/tables/*/rows", READ, HEAVY, PublishedTableEndpoints::scan)
-              .taking("version", "columns", "shard", "segment"));
+          new Route("GET", "/v1/tables/*/top", READ, HEAVY, PublishedTableEndpoints::top, "count"),
+          new Route(
+              "GET",
+              "/v1/tables/*/rows",
+              READ,
+              HEAVY,
+              PublishedTableEndpoints::scan,
+              "version",
+              "columns",
+              "shard",
+              "segment"));
 
   /** Each so many bytes of a body add one to the request's cost: parsing it takes memory. */
   private static final int BYTES_PER_COST = 64 << 10;
@@ -109,13 +116,10 @@ record Router(ProtocolClient leader, Identity peer, Credentials credentials, Fai
     if (matching.isEmpty()) {
       throw new ApiException(Code.NOT_FOUND, "there is no such endpoint; see docs/http-api.md");
     }
-    return matching.stream()
-        .filter(route -> route.method().equals(method))
-        .findFirst()
-        .orElseThrow(
-            () ->
-                new ApiException(
-                    Code.METHOD_NOT_ALLOWED,
-                    "this path takes " + matching.stream().map(Route::method).toList()));
+    List<String> methods = matching.stream().map(Route::method).toList();
+    if (!methods.contains(method)) {
+      throw new ApiException(Code.METHOD_NOT_ALLOWED, "this path takes " + methods);
+    }
+    return matching.get(methods.indexOf(method));
   }
 }

@@ -10,6 +10,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tessera.api.BadInputException;
 import tessera.cli.command.Action;
+import tessera.cli.command.Numbers;
 import tessera.client.ProtocolClient;
 import tessera.core.backup.BackupContents;
 import tessera.core.backup.BackupDirectory;
@@ -47,7 +48,7 @@ public final class BackupCommand implements Action {
       names = "--kind",
       paramLabel = "job|table",
       description = "Needed only if a job and a table have the same name.")
-  String kind = "";
+  Kind kind = Kind.ANY;
 
   @Option(
       names = "--verify",
@@ -62,27 +63,20 @@ public final class BackupCommand implements Action {
     if (!verify.isEmpty() && name.isEmpty() && to.isEmpty()) {
       BackupContents backup = TransferOptions.directoryAt(verify).verify().backup();
       System.err.printf(
-          "The backup of %s is intact: %s.%n",
-          backup.describe(), TransferOptions.megabytes(backup.bytes()));
+          "The backup of %s is intact: %s.%n", backup.describe(), Numbers.bytes(backup.bytes()));
       return;
     }
     if (name.isEmpty() || to.isEmpty() || cluster == null || !verify.isEmpty()) {
       throw new BadInputException("give NAME --to URI --cluster DIR, or only --verify URI");
     }
-    Kind wanted =
-        switch (kind) {
-          case "" -> Kind.ANY;
-          case "job" -> Kind.JOB;
-          case "table" -> Kind.TABLE;
-          default -> throw new BadInputException("--kind takes job or table, not " + kind);
-        };
+
     BackupDirectory directory = TransferOptions.directoryAt(to);
     try (ProtocolClient client = ProtocolClient.connect(cluster)) {
       BackupContents backup =
-          transfer.clientFor(directory, client).backUp(new SecureRandom().nextLong(), name, wanted);
+          transfer.clientFor(directory, client).backUp(new SecureRandom().nextLong(), name, kind);
       System.err.printf(
           "Backed up %s to %s: %s.%n",
-          backup.describe(), directory.location(), TransferOptions.megabytes(backup.bytes()));
+          backup.describe(), directory.location(), Numbers.bytes(backup.bytes()));
     }
   }
 }

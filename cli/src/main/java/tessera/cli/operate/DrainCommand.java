@@ -8,7 +8,6 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tessera.cli.command.Action;
 import tessera.cli.command.ClusterOption;
-import tessera.cli.command.Numbers;
 import tessera.client.ProtocolClient;
 
 /** {@code tessera drain}. */
@@ -28,7 +27,6 @@ public final class DrainCommand implements Action {
   @Option(
       names = "--timeout",
       paramLabel = "SECONDS",
-      converter = Numbers.Seconds.class,
       description = "How long to wait. Default: 600.")
   Duration timeout = Duration.ofMinutes(10);
 

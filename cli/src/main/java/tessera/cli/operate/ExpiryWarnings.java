@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import tessera.cli.command.Numbers;
 import tessera.client.ProtocolClient;
 import tessera.client.RequestException;
 import tessera.net.cluster.Authority;
@@ -16,7 +17,6 @@ import tessera.protocol.Status;
 
 /** What {@code status} says of credentials that will expire within a month. */
 final class ExpiryWarnings {
-  private static final int MOST_NAMED = 3;
 
   private ExpiryWarnings() {}
 
@@ -65,12 +65,8 @@ final class ExpiryWarnings {
   }
 
   private static String warning(Identity identity, List<String> users) {
-    String named = String.join(", ", users.stream().limit(MOST_NAMED).toList());
-    return "the credentials of %s%s expire at %s; replace them with \"tessera cluster %s\""
+    return "the credentials of %s expire at %s; replace them with \"tessera cluster %s\""
         .formatted(
-            named,
-            users.size() > MOST_NAMED ? " and " + (users.size() - MOST_NAMED) + " more" : "",
-            identity.expiry(),
-            identity.isNode() ? "renew" : "grant");
+            Numbers.firstFew(users), identity.expiry(), identity.isNode() ? "renew" : "grant");
   }
 }

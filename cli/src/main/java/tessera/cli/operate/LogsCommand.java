@@ -14,7 +14,6 @@ import picocli.CommandLine.Parameters;
 import tessera.api.BadInputException;
 import tessera.cli.command.Action;
 import tessera.cli.command.ClusterOption;
-import tessera.cli.command.Numbers;
 import tessera.client.Client;
 import tessera.client.ProtocolClient;
 import tessera.protocol.Reply;
@@ -28,7 +27,6 @@ import tessera.protocol.Status;
       "Fetches the log of a job, a worker or a controller through the cluster.",
       "A job's log is what every node logged about it and what its code printed, in order of time."
     },
-    sortOptions = false,
     footer = {
       "%nExamples:",
       "  tessera logs nightly --cluster prod",
@@ -45,7 +43,6 @@ public final class LogsCommand implements Action {
   @Option(
       names = "--tail",
       paramLabel = "N",
-      converter = Numbers.Positive.class,
       description = "How many of the last entries to show. Default: 200.")
   int tail = 200;
 

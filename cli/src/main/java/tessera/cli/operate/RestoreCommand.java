@@ -13,7 +13,6 @@ import picocli.CommandLine.Parameters;
 import tessera.api.BadInputException;
 import tessera.cli.command.Action;
 import tessera.cli.command.ClusterOption;
-import tessera.cli.command.Numbers;
 import tessera.client.ProtocolClient;
 import tessera.core.backup.BackupClient;
 import tessera.core.backup.BackupContents;
@@ -32,7 +31,6 @@ import tessera.server.WorkerMemory;
       "Starts a job, or publishes a table, from a backup. The cluster may be of any size.",
       "Returns once the cluster has its own copies and no longer needs the backup."
     },
-    sortOptions = false,
     footer = {
       "%nExamples:",
       "  tessera restore ranks --from s3://backups/ranks/monday --cluster prod",
@@ -65,7 +63,6 @@ public final class RestoreCommand implements Action {
   @Option(
       names = "--min-workers",
       paramLabel = "N",
-      converter = Numbers.Positive.class,
       description = "For a job: waits until this many workers have joined.")
   int minWorkers;
 
@@ -99,17 +96,16 @@ public final class RestoreCommand implements Action {
         JobSpec spec = job.spec();
         boolean frontier = spec.jar().length == 0 && spec.code().equals(Frontier.CODE);
         BackupClient.JobSettings settings = jobSettings(frontier);
-        Optional<Endpoint> endpoint =
-            frontier && FrontierPort.hasControllerHere(cluster.open())
-                ? Optional.of(
-                    Endpoint.from(
-                        arguments.isEmpty()
-                            ? new Arguments(spec.arguments(), spec.directory())
-                            : new Arguments(arguments, settings.directory())))
-                : Optional.empty();
-        if (endpoint.isPresent()) {
+        Optional<Endpoint> endpoint = Optional.empty();
+        if (frontier && FrontierPort.hasControllerHere(cluster.open())) {
+          Arguments given =
+              arguments.isEmpty()
+                  ? new Arguments(spec.arguments(), spec.directory())
+                  : new Arguments(arguments, settings.directory());
+          endpoint = Optional.of(Endpoint.from(given));
           FrontierPort.checkUsable(endpoint.get());
         }
+
         backups.restoreJob(id, name, stored, settings);
         if (endpoint.isPresent()) {
           FrontierPort.awaitOpen(endpoint.get());

@@ -9,7 +9,6 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tessera.cli.command.Action;
 import tessera.cli.command.ClusterOption;
-import tessera.cli.command.Numbers;
 import tessera.cli.command.Token;
 import tessera.client.ProtocolClient;
 import tessera.net.cluster.ClusterDirectory;
@@ -34,7 +33,6 @@ public final class StatusCommand implements Action {
   @Option(
       names = "--timeout",
       paramLabel = "SECONDS",
-      converter = Numbers.Seconds.class,
       description = "How long to wait for a leader. Default: 15.")
   Duration timeout = Duration.ofSeconds(15);
 

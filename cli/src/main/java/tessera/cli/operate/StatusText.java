@@ -13,10 +13,12 @@ import tessera.protocol.Status;
 
 /** A cluster's status for people. */
 public final class StatusText {
-  private static final int MOST_NAMED = 3;
 
   /** In a younger step, most workers have not yet had a heartbeat in which to speak of it. */
   private static final long LEAST_WAIT_MILLIS = 500;
+
+  private static final String WORKER_HEADINGS =
+      "WORKER,ADDRESS,PID,RACK,THREADS,MEMORY,FREE,PARTITIONS,";
 
   private StatusText() {}
 
@@ -25,45 +27,33 @@ public final class StatusText {
     if (!StatusJson.dashboard(status).isEmpty()) {
       text.add("Dashboard: " + StatusJson.dashboard(status));
     }
-    text.add(
-        table(
-            List.of("CONTROLLER", "ADDRESS", "PID", "ROLE", ""),
-            status.controllers(),
-            each ->
-                List.of(
-                    each.id(),
-                    each.address(),
-                    each.pid(),
-                    each.leader() ? "leader" : "standby",
-                    each.problem())));
-    text.add(
-        table(
-            List.of(
-                "WORKER", "ADDRESS", "PID", "RACK", "THREADS", "MEMORY", "FREE", "PARTITIONS", ""),
-            status.workers(),
-            each ->
-                List.of(
-                    each.member().name(),
-                    each.member().address(),
-                    each.pid(),
-                    each.member().rack(),
-                    each.member().threads(),
-                    Numbers.bytes(each.processes().memoryBytes()),
-                    Numbers.bytes(each.processes().freeBytes()),
-                    each.partitions(),
-                    remarks(each))));
-    text.add(
-        table(
-            List.of("JOB", "STATE", "ROUND", "SAVED", ""),
-            status.jobs(),
-            each ->
-                List.of(
-                    each.name(),
-                    Json.label(each.state()),
-                    each.round(),
-                    each.savedRound(),
-                    holdUp(each))));
-    return text.toString();
+    return text.add(table("CONTROLLER,ADDRESS,PID,ROLE,", status.controllers(), StatusText::cells))
+        .add(table(WORKER_HEADINGS, status.workers(), StatusText::cells))
+        .add(table("JOB,STATE,ROUND,SAVED,", status.jobs(), StatusText::cells))
+        .toString();
+  }
+
+  private static List<?> cells(Status.Controller controller) {
+    String role = controller.leader() ? "leader" : "standby";
+    return List.of(
+        controller.id(), controller.address(), controller.pid(), role, controller.problem());
+  }
+
+  private static List<?> cells(Status.Worker worker) {
+    return List.of(
+        worker.member().name(),
+        worker.member().address(),
+        worker.pid(),
+        worker.member().rack(),
+        worker.member().threads(),
+        Numbers.bytes(worker.processes().memoryBytes()),
+        Numbers.bytes(worker.processes().freeBytes()),
+        worker.partitions(),
+        remarks(worker));
+  }
+
+  private static List<?> cells(Status.Job job) {
+    return List.of(job.name(), Json.label(job.state()), job.round(), job.savedRound(), holdUp(job));
   }
 
   private static String remarks(Status.Worker worker) {
@@ -79,42 +69,29 @@ public final class StatusText {
     job.detail().lines().findFirst().ifPresent(reasons::add);
     List<Status.Waiting> awaited = job.waitingFor();
     if (!awaited.isEmpty() && awaited.getFirst().millis() >= LEAST_WAIT_MILLIS) {
-      StringJoiner named = new StringJoiner(", ");
-      awaited.stream()
-          .limit(MOST_NAMED)
-          .forEach(each -> named.add(each.worker() + " (" + describe(each.activity()) + ")"));
-      String more =
-          awaited.size() > MOST_NAMED ? " and " + (awaited.size() - MOST_NAMED) + " more" : "";
-      reasons.add(
-          "waiting "
-              + Numbers.seconds(awaited.getFirst().millis() / 1000.0)
-              + " for "
-              + named
-              + more);
+      List<String> named =
+          awaited.stream()
+              .map(each -> each.worker() + " (" + describe(each.activity()) + ")")
+              .toList();
+      String time = Numbers.seconds(awaited.getFirst().millis() / 1000.0);
+      reasons.add("waiting " + time + " for " + Numbers.firstFew(named));
     }
     return reasons.toString();
   }
 
   /** The phase, and the partitions that it is at. */
   public static String describe(Activity activity) {
-    List<Integer> partitions = activity.partitions();
-    return partitions.isEmpty()
-        ? activity.phase()
-        : partitions.stream()
-            .map(String::valueOf)
-            .collect(
-                Collectors.joining(
-                    " ",
-                    activity.phase() + (partitions.size() == 1 ? ", partition " : ", partitions "),
-                    ""));
+    List<String> partitions = activity.partitions().stream().map(String::valueOf).toList();
+    String label = partitions.size() == 1 ? ", partition " : ", partitions ";
+    return activity.phase() + (partitions.isEmpty() ? "" : label + String.join(" ", partitions));
   }
 
-  /** Rows under headings, in aligned columns. */
-  public static <T> String table(List<?> headings, List<T> items, Function<T, List<?>> cells) {
+  /** Rows under comma-separated headings, in aligned columns. */
+  public static <T> String table(String headings, List<T> items, Function<T, List<?>> cells) {
     List<List<?>> rows = new ArrayList<>();
-    rows.add(headings);
+    rows.add(List.of(headings.split(",", -1)));
     items.forEach(item -> rows.add(cells.apply(item)));
-    int[] widths = new int[headings.size()];
+    int[] widths = new int[rows.getFirst().size()];
     for (List<?> row : rows) {
       for (int column = 0; column < widths.length; column++) {
         widths[column] = Math.max(widths[column], row.get(column).toString().length());

@@ -48,7 +48,6 @@ public final class TableCommand {
     @Option(
         names = "--timeout",
         paramLabel = "SECONDS",
-        converter = Numbers.Seconds.class,
         description = "How long to keep trying. Default: 60.")
     Duration timeout = Duration.ofSeconds(60);
 

@@ -2,7 +2,6 @@ package tessera.cli.operate;
 
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Locale;
 import java.util.concurrent.locks.LockSupport;
 import picocli.CommandLine.Option;
 import tessera.cli.command.Numbers;
@@ -22,7 +21,6 @@ final class TransferOptions {
   @Option(
       names = "--timeout",
       paramLabel = "SECONDS",
-      converter = Numbers.Seconds.class,
       description = "Gives up once a fault has stopped all progress for so long. Default: 300.")
   Duration timeout = Duration.ofMinutes(5);
 
@@ -33,10 +31,6 @@ final class TransferOptions {
 
   static BackupDirectory directoryAt(String location) {
     return new BackupDirectory(Storage.files(), resolve(location));
-  }
-
-  static String megabytes(long bytes) {
-    return String.format(Locale.ROOT, "%,.1f MB", bytes / 1e6);
   }
 
   /** One that reports its progress on standard error every few seconds. */
@@ -61,8 +55,8 @@ final class TransferOptions {
               reportedNanos = System.nanoTime();
               System.err.printf(
                   "Copied %s of %s%s%n",
-                  megabytes(progress.copiedBytes()),
-                  megabytes(progress.totalBytes()),
+                  Numbers.bytes(progress.copiedBytes()),
+                  Numbers.bytes(progress.totalBytes()),
                   progress.problem().isEmpty() ? "" : "; " + progress.problem());
             }
           }

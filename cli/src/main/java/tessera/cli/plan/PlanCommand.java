@@ -12,7 +12,6 @@ import tessera.api.BadInputException;
 import tessera.cli.bundled.BundledJobs;
 import tessera.cli.bundled.JobChoice;
 import tessera.cli.command.Action;
-import tessera.cli.command.Numbers;
 import tessera.core.job.Arguments;
 import tessera.core.job.Declarations;
 import tessera.core.spi.FileStore;
@@ -28,7 +27,6 @@ import tessera.server.WorkerMemory;
       "tessera plan JOB [OPTIONS]",
       "       tessera plan --jar FILE CLASS [OPTIONS]"
     },
-    sortOptions = false,
     footer = {
       "%nIt takes a job as \"run\" does, and needs no --output.",
       "%nExamples:",
@@ -50,7 +48,6 @@ public final class PlanCommand implements Action {
   @Option(
       names = "--workers",
       paramLabel = "N",
-      converter = Numbers.Positive.class,
       description = "Plans for this many. Default: as many as are advised.")
   int workers;
 
@@ -64,7 +61,7 @@ public final class PlanCommand implements Action {
 
   @Override
   public void perform() throws IOException {
-    long heapBytes = heapBytes();
+    long heapBytes = heap.isEmpty() ? USUAL_HEAP_BYTES : WorkerMemory.parseSize("--heap", heap);
     if (heapBytes < Forecast.MIN_HEAP_BYTES) {
       throw new BadInputException("--heap: a worker needs at least 128m, found \"" + heap + "\"");
     }
@@ -101,16 +98,5 @@ public final class PlanCommand implements Action {
   private static Declarations declare(String code, byte[] jar, List<String> options) {
     Arguments arguments = new Arguments(options, Path.of("").toAbsolutePath().toString());
     return new Declarations(BundledJobs.loader().load(code, jar), arguments);
-  }
-
-  private long heapBytes() {
-    if (heap.isEmpty()) {
-      return USUAL_HEAP_BYTES;
-    } else if (!heap.matches("\\d{1,6}(\\.\\d+)?[mMgG]")) {
-      throw new BadInputException(
-          "--heap: expected a size such as 900m or 12g, found \"" + heap + "\"");
-    }
-    long unit = heap.matches(".*[mM]") ? 1 << 20 : 1 << 30;
-    return (long) (Double.parseDouble(heap.substring(0, heap.length() - 1)) * unit);
   }
 }

@@ -14,7 +14,6 @@ import picocli.CommandLine.Parameters;
 import tessera.api.BadInputException;
 import tessera.cli.cluster.Validity;
 import tessera.cli.command.Action;
-import tessera.cli.command.Numbers;
 import tessera.protocol.Status;
 import tessera.server.WorkerMemory;
 import tessera.yarn.ClusterOptions;
@@ -27,7 +26,6 @@ import tessera.yarn.YarnCluster;
       "Starts a cluster on YARN, and returns once DIR works as --cluster. Lost containers are replaced.",
       "For a cluster that is running, adds workers up to --workers; the other settings stay as they are."
     },
-    sortOptions = false,
     footer = {"%nExample:", "  tessera yarn up prod --workers 20 --memory 16g --cores 4"})
 final class YarnUpCommand implements Action {
   @Parameters(paramLabel = "DIR", description = "For the cluster's addresses and credentials.")
@@ -36,7 +34,6 @@ final class YarnUpCommand implements Action {
   @Option(
       names = "--workers",
       paramLabel = "N",
-      converter = Numbers.Positive.class,
       description = "Required for a new cluster. Three or more survive the loss of two disks.")
   int workers;
 
@@ -49,7 +46,6 @@ final class YarnUpCommand implements Action {
   @Option(
       names = "--cores",
       paramLabel = "N",
-      converter = Numbers.Positive.class,
       description = "Of each worker's container, and how many kernels it runs at once. Default: 1.")
   int cores = 1;
 
@@ -68,7 +64,6 @@ final class YarnUpCommand implements Action {
   @Option(
       names = "--controllers",
       paramLabel = "C",
-      converter = Numbers.Positive.class,
       description = "1, 3 or 5. Default: 3, which survive the loss of one.")
   int controllers;
 
@@ -88,7 +83,6 @@ final class YarnUpCommand implements Action {
   @Option(
       names = "--port",
       paramLabel = "PORT",
-      converter = Numbers.Positive.class,
       description = "The first of the controllers' ports. By default, a random one.")
   int port;
 
@@ -133,7 +127,6 @@ final class YarnUpCommand implements Action {
   @Option(
       names = "--timeout",
       paramLabel = "SECONDS",
-      converter = Numbers.Seconds.class,
       description = "How long to wait for all nodes to join. Default: 600.")
   Duration timeout = Duration.ofMinutes(10);
 

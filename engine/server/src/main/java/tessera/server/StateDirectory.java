@@ -39,10 +39,8 @@ final class StateDirectory implements Closeable {
 
   static StateDirectory lock(Path directory) throws IOException {
     Path path = directory.toAbsolutePath().normalize();
-    if (Files.exists(path) && !Files.isDirectory(path)) {
-      throw new BadInputException(path + " is not a directory");
-    }
-    Files.createDirectories(path);
+
+    DurableFiles.createDirectory(path);
     FileChannel lock =
         FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     if (!acquire(lock)) {

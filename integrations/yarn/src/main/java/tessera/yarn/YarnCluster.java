@@ -310,9 +310,7 @@ public final class YarnCluster implements AutoCloseable {
   }
 
   private void requireNoCluster() throws IOException {
-    if (Files.isRegularFile(directory)) {
-      throw new BadInputException(directory + " is a file, not a directory");
-    }
+    DurableFiles.createDirectory(directory);
     for (String name : ClusterDirectory.ENTRIES) {
       if (Files.exists(directory.resolve(name))) {
         throw new BadInputException(
@@ -327,7 +325,7 @@ public final class YarnCluster implements AutoCloseable {
     properties.setProperty("staging", staging.location());
     StringWriter text = new StringWriter();
     properties.store(text, "The YARN application that runs this cluster.");
-    Files.createDirectories(directory);
+
     DurableFiles.write(directory.resolve(APPLICATION_FILE), text.toString());
   }
 

@@ -82,10 +82,10 @@ public final class ClusterDirectory {
   }
 
   private static List<ControllerPorts> freePorts(int controllers) throws IOException {
-    List<Address> free = new ArrayList<>();
-    for (int port : FreePorts.take(4 * controllers)) {
-      free.add(new Address(Address.LOOPBACK, port));
-    }
+    List<Address> free =
+        FreePorts.take(4 * controllers).stream()
+            .map(port -> new Address(Address.LOOPBACK, port))
+            .toList();
     List<ControllerPorts> ports = new ArrayList<>();
     for (int i = 0; i < free.size(); i += 4) {
       ports.add(
@@ -208,7 +208,7 @@ public final class ClusterDirectory {
 
   private void checkGrantable(Path output, Role role) throws IOException {
     if (!exists(output)) {
-      if (Files.exists(output) && !isEmptyDirectory(output)) {
+      if (!DurableFiles.isMissingOrEmpty(output)) {
         throw new BadInputException(output + " is not empty; choose another --output");
       }
       return;
@@ -220,15 +220,6 @@ public final class ClusterDirectory {
     if (forNodes && role != Role.NODE) {
       throw new BadInputException(
           output + " holds what only nodes may have; choose another --output for a client");
-    }
-  }
-
-  private static boolean isEmptyDirectory(Path directory) throws IOException {
-    if (!Files.isDirectory(directory)) {
-      return false;
-    }
-    try (Stream<Path> files = Files.list(directory)) {
-      return files.findAny().isEmpty();
     }
   }
 
@@ -309,11 +300,9 @@ public final class ClusterDirectory {
     if (exists(directory)) {
       throw new BadInputException(directory + " already holds a cluster; choose another directory");
     }
-    if (Files.exists(directory) && !Files.isDirectory(directory)) {
-      throw new BadInputException(directory + " is not a directory");
-    }
+
     String id = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
-    Files.createDirectories(directory);
+    DurableFiles.createDirectory(directory);
     return new ClusterDirectory(directory.toAbsolutePath(), id, List.copyOf(ports), zooKeeper);
   }
 

@@ -15,6 +15,7 @@ import java.util.HexFormat;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import tessera.api.BadInputException;
 
@@ -32,6 +33,23 @@ public final class DurableFiles {
     sync(draft);
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     sync(Objects.requireNonNull(file.toAbsolutePath().getParent()));
+  }
+
+  /** Makes a directory that the user has named, if it is not there. Refuses a file. */
+  public static Path createDirectory(Path directory) throws IOException {
+    if (Files.exists(directory) && !Files.isDirectory(directory)) {
+      throw new BadInputException(directory + " is a file, not a directory");
+    }
+    return Files.createDirectories(directory);
+  }
+
+  public static boolean isMissingOrEmpty(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      return !Files.exists(directory);
+    }
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.findAny().isEmpty();
+    }
   }
 
   /** Makes a directory, or takes one that is there, which only its owner can enter. */
