@@ -74,6 +74,11 @@
         <scope>import</scope>
       </dependency>
       <dependency>
+        <groupId>com.google.code.gson</groupId>
+        <artifactId>gson</artifactId>
+        <version>2.13.2</version>
+      </dependency>
+      <dependency>
         <groupId>dev.tessera</groupId>
         <artifactId>tessera-api</artifactId>
         <version>${project.version}</version>

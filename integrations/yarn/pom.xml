@@ -18,6 +18,10 @@
       <groupId>dev.tessera</groupId>
       <artifactId>tessera-formats</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.google.code.gson</groupId>
+      <artifactId>gson</artifactId>
+    </dependency>
     <!-- The launcher puts lib/optional on the class path of "tessera yarn" alone. -->
     <dependency>
       <groupId>org.apache.hadoop</groupId>

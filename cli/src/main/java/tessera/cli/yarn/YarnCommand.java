@@ -7,7 +7,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tessera.cli.command.Exit;
 import tessera.yarn.ApplicationMaster;
-import tessera.yarn.Assignment;
+import tessera.yarn.NodeContainer;
 import tessera.yarn.YarnCluster;
 
 /** {@code tessera yarn}. */
@@ -33,7 +33,7 @@ public final class YarnCommand {
         (report.application() + " " + report.state() + " " + report.diagnostics()).strip());
     if (!report.ended()) {
       System.out.printf("%n%-30s %-26s %s%n", "NODE", "HOST", "LATEST CONTAINER");
-      for (Assignment node : report.assignments()) {
+      for (NodeContainer node : report.assignments()) {
         System.out.printf("%-30s %-26s %s%n", node.name(), node.host(), node.container());
       }
     }

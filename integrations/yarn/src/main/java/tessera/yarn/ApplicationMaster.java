@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -142,7 +143,7 @@ public final class ApplicationMaster {
         state.assignments(),
         survivors.stream().map(each -> each.getId().toString()).collect(Collectors.toSet()));
     Set<String> known =
-        state.assignments().stream().map(Assignment::container).collect(Collectors.toSet());
+        state.assignments().stream().map(NodeContainer::container).collect(Collectors.toSet());
     for (Container container : survivors) {
       if (known.contains(container.getId().toString())) {
         LOG.info("adopted {}", container.getId());
@@ -197,16 +198,14 @@ public final class ApplicationMaster {
       if (entry.getValue().getAllocationRequestId() == container.getAllocationRequestId()) {
         ContainerPlacement.Request request = entry.getKey();
         withdraw(request);
-        placement
-            .granted(
-                request.slot(),
-                container.getNodeId().getHost(),
-                container.getId().toString(),
-                now())
-            .ifPresentOrElse(
-                node -> launches.add(() -> launch(node, container)),
-                () -> resourceManager.releaseAssignedContainer(container.getId()));
-        return;
+        String host = container.getNodeId().getHost();
+        Optional<NodeContainer> node =
+            placement.granted(request.slot(), host, container.getId().toString(), now());
+        if (node.isPresent()) {
+          launches.add(() -> launch(node.get(), container));
+          return;
+        }
+        break;
       }
     }
     resourceManager.releaseAssignedContainer(container.getId());
@@ -216,21 +215,16 @@ public final class ApplicationMaster {
     int exit = status.getExitStatus();
     boolean machineLost =
         exit == ContainerExitStatus.ABORTED || exit == ContainerExitStatus.DISKS_FAILED;
-    placement
-        .ended(status.getContainerId().toString(), machineLost, now())
-        .ifPresent(
-            node -> {
-              String description =
-                  "%s %s on %s ended with status %d: %s"
-                      .formatted(
-                          Instant.now().truncatedTo(ChronoUnit.SECONDS),
-                          node.name(),
-                          node.host(),
-                          exit,
-                          summary(String.valueOf(status.getDiagnostics())));
-              LOG.warn("{}", description);
-              state = state.withExit(description);
-            });
+    String container = status.getContainerId().toString();
+    for (NodeContainer node : placement.ended(container, machineLost, now()).stream().toList()) {
+      Instant time = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+      String reason = summary(String.valueOf(status.getDiagnostics()));
+      String description =
+          "%s %s on %s ended with status %d: %s"
+              .formatted(time, node.name(), node.host(), exit, reason);
+      LOG.warn("{}", description);
+      state = state.withExit(description);
+    }
   }
 
   /** YARN's own reason comes first, and the end of the process's standard error last. */
@@ -292,7 +286,7 @@ public final class ApplicationMaster {
         .build();
   }
 
-  private void launch(Assignment node, Container container) {
+  private void launch(NodeContainer node, Container container) {
     LOG.info("starting {} in {} on {}", node.name(), node.container(), node.host());
     try {
       // YARN may have rounded the request up.

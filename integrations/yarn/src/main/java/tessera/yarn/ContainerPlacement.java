@@ -63,8 +63,8 @@ final class ContainerPlacement {
       this.number = number;
     }
 
-    Assignment assignment() {
-      return new Assignment(number, name, host, container);
+    NodeContainer assignment() {
+      return new NodeContainer(number, name, host, container);
     }
   }
 
@@ -102,8 +102,8 @@ final class ContainerPlacement {
   }
 
   /** Takes over from an earlier master, some of whose containers are still running. */
-  void recover(List<Assignment> saved, Set<String> running) {
-    for (Assignment assignment : saved) {
+  void recover(List<NodeContainer> saved, Set<String> running) {
+    for (NodeContainer assignment : saved) {
       growTo(assignment.slot() + 1 - controllers);
       Slot slot = slots.get(assignment.slot());
       slot.name = assignment.name();
@@ -114,7 +114,7 @@ final class ContainerPlacement {
   }
 
   /** What {@link #recover} needs. */
-  List<Assignment> assignments() {
+  List<NodeContainer> assignments() {
     return slots.stream()
         .filter(slot -> slot.state != State.ANYWHERE && !slot.container.isEmpty())
         .map(Slot::assignment)
@@ -153,7 +153,7 @@ final class ContainerPlacement {
   }
 
   /** Returns what to run in a container that YARN has granted, or empty if it is to be released. */
-  Optional<Assignment> granted(int number, String host, String container, long now) {
+  Optional<NodeContainer> granted(int number, String host, String container, long now) {
     Slot slot = slots.get(number);
     boolean suitable =
         switch (slot.state) {
@@ -177,7 +177,7 @@ final class ContainerPlacement {
   }
 
   /** Returns what ran in a container that has ended, or empty if it was not in use. */
-  Optional<Assignment> ended(String container, boolean machineLost, long now) {
+  Optional<NodeContainer> ended(String container, boolean machineLost, long now) {
     for (Slot slot : slots) {
       if (slot.state == State.RUNNING && slot.container.equals(container)) {
         slot.failures = now - slot.startedMillis < STABLE_MILLIS ? slot.failures + 1 : 0;

@@ -15,7 +15,7 @@ import org.apache.hadoop.yarn.api.records.LocalResource;
  * How each kind of container is started, and how its memory is divided. All run {@code
  * lib/yarn-container.sh}, which knows the archives by these names.
  */
-final class LaunchContexts {
+record LaunchContexts(ClusterSpec spec, Map<String, LocalResource> archives) {
   static final String PACKAGE = "tessera";
   static final String CLUSTER = "cluster";
   static final String HADOOP = "hadoop";
@@ -40,14 +40,6 @@ final class LaunchContexts {
   private static final String SMALL_RESERVATIONS =
       "-XX:CompressedClassSpaceSize=128m -XX:ReservedCodeCacheSize=128m";
 
-  private final ClusterSpec spec;
-  private final Map<String, LocalResource> archives;
-
-  LaunchContexts(ClusterSpec spec, Map<String, LocalResource> archives) {
-    this.spec = spec;
-    this.archives = archives;
-  }
-
   /** What a worker's jobs may take together, so that the container stays within its limit. */
   static long jobMegabytes(long containerMegabytes) {
     return (containerMegabytes - WORKER_MEGABYTES - EXECUTOR_OVERHEAD_MEGABYTES) * 10 / 11;
@@ -60,7 +52,7 @@ final class LaunchContexts {
   }
 
   /** The controller, each driver and each sidecar get a quarter of the container as their heap. */
-  ContainerLaunchContext controller(Assignment node, long megabytes, Credentials tokens)
+  ContainerLaunchContext controller(NodeContainer node, long megabytes, Credentials tokens)
       throws IOException {
     String arguments =
         "controller %s --id %d --dashboard %s:%d"
@@ -69,7 +61,7 @@ final class LaunchContexts {
         arguments, environment("-Xmx" + megabytes / 4 + "m -XX:ActiveProcessorCount=4"), tokens);
   }
 
-  ContainerLaunchContext worker(Assignment node, String rack, long megabytes, Credentials tokens)
+  ContainerLaunchContext worker(NodeContainer node, String rack, long megabytes, Credentials tokens)
       throws IOException {
     Map<String, String> environment = environment("-XX:ActiveProcessorCount=" + spec.workerCores());
     environment.put("TESSERA_MEMORY", jobMegabytes(megabytes) + "m");

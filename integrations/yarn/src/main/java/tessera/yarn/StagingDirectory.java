@@ -1,17 +1,18 @@
 package tessera.yarn;
 
+import com.google.gson.Gson;
 import java.io.BufferedOutputStream;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Properties;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import java.util.zip.Deflater;
@@ -35,16 +36,18 @@ import org.apache.hadoop.yarn.api.records.URL;
  *
  * <pre>
  * archives/NAME.zip   unpacked by YARN as NAME/ in every container
- * spec.properties     the {@link ClusterSpec}, written by "yarn up"
- * state.properties    the {@link MasterState}, written by the application master
+ * spec.json           the {@link ClusterSpec}, written by "yarn up"
+ * state.json          the {@link MasterState}, written by the application master
  * stop                written by "yarn down"
  * </pre>
  */
 final class StagingDirectory {
   private static final String ARCHIVES = "archives";
-  private static final String SPEC = "spec.properties";
-  private static final String STATE = "state.properties";
+  private static final String SPEC = "spec.json";
+  private static final String STATE = "state.json";
   private static final String STOP = "stop";
+
+  static final Gson JSON = new Gson();
 
   private final FileSystem files;
   private final FileContext renames;
@@ -120,20 +123,20 @@ final class StagingDirectory {
   }
 
   ClusterSpec spec() throws IOException {
-    return ClusterSpec.from(
-        read(SPEC).orElseThrow(() -> new FileNotFoundException(path + " has been deleted")));
+    return read(SPEC, ClusterSpec.class)
+        .orElseThrow(() -> new FileNotFoundException(path + " has been deleted"));
   }
 
   void save(ClusterSpec spec) throws IOException {
-    write(SPEC, spec.toProperties());
+    write(SPEC, spec);
   }
 
   MasterState state() throws IOException {
-    return read(STATE).map(MasterState::from).orElse(MasterState.INITIAL);
+    return read(STATE, MasterState.class).orElse(MasterState.INITIAL);
   }
 
   void save(MasterState state) throws IOException {
-    write(STATE, state.toProperties());
+    write(STATE, state);
   }
 
   void requestStop() throws IOException {
@@ -145,12 +148,11 @@ final class StagingDirectory {
     return files.exists(new Path(path, STOP));
   }
 
-  private Optional<Properties> read(String name) throws IOException {
+  private <T> Optional<T> read(String name, Class<T> type) throws IOException {
     for (int attempt = 1; ; attempt++) {
       try (InputStream in = files.open(new Path(path, name))) {
-        Properties properties = new Properties();
-        properties.load(in);
-        return Optional.of(properties);
+        return Optional.of(
+            JSON.fromJson(new String(in.readAllBytes(), StandardCharsets.UTF_8), type));
       } catch (FileNotFoundException _) {
         return Optional.empty();
       } catch (IOException e) {
@@ -162,10 +164,10 @@ final class StagingDirectory {
     }
   }
 
-  private void write(String name, Properties properties) throws IOException {
+  private void write(String name, Record content) throws IOException {
     Path draft = new Path(path, name + ".draft");
     try (OutputStream out = files.create(draft, true)) {
-      properties.store(out, null);
+      out.write(JSON.toJson(content).getBytes(StandardCharsets.UTF_8));
     }
     renames.rename(draft, new Path(path, name), Options.Rename.OVERWRITE);
   }

@@ -46,7 +46,7 @@ public final class YarnCluster implements AutoCloseable {
       String state,
       boolean ended,
       String diagnostics,
-      List<Assignment> assignments,
+      List<NodeContainer> assignments,
       List<String> recentExits) {}
 
   private record Application(ApplicationId id, StagingDirectory staging) {}
@@ -110,14 +110,13 @@ public final class YarnCluster implements AutoCloseable {
   public Status start(ClusterOptions options, Duration timeout) throws IOException {
     requireNoCluster();
     try {
-      Submission submission = new Submission(site, yarn, options, progress);
-      StagingDirectory staging =
-          new StagingDirectory(submission.stagingLocation(), site.settings());
+      NewApplication fresh = new NewApplication(site, yarn, options, progress);
+      StagingDirectory staging = new StagingDirectory(fresh.stagingLocation(), site.settings());
       // First, so that "yarn down" can clean up after this command is killed.
-      record(submission.applicationId(), staging);
+      record(fresh.id(), staging);
       Application application = application();
       try {
-        submission.submit(directory, staging);
+        fresh.submit(directory, staging);
         progress.accept("Submitted " + application.id() + ".");
         return awaitNodes(application, timeout);
       } catch (IOException | YarnException | RuntimeException e) {

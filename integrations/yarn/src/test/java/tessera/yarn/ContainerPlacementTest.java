@@ -112,7 +112,8 @@ class ContainerPlacementTest {
   void nextMasterAsksOnlyForWhatEndedWhileThereWasNone() {
     startAll();
     MasterState saved = MasterState.INITIAL.with(placement.assignments()).withExit("two\nlines");
-    assertThat(MasterState.from(saved.toProperties())).isEqualTo(saved);
+    String json = StagingDirectory.JSON.toJson(saved);
+    assertThat(StagingDirectory.JSON.fromJson(json, MasterState.class)).isEqualTo(saved);
 
     placement = new ContainerPlacement(List.of("a"), 2);
     now = 0;
@@ -142,7 +143,7 @@ class ContainerPlacementTest {
     return placement.demand(machines, now);
   }
 
-  private Assignment grant(int slot, String host) {
+  private NodeContainer grant(int slot, String host) {
     return placement.granted(slot, host, slot + "@" + host, now).orElseThrow();
   }
 

@@ -30,7 +30,7 @@ import tessera.net.cluster.ClusterDirectory;
 import tessera.protocol.Role;
 
 /** A new application: checked when this object is made, and then staged and submitted. */
-final class Submission {
+final class NewApplication {
   /** The site's own limit applies too, and is 2 by default. */
   private static final int MASTER_ATTEMPTS = 100;
 
@@ -47,7 +47,8 @@ final class Submission {
   private final ClusterSpec spec;
   private final int port;
 
-  Submission(HadoopSite site, YarnClient yarn, ClusterOptions options, Consumer<String> warnings)
+  NewApplication(
+      HadoopSite site, YarnClient yarn, ClusterOptions options, Consumer<String> warnings)
       throws IOException, YarnException {
     this.site = site;
     this.yarn = yarn;
@@ -79,7 +80,7 @@ final class Submission {
             environment());
   }
 
-  String applicationId() {
+  String id() {
     return context.getApplicationId().toString();
   }
 
@@ -88,7 +89,7 @@ final class Submission {
         options.staging().isEmpty()
             ? FileSystem.get(site.settings()).getHomeDirectory() + "/.tessera"
             : options.staging();
-    return parent + "/" + applicationId();
+    return parent + "/" + id();
   }
 
   /** Makes the cluster directory. Its certificate authority never leaves this machine. */
@@ -144,7 +145,7 @@ final class Submission {
         yarn.getNodeReports(NodeState.RUNNING).stream()
             .filter(node -> labels.equals(node.getNodeLabels()))
             .filter(node -> node.getCapability().getMemorySize() >= options.controllerMegabytes())
-            .sorted(Comparator.comparingLong(Submission::freeMegabytes).reversed())
+            .sorted(Comparator.comparingLong(NewApplication::freeMegabytes).reversed())
             .toList();
     if (machines.isEmpty()) {
       throw new IOException(

@@ -1,0 +1,9 @@
+package tessera.yarn;
+
+/**
+ * The container in which one controller or worker runs, or last ran.
+ *
+ * @param slot the controller's id; workers have the numbers that follow the controllers'
+ * @param name what {@code status} calls the node
+ */
+public record NodeContainer(int slot, String name, String host, String container) {}
