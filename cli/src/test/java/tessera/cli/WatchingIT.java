@@ -100,6 +100,7 @@ class WatchingIT {
       TestCluster.kill(pid);
       run.succeeds();
       browser.awaitText("incidents", victim + " stopped answering", "Back at round", "Finished");
+      browser.awaitText("workers", victim + " stopped answering");
       assertThat(browser.errors()).isEmpty();
 
       TestCluster.kill(cluster.leader().pid());
@@ -110,6 +111,28 @@ class WatchingIT {
           .isGreaterThanOrEqualTo(30);
       cluster.up();
     }
+  }
+
+  @Test
+  void hotVerticesAreShownByTheirUrls() throws Exception {
+    Path bait = Files.createFile(work.resolve("urls.bait"));
+    Command run =
+        trapped(
+            "urls",
+            bait,
+            "spread",
+            "tessera.jobs.pagerank.PageRank",
+            "--input generated:web?links=100K&hubs=1&ids=urls --ids text --iterations 9");
+    run.awaitTrap(bait);
+    String url = cluster.leader().dashboard() + "/api/overview?job=urls";
+    eventually()
+        .untilAsserted(
+            () ->
+                assertThat(Results.json(get(url).body()).get("hot_keys").findValuesAsText("key"))
+                    .isNotEmpty()
+                    .allMatch(key -> key.startsWith("http")));
+    Files.delete(bait);
+    run.succeeds();
   }
 
   @Test

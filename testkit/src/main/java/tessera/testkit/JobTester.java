@@ -189,7 +189,7 @@ public final class JobTester {
 
   private void prepare(SingleJobRun.Stage stage, Crashes crashes) {
     for (int i = 0; i < publishers.size(); i++) {
-      publishers.get(i).run(stage.cluster(), "publisher-" + i, workers, partitions);
+      publishers.get(i).run(stage.cluster(), "publisher-" + i, partitions);
     }
     crashes.arm(stage);
   }

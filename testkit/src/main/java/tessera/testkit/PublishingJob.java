@@ -5,11 +5,9 @@ import java.util.List;
 import java.util.function.Supplier;
 import tessera.api.Job;
 import tessera.api.Output;
-import tessera.protocol.JobSpec;
 import tessera.testkit.cluster.Cluster;
 import tessera.testkit.cluster.SingleJobRun;
 import tessera.testkit.cluster.Submission;
-import tessera.testkit.world.World;
 
 /** A job that publishes a table on the simulated cluster before the job under test starts. */
 record PublishingJob(String table, Supplier<Job> job, List<String> options) {
@@ -46,15 +44,12 @@ record PublishingJob(String table, Supplier<Job> job, List<String> options) {
   }
 
   /** Runs the job under this name, and throws an {@link AssertionError} unless it finishes. */
-  void run(Cluster cluster, String name, int workers, int partitions) {
+  void run(Cluster cluster, String name, int partitions) {
     cluster.offer(name, job::get);
     List<String> arguments = new ArrayList<>(options);
-    arguments.addAll(List.of("--publish", table, "--output", SingleJobRun.OUTPUT + "-of-" + name));
-    Submission submission =
-        new Submission(
-            cluster,
-            new JobSpec(
-                name, 1, name, new byte[0], arguments, World.SHARED, workers, 1, "", partitions));
+    arguments.addAll(List.of("--publish", table));
+    String output = SingleJobRun.OUTPUT + "-of-" + name;
+    Submission submission = SingleJobRun.submission(cluster, name, arguments, output, partitions);
     try {
       SingleJobRun.runToEnd(cluster.world(), submission).requireDone();
     } catch (AssertionError e) {

@@ -41,29 +41,22 @@ final class ClientInbox {
   }
 
   private synchronized @Nullable Runnable takeNext() {
-    Map.Entry<Long, Deque<Queue>> turn = pollFirstTurn();
-    delivering = turn != null;
-    if (turn == null) {
+    delivering = !turns.isEmpty();
+    if (!delivering) {
       return null;
     }
-    Queue queue = turn.getValue().remove();
+    Long serial = turns.keySet().iterator().next();
+    Deque<Queue> turn = Objects.requireNonNull(turns.remove(serial));
+    Queue queue = turn.remove();
     byte[] frame = queue.frames.remove();
     queue.bytes -= OVERHEAD_BYTES + frame.length;
     if (!queue.frames.isEmpty()) {
-      turn.getValue().add(queue);
+      turn.add(queue);
     }
-    if (!turn.getValue().isEmpty()) {
-      turns.put(turn.getKey(), turn.getValue());
+    if (!turn.isEmpty()) {
+      turns.put(serial, turn);
     }
     return () -> queue.receiver.accept(frame);
-  }
-
-  private Map.@Nullable Entry<Long, Deque<Queue>> pollFirstTurn() {
-    if (turns.isEmpty()) {
-      return null;
-    }
-    Long first = turns.keySet().iterator().next();
-    return Map.entry(first, Objects.requireNonNull(turns.remove(first)));
   }
 
   /** It has a place in the turns exactly while it has frames. */

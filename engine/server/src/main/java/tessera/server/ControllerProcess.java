@@ -63,8 +63,7 @@ public final class ControllerProcess extends NodeProcess {
     cluster.credentials().requireNode();
     StateDirectory state = StateDirectory.lock(options.state());
     state.claim(cluster.id(), "controller", name, () -> name);
-    state.startLog();
-    state.keep(cluster.credentials().revoked());
+    state.start(cluster.credentials().revoked());
 
     // ZooKeeper and TLS each take a while to load, so they load side by side.
     Ensemble ensemble =

@@ -89,19 +89,18 @@ final class StateDirectory implements Closeable {
     return name;
   }
 
-  /** Has this node remember revoked certificates through a restart. */
-  void keep(RevocationList revoked) throws IOException {
-    revoked.keepIn(revokedIn(path));
-  }
-
   static Path revokedIn(Path state) {
     return state.resolve("revoked");
   }
 
-  /** Starts the log and shuts other users out, once the directory is known to be this node's. */
-  void startLog() throws IOException {
+  /**
+   * Starts the log, shuts other users out and has revoked certificates remembered through a
+   * restart, once the directory is known to be this node's.
+   */
+  void start(RevocationList revoked) throws IOException {
     Logs.toConsoleAnd(path);
     Storage.files().tryMakePrivate(path.toString());
+    revoked.keepIn(revokedIn(path));
     if (repaired) {
       LoggerFactory.getLogger(StateDirectory.class)
           .warn("{}/node.properties was damaged, and is written again; check this disk", path);

@@ -65,8 +65,7 @@ public final class WorkerProcess extends NodeProcess {
             "worker",
             options.name(),
             () -> "worker-" + HexFormat.of().toHexDigits(random.nextLong(), 12));
-    state.startLog();
-    state.keep(cluster.credentials().revoked());
+    state.start(cluster.credentials().revoked());
 
     WorkerProcess process = new WorkerProcess(state, options);
     Environment environment = process.listen(local, host);

@@ -1,12 +1,12 @@
 package tessera.testkit.cluster;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import tessera.api.Job;
 import tessera.protocol.Event;
 import tessera.protocol.Failure;
@@ -68,25 +68,22 @@ public record SingleJobRun(Supplier<Job> job, List<String> options, Map<String, 
       Cluster cluster = new Cluster(world, shape);
       inputs.forEach(world.shared()::put);
       cluster.offer("job", () -> mayIgnoreOutput(job.get()));
-      List<String> arguments = new ArrayList<>(options);
-      arguments.addAll(List.of("--output", OUTPUT));
-      Submission submission =
-          new Submission(
-              cluster,
-              new JobSpec(
-                  "job",
-                  1,
-                  "job",
-                  new byte[0],
-                  arguments,
-                  World.SHARED,
-                  shape.workers(),
-                  1,
-                  "",
-                  partitions));
+      Submission submission = submission(cluster, "job", options, OUTPUT, partitions);
       prepare.accept(new Stage(cluster, submission));
       return runToEnd(world, submission);
     }
+  }
+
+  /** A job that waits for all the cluster's workers, and saves a checkpoint every round. */
+  public static Submission submission(
+      Cluster cluster, String name, List<String> options, String output, int partitions) {
+    List<String> arguments =
+        Stream.concat(options.stream(), Stream.of("--output", output)).toList();
+    int workers = cluster.shape().workers();
+    return new Submission(
+        cluster,
+        new JobSpec(
+            name, 1, name, new byte[0], arguments, World.SHARED, workers, 1, "", partitions));
   }
 
   /**

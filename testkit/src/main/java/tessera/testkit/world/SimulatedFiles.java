@@ -12,14 +12,7 @@ import tessera.core.spi.FileStore;
  * One machine's files: its own disk and the shared store. An operation takes effect after its time
  * has passed, so a process that was paused in one does it on waking, however late that is.
  */
-final class SimulatedFiles implements FileStore {
-  private final World world;
-  private final Machine machine;
-
-  SimulatedFiles(World world, Machine machine) {
-    this.world = world;
-    this.machine = machine;
-  }
+record SimulatedFiles(World world, Machine machine) implements FileStore {
 
   /** Waits for the disk that holds the location. */
   private Disk awaitDisk(String location) throws IOException {

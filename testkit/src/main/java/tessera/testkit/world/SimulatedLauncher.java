@@ -13,7 +13,7 @@ import tessera.protocol.ProcessExit.Cause;
  * Starts one node's child processes, each a {@link SimulatedProcess} of its own on the node's
  * machine.
  */
-public final class SimulatedLauncher implements Launcher {
+public record SimulatedLauncher(World world, SimulatedProcess node, Main main) implements Launcher {
   private static final long START = 200 * EventQueue.MILLISECOND;
   private static final long DEFAULT_HEAP_BYTES = 1L << 30;
 
@@ -21,16 +21,6 @@ public final class SimulatedLauncher implements Launcher {
   @FunctionalInterface
   public interface Main {
     void run(Options options, SimulatedProcess process, ParentChannel parent);
-  }
-
-  private final World world;
-  private final SimulatedProcess node;
-  private final Main main;
-
-  public SimulatedLauncher(World world, SimulatedProcess node, Main main) {
-    this.world = world;
-    this.node = node;
-    this.main = main;
   }
 
   @Override

@@ -1,8 +1,6 @@
 package tessera.server.child;
 
-import java.util.List;
 import java.util.Optional;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -28,9 +26,8 @@ final class CrashReport {
   /** {@code sampled} is what {@link HeapGrowthSampler} last said, or empty. */
   static ProcessExit parse(String log, String location, String sampled) {
     String place = place(log);
-    Optional<String> memory = first(OUT_OF_MEMORY, log, 1);
-    boolean bystander =
-        memory.isPresent() && !runsJobCode(first(CURRENT_THREAD, log, 1).orElse(""));
+    Optional<String> memory = first(OUT_OF_MEMORY, log);
+    boolean bystander = memory.isPresent() && !runsJobCode(first(CURRENT_THREAD, log).orElse(""));
     String stack =
         stack(log) + (bystander ? sampled : "") + "The JVM's report is in " + location + "\n";
     return memory.isPresent()
@@ -40,7 +37,7 @@ final class CrashReport {
             place,
             stack)
         : new ProcessExit(
-            Cause.CRASHED, "crashed (" + first(SIGNAL, log, 1).orElse("JVM") + ")", place, stack);
+            Cause.CRASHED, "crashed (" + first(SIGNAL, log).orElse("JVM") + ")", place, stack);
   }
 
   /** A thread that runs a kernel is named by its round and partition. Others give no place. */
@@ -52,8 +49,8 @@ final class CrashReport {
     return !placeIn(threadName).isEmpty() || threadName.equals("program");
   }
 
-  static String format(StackTraceElement[] frames) {
-    return Stream.of(frames)
+  static String format(Stream<?> frames) {
+    return frames
         .limit(MOST_FRAMES)
         .map(frame -> "\tat " + frame + "\n")
         .collect(Collectors.joining());
@@ -61,10 +58,9 @@ final class CrashReport {
 
   /** Any thread may be the one to find the heap full, so the running kernels come second. */
   private static String place(String log) {
-    return first(CURRENT_THREAD, log, 1)
+    return first(CURRENT_THREAD, log)
         .filter(name -> !placeIn(name).isEmpty())
-        .orElseGet(
-            () -> String.join(" or ", all(ANY_THREAD, log).stream().distinct().limit(4).toList()));
+        .orElseGet(() -> String.join(" or ", all(ANY_THREAD, log).distinct().limit(4).toList()));
   }
 
   private static String stack(String log) {
@@ -73,18 +69,14 @@ final class CrashReport {
     if (start < 0 || end < 0) {
       return "";
     }
-    return all(FRAME, log.substring(start, end)).stream()
-        .limit(MOST_FRAMES)
-        .map(method -> "\tat " + method + "\n")
-        .collect(Collectors.joining());
+    return format(all(FRAME, log.substring(start, end)));
   }
 
-  private static Optional<String> first(Pattern pattern, String text, int group) {
-    Matcher matcher = pattern.matcher(text);
-    return matcher.find() ? Optional.of(matcher.group(group)) : Optional.empty();
+  private static Optional<String> first(Pattern pattern, String text) {
+    return all(pattern, text).findFirst();
   }
 
-  private static List<String> all(Pattern pattern, String text) {
-    return pattern.matcher(text).results().map(match -> match.group(1)).toList();
+  private static Stream<String> all(Pattern pattern, String text) {
+    return pattern.matcher(text).results().map(match -> match.group(1));
   }
 }

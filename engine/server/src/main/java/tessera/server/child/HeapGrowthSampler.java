@@ -2,12 +2,13 @@ package tessera.server.child;
 
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Takes the stacks of the job's threads while the heap is filling. The thread that finds the heap
  * full need not be the one that filled it, and the JVM reports the stack of that thread alone.
  */
-final class HeapGrowthSampler implements Runnable {
+record HeapGrowthSampler(Consumer<String> samples) implements Runnable {
   private static final long MIN_PERIOD_NANOS = 10_000_000;
   private static final long MAX_PERIOD_NANOS = 100_000_000;
 
@@ -18,12 +19,6 @@ final class HeapGrowthSampler implements Runnable {
   private static final int STEPS = 16;
 
   private static final int MOST_THREADS = 4;
-
-  private final Consumer<String> samples;
-
-  HeapGrowthSampler(Consumer<String> samples) {
-    this.samples = samples;
-  }
 
   @Override
   public void run() {
@@ -47,7 +42,7 @@ final class HeapGrowthSampler implements Runnable {
       String name = threads[i].getName();
       if (CrashReport.runsJobCode(name) && taken++ < MOST_THREADS) {
         text.append("Shortly before, in ").append(name).append(":\n");
-        text.append(CrashReport.format(threads[i].getStackTrace()));
+        text.append(CrashReport.format(Stream.of(threads[i].getStackTrace())));
       }
     }
     return text.toString();

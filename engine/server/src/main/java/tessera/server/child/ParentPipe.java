@@ -99,10 +99,7 @@ public final class ParentPipe implements ParentChannel {
   private void reportExitCall() {
     for (Map.Entry<Thread, StackTraceElement[]> thread : Thread.getAllStackTraces().entrySet()) {
       String stack =
-          CrashReport.format(
-              Arrays.stream(thread.getValue())
-                  .dropWhile(frame -> !isExit(frame))
-                  .toArray(StackTraceElement[]::new));
+          CrashReport.format(Arrays.stream(thread.getValue()).dropWhile(frame -> !isExit(frame)));
       if (!stack.isEmpty()) {
         String place = CrashReport.placeIn(thread.getKey().getName());
         sendLast(new ProcessExit(Cause.EXITED, "called System.exit", place, stack));
