@@ -1,14 +1,12 @@
 package tessera.server.ensemble;
 
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.Optional;
+import tessera.protocol.Wire;
+import tessera.protocol.spi.Network;
 
 /** The messages by which a restarted member learns the others' states; see {@link VoteGuard}. */
 final class RecoveryMessage {
-  private static final int MOST_BYTES = 96;
-  private static final List<ConstraintAction> ACTIONS =
-      List.of(ConstraintAction.NOTHING, ConstraintAction.HOLD, ConstraintAction.RELEASE);
 
   private RecoveryMessage() {}
 
@@ -24,18 +22,7 @@ final class RecoveryMessage {
    *
    * @param token from that member's last reply, so that a delayed request to hold is ignored
    */
-  record Request(int asker, ConstraintAction action, long token, LogPosition from) {
-    ByteBuffer encode() {
-      ByteBuffer frame =
-          ByteBuffer.allocate(MOST_BYTES).putInt(asker).put((byte) ACTIONS.indexOf(action));
-      return put(frame.putLong(token), from).flip();
-    }
-
-    static Request decode(ByteBuffer frame) {
-      return new Request(
-          frame.getInt(), ACTIONS.get(frame.get()), frame.getLong(), position(frame));
-    }
-  }
+  record Request(int asker, ConstraintAction action, long token, LogPosition from) {}
 
   /**
    * The reply to a {@link Request}.
@@ -43,43 +30,15 @@ final class RecoveryMessage {
    * @param memberState empty if the member cannot read its disk
    * @param held where the asker's quorum constraint starts, if the member holds one
    */
-  record Reply(long token, Optional<MemberState> memberState, Optional<LogPosition> held) {
-    ByteBuffer encode() {
-      ByteBuffer frame =
-          put(ByteBuffer.allocate(MOST_BYTES).putLong(token), memberState.isPresent());
-      if (memberState.isPresent()) {
-        put(frame.putLong(memberState.get().promisedEpoch()), memberState.get().holds());
-        put(put(frame, memberState.get().mayHold()), memberState.get().serving());
-      }
-      put(frame, held.isPresent());
-      held.ifPresent(from -> put(frame, from));
-      return frame.flip();
-    }
+  record Reply(long token, Optional<MemberState> memberState, Optional<LogPosition> held) {}
 
-    static Reply decode(ByteBuffer frame) {
-      return new Reply(
-          frame.getLong(),
-          flag(frame)
-              ? Optional.of(
-                  new MemberState(frame.getLong(), position(frame), position(frame), flag(frame)))
-              : Optional.empty(),
-          flag(frame) ? Optional.of(position(frame)) : Optional.empty());
-    }
+  static <T> void send(Network.Connection connection, Class<T> type, T message) {
+    connection.send(ByteBuffer.wrap(Wire.encode(type, message)), ByteBuffer.allocate(0));
   }
 
-  private static ByteBuffer put(ByteBuffer frame, LogPosition position) {
-    return frame.putLong(position.epoch()).putLong(position.zxid());
-  }
-
-  private static ByteBuffer put(ByteBuffer frame, boolean flag) {
-    return frame.put((byte) (flag ? 1 : 0));
-  }
-
-  private static LogPosition position(ByteBuffer frame) {
-    return new LogPosition(frame.getLong(), frame.getLong());
-  }
-
-  private static boolean flag(ByteBuffer frame) {
-    return frame.get() != 0;
+  static <T> T decode(Class<T> type, ByteBuffer frame) {
+    byte[] bytes = new byte[frame.remaining()];
+    frame.get(bytes);
+    return Wire.decode(type, bytes);
   }
 }

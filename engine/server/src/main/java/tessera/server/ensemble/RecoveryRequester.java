@@ -112,7 +112,7 @@ final class RecoveryRequester {
             guard.constraint().map(VoteGuard.QuorumConstraint::from).orElse(LogPosition.START);
         asked = new RecoveryMessage.Request(self, action, token, from);
         askedNanos = scheduler.nowNanos();
-        connection.send(asked.encode(), ByteBuffer.allocate(0));
+        RecoveryMessage.send(connection, RecoveryMessage.Request.class, asked);
       } else if (answering && olderThan(ANSWER_TIMEOUT, askedNanos)) {
         connection.close();
       }
@@ -120,7 +120,7 @@ final class RecoveryRequester {
 
     @Override
     public void received(Network.Connection from, ByteBuffer frame) {
-      RecoveryMessage.Reply answer = RecoveryMessage.Reply.decode(frame);
+      RecoveryMessage.Reply answer = RecoveryMessage.decode(RecoveryMessage.Reply.class, frame);
       if (asked != null && asked.action() == RecoveryMessage.ConstraintAction.RELEASE) {
         guard.released();
       }

@@ -26,7 +26,8 @@ final class RecoveryResponder implements Network.Receiver {
 
   @Override
   public void received(Network.Connection connection, ByteBuffer frame) {
-    connection.send(answer(RecoveryMessage.Request.decode(frame)).encode(), ByteBuffer.allocate(0));
+    RecoveryMessage.Request request = RecoveryMessage.decode(RecoveryMessage.Request.class, frame);
+    RecoveryMessage.send(connection, RecoveryMessage.Reply.class, answer(request));
   }
 
   @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import tessera.protocol.Wire;
 import tessera.server.ensemble.RecoveryMessage.ConstraintAction;
 import tessera.server.ensemble.RecoveryMessage.Request;
 
@@ -96,8 +97,11 @@ class VoteGuardTest {
 
   private static RecoveryMessage.Reply ask(
       RecoveryResponder responder, ConstraintAction action, long token) {
-    Request request = Request.decode(new Request(1, action, token, new LogPosition(1, 3)).encode());
-    return RecoveryMessage.Reply.decode(responder.answer(request).encode());
+    byte[] request =
+        Wire.encode(Request.class, new Request(1, action, token, new LogPosition(1, 3)));
+    RecoveryMessage.Reply reply = responder.answer(Wire.decode(Request.class, request));
+    return Wire.decode(
+        RecoveryMessage.Reply.class, Wire.encode(RecoveryMessage.Reply.class, reply));
   }
 
   private static boolean consents(VoteGuard guard, int leader) throws InterruptedException {
