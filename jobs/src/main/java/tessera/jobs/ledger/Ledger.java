@@ -24,13 +24,7 @@ import tessera.api.Tables;
 public final class Ledger implements Job {
   /** A round, and what it must read: each watched key's value in each column. */
   record State(long round, long[] expected) {
-    static final Codec<State> CODEC =
-        Codec.of(
-            (state, out) -> {
-              out.writeLong(state.round);
-              Codec.LONGS.write(state.expected, out);
-            },
-            in -> new State(in.readLong(), Codec.LONGS.read(in)));
+    static final Codec<State> CODEC = Codec.ofRecord(State.class);
   }
 
   @Override

@@ -10,14 +10,8 @@ import tessera.api.Job;
 import tessera.api.Tables;
 
 /** Gets between any job and its {@link Tables}, to wrap the kernels or merges that it declares. */
-public final class Interception implements InvocationHandler {
-  private final Tables tables;
-  private final BiConsumer<String, Object[]> editor;
-
-  private Interception(Tables tables, BiConsumer<String, Object[]> editor) {
-    this.tables = tables;
-    this.editor = editor;
-  }
+public record Interception(Tables tables, BiConsumer<String, Object[]> editor)
+    implements InvocationHandler {
 
   /** The editor gets each declaring method's name and arguments, and may replace any of those. */
   public static Job of(Job job, BiConsumer<String, Object[]> editor) {

@@ -66,14 +66,7 @@ public final class RecordsProvider implements InputProvider {
         // The rest of the split is not needed.
       }
     }
-    return new Estimate(counts, Math.round(count * sizes.getAverage()));
-  }
-
-  private record Estimate(Map<String, Long> counts, long bytes) implements InputEstimate {
-    @Override
-    public long diskBytes() {
-      return bytes;
-    }
+    return new InputEstimate(counts, Math.round(count * sizes.getAverage()), 0);
   }
 
   private static final class SampleComplete extends RuntimeException {

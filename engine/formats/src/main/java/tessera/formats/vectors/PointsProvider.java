@@ -1,7 +1,6 @@
 package tessera.formats.vectors;
 
 import java.io.IOException;
-import java.util.Map;
 import java.util.Optional;
 import tessera.api.Input;
 import tessera.api.Points;
@@ -25,21 +24,10 @@ public final class PointsProvider implements InputProvider {
 
   @Override
   public Optional<InputEstimate> estimate(Input<?> handle, FileStore files) throws IOException {
-    return handle instanceof Points points
-        ? Optional.of(
-            new Estimate(PointFiles.describe(files, points, PointFiles.blocks(files, points))))
-        : Optional.empty();
-  }
-
-  private record Estimate(PointFiles files) implements InputEstimate {
-    @Override
-    public Map<String, Long> counts() {
-      return files.counts();
+    if (!(handle instanceof Points points)) {
+      return Optional.empty();
     }
-
-    @Override
-    public long diskBytes() {
-      return files.count() * files.bytesEach();
-    }
+    PointFiles all = PointFiles.describe(files, points, PointFiles.blocks(files, points));
+    return Optional.of(new InputEstimate(all.counts(), all.count() * all.bytesEach(), 0));
   }
 }

@@ -18,7 +18,7 @@ import tessera.graph.saved.Manifest;
 import tessera.graph.saved.SavedGraph;
 
 /** A graph's size, from its manifest if it is a saved one, and otherwise from a sample. */
-public record GraphEstimate(long keys, long edges, long diskBytes) implements InputEstimate {
+public final class GraphEstimate {
   private static final long SPLIT_BYTES = 2 << 20;
 
   /** On disk at the peak of a load, for rows and layout, if edges come source by source. */
@@ -33,7 +33,9 @@ public record GraphEstimate(long keys, long edges, long diskBytes) implements In
   /** Ids that span no more than this are taken to be dense. */
   private static final double MAX_VERTICES_PER_SOURCE = 3;
 
-  public static GraphEstimate of(GraphInput input, FileStore files) throws IOException {
+  private GraphEstimate() {}
+
+  public static InputEstimate of(GraphInput input, FileStore files) throws IOException {
     Optional<Manifest> saved = SavedGraph.at(input.files(), files).map(SavedGraph::manifest);
     if (saved.isPresent()) {
       return of(input, saved.get().vertices(), saved.get().edges(), true, saved.get().hasNames());
@@ -51,22 +53,17 @@ public record GraphEstimate(long keys, long edges, long diskBytes) implements In
     return of(input, vertices, edges, grouped, input.ids() == GraphInput.Ids.TEXT);
   }
 
-  private static GraphEstimate of(
+  private static InputEstimate of(
       GraphInput input, long vertices, long lines, boolean grouped, boolean named) {
     long edges = input.undirected() ? 2 * lines : lines;
     int edgeBytes = grouped && !input.undirected() ? GROUPED_EDGE_BYTES : SHUFFLED_EDGE_BYTES;
     int nameBytes = named ? (grouped ? 10 : 90) : 0;
     int weightBytes = input.weighted() ? 2 * Double.BYTES : 0;
-    return new GraphEstimate(
-        vertices, edges, edges * (edgeBytes + weightBytes) + lines * nameBytes);
-  }
-
-  @Override
-  public Map<String, Long> counts() {
     Map<String, Long> counts = new LinkedHashMap<>();
-    counts.put("pages", keys);
+    counts.put("pages", vertices);
     counts.put("links", edges);
-    return counts;
+    return new InputEstimate(
+        counts, edges * (edgeBytes + weightBytes) + lines * nameBytes, vertices);
   }
 
   /** If edges come in no order the sample is a fair one, and its distinct ids are extrapolated. */
