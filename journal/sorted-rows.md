@@ -48,6 +48,17 @@ The later columns include the new layout, which is built through files too.
 On 100 one-core VMs, the first version loaded 500M `rmat` links in 22 s on fresh JVMs and 12 s on warm ones, against 8.3 and 6.6. With 5M links a worker, much of that was the JIT, which
 compiled each method with several loops once for each loop, and fresh memory for every partition's merge. Those loops now have methods of their own, and merges share their buffers.
 
+On a quiet 32-core machine, PageRank with 4 workers of 4 threads, text input and `--checkpoint-every 5`; seconds, medians of three runs in turn:
+
+| | Load, ab46c19e | Load, 1232150e | Job, ab46c19e | Job, 1232150e |
+|---|--:|--:|--:|--:|
+| `web`, 5M links | 0.74 | 0.84 | 1.79 | 1.70 |
+| `web`, 300M | 2.57 | 2.85 | 6.74 | 6.65 |
+| `rmat`, 300M | 3.94 | 6.41 | 8.79 | 10.88 |
+| `web`, hashed and shuffled, 100M | 3.36 | 4.59 | 6.43 | 7.26 |
+
+So shuffled input misses the limit of 5%. On 16 one-core VMs, 2.4B sorted `web` links load in 30.3 s against 29.8: no faster.
+
 A wrong guess: that sorted rows would make the builder cheaper by as much as the sort costs. The old load distributed shuffled edges once and never sorted them whole.
 
 ## Memory

@@ -1,6 +1,7 @@
 package tessera.core.step;
 
 import java.io.IOException;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A worker's threads, as one step uses them. */
 public interface TaskThreads {
@@ -11,6 +12,31 @@ public interface TaskThreads {
    * all have ended. If any throws, the first exception is thrown from here. Calls do not nest.
    */
   void forEach(int items, Work work) throws IOException;
+
+  /** The same threads, of which only so many work at once. */
+  default TaskThreads atMost(int limit) {
+    TaskThreads all = this;
+    return limit >= count()
+        ? this
+        : new TaskThreads() {
+          @Override
+          public int count() {
+            return all.count();
+          }
+
+          @Override
+          public void forEach(int items, Work work) throws IOException {
+            AtomicInteger next = new AtomicInteger();
+            all.forEach(
+                Math.min(limit, items),
+                (thread, _) -> {
+                  for (int item; (item = next.getAndIncrement()) < items; ) {
+                    work.run(thread, item);
+                  }
+                });
+          }
+        };
+  }
 
   /** The work for one item. */
   @FunctionalInterface
