@@ -4,7 +4,6 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -104,21 +103,23 @@ public interface Codec<T> {
 
   /** A codec for a small map. Entries are written in the order of their keys. */
   static <K extends Comparable<K>, V> Codec<Map<K, V>> mapOf(Codec<K> keys, Codec<V> values) {
-    Codec<Map.Entry<K, V>> entries =
-        of(
-            (entry, out) -> {
-              keys.write(entry.getKey(), out);
-              values.write(entry.getValue(), out);
-            },
-            in -> Map.entry(keys.read(in), values.read(in)));
-    return listOf(entries)
-        .as(
-            list -> {
-              Map<K, V> map = new LinkedHashMap<>();
-              list.forEach(entry -> map.put(entry.getKey(), entry.getValue()));
-              return map;
-            },
-            map -> List.copyOf(new TreeMap<>(map).entrySet()));
+    return of(
+        (map, out) -> {
+          Varints.write(map.size(), out);
+          boolean ordered =
+              map.size() < 2 || (map instanceof TreeMap<K, V> tree && tree.comparator() == null);
+          for (Map.Entry<K, V> entry : (ordered ? map : new TreeMap<>(map)).entrySet()) {
+            keys.write(entry.getKey(), out);
+            values.write(entry.getValue(), out);
+          }
+        },
+        in -> {
+          Map<K, V> map = new TreeMap<>();
+          for (int left = Varints.readLength(in); left > 0; left--) {
+            map.put(keys.read(in), values.read(in));
+          }
+          return map;
+        });
   }
 
   /** The argument of a kernel that needs none. */
