@@ -41,7 +41,8 @@ public interface Tables {
    * A table of any keys and values, held encoded. Keys are equal when their encodings are.
    *
    * @param placement gives the number that the partitioner places a key by; keys with the same
-   *     number share a partition. {@link KeyHash} spreads them evenly
+   *     number share a partition. {@link KeyHash} spreads them evenly, and {@link Hosts#hash} keeps
+   *     the URLs of a site together
    * @param merge may change and return its first argument
    */
   <K, V> ObjectTable<K, V> objects(

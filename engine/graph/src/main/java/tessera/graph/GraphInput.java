@@ -10,6 +10,7 @@ import tessera.api.BadRecordException;
 import tessera.api.ByteSlice;
 import tessera.api.Fields;
 import tessera.api.FileInput;
+import tessera.api.Hosts;
 import tessera.api.Options;
 import tessera.formats.edges.EdgeOptions;
 

@@ -1,18 +1,39 @@
-package tessera.graph;
+package tessera.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
 import java.util.Locale;
-import tessera.api.BadRecordException;
-import tessera.api.ByteSlice;
 
 /** Finds the host of a URL, as RFC 3986 delimits it. */
-final class Hosts {
+public final class Hosts {
   private Hosts() {}
 
-  /** Points the slice at the URL's host, in lower case and without user or port. */
-  static ByteSlice of(ByteSlice url) {
+  /**
+   * A placement for {@link Tables#objects} that keeps the URLs of a site in one partition, so that
+   * most links stay inside it. Text without a host is placed by all of its bytes. The largest site
+   * must fit on one worker.
+   */
+  public static long hash(String url) {
+    byte[] text = url.getBytes(UTF_8);
+    ByteSlice slice = new ByteSlice().set(text, 0, text.length);
+    narrowToHost(slice);
+    return KeyHash.of(slice.array(), slice.offset(), slice.length());
+  }
+
+  /**
+   * Points the slice at the URL's host, in lower case and without user or port.
+   *
+   * @throws BadRecordException if it has none
+   */
+  public static ByteSlice of(ByteSlice url) {
+    if (!narrowToHost(url)) {
+      throw new BadRecordException("a URL with a host");
+    }
+    return url;
+  }
+
+  private static boolean narrowToHost(ByteSlice url) {
     byte[] text = url.array();
     int limit = url.offset() + url.length();
     int start = authorityStart(text, url.offset(), limit);
@@ -30,10 +51,11 @@ final class Hosts {
     }
     end = port < start ? end : port;
     if (end == start) {
-      throw new BadRecordException("a URL with a host");
+      return false;
     }
     byte[] host = lowerCase ? text : lowerCase(Arrays.copyOfRange(text, start, end));
-    return lowerCase ? url.set(text, start, end - start) : url.set(host, 0, host.length);
+    url.set(host, lowerCase ? start : 0, lowerCase ? end - start : host.length);
+    return true;
   }
 
   /** Just after the {@code //} that follows the scheme, if any; otherwise the limit. */

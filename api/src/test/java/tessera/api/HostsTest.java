@@ -1,0 +1,19 @@
+package tessera.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class HostsTest {
+  @Test
+  void urlsOfOneHostHashAlike() {
+    assertThat(Hosts.hash("https://example.org/a?b"))
+        .isEqualTo(Hosts.hash("http://user@Example.ORG:8080/c"))
+        .isNotEqualTo(Hosts.hash("https://example.com/a?b"));
+  }
+
+  @Test
+  void textWithoutAHostIsHashedWhole() {
+    assertThat(Hosts.hash("page 1")).isNotEqualTo(Hosts.hash("page 2"));
+  }
+}
