@@ -65,6 +65,7 @@ public final class LiveRounds implements Rounds {
   /** The kernels that sent no message when they last ran. */
   private final Set<Integer> quietKernels = new HashSet<>();
 
+  private final Set<String> shownAdvice = new HashSet<>();
   private Results latest = new Results(List.of(), List.of(), false, false);
   private long partSuffixes;
   private long expectedRounds;
@@ -110,6 +111,7 @@ public final class LiveRounds implements Rounds {
     } catch (RuntimeException e) {
       throw new Failure.At(command.label(), e);
     }
+    report.advice().stream().filter(shownAdvice::add).forEach(this::note);
     List<Reply> replies = dispatch.replies(report);
     long nanos = scope.nowNanos() - startNanos;
     boolean wroteRows =

@@ -1,5 +1,6 @@
 package tessera.core.job;
 
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -10,9 +11,14 @@ import java.util.Map;
  * @param magnitudes whatever the tables need to check exact sums against their bounds
  * @param updated the aggregates of numbers that had an update: the long ones by index, and the
  *     double ones counting on from those
+ * @param advice on calls that would make the job faster, for the driver to show once
  */
 public record RoundReport(
-    Outcome outcome, Map<Integer, byte[]> replies, long[] magnitudes, int[] updated) {
+    Outcome outcome,
+    Map<Integer, byte[]> replies,
+    long[] magnitudes,
+    int[] updated,
+    List<String> advice) {
   /**
    * The part that the program can observe, which is recorded.
    *

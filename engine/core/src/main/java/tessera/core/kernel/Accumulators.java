@@ -2,6 +2,7 @@ package tessera.core.kernel;
 
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -12,6 +13,7 @@ import tessera.api.DoubleAggregate;
 import tessera.api.LongAggregate;
 import tessera.core.job.Declarations;
 import tessera.core.job.RoundReport;
+import tessera.core.table.OwnedTable;
 import tessera.core.table.primitive.Fold;
 import tessera.protocol.Reply;
 import tessera.protocol.WireException;
@@ -35,6 +37,7 @@ final class Accumulators {
   private final Map<Integer, Object> objects = new TreeMap<>();
   private final Map<Integer, byte[]> replies = new HashMap<>();
   private final TreeSet<Integer> parts = new TreeSet<>();
+  private final TreeSet<String> advice = new TreeSet<>();
   private final Map<Integer, String> keptParts = new HashMap<>();
 
   Accumulators(Declarations job) {
@@ -92,8 +95,15 @@ final class Accumulators {
     replies.putAll(more);
   }
 
-  void addTableMagnitude(int table, long magnitude) {
-    addMagnitude(doubleFolds.length + table, magnitude);
+  void addTable(OwnedTable<?> table) {
+    addMagnitude(doubleFolds.length + table.index(), table.takeMagnitude());
+    if (table.hasManySingleReads()) {
+      advice.add(
+          "kernels call get on table \""
+              + table.name()
+              + "\" for many keys of other workers, and each call waits a network round trip;"
+              + " read the keys together with prefetch or fetch");
+    }
   }
 
   private void addMagnitude(int index, long magnitude) {
@@ -122,6 +132,7 @@ final class Accumulators {
     Arrays.stream(outcome.parts()).forEach(parts::add);
     keptParts.putAll(outcome.keptParts());
     replies.putAll(report.replies());
+    advice.addAll(report.advice());
   }
 
   private void addNumbers(long[] moreLongs, long[] moreDoubles, long[] moreMagnitudes) {
@@ -156,7 +167,8 @@ final class Accumulators {
             keptParts),
         repliesThatFit(),
         Arrays.copyOf(magnitudes, magnitudeCount),
-        updatedIndexes().toArray());
+        updatedIndexes().toArray(),
+        List.copyOf(advice));
   }
 
   private IntStream updatedIndexes() {

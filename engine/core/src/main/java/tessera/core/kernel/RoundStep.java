@@ -192,9 +192,7 @@ final class RoundStep implements Step {
       accumulatorsByThread.values().forEach(total::add);
       committedParts.forEach(total::addPart);
       total.addReplies(calls.replies());
-      for (OwnedTable<?> table : executorContext.tables().all()) {
-        total.addTableMagnitude(table.index(), table.takeMagnitude());
-      }
+      executorContext.tables().all().forEach(total::addTable);
       return Wire.encode(RoundReport.class, total.report());
     } catch (RuntimeException e) {
       throw blame("", e);

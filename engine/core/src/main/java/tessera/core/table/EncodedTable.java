@@ -66,7 +66,7 @@ public final class EncodedTable<K, V> extends OwnedTable<ObjectPartition<K, V>> 
     int index = ShuffleMessages.readBelow(message, Integer.MAX_VALUE);
     int length = message.remaining();
     int start = ShuffleMessages.skip(message, length);
-    submit(index, partition(index)::receive, message.array(), start, length);
+    partition(index).receive(message.array(), start, length);
   }
 
   /**

@@ -23,9 +23,6 @@ public final class NumberTable extends OwnedTable<NumberPartition> {
   /** By partition, and guarded by it: the greatest value that this round has put at each key. */
   private final @Nullable LongMap[] puts;
 
-  /** By partition, for the thread that is merging into it. */
-  private final long[] @Nullable [] unpacked;
-
   NumberTable(
       Table table,
       Fold fold,
@@ -38,7 +35,6 @@ public final class NumberTable extends OwnedTable<NumberPartition> {
     this.fold = fold;
     this.width = width;
     puts = new LongMap[placement.partitions()];
-    unpacked = new long[placement.partitions()][];
   }
 
   public Fold fold() {
@@ -74,36 +70,23 @@ public final class NumberTable extends OwnedTable<NumberPartition> {
   @Override
   public void receive(ShuffleMessages.Kind kind, ByteBuffer message) {
     EntryPacking packing = EntryPacking.read(message, strideOf(kind));
+    int each = packing.entryBytes();
+    int most =
+        Math.max(
+            1, Math.min(BATCH_LONGS / packing.stride(), message.remaining() / Math.max(1, each)));
+    long[] entries = new long[most * packing.stride()];
     while (message.hasRemaining()) {
       int partition = ShuffleMessages.readBelow(message, Integer.MAX_VALUE);
       int count = ShuffleMessages.readBelow(message, Integer.MAX_VALUE);
-      int start = ShuffleMessages.skip(message, (long) count * packing.entryBytes());
-      submit(
-          partition,
-          (bytes, at, _) -> unpackAndApply(kind, partition, packing, bytes, at, count),
-          message.array(),
-          start,
-          count * packing.entryBytes());
-    }
-  }
-
-  private void unpackAndApply(
-      ShuffleMessages.Kind kind,
-      int partition,
-      EntryPacking packing,
-      byte[] bytes,
-      int at,
-      int count) {
-    int most = Math.max(1, Math.min(BATCH_LONGS / packing.stride(), count));
-    long[] entries = unpacked[partition];
-    if (entries == null || entries.length < most * packing.stride()) {
-      entries = new long[most * packing.stride()];
-      unpacked[partition] = entries;
-    }
-    for (int done = 0; done < count; done += most) {
-      int batch = Math.min(most, count - done);
-      packing.unpack(bytes, at + done * packing.entryBytes(), batch, entries);
-      apply(kind, partition, entries, batch);
+      int start = ShuffleMessages.skip(message, (long) count * each);
+      // One lock for the whole run, so that two threads do not take turns with the partition's map.
+      synchronized (partition(partition)) {
+        for (int done = 0; done < count; done += most) {
+          int batch = Math.min(most, count - done);
+          packing.unpack(message.array(), start + done * each, batch, entries);
+          apply(kind, partition, entries, batch);
+        }
+      }
     }
   }
 
@@ -118,15 +101,13 @@ public final class NumberTable extends OwnedTable<NumberPartition> {
   }
 
   private void put(int partition, long[] entries, int count) {
-    synchronized (partition(partition)) {
-      LongMap greatest = puts[partition];
-      if (greatest == null) {
-        greatest = new LongMap(LongMap.Use.PUTTING, width);
-        puts[partition] = greatest;
-      }
-      for (int i = 0; i < count; i++) {
-        greatest.putIfGreater(entries, i * (1 + width), fold);
-      }
+    LongMap greatest = puts[partition];
+    if (greatest == null) {
+      greatest = new LongMap(LongMap.Use.PUTTING, width);
+      puts[partition] = greatest;
+    }
+    for (int i = 0; i < count; i++) {
+      greatest.putIfGreater(entries, i * (1 + width), fold);
     }
   }
 

@@ -4,7 +4,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -18,12 +17,14 @@ import tessera.protocol.WireException;
 /** The partitions of one table that a worker owns, and what other workers send to them. */
 public abstract sealed class OwnedTable<P extends TablePartition>
     permits NumberTable, EncodedTable {
+  private static final int MANY_SINGLE_READS = 5000;
+
   private final Table table;
   private final Partitioner partitioner;
   private final List<@Nullable P> partitions;
-  private final @Nullable MergeQueue[] queues;
   private final int count;
   private final AtomicLong magnitude = new AtomicLong();
+  private final AtomicLong singleReads = new AtomicLong();
   private final KeySample sample = new KeySample();
 
   OwnedTable(
@@ -32,9 +33,7 @@ public abstract sealed class OwnedTable<P extends TablePartition>
     this.partitioner = partitioner;
     count = placement.partitions();
     partitions = new ArrayList<>(Collections.nCopies(count, null));
-    queues = new MergeQueue[count];
     for (int partition : placement.partitionsOf(worker)) {
-      queues[partition] = new MergeQueue();
       partitions.set(partition, make.apply(partition));
     }
   }
@@ -89,14 +88,14 @@ public abstract sealed class OwnedTable<P extends TablePartition>
     return magnitude.getAndSet(0);
   }
 
-  /** Has writes merged into an owned partition, by one thread at a time and before its commit. */
-  final void submit(int partition, MergeQueue.Merger merger, byte[] bytes, int at, int length) {
-    queueOf(partition).submit(merger, bytes, at, length);
+  /** Counts a {@code get} that waits a round trip for one key. Callable from any thread. */
+  public void countSingleRead() {
+    singleReads.incrementAndGet();
   }
 
-  private MergeQueue queueOf(int partition) {
-    var _ = partition(partition);
-    return Objects.requireNonNull(queues[partition]);
+  /** Whether such reads have cost this worker a second or so. */
+  public boolean hasManySingleReads() {
+    return singleReads.get() >= MANY_SINGLE_READS;
   }
 
   /** Called once a partition has all of the round's writes. */
@@ -104,7 +103,6 @@ public abstract sealed class OwnedTable<P extends TablePartition>
 
   /** Ends the round for one partition. */
   public final void commit(int partition) {
-    queueOf(partition).endRound();
     beforeCommit(partition);
     if (!partition(partition).commit()) {
       addMagnitude(Long.MAX_VALUE);

@@ -19,10 +19,13 @@ import tessera.protocol.Placement;
 
 /** All of a job's changing tables on one worker, each held as its declaration calls for. */
 public final class OwnedTables {
+  private static final int READS_HEAP_FRACTION = 16;
+
   private final Placement placement;
   private final int worker;
   private final Function<Input<?>, KeyRanges> ranges;
   private final List<OwnedTable<?>> tables;
+  private final SharedReads sharedReads;
 
   public OwnedTables(
       List<Table> declared, Placement placement, int worker, Function<Input<?>, KeyRanges> ranges) {
@@ -30,6 +33,12 @@ public final class OwnedTables {
     this.worker = worker;
     this.ranges = ranges;
     tables = declared.stream().<OwnedTable<?>>map(this::hold).toList();
+    sharedReads =
+        new SharedReads(placement.machines().get(worker).heapBytes() / READS_HEAP_FRACTION);
+  }
+
+  public SharedReads sharedReads() {
+    return sharedReads;
   }
 
   /** The tables, by index. */

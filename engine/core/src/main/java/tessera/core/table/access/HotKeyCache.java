@@ -5,22 +5,10 @@ import tessera.core.table.primitive.Fold;
 /**
  * A direct-mapped cache of updates. An update merges with the entry in its slot if the keys are
  * equal, and otherwise evicts it. So a frequent key stays combined, at almost no cost to the rest.
- *
- * <p>While almost nothing hits, updates bypass the cache, and only a sample of each batch is
- * checked for keys that repeat.
  */
 final class HotKeyCache {
   private static final int MAX_LONGS = 16 << 10;
   private static final long MULTIPLIER = 0x9e3779b97f4a7c15L;
-
-  /** The hit rate is judged after so many updates. */
-  private static final int WINDOW = 1 << 14;
-
-  /** The cache is bypassed if fewer than one in so many updates hit. */
-  private static final int UPDATES_PER_HIT = 256;
-
-  private static final int UPDATES_PER_SAMPLE = 16;
-  private static final int SAMPLE_BITS = 9;
 
   private final Fold fold;
   private final int stride;
@@ -30,12 +18,6 @@ final class HotKeyCache {
   private final long[] slots;
 
   private final int zeroSlot;
-
-  private final long[] sampledKeys = new long[1 << SAMPLE_BITS];
-  private boolean bypassed;
-  private int random;
-  private int updates;
-  private int hits;
 
   HotKeyCache(Fold fold, int width) {
     this.fold = fold;
@@ -49,35 +31,6 @@ final class HotKeyCache {
 
   /** Takes a batch, puts the evicted entries at its front, and counts those. */
   int absorb(long[] entries, int count) {
-    bypassed = bypassed && !sampleRepeats(entries, count);
-    if (bypassed) {
-      return count;
-    }
-    int evicted = merge(entries, count);
-    updates += count;
-    hits += count - evicted;
-    if (updates >= WINDOW) {
-      bypassed = hits < updates / UPDATES_PER_HIT;
-      updates = 0;
-      hits = 0;
-    }
-    return evicted;
-  }
-
-  private boolean sampleRepeats(long[] entries, int count) {
-    // Not fixed positions, which could fall into step with the kernel's own loops.
-    random = random * 1_664_525 + 1_013_904_223;
-    boolean repeats = false;
-    for (int i = (random >>> 16) % UPDATES_PER_SAMPLE; i < count; i += UPDATES_PER_SAMPLE) {
-      long key = entries[i * stride];
-      int slot = (int) (key * MULTIPLIER >>> Long.SIZE - SAMPLE_BITS);
-      repeats |= sampledKeys[slot] == key;
-      sampledKeys[slot] = key;
-    }
-    return repeats;
-  }
-
-  private int merge(long[] entries, int count) {
     int evicted = 0;
     for (int at = 0; at < count * stride; at += stride) {
       long key = entries[at];
@@ -120,6 +73,6 @@ final class HotKeyCache {
   }
 
   long bytes() {
-    return (long) Long.BYTES * (slots.length + sampledKeys.length);
+    return (long) Long.BYTES * slots.length;
   }
 }

@@ -2,6 +2,7 @@ package tessera.core.table.access;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import tessera.api.Partitioner;
 import tessera.core.table.NumberTable;
 import tessera.core.table.ShuffleMessages;
 import tessera.core.table.partition.NumberPartition;
@@ -14,6 +15,7 @@ import tessera.protocol.encoding.Bytes;
  */
 public final class NumberReads implements TableAccess {
   private static final int MAX_ANSWER_BYTES = 48 << 10;
+  private static final int MAX_RECENT = 1 << 16;
 
   private final NumberTable table;
   private final Outbox outbox;
@@ -23,10 +25,10 @@ public final class NumberReads implements TableAccess {
   /** After each key: whether it is present, then its value. */
   private final LongMap cache;
 
-  NumberReads(NumberTable table, Outbox outbox, long maxBytes) {
+  NumberReads(NumberTable table, Outbox outbox, PendingReads pendingReads, long maxBytes) {
     this.table = table;
     this.outbox = outbox;
-    pendingReads = new PendingReads(outbox);
+    this.pendingReads = pendingReads;
     maxEntries = LongMap.entriesWithin(maxBytes, 1 + table.width());
     cache = new LongMap(LongMap.Use.CACHING, 1 + table.width());
   }
@@ -65,6 +67,7 @@ public final class NumberReads implements TableAccess {
     if (at >= 0) {
       return at;
     }
+    table.countSingleRead();
     prefetch(key);
     return cache.find(key);
   }
@@ -95,12 +98,14 @@ public final class NumberReads implements TableAccess {
     }
   }
 
-  /** Asks the other owners, and reads this worker's own keys while they answer. Caches nothing. */
-  public Batch fetch(long[] keys) {
+  /** Asks the other owners, and reads this worker's own keys while they answer. */
+  public Batch fetch(long[] wanted) {
+    int[] places = new int[wanted.length];
+    long[] keys = withoutRepeats(wanted, places);
     int[] partitions = new int[keys.length];
     Arrays.setAll(partitions, i -> table.partitionOf(keys[i]));
     int[] order = outbox.sorter().orderOf(partitions, keys.length);
-    Batch batch = new Batch(order);
+    Batch batch = new Batch(order, places);
     int most = Math.max(1, MAX_ANSWER_BYTES / table.answerBytesEach());
     int ownFrom = 0;
     int ownTo = 0;
@@ -123,17 +128,37 @@ public final class NumberReads implements TableAccess {
     return batch;
   }
 
+  /**
+   * Leaves out the repeats that a direct-mapped cache finds, and sets the place of each wanted key
+   * among those that remain.
+   */
+  private static long[] withoutRepeats(long[] wanted, int[] places) {
+    long[] keys = new long[wanted.length];
+    int[] recent = new int[Integer.highestOneBit(Math.clamp(2L * wanted.length, 1, MAX_RECENT))];
+    int count = 0;
+    for (int i = 0; i < wanted.length; i++) {
+      int slot = (int) Partitioner.mix(wanted[i]) & (recent.length - 1);
+      keys[count] = wanted[i];
+      places[i] = keys[recent[slot]] == wanted[i] ? recent[slot] : count;
+      recent[slot] = places[i];
+      count = Math.max(count, places[i] + 1);
+    }
+    return Arrays.copyOf(keys, count);
+  }
+
   /** Reads that are under way. */
   public final class Batch {
     /** The places of the keys, by owner. The methods take ranges of this. */
     private final int[] order;
 
+    private final int[] places;
     private final long[] values;
     private final boolean[] present;
     private final int width = table.width();
     private int unanswered;
 
-    private Batch(int[] order) {
+    private Batch(int[] order, int[] places) {
+      this.places = places;
       this.order = order;
       values = new long[Math.multiplyExact(order.length, width)];
       present = new boolean[order.length];
@@ -142,7 +167,16 @@ public final class NumberReads implements TableAccess {
     /** The values, one after another. */
     public long[] await() {
       pendingReads.awaitUntil(() -> unanswered == 0);
-      return values;
+      if (places.length == order.length) {
+        return values;
+      }
+      long[] repeated = new long[Math.multiplyExact(places.length, width)];
+      for (int i = 0; i < places.length; i++) {
+        for (int element = 0; element < width; element++) {
+          repeated[i * width + element] = values[places[i] * width + element];
+        }
+      }
+      return repeated;
     }
 
     private void ask(int owner, long[] keys, int from, int to) {
@@ -151,7 +185,11 @@ public final class NumberReads implements TableAccess {
         question.putLong(keys[order[i]]);
       }
       unanswered++;
-      pendingReads.ask(owner, question, answer -> readAnswer(answer, from, to));
+      pendingReads.ask(
+          owner,
+          question,
+          (long) (to - from) * table.answerBytesEach(),
+          answer -> readAnswer(answer, from, to));
     }
 
     private void readAnswer(ByteBuffer answer, int from, int to) {

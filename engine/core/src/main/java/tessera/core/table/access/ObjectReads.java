@@ -12,7 +12,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import tessera.core.step.TaskThread;
 import tessera.core.table.EncodedTable;
 import tessera.core.table.ShuffleMessages;
 import tessera.core.table.log.ObjectPartition;
@@ -35,11 +34,11 @@ public final class ObjectReads<K, V> implements TableAccess {
   /** Of the last answer. Large values are asked for a few at a time, so that all come at once. */
   private int bytesPerValue = 1;
 
-  ObjectReads(EncodedTable<K, V> table, Outbox outbox, long maxBytes) {
+  ObjectReads(EncodedTable<K, V> table, Outbox outbox, PendingReads pendingReads, long maxBytes) {
     this.table = table;
     this.outbox = outbox;
     this.maxBytes = maxBytes;
-    pendingReads = new PendingReads(outbox);
+    this.pendingReads = pendingReads;
   }
 
   public Optional<V> get(K key) {
@@ -49,6 +48,7 @@ public final class ObjectReads<K, V> implements TableAccess {
       return Optional.ofNullable(owned.get(encoded.bytes));
     }
     if (!cache.containsKey(encoded)) {
+      table.countSingleRead();
       prefetch(List.of(key));
     }
     return Objects.requireNonNull(cache.get(encoded)).map(this::decode);
@@ -76,7 +76,7 @@ public final class ObjectReads<K, V> implements TableAccess {
     }
   }
 
-  /** Asks the other owners. Caches nothing. */
+  /** Asks the other owners, without using the cache. */
   public Batch fetch(List<K> keys) {
     return new Batch(keys.stream().map(key -> new EncodedKey(table, key)).toList());
   }
@@ -140,7 +140,11 @@ public final class ObjectReads<K, V> implements TableAccess {
         EncodedTable.writeEntry(question, key.partition, key.bytes, NO_VALUE);
       }
       unanswered++;
-      pendingReads.ask(owner, question, answer -> readAnswer(owner, places, answer));
+      pendingReads.ask(
+          owner,
+          question,
+          (long) places.size() * bytesPerValue,
+          answer -> readAnswer(owner, places, answer));
     }
 
     /** An answer may have only the first few values, but has at least one. */
@@ -178,9 +182,8 @@ public final class ObjectReads<K, V> implements TableAccess {
         PendingReads.about(
             table, EncodedTable.ENTRY_HEADER_BYTES + key.bytes.length + offset.length);
     EncodedTable.writeEntry(question, key.partition, key.bytes, offset);
-    TaskThread thread = outbox.thread();
-    byte[] answer =
-        thread.await(thread.ask(outbox.placement().ownerOf(key.partition), question.array()));
+    int owner = outbox.placement().ownerOf(key.partition);
+    byte[] answer = pendingReads.askAndAwait(owner, question, value.remaining());
     value.put(answer, Integer.BYTES, answer.length - Integer.BYTES);
   }
 

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import tessera.core.table.OwnedTable;
+import tessera.core.table.SharedReads;
 
 /** One thread's remote reads, of which a bounded number are unanswered at once. */
 final class PendingReads {
@@ -16,9 +17,11 @@ final class PendingReads {
   private record Asked(CompletableFuture<byte[]> answer, Consumer<ByteBuffer> reader) {}
 
   private final Outbox outbox;
+  private final SharedReads shared;
   private final Queue<Asked> unanswered = new ArrayDeque<>();
 
-  PendingReads(Outbox outbox) {
+  PendingReads(Outbox outbox, SharedReads shared) {
+    this.shared = shared;
     this.outbox = outbox;
   }
 
@@ -29,11 +32,18 @@ final class PendingReads {
         .putInt(table.index());
   }
 
-  void ask(int worker, ByteBuffer question, Consumer<ByteBuffer> reader) {
+  void ask(int worker, ByteBuffer question, long expectedBytes, Consumer<ByteBuffer> reader) {
     while (unanswered.size() >= MAX_UNANSWERED) {
       awaitOldest();
     }
-    unanswered.add(new Asked(outbox.thread().ask(worker, question.array()), reader));
+    unanswered.add(
+        new Asked(shared.ask(outbox.thread(), worker, question.array(), expectedBytes), reader));
+  }
+
+  byte[] askAndAwait(int worker, ByteBuffer question, long expectedBytes) {
+    return outbox
+        .thread()
+        .await(shared.ask(outbox.thread(), worker, question.array(), expectedBytes));
   }
 
   /** Reads answers, oldest first, until the condition holds. */

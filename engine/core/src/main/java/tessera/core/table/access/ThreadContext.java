@@ -50,7 +50,10 @@ public final class ThreadContext {
   }
 
   public NumberReads numberReads(Table table) {
-    return access(reads, table, () -> new NumberReads(tables.numbers(table), outbox, numberBytes));
+    return access(
+        reads,
+        table,
+        () -> new NumberReads(tables.numbers(table), outbox, pendingReads(), numberBytes));
   }
 
   public <K, V> ObjectUpdates<K, V> objectUpdates(ObjectTable<K, V> table) {
@@ -60,7 +63,13 @@ public final class ThreadContext {
 
   public <K, V> ObjectReads<K, V> objectReads(ObjectTable<K, V> table) {
     return access(
-        reads, table, () -> new ObjectReads<>(tables.objects(table), outbox, numberBytes));
+        reads,
+        table,
+        () -> new ObjectReads<>(tables.objects(table), outbox, pendingReads(), numberBytes));
+  }
+
+  private PendingReads pendingReads() {
+    return new PendingReads(outbox, tables.sharedReads());
   }
 
   @SuppressWarnings("unchecked") // A table is only ever accessed in the one way that fits it.
@@ -78,6 +87,7 @@ public final class ThreadContext {
     attach(thread);
     updates.values().forEach(TableAccess::endRound);
     reads.values().forEach(TableAccess::endRound);
+    tables.sharedReads().clear();
   }
 
   public long bytes(int table) {

@@ -80,7 +80,7 @@ class CombinerTest {
   }
 
   @Test
-  void keyThatTurnsHotWhileTheCacheIsBypassedIsCombinedAgain() {
+  void keyThatTurnsHotAfterManyDistinctKeysIsCombined() {
     Combiner combiner = new Combiner(SUM, 1, 64 << 20, this::receive);
     send(combiner, 3 * UPDATES, Random::nextLong);
     send(combiner, UPDATES, random -> random.nextInt(50) == 0 ? 7 : random.nextLong());
