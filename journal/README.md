@@ -48,6 +48,7 @@ counted on 2027-01-05 over the mechanism's own classes. They leave out its calls
 - [first-use](first-use.md): what got in the way of someone who had only the guides, and what was changed.
 - [debugging-and-the-client](debugging-and-the-client.md): `run --debug` on real processes, and a client that works inside Spark.
 - [table-stores](table-stores.md): how tables are laid out, so that a checkpoint costs what changed and stops no round.
+- [three-table-jobs](three-table-jobs.md): three jobs that lose to one thread; the growth of large heaps, and shared reads.
 - [plain-updates](plain-updates.md): combining, packing and merging updates that do not follow edges; `put`, `fetch` and `keep`.
 
 ## The main job

@@ -9,7 +9,7 @@ import tessera.api.Partitioner;
  * @param featureBits features are numbers below 2 to this power
  */
 public record Clicks(long seed, int featureBits) {
-  public static final int FEATURES_EACH = 32;
+  public static final int FEATURES_EACH = 40;
 
   /** Writes an example's features into an array from a place on, and returns its label. */
   public boolean example(long number, int[] features, int at) {

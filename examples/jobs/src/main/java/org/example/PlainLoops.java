@@ -11,15 +11,16 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Three of the examples on one thread, to time the jobs against. Given {@code BlockProduct}, {@code
- * LogisticRegression} or {@code InvertedIndex DIRECTORY}, it prints that job's main output for its
- * default options.
+ * The examples on one thread, to time the jobs against. Given a job's name, and its input directory
+ * if it has one, it prints that job's main output for its default options.
  */
 public final class PlainLoops {
   private PlainLoops() {}
@@ -27,10 +28,62 @@ public final class PlainLoops {
   public static void main(String[] arguments) throws IOException {
     switch (arguments[0]) {
       case "BlockProduct" -> product(8192, 1024, 1).forEach(System.out::println);
-      case "LogisticRegression" -> printRegression();
+      case "LogisticRegression" -> print(regression(new Clicks(1, 20), 1_000_000, 8, 300, 0.2));
+      case "SmallBatches" -> print(regression(new Clicks(1, 20), 20_000, 50, 500, 0.2));
+      case "UrlRank" -> printRanks(Path.of(arguments[1]));
       case "InvertedIndex" -> printIndex(Path.of(arguments[1]));
       default -> throw new IllegalArgumentException("no plain loop for " + arguments[0]);
     }
+  }
+
+  private static void printRanks(Path directory) throws IOException {
+    Writer out = new BufferedWriter(new OutputStreamWriter(System.out, UTF_8), 1 << 20);
+    for (Map.Entry<String, Double> entry : ranks(directory, 10).entrySet()) {
+      out.append(entry.getKey()).append(' ').append(entry.getValue().toString()).append('\n');
+    }
+    out.flush();
+  }
+
+  /** Numbers the URLs as it reads them, so that its rounds work on arrays. */
+  static Map<String, Double> ranks(Path directory, int rounds) throws IOException {
+    Map<String, Integer> numbers = new HashMap<>();
+    IntStream.Builder builder = IntStream.builder();
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "part-*")) {
+      for (Path file : files) {
+        try (Stream<String> lines = Files.lines(file)) {
+          lines.forEach(
+              line -> {
+                int space = line.indexOf(' ');
+                builder.add(numbers.computeIfAbsent(line.substring(0, space), _ -> numbers.size()));
+                builder.add(
+                    numbers.computeIfAbsent(line.substring(space + 1), _ -> numbers.size()));
+              });
+        }
+      }
+    }
+    int[] ends = builder.build().toArray();
+    int[] degrees = new int[numbers.size()];
+    for (int i = 0; i < ends.length; i += 2) {
+      degrees[ends[i]]++;
+    }
+    double[] ranks = new double[degrees.length];
+    double[] shares = new double[degrees.length];
+    Arrays.fill(ranks, 1);
+    for (int round = 0; round < rounds; round++) {
+      Arrays.setAll(shares, page -> UrlRank.DAMPING * ranks[page] / degrees[page]);
+      Arrays.fill(ranks, 1 - UrlRank.DAMPING);
+      for (int i = 0; i < ends.length; i += 2) {
+        ranks[ends[i + 1]] += shares[ends[i]];
+      }
+    }
+    Map<String, Double> byUrl = new HashMap<>();
+    numbers.forEach(
+        (url, page) -> {
+          if (degrees[page] > 0) {
+            byUrl.put(url, ranks[page]);
+          }
+        });
+    return byUrl;
   }
 
   private static void printIndex(Path directory) throws IOException {
@@ -60,8 +113,7 @@ public final class PlainLoops {
     }
   }
 
-  private static void printRegression() {
-    double[] weights = regression(new Clicks(1, 20), 1_000_000, 8, 300, 0.2);
+  private static void print(double[] weights) {
     StringBuilder lines = new StringBuilder();
     for (int feature = 0; feature < weights.length; feature++) {
       if (weights[feature] != 0) {
