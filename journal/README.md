@@ -11,15 +11,18 @@ counted on 2027-01-05 over the mechanism's own classes. They leave out its calls
 | Mechanism | Measured gain | Lines | Remove it when |
 |---|---|--:|---|
 | [One scan, and local files for input](one-input-mechanism.md) | K-means runs in 400 MiB, in 8.8 s against 6.0 with ample memory | 976 | Never: every input uses it |
-| [A graph's load as an external sort](sorted-rows.md) | 500M links load in 1,500 MiB. It used 30 to 40% more processor time than the load in memory | 2,210 | Never, while edges may exceed the heap |
+| [A graph's load as an external sort](sorted-rows.md) | 500M links load in 1,500 MiB. It used 30 to 40% more processor time than the load in memory | 2,213 | Never, while edges may exceed the heap |
 | [The edge layout, in files](layout-in-files.md) | A round is about 6 times as fast as with plain updates ([costs](../docs/costs.md)). 500M links in 1,500 MiB take 1.2 times as long as with ample memory | 2,959 | Plain updates come within 5% of it |
 | [Rounds that leave out pages without links](layout-in-files.md) | 8 to 18% of PageRank on `crawl` | Not counted | Real crawls gain under 5% |
-| [Text ids by an external sort](text-ids-on-disk.md) | URLs need not fit in memory. They take 2.7 times as long as numbers | 2,784 | Inputs arrive numbered |
+| [Text ids by an external sort](text-ids-on-disk.md) | URLs need not fit in memory. They take 2.7 times as long as numbers | 2,787 | Inputs arrive numbered |
 | [Saved graphs and changes](saved-graphs.md) | The next night loads in 28% of the time | 542 | No graph is read twice |
 | [A parser for lines of plain numbers](text-parser.md) | 17 ns a link against 27 | 214 | Parsing is under 5% of a job |
 | [Parquet written by column](parquet-output.md) | 7.3 bytes a line against 12.0; 1.6 s against 3.5 | 158 | The library's own writer is as fast |
 | [Our own formatting of integers](parquet-output.md) | The generator takes 2.6 processor seconds against 6.4 | 49 | The JDK's is as fast |
-| [Combining updates at the sender](plain-updates.md) | Not measured alone. With that entry's other changes, plain updates are 1.6 to 3.3 times as fast | 373 | A part of it saves under 5%, and protects no hot key's owner |
+| [Combining updates at the sender](plain-updates.md) | Not measured alone. With that entry's other changes, plain updates are 1.6 to 3.3 times as fast | 338 | A part of it saves under 5%, and protects no hot key's owner |
+| [Shared requests for large values](three-table-jobs.md) | Not measured | 31 | A paired run gains under 5% |
+| [Leaving repeated keys out of a `fetch`](three-table-jobs.md) | 91 core-seconds against 106, in a job of many small rounds | Not counted | It saves under 5% of such a job |
+| [Growing a large heap only when needed](three-table-jobs.md) | 8 GB against 34, and 124 core-seconds against 152 | Not counted | The JDK's default does as well |
 | [Two hops for light rounds](optimisations-on-and-off.md) | An empty round on 100 VMs takes 84 ms against 158 | 23 | It saves under 5% of a job of light rounds |
 | [A vote to end a round without messages](optimisations-on-and-off.md) | The same round takes 64 ms against 84 | 41 | The same |
 | [Compiler directives](optimisations-on-and-off.md) | 6% of a job on 16 cores, and 12% on one | Not counted | A new JDK brings that under 5% |
@@ -36,8 +39,8 @@ counted on 2027-01-05 over the mechanism's own classes. They leave out its calls
 | [Going around silent DataNodes](silent-datanode.md) | Writing past one takes 4 s against about 68 | 199 | Hadoop's client does as well |
 | [Output to DataNodes that are already in use](hdfs-output.md) | Not measured | 201 | A paired run on hundreds of machines gains under 5% |
 | [Keeping finished parts of an output](hdfs-output.md) | 25 and 50 of 64 parts were kept after a death. Not measured in pairs | 168 | It saves under 5% of a job with a death during output |
-| [Processes for each job](isolation.md) | Twelve hostile jobs made no other job recover. Light rounds cost 22% more | 1,507 | Never: a promise depends on them |
-| [The guard against old disks](old-disks.md) | Not measured: it is for safety | 324 | ZooKeeper gives that guarantee itself |
+| [Processes for each job](isolation.md) | Twelve hostile jobs made no other job recover. Light rounds cost 22% more | 1,494 | Never: a promise depends on them |
+| [The guard against old disks](old-disks.md) | Not measured: it is for safety | 287 | ZooKeeper gives that guarantee itself |
 | [Claims on an output](output-ownership.md) | Without them, 5 of 80 pairs of rival jobs both succeeded | 151 | Never: a promise depends on them |
 | [Jars on the controllers' disks](jars.md) | Not measured: they keep jars from filling the metadata store | 477 | Jars come from a shared store |
 
