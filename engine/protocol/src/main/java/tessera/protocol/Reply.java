@@ -89,4 +89,6 @@ public sealed interface Reply {
   static Reply badInput(String message) {
     return new Refused(new Failure(Failure.Kind.BAD_INPUT, message, ""));
   }
+
+static Reply error(String message) { return new Refused(new Failure(Failure.Kind.ERROR, message, "")); }
 }

@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.zip.CRC32C;
 import tessera.api.BadInputException;
 import tessera.core.metadata.Term;
 import tessera.core.spi.FileStore;
@@ -17,6 +16,7 @@ import tessera.core.store.DatasetDirectory;
 import tessera.core.store.Manifest;
 import tessera.protocol.Wire;
 import tessera.protocol.WireException;
+import tessera.protocol.encoding.Bytes;
 
 /**
  * A backup in a file store. Methods block, and throw {@link BadInputException} if it is unusable.
@@ -53,7 +53,7 @@ public record BackupDirectory(FileStore files, String location) {
     files.tryMakePrivate(location);
     files.tryMakePrivate(dataLocation(id));
     // An object store shows a directory only once it has a file.
-    write(dataLocation(id) + STARTED, new byte[0]);
+    files.write(dataLocation(id) + STARTED, new byte[0]);
     if (files.list(location).size() > 1) {
       discard(id);
       throw occupied();
@@ -80,8 +80,8 @@ public record BackupDirectory(FileStore files, String location) {
     byte[] body = Wire.encode(Stored.class, stored);
     ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + body.length + Integer.BYTES);
     bytes.put(SIGNATURE).putInt(Term.FORMAT).put(body);
-    bytes.putInt(checksum(bytes.array(), bytes.position()));
-    write(location + "/" + MANIFEST, bytes.array());
+    bytes.putInt(Bytes.checksum(bytes.array(), bytes.position()));
+    files.write(location + "/" + MANIFEST, bytes.array());
   }
 
   /** Reads the manifest, and checks that every data file is there and has the right size. */
@@ -90,7 +90,7 @@ public record BackupDirectory(FileStore files, String location) {
     int end = bytes.length - Integer.BYTES;
     if (end < HEADER_BYTES
         || !Arrays.equals(bytes, 0, SIGNATURE.length, SIGNATURE, 0, SIGNATURE.length)
-        || ByteBuffer.wrap(bytes).getInt(end) != checksum(bytes, end)) {
+        || ByteBuffer.wrap(bytes).getInt(end) != Bytes.checksum(bytes, end)) {
       throw damaged(MANIFEST + " fails its checksum");
     }
     int format = ByteBuffer.wrap(bytes).getInt(SIGNATURE.length);
@@ -139,10 +139,7 @@ public record BackupDirectory(FileStore files, String location) {
     if (entry.get().directory() || entry.get().bytes() > MAX_MANIFEST_BYTES) {
       throw damaged(MANIFEST + " is not a manifest");
     }
-    byte[] bytes = new byte[(int) entry.get().bytes()];
-    try (FileStore.Reader reader = files.open(entry.get().location())) {
-      return Arrays.copyOf(bytes, reader.read(0, bytes, 0, bytes.length));
-    }
+    return files.read(entry.get().location(), 0, (int) entry.get().bytes());
   }
 
   private void checkSizes(Stored stored) throws IOException {
@@ -165,18 +162,5 @@ public record BackupDirectory(FileStore files, String location) {
 
   private BadInputException damaged(String how) {
     return new BadInputException("the backup in " + location + " is damaged: " + how);
-  }
-
-  private void write(String path, byte[] content) throws IOException {
-    try (FileStore.Writer file = files.create(path)) {
-      file.write(content);
-      file.commit();
-    }
-  }
-
-  private static int checksum(byte[] bytes, int length) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes, 0, length);
-    return (int) crc.getValue();
   }
 }

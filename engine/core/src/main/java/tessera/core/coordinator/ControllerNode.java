@@ -237,7 +237,7 @@ public final class ControllerNode {
       return new Reply.Busy();
     }
     // The controller that forwarded the request has not heard of the revocation yet.
-    return new Reply.Refused(new Failure(Failure.Kind.ERROR, "these credentials were revoked", ""));
+    return Reply.error("these credentials were revoked");
   }
 
   private final class Listener implements Peers.Listener {

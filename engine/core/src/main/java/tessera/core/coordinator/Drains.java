@@ -44,11 +44,8 @@ final class Drains {
 
   /** Takes over the drains of earlier leaders. */
   void inherit() {
-    byte[] recorded = term.initial().get(KEY);
-    if (recorded != null) {
-      drained.addAll(Wire.decode(Listed.class, recorded).workers);
-      drained.forEach(health::drain);
-    }
+    term.inherited(KEY, Listed.class).ifPresent(listed -> drained.addAll(listed.workers));
+drained.forEach(health::drain);
   }
 
   /** The write is ordered before any that confirms a reply to the client. */

@@ -94,7 +94,7 @@ final class JarRetention {
         "a majority of the controllers must store the job's jar; see status and their logs";
     return Optional.of(
         jar.unreplicatedTicks > REPLICATION_TICKS
-            ? new Reply.Refused(new Failure(Failure.Kind.ERROR, why, ""))
+            ? Reply.error(why)
             : new Reply.Busy());
   }
 

@@ -114,7 +114,7 @@ final class Requests {
     }
     return request instanceof Request.Describe
         ? new Reply.Described(status())
-        : new Reply.Refused(new Failure(Failure.Kind.ERROR, halt.reason(), ""));
+        : Reply.error(halt.reason());
   }
 
   private void withJob(String name, Consumer<Reply> client, Consumer<JobRun> action) {

@@ -32,8 +32,7 @@ final class Revocations {
   Revocations(Term term, Network network) {
     this.term = term;
     this.network = network;
-    byte[] stored = term.initial().get(KEY);
-    serials = stored == null ? List.of() : Wire.decode(Stored.class, stored).serials();
+    serials = term.inherited(KEY, Stored.class).map(Stored::serials).orElse(List.of());
     network.revoke(serials);
   }
 

@@ -23,7 +23,6 @@ import tessera.core.step.InputTable;
 import tessera.core.step.Steps;
 import tessera.core.store.DatasetDirectory;
 import tessera.core.store.Manifest;
-import tessera.core.task.Scope;
 import tessera.protocol.EpochMessage.Report;
 import tessera.protocol.EpochMessage.StepKind;
 import tessera.protocol.EpochPlan;
@@ -38,38 +37,6 @@ import tessera.protocol.Wire;
  * unwinds at its next wait.
  */
 public final class DriverEpoch {
-  /**
-   * Reports how far the epoch has come. Called on the event loop, and never once the epoch has
-   * ended.
-   */
-  public interface Progress extends LiveRounds.Listener {
-    void loaded(List<InputTable.Loaded> inputs);
-
-    /** The epoch continues only if the restore was complete. */
-    void restored(RestorePlan.Result result);
-
-    void finished(Optional<Publication> publication);
-  }
-
-  /** Runs steps on the executors. Each call waits until all of them have done their part. */
-  interface StepRunner {
-    /** Has them leave earlier epochs and join this one. */
-    void begin();
-
-    /** The place, such as a round and its kernel, is named if an executor ends during the step. */
-    Report run(String place, StepKind kind, int input, byte[] common, Map<Integer, byte[]> own);
-
-    /** See {@link Steps#openTable}. */
-    Optional<TableInfo> openTable(String name, boolean latest);
-
-    /** Whether a table that the job follows had changed when the last calls were taken. */
-    boolean haveTablesChanged();
-
-    void writeTable(DriverMessage.WriteTable table);
-  }
-
-  /** The parts of an epoch that its task may use. */
-  record Handles(long epoch, EpochPlan plan, Scope scope, StepRunner steps) {}
 
   /**
    * What the epoch starts from, copied on the event loop.
@@ -82,40 +49,38 @@ public final class DriverEpoch {
       Map<String, String> addresses) {}
 
   private final Environment environment;
-  private final Handles handles;
-  private final Progress progress;
+  private final LeaderProxy leader;
+  private final long epoch;
+  private final EpochPlan plan;
   private final Placement placement;
   private final Declarations job;
   private final Optional<OutputDirectory> output;
 
   /** On the task. Each epoch declares the job afresh, so no state leaks from an aborted run. */
-  public DriverEpoch(Environment environment, Handles handles, Progress progress) {
+  DriverEpoch(Environment environment, LeaderProxy leader, long epoch, EpochPlan plan) {
     this.environment = environment;
-    this.handles = handles;
-    this.progress = progress;
-    placement = handles.plan.placement();
-    job = Declarations.of(handles.plan.spec(), environment.jobs());
+    this.leader = leader;
+    this.epoch = epoch;
+    this.plan = plan;
+    placement = plan.placement();
+    job = Declarations.of(plan.spec(), environment.jobs());
     output =
         job.declaredOutput()
-            .map(
-                each ->
-                    new OutputDirectory(
-                        environment.files(), each.location(), handles.plan.staging()));
+            .map(each -> new OutputDirectory(environment.files(), each.location(), plan.staging()));
   }
 
   void run(Start start) throws IOException {
     // An earlier release may have made the directory.
-    DatasetDirectory.sharedLocation(handles.plan.spec())
-        .ifPresent(environment.files()::tryMakePrivate);
-    handles.steps.begin();
+    DatasetDirectory.sharedLocation(plan.spec()).ifPresent(environment.files()::tryMakePrivate);
+    leader.ask(new DriverMessage.Begin());
 
     List<KernelInput> tables =
         InputProvider.openAll(job, environment, new LocalFiles(environment.disk()));
     List<InputTable.Loaded> inputs = load(tables, start.inputs);
-    handles.scope.post(() -> progress.loaded(inputs));
+    leader.tell(new DriverMessage.Loaded(inputs));
 
     RestorePlan.Result result = restore(start);
-    handles.scope.post(() -> progress.restored(result));
+    leader.tell(new DriverMessage.Restored(result));
     if (!result.isWhole()) {
       return;
     }
@@ -124,14 +89,14 @@ public final class DriverEpoch {
     ProgramRun program =
         new ProgramRun(
             job,
-            new LiveRounds(handles, job, inputs, staging, progress, () -> followLatest(tables)),
+            new LiveRounds(leader, epoch, plan, job, inputs, staging, () -> followLatest(tables)),
             start.checkpoint.map(saved -> History.decode(saved.history())).orElse(History.EMPTY));
     program.run();
     job.published().ifPresent(table -> writeTable(table.name(), program));
 
     Optional<Publication> publication =
         output.isEmpty() ? Optional.empty() : Optional.of(prepare(output.get(), program));
-    handles.scope.post(() -> progress.finished(publication));
+    leader.tell(new DriverMessage.Finished(publication));
   }
 
   private List<InputTable.Loaded> load(
@@ -160,24 +125,23 @@ public final class DriverEpoch {
     Frames.checkSize(
         "the files of a published table",
         program.files().values().stream().mapToLong(file -> file.length).sum());
-    Report step = handles.steps.run("publishing", StepKind.FIND_SCHEMA, 0, new byte[0], Map.of());
+    Report step = leader.run("publishing", StepKind.FIND_SCHEMA, 0, new byte[0], Map.of());
     RowCollector.Schema schema = Wire.decode(RowCollector.Schema.class, step.report());
-    handles.steps.writeTable(new DriverMessage.WriteTable(name, schema.columns(), program.files()));
+    leader.ask(new DriverMessage.WriteTable(name, schema.columns(), program.files()));
   }
 
   private Steps stepsOf(int input) {
     return new Steps() {
       @Override
       public Optional<byte[]> openTable(String name, boolean latest) {
-        return handles
-            .steps
-            .openTable(name, latest)
-            .map(table -> Wire.encode(TableInfo.class, table));
+        var opened =
+            (DriverMessage.TableOpened) leader.ask(new DriverMessage.OpenTable(name, latest));
+        return opened.table().map(table -> Wire.encode(TableInfo.class, table));
       }
 
       @Override
       public void note(String message) {
-        handles.scope.post(() -> progress.note(message));
+        leader.note(message);
       }
 
       @Override
@@ -187,7 +151,7 @@ public final class DriverEpoch {
 
       @Override
       public byte[] run(byte[] common, Map<Integer, byte[]> own) {
-        return handles.steps.run("loading", StepKind.LOAD, input, common, own).report();
+        return leader.run("loading", StepKind.LOAD, input, common, own).report();
       }
     };
   }
@@ -199,16 +163,15 @@ public final class DriverEpoch {
             .checkpoint
             .map(manifest -> RestorePlan.commands(manifest, placement, start.addresses))
             .orElse(Map.of());
-    Report step = handles.steps.run("restoring", StepKind.RESTORE, 0, new byte[0], commands);
+    Report step = leader.run("restoring", StepKind.RESTORE, 0, new byte[0], commands);
     return Wire.decode(RestorePlan.Result.class, step.report());
   }
 
   private Publication prepare(OutputDirectory directory, ProgramRun program) throws IOException {
     Map<String, String> winners = new TreeMap<>(program.parts());
     for (Map.Entry<String, byte[]> file : program.files().entrySet()) {
-      winners.put(file.getKey(), directory.stage(file.getKey(), file.getValue(), handles.epoch));
+      winners.put(file.getKey(), directory.stage(file.getKey(), file.getValue(), epoch));
     }
-    return directory.prepare(
-        winners, job.declaredOutput().orElseThrow().overwrite(), handles.epoch);
+    return directory.prepare(winners, job.declaredOutput().orElseThrow().overwrite(), epoch);
   }
 }

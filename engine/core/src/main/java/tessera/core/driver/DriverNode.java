@@ -49,14 +49,8 @@ public final class DriverNode implements ChildEndpoint.Role {
   public void received(byte[] message) {
     switch (Wire.decode(DriverMessage.ToDriver.class, message)) {
       case DriverMessage.Admit admit -> admit(admit, scope);
-      case DriverMessage.RunEpoch epoch -> {
-        leader = new LeaderProxy(scope, this::send);
-        leader.start(withJars(scope, leader::note), epoch);
-      }
-      case DriverMessage.StepDone done -> Objects.requireNonNull(leader).received(done);
-      case DriverMessage.TableOpened opened -> Objects.requireNonNull(leader).received(opened);
-
-      case DriverMessage.Calls calls -> Objects.requireNonNull(leader).received(calls);
+      case DriverMessage.RunEpoch run -> run(run);
+      case DriverMessage.ToDriver answer -> Objects.requireNonNull(leader).received(answer);
     }
   }
 
@@ -67,6 +61,15 @@ public final class DriverNode implements ChildEndpoint.Role {
     leader = null;
     scope = new Scope(environment.scheduler(), failure -> send(new DriverMessage.Failed(failure)));
     return last.ended();
+  }
+
+  private void run(DriverMessage.RunEpoch run) {
+    LeaderProxy proxy = new LeaderProxy(scope, this::send);
+    leader = proxy;
+    Environment withJars = withJars(scope, proxy::note);
+    scope.start(
+        "program",
+        () -> new DriverEpoch(withJars, proxy, run.epoch(), run.plan()).run(run.start()));
   }
 
   private void admit(DriverMessage.Admit admit, Scope tasks) {
@@ -97,7 +100,7 @@ public final class DriverNode implements ChildEndpoint.Role {
               return jar.get();
             }
             if (ticks == 5 * Ticks.PER_SECOND) {
-              tasks.post(() -> note.accept(WAITING_FOR_JAR));
+              note.accept(WAITING_FOR_JAR);
             }
             tasks.sleep(Ticks.LENGTH);
           }

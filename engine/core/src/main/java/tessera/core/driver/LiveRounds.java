@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import tessera.core.driver.program.Dispatch;
 import tessera.core.driver.program.History;
 import tessera.core.driver.program.Rounds;
@@ -14,7 +13,6 @@ import tessera.core.job.RoundCommand;
 import tessera.core.job.RoundReport;
 import tessera.core.kernel.RoundResults;
 import tessera.core.step.InputTable;
-import tessera.core.task.Scope;
 import tessera.protocol.EpochMessage.Report;
 import tessera.protocol.EpochMessage.StepKind;
 import tessera.protocol.EpochPlan;
@@ -30,17 +28,6 @@ import tessera.protocol.Wire;
  * the {@link DriverEpoch}'s task.
  */
 public final class LiveRounds implements Rounds {
-  /** What the rounds tell and ask the loop. Never called once the epoch has ended. */
-  interface Listener {
-    void takeCalls(CompletableFuture<List<Request.Call>> calls);
-
-    /** The next step is a pass, which is where jobs write their output. */
-    void aboutToPass();
-
-    void reached(ConsistentCut cut, boolean numbered, Results results);
-
-    void note(String message);
-  }
 
   /**
    * A round's event fields, and its replies to outside calls.
@@ -50,13 +37,14 @@ public final class LiveRounds implements Rounds {
    */
   public record Results(List<Field> details, List<Reply> replies, boolean hasRows, boolean last) {}
 
-  private final DriverEpoch.Handles handles;
+  private final LeaderProxy leader;
+  private final long epoch;
   private final Declarations job;
   private final List<InputTable.Loaded> inputs;
   private final String staging;
-  private final Listener listener;
+
   private final Runnable onTablesChanged;
-  private final Scope scope;
+
   private final Placement placement;
 
   /** Whether a vote through the tree is cheaper than sending a count to every neighbour. */
@@ -67,42 +55,39 @@ public final class LiveRounds implements Rounds {
 
   private final Set<String> shownAdvice = new HashSet<>();
   private Results latest = new Results(List.of(), List.of(), false, false);
+  private History sent = History.EMPTY;
   private long partSuffixes;
   private long expectedRounds;
 
   /** The staging directory is empty if the job has no output. */
-  public LiveRounds(
-      DriverEpoch.Handles handles,
+  LiveRounds(
+      LeaderProxy leader,
+      long epoch,
+      EpochPlan plan,
       Declarations job,
       List<InputTable.Loaded> inputs,
       String staging,
-      Listener listener,
       Runnable onTablesChanged) {
     this.onTablesChanged = onTablesChanged;
-    this.handles = handles;
+    this.leader = leader;
+    this.epoch = epoch;
     this.job = job;
     this.inputs = inputs;
     this.staging = staging;
-    this.listener = listener;
-    scope = handles.scope();
-    EpochPlan plan = handles.plan();
+
     placement = plan.placement();
     votingIsCheaper = 2 * (Math.sqrt(plan.members().size()) - 1) > plan.fanOut();
   }
 
   @Override
   public RoundReport.Outcome run(RoundCommand command) {
-    List<Request.Call> calls =
-        command.kernel() == RoundCommand.SERVE ? scope.call(listener::takeCalls) : List.of();
-    if (command.kernel() == RoundCommand.SERVE && handles.steps().haveTablesChanged()) {
-      onTablesChanged.run();
-    }
-    long startNanos = scope.nowNanos();
+    List<Request.Call> calls = command.kernel() == RoundCommand.SERVE ? takeCalls() : List.of();
+    long startNanos = leader.scope.nowNanos();
     Dispatch dispatch = new Dispatch(job, placement, calls);
     Map<Integer, byte[]> own = dispatch.commands();
 
     if (!command.numbered() && !staging.isEmpty()) {
-      scope.post(listener::aboutToPass);
+      leader.tell(new DriverMessage.AboutToPass());
     }
     Report step = runOnWorkers(command, own);
     RoundReport report = Wire.decode(RoundReport.class, step.report());
@@ -113,7 +98,7 @@ public final class LiveRounds implements Rounds {
     }
     report.advice().stream().filter(shownAdvice::add).forEach(this::note);
     List<Reply> replies = dispatch.replies(report);
-    long nanos = scope.nowNanos() - startNanos;
+    long nanos = leader.scope.nowNanos() - startNanos;
     boolean wroteRows =
         job.published()
             .filter(table -> report.outcome().longs()[table.rows().index()] > 0)
@@ -129,13 +114,13 @@ public final class LiveRounds implements Rounds {
 
   @Override
   public void reached(long round, boolean numbered, History history) {
-    Results results = latest;
-    scope.post(() -> listener.reached(new ConsistentCut(round, history), numbered, results));
+    leader.tell(new DriverMessage.Reached(round, numbered, history.since(sent), latest));
+    sent = history;
   }
 
   @Override
   public void note(String message) {
-    scope.post(() -> listener.note(message));
+    leader.note(message);
   }
 
   @Override
@@ -156,7 +141,7 @@ public final class LiveRounds implements Rounds {
 
   @Override
   public String nextPartSuffix() {
-    return "-" + Long.toHexString(handles.epoch()) + "-" + ++partSuffixes;
+    return "-" + Long.toHexString(epoch) + "-" + ++partSuffixes;
   }
 
   @Override
@@ -171,11 +156,18 @@ public final class LiveRounds implements Rounds {
             + (command.kernel() == RoundCommand.SERVE
                 ? ", serving"
                 : ", kernel " + job.allKernels().get(command.kernel()).name());
-    Report step =
-        handles.steps().run(place, kind, 0, Wire.encode(RoundCommand.class, command), own);
+    Report step = leader.run(place, kind, 0, Wire.encode(RoundCommand.class, command), own);
     if (votingIsCheaper && step.bytesSent() == 0) {
       quietKernels.add(command.kernel());
     }
     return step;
+  }
+
+  private List<Request.Call> takeCalls() {
+    var taken = (DriverMessage.Calls) leader.ask(new DriverMessage.TakeCalls());
+    if (taken.tablesChanged()) {
+      onTablesChanged.run();
+    }
+    return taken.calls();
   }
 }

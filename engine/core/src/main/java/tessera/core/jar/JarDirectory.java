@@ -60,9 +60,8 @@ public final class JarDirectory {
     for (JarFile file : filesOf(digest)) {
       int size = (int) file.entry.bytes();
       int start = Math.clamp(offset, 0, size);
-      byte[] bytes = new byte[Math.min(maxBytes, size - start)];
-      try (FileStore.Reader reader = files.open(file.entry.location())) {
-        reader.read(start, bytes, 0, bytes.length);
+      try {
+        byte[] bytes = files.read(file.entry.location(), start, Math.min(maxBytes, size - start));
         return Optional.of(new JarPart(digest, size, start, bytes));
       } catch (NoSuchFileException _) {
         // It has just been renamed or removed.
@@ -79,10 +78,7 @@ public final class JarDirectory {
   /** Writes a jar durably. Callers that may run at once name different temporary files. */
   void write(String digest, long stamp, byte[] jar, String temporaryName) throws IOException {
     files.makeDirectory(location);
-    try (FileStore.Writer writer = files.create(location + "/" + temporaryName)) {
-      writer.write(jar);
-      writer.commit();
-    }
+    files.write(location + "/" + temporaryName, jar);
     files.move(Map.of(location + "/" + temporaryName, locationOf(digest, stamp)));
   }
 

@@ -129,8 +129,7 @@ public final class JarStore {
                     .<Reply>map(Reply.Jar::new)
                     .orElse(reply);
           } finally {
-            Reply answer = reply;
-            scope.post(() -> asker.accept(answer));
+            scope.post(asker, reply);
           }
         });
   }
@@ -184,8 +183,7 @@ public final class JarStore {
           } catch (IOException | UncheckedIOException e) {
             String why = "the controller cannot keep a jar: " + e.getMessage();
             LOG.warn(why);
-            scope.post(
-                () -> onDone.accept(new Reply.Refused(new Failure(Failure.Kind.ERROR, why, ""))));
+            scope.post(onDone, Reply.error(why));
           }
         });
   }

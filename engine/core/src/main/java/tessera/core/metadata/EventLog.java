@@ -50,14 +50,10 @@ public final class EventLog {
     this.term = term;
     this.scheduler = scheduler;
     this.prefix = prefix;
-    term.initial()
-        .forEach(
-            (key, bytes) -> {
-              if (key.startsWith(prefix)) {
-                long number = Long.parseLong(key.substring(prefix.length()));
-                pages.put(number, new ArrayList<>(Wire.decode(Page.class, bytes).events));
-              }
-            });
+    for (var page : term.inheritedUnder(prefix, Page.class).entrySet()) {
+long number = Long.parseLong(page.getKey().substring(prefix.length()));
+pages.put(number, new ArrayList<>(page.getValue().events));
+}
     pages.values().forEach(page -> page.forEach(this::count));
     double seconds =
         last(_ -> true).flatMap(event -> event.get("at")).map(Double::parseDouble).orElse(0.0);

@@ -87,14 +87,14 @@ public final class JobMetadata {
   /** Reads what the term inherited of a job, which is nothing if the job is new. */
   public JobMetadata(Term term, Scheduler scheduler, long id) {
     this.id = id;
-    Map<String, byte[]> initial = term.initial();
-    submitted = new MetadataEntry<>(initial, SUBMITTED + id, Submitted.class);
-    owners = new MetadataEntry<>(initial, "owners-" + id, Owners.class);
-    inputs = new MetadataEntry<>(initial, "inputs-" + id, Inputs.class);
-    checkpoint = new MetadataEntry<>(initial, "checkpoint-" + id, Manifest.class);
-    publication = new MetadataEntry<>(initial, "publication-" + id, Publication.class);
-    ending = new MetadataEntry<>(initial, "ending-" + id, Ending.class);
-    pins = new MetadataEntry<>(initial, "pins-" + id, Pins.class);
+    
+    submitted = new MetadataEntry<>(term, SUBMITTED + id, Submitted.class);
+    owners = new MetadataEntry<>(term, "owners-" + id, Owners.class);
+    inputs = new MetadataEntry<>(term, "inputs-" + id, Inputs.class);
+    checkpoint = new MetadataEntry<>(term, "checkpoint-" + id, Manifest.class);
+    publication = new MetadataEntry<>(term, "publication-" + id, Publication.class);
+    ending = new MetadataEntry<>(term, "ending-" + id, Ending.class);
+    pins = new MetadataEntry<>(term, "pins-" + id, Pins.class);
     historyPages = new Pages(term, "history-" + id + "-");
     events = new EventLog(term, scheduler, "events-" + id + "-", this::log);
   }
@@ -102,16 +102,13 @@ public final class JobMetadata {
   /** Rounds and checkpoints may come many times a second, and would crowd all else out. */
   private void log(Event event) {
     if (!Set.of("round", "pass", "checkpoint").contains(event.kind())) {
-      StringJoiner line = new StringJoiner(" ").add(event.kind());
-      event.fields().forEach(field -> line.add(field.name() + "=" + field.value()));
-      LOG.info("{}: {}", spec().name(), line);
+      LOG.info("{}: {}", spec().name(), event);
     }
   }
 
   /** Every job that the term inherited, oldest first. */
   public static List<JobMetadata> inherited(Term term, Scheduler scheduler) {
-    return term.initial().keySet().stream()
-        .filter(key -> key.startsWith(SUBMITTED))
+    return term.inheritedUnder(SUBMITTED, Submitted.class).keySet().stream()
         .map(key -> Long.parseLong(key.substring(SUBMITTED.length())))
         .sorted()
         .map(id -> new JobMetadata(term, scheduler, id))

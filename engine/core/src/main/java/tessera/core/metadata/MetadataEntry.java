@@ -10,10 +10,10 @@ public final class MetadataEntry<T> {
   private final Class<T> type;
   private Optional<T> value;
 
-  MetadataEntry(Map<String, byte[]> initial, String key, Class<T> type) {
+  MetadataEntry(Term term, String key, Class<T> type) {
     this.key = key;
     this.type = type;
-    value = Optional.ofNullable(initial.get(key)).map(bytes -> Wire.decode(type, bytes));
+    value = term.inherited(key, type);
   }
 
   public Optional<T> get() {

@@ -13,18 +13,12 @@ import tessera.protocol.Wire;
 public final class Pages {
   private final Term term;
   private final String prefix;
-  private final Map<String, byte[]> pages = new TreeMap<>();
+  private final Map<String, byte[]> pages;
 
   Pages(Term term, String prefix) {
     this.term = term;
     this.prefix = prefix;
-    term.initial()
-        .forEach(
-            (key, value) -> {
-              if (key.startsWith(prefix)) {
-                pages.put(key, Wire.decode(byte[].class, value));
-              }
-            });
+    pages = term.inheritedUnder(prefix, byte[].class);
   }
 
   public String newKey() {

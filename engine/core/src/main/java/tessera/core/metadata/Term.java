@@ -48,8 +48,7 @@ public final class Term {
     this.author = author;
     this.metadata = metadata;
     metadata.initial().forEach((key, value) -> sizes.put(key, value.length));
-    byte[] head = metadata.initial().get(HEAD);
-    inherited = head == null ? new Head(FORMAT, 0) : Wire.decode(Head.class, head);
+    inherited = inherited(HEAD, Head.class).orElse(new Head(FORMAT, 0));
     issued = inherited.revision;
     written = issued;
     stamp = metadata.term() << COUNTER_BITS;
@@ -83,9 +82,19 @@ public final class Term {
     return seen.term() >= metadata.term() || seen.revision() > inherited.revision;
   }
 
-  public Map<String, byte[]> initial() {
-    return metadata.initial();
-  }
+/** An entry that was recorded when this term began. */
+public <T> Optional<T> inherited(String key, Class<T> type) {
+return Optional.ofNullable(metadata.initial().get(key)).map(bytes -> Wire.decode(type, bytes));
+}
+
+/** All such entries whose keys have a prefix, by key. */
+public <T> Map<String, T> inheritedUnder(String prefix, Class<T> type) {
+Map<String, T> entries = new TreeMap<>();
+for (String key : metadata.initial().keySet()) {
+if (key.startsWith(prefix)) { entries.put(key, inherited(key, type).orElseThrow()); }
+}
+return entries;
+}
 
   /** The size of all values, once the writes that have begun are done. */
   public long storedBytes() {

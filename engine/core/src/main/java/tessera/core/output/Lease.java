@@ -70,9 +70,7 @@ public final class Lease {
         if (files.describe(output.bin()).isEmpty()) {
           throw output.revoked();
         }
-        try (FileStore.Writer file = files.create(prefix + renewal)) {
-          file.commit();
-        }
+        files.write(prefix + renewal, new byte[0]);
         files.delete(prefix + (renewal - 1));
       } catch (IOException e) {
         LOG.debug("cannot renew the lease in {}: {}", output.staging(), e.toString());

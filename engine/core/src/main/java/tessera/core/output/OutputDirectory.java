@@ -84,7 +84,7 @@ public final class OutputDirectory {
             .filter(OutputFiles.in(files, location))
             .map(entry -> entry.name() + "\n")
             .collect(Collectors.joining());
-    write(REPLACED, names.getBytes(UTF_8));
+    files.write(staging + "/" + REPLACED, names.getBytes(UTF_8));
   }
 
   /** Whether the job may still stage files and prepare to publish them. */
@@ -108,15 +108,8 @@ public final class OutputDirectory {
   /** Stages a file that the program made, and returns its staged name. */
   public String stage(String name, byte[] content, long epoch) throws IOException {
     String staged = name + "-" + Long.toHexString(epoch);
-    write(staged, content);
+    files.write(staging + "/" + staged, content);
     return staged;
-  }
-
-  private void write(String name, byte[] content) throws IOException {
-    try (FileStore.Writer writer = files.create(staging + "/" + name)) {
-      writer.write(content);
-      writer.commit();
-    }
   }
 
   /** Checks that the winners are all there, and works out what publishing them will take. */

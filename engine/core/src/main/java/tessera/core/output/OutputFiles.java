@@ -106,9 +106,9 @@ public final class OutputFiles {
     if (file.isEmpty()) {
       return Optional.empty();
     }
-    byte[] bytes = new byte[(int) Math.min(file.get().bytes(), MAX_READ_BYTES)];
-    try (FileStore.Reader reader = files.open(location)) {
-      return Optional.of(new String(bytes, 0, reader.read(0, bytes, 0, bytes.length), UTF_8));
+    try {
+int length = (int) Math.min(file.get().bytes(), MAX_READ_BYTES);
+return Optional.of(new String(files.read(location, 0, length), UTF_8));
     } catch (NoSuchFileException _) {
       return Optional.empty();
     }

@@ -44,12 +44,7 @@ public final class LogFile {
 
   /** Reads on a task, and answers on the event loop. */
   public void answer(Request.Log request, Consumer<Reply> client) {
-    scope.start(
-        "log",
-        () -> {
-          Reply reply = read(request);
-          scope.post(() -> client.accept(reply));
-        });
+    scope.start("log", () -> scope.post(client, read(request)));
   }
 
   private Reply read(Request.Log request) {
@@ -66,13 +61,8 @@ public final class LogFile {
 
   private byte[] tail(String file, int mostBytes) throws IOException {
     long size = files.describe(file).map(FileStore.Entry::bytes).orElse(0L);
-    byte[] bytes = new byte[(int) Math.min(size, mostBytes)];
-    if (bytes.length == 0) {
-      return bytes;
-    }
-    try (FileStore.Reader reader = files.open(file)) {
-      return Arrays.copyOf(bytes, reader.read(size - bytes.length, bytes, 0, bytes.length));
-    }
+    int length = (int) Math.min(size, mostBytes);
+return length == 0 ? new byte[0] : files.read(file, size - length, length);
   }
 
   /** The last entries about a job, or about anything if it is empty. */

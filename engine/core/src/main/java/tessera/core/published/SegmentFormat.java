@@ -70,9 +70,7 @@ final class SegmentFormat {
   static byte[] readRows(FileStore.Reader file, Manifest.Segment segment, int maxRows)
       throws IOException {
     byte[] bytes = read(file, segment.offset(), Math.toIntExact(segment.bytes()));
-    CRC32C crc = new CRC32C();
-    crc.update(bytes);
-    if ((int) crc.getValue() != segment.crc()) {
+    if (Bytes.checksum(bytes, bytes.length) != segment.crc()) {
       throw new IOException("a segment fails its checksum");
     }
     int start = Bytes.getInt(bytes, 0);

@@ -23,9 +23,7 @@ public final class Permissions {
     return asker.includes(needed)
         ? Optional.empty()
         : Optional.of(
-            new Reply.Refused(
-                new Failure(
-                    Failure.Kind.ERROR, message.formatted(needed.label(), asker.label()), "")));
+            Reply.error(message.formatted(needed.label(), asker.label())));
   }
 
   /** There is no default case, so that a new kind of request must be given a role. */

@@ -3,6 +3,7 @@ package tessera.core.spi;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -98,6 +99,23 @@ public interface FileStore {
 
   /** Opens a file, or throws {@link java.nio.file.NoSuchFileException}. */
   Reader open(String location) throws IOException;
+
+  /** Opens a file and reads {@code length} bytes of it, fewer only at its end. */
+  default byte[] read(String location, long position, int length) throws IOException {
+    try (Reader reader = open(location)) {
+      byte[] bytes = new byte[length];
+      int found = reader.read(position, bytes, 0, length);
+      return found == length ? bytes : Arrays.copyOf(bytes, found);
+    }
+  }
+
+  /** Creates a file with this content, and commits it. */
+  default void write(String location, byte[] content) throws IOException {
+    try (Writer writer = create(location)) {
+      writer.write(content);
+      writer.commit();
+    }
+  }
 
   /**
    * Moves files, given as source to target, replacing what is there; durable on return. A source

@@ -114,10 +114,7 @@ public final class WorkerStore {
         };
     if (read.onward().isEmpty()) {
       reads.add(
-          _ -> {
-            Fetched found = read(read);
-            scope.post(() -> answer.accept(found.reply, found.bytes));
-          });
+          _ -> scope.post(found -> answer.accept(found.reply, found.bytes), read(read)));
     } else {
       Request direct =
           new Request.ReadRange("", read.dataset(), read.file(), read.offset(), read.length());
@@ -135,15 +132,7 @@ public final class WorkerStore {
     sweeping = true;
     swept = kept;
     directivesSinceSweep = 0;
-    scope.start(
-        "sweep",
-        () -> {
-          try {
-            missing = removeUnneeded(kept, directive.horizon());
-          } finally {
-            scope.post(() -> sweeping = false);
-          }
-        });
+    scope.start("sweep", () -> missing = removeUnneeded(kept, directive.horizon()), () -> sweeping = false);
   }
 
   /** Some of the checkpoint files that the last sweep should have found, and did not. */

@@ -51,19 +51,14 @@ public final class HighWaterMark {
     scope.start(
         "mark",
         () -> {
-          try (FileStore.Reader reader = files.open(location)) {
-            byte[] bytes = new byte[64];
-            int length = reader.read(0, bytes, 0, bytes.length);
-            Stored stored = Wire.decode(Stored.class, Arrays.copyOf(bytes, length));
+          try {
+Stored stored = Wire.decode(Stored.class, files.read(location, 0, 64));
             if (stored.check == Stored.checkOf(stored.version)) {
               scope.post(() -> seen = stored.version);
             }
           } catch (NoSuchFileException _) {
             // A new disk has seen nothing.
-          } finally {
-            scope.post(then);
-          }
-        });
+          } }, then);
   }
 
   public MetadataVersion seen() {
@@ -94,9 +89,8 @@ public final class HighWaterMark {
     scope.start(
         "mark",
         () -> {
-          try (FileStore.Writer writer = files.create(location + ".new")) {
-            writer.write(Wire.encode(Stored.class, new Stored(version, Stored.checkOf(version))));
-            writer.commit();
+          try {
+files.write(location + ".new", Wire.encode(Stored.class, new Stored(version, Stored.checkOf(version))));
             files.move(Map.of(location + ".new", location));
             writeProblem = "";
           } catch (IOException e) {

@@ -3,6 +3,8 @@ package tessera.graph.dictionary;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import tessera.internal.ByteSink;
+import tessera.internal.Varints;
 import tessera.core.input.LocalFile;
 import tessera.internal.Varints;
 
@@ -10,12 +12,15 @@ import tessera.internal.Varints;
  * Numbers in a local file, each as a varint difference from the one before. One thread writes it.
  */
 final class DeltaList {
-  private static final int FIRST_BUFFER_BYTES = 64;
+
   private static final int BLOCK_BYTES = 8 << 10;
 
   private final LocalFile file;
   private final List<LocalFile.Block<byte[]>> blocks = new ArrayList<>();
-  private ByteBuffer pending = ByteBuffer.allocate(0);
+
+  /** Grows as needed: a merge has a list for each of thousands of runs, and most stay short. */
+  private ByteSink pending = new ByteSink(0);
+
   private long last;
 
   DeltaList(LocalFile file) {
@@ -23,22 +28,16 @@ final class DeltaList {
   }
 
   void add(long value) {
-    if (pending.remaining() < Varints.MAX_BYTES) {
-      // A merge has one list for each of thousands of runs, and most of them stay short.
-      if (pending.capacity() < BLOCK_BYTES) {
-        int capacity = Math.max(FIRST_BUFFER_BYTES, 2 * pending.capacity());
-        pending = ByteBuffer.allocate(capacity).put(pending.flip());
-      } else {
-        flush();
-      }
+    if (pending.length() + Varints.MAX_BYTES > BLOCK_BYTES) {
+      flush();
     }
-    Varints.write(Varints.zigzag(value - last), pending);
+    pending.writeVarint(Varints.zigzag(value - last));
     last = value;
   }
 
   void finish() {
     flush();
-    pending = ByteBuffer.allocate(0);
+    pending = new ByteSink(0);
   }
 
   /** All of a finished list, for {@link #decode}. */
@@ -64,8 +63,8 @@ final class DeltaList {
   }
 
   private void flush() {
-    if (pending.position() > 0) {
-      blocks.add(file.append(pending.array(), 0, pending.position()));
+    if (pending.length() > 0) {
+      blocks.add(file.append(pending.array(), 0, pending.length()));
       pending.clear();
     }
   }

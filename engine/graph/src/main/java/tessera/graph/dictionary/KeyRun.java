@@ -37,7 +37,7 @@ final class KeyRun {
     }
     pending.add(key, start, end);
     size++;
-    if (pending.length() >= blockBytes && pending.count() >= MIN_KEYS_PER_BLOCK) {
+    if (pending.bytes.length() >= blockBytes && pending.count() >= MIN_KEYS_PER_BLOCK) {
       flush();
     }
   }
@@ -82,7 +82,7 @@ final class KeyRun {
   }
 
   private void flush() {
-    blocks.add(file.append(pending.array(), 0, pending.length()));
+    blocks.add(file.append(pending.bytes.array(), 0, pending.bytes.length()));
     positions.add(size);
     pending.clear();
   }

@@ -1,19 +1,15 @@
 package tessera.graph.dictionary;
 
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import tessera.api.Codec;
 import tessera.core.spi.FileStore;
-import tessera.formats.compression.Compression;
 import tessera.graph.saved.Manifest;
 
 /**
@@ -33,16 +29,9 @@ record SavedNames(boolean numbered, List<Block> blocks) {
    * What the graph's manifest says of a block.
    *
    * @param file its name in the graph's directory
-   * @param checksum the CRC32C of its stored bytes
    */
   record Block(
-      String file,
-      long offset,
-      int bytes,
-      int checksum,
-      byte[] firstKey,
-      int keys,
-      long lastNumber) {}
+      String file, long offset, Manifest.Frame frame, byte[] firstKey, int keys, long lastNumber) {}
 
   private static final Codec<SavedNames> CODEC = Codec.ofRecord(SavedNames.class);
 
@@ -66,7 +55,7 @@ record SavedNames(boolean numbered, List<Block> blocks) {
 
   /** Changes if the names or their numbers do. */
   int fingerprint() {
-    return blocks.stream().map(Block::checksum).toList().hashCode();
+    return blocks.stream().map(block -> block.frame.checksum()).toList().hashCode();
   }
 
   /** Reads some blocks, which are in the order of their keys. */
@@ -89,17 +78,7 @@ record SavedNames(boolean numbered, List<Block> blocks) {
   }
 
   private static byte[] read(FileStore files, String directory, Block block) throws IOException {
-    String location = directory + "/" + block.file;
-    byte[] stored = new byte[block.bytes];
-    try (FileStore.Reader reader = files.open(location)) {
-      if (reader.read(block.offset, stored, 0, stored.length) < stored.length
-          || Manifest.checksum(stored, stored.length) != block.checksum) {
-        throw Manifest.damaged(location, "does not match its checksum");
-      }
-    } catch (NoSuchFileException _) {
-      throw Manifest.damaged(location, "is missing");
-    }
-    try (InputStream in = Compression.ZSTD.decompress(new ByteArrayInputStream(stored))) {
+    try (InputStream in = block.frame.open(files, directory + "/" + block.file, block.offset)) {
       return in.readAllBytes();
     }
   }
@@ -124,10 +103,10 @@ record SavedNames(boolean numbered, List<Block> blocks) {
         firstKey = key.toArray();
         lastNumber = 0;
       }
-      pending.addNumber(number - lastNumber);
+      pending.bytes.writeVarint(number - lastNumber);
       pending.add(key.array(), 0, key.length());
       lastNumber = number;
-      if (pending.length() >= BLOCK_BYTES) {
+      if (pending.bytes.length() >= BLOCK_BYTES) {
         flush();
       }
     }
@@ -140,22 +119,9 @@ record SavedNames(boolean numbered, List<Block> blocks) {
     }
 
     private void flush() throws IOException {
-      ByteArrayOutputStream frame = new ByteArrayOutputStream(pending.length());
-      try (OutputStream compressor = Compression.ZSTD.compress(frame, Compression.Effort.FASTEST)) {
-        compressor.write(pending.array(), 0, pending.length());
-      }
-      byte[] stored = frame.toByteArray();
-      out.write(stored);
-      blocks.add(
-          new Block(
-              file,
-              offset,
-              stored.length,
-              Manifest.checksum(stored, stored.length),
-              firstKey,
-              pending.count(),
-              lastNumber));
-      offset += stored.length;
+      Manifest.Frame frame = Manifest.Frame.write(pending.bytes, out);
+      blocks.add(new Block(file, offset, frame, firstKey, pending.count(), lastNumber));
+      offset += frame.bytes();
       pending.clear();
     }
   }

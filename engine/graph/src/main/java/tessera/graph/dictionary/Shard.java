@@ -25,7 +25,7 @@ record Shard(KeyRange range, KeyRun keys, StepFunction.Part shifts, LocalFile fi
       ByteString key = reader.keyAt(position);
       answer.add(key.array(), 0, key.length());
     }
-    return Arrays.copyOf(answer.array(), answer.length());
+    return answer.bytes.toArray();
   }
 
   /** The position of each of some ascending keys, or {@link #ABSENT}. */

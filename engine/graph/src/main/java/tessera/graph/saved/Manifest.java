@@ -2,16 +2,23 @@ package tessera.graph.saved;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.zip.CRC32C;
 import tessera.api.BadInputException;
 import tessera.api.Codec;
+import tessera.internal.ByteSink;
 import tessera.core.spi.FileStore;
+import tessera.formats.compression.Compression;
 import tessera.formats.edges.IdType;
+import tessera.protocol.encoding.Bytes;
 
 /**
  * What a saved graph consists of. Its file holds {@link #MAGIC}, the format's version, this record
@@ -39,9 +46,33 @@ public record Manifest(long vertices, long edges, IdType idType, List<Part> part
   public record Part(String file, long firstId, long idBits, List<Frame> frames, byte[] names) {}
 
   /**
-   * A zstd frame of blocks of rows, and the CRC32C of its stored bytes. A file is a series of them.
+   * A zstd frame of rows or names, and the CRC32C of its stored bytes. A file is a series of them.
    */
-  public record Frame(int bytes, int checksum) {}
+  public record Frame(int bytes, int checksum) {
+    /** Compresses the content, and appends it to a file as one frame. */
+    public static Frame write(ByteSink content, OutputStream file) throws IOException {
+      ByteArrayOutputStream frame = new ByteArrayOutputStream();
+      try (OutputStream out = Compression.ZSTD.compress(frame, Compression.Effort.FASTEST)) {
+        out.write(content.array(), 0, content.length());
+      }
+      byte[] stored = frame.toByteArray();
+      file.write(stored);
+      return new Frame(stored.length, Bytes.checksum(stored, stored.length));
+    }
+
+    /** The content of this frame, which lies at an offset of a file. Throws if it is damaged. */
+    public InputStream open(FileStore files, String location, long offset) throws IOException {
+      try {
+        byte[] stored = files.read(location, offset, bytes);
+        if (stored.length < bytes || Bytes.checksum(stored, bytes) != checksum) {
+          throw damaged(location, "does not match its checksum");
+        }
+        return Compression.ZSTD.decompress(new ByteArrayInputStream(stored));
+      } catch (NoSuchFileException _) {
+        throw damaged(location, "is missing");
+      }
+    }
+  }
 
   public boolean hasNames() {
     return parts.stream().anyMatch(part -> part.names.length > 0);
@@ -51,7 +82,7 @@ public record Manifest(long vertices, long edges, IdType idType, List<Part> part
     byte[] body = CODEC.encode(this);
     ByteBuffer file = ByteBuffer.allocate(MAGIC.length + body.length + 2 * Integer.BYTES);
     file.put(MAGIC).putInt(VERSION).put(body);
-    return file.putInt(checksum(file.array(), file.position())).array();
+    return file.putInt(Bytes.checksum(file.array(), file.position())).array();
   }
 
   /** That of the saved graph in a directory, if there is one. */
@@ -61,15 +92,12 @@ public record Manifest(long vertices, long edges, IdType idType, List<Part> part
     if (entry.isEmpty()) {
       return Optional.empty();
     }
-    byte[] bytes = new byte[Math.clamp(entry.get().bytes(), 0, 1 << 28)];
-    try (FileStore.Reader reader = files.open(location)) {
-      reader.read(0, bytes, 0, bytes.length);
-    }
+    byte[] bytes = files.read(location, 0, Math.clamp(entry.get().bytes(), 0, 1 << 28));
     int start = MAGIC.length + Integer.BYTES;
     int end = bytes.length - Integer.BYTES;
     if (end < start
         || !Arrays.equals(bytes, 0, MAGIC.length, MAGIC, 0, MAGIC.length)
-        || ByteBuffer.wrap(bytes).getInt(end) != checksum(bytes, end)) {
+        || ByteBuffer.wrap(bytes).getInt(end) != Bytes.checksum(bytes, end)) {
       throw damaged(location, "does not match its checksum");
     }
     int version = ByteBuffer.wrap(bytes).getInt(MAGIC.length);
@@ -81,13 +109,7 @@ public record Manifest(long vertices, long edges, IdType idType, List<Part> part
     return Optional.of(CODEC.decode(bytes, start, end - start));
   }
 
-  public static int checksum(byte[] bytes, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes, 0, length);
-    return (int) checksum.getValue();
-  }
-
-  public static BadInputException damaged(String file, String how) {
+  static BadInputException damaged(String file, String how) {
     return new BadInputException(
         "%s %s, so the saved graph is damaged or incomplete; import it again".formatted(file, how));
   }

@@ -1,9 +1,7 @@
 package tessera.graph.saved;
 
-import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +12,6 @@ import tessera.api.BadInputException;
 import tessera.api.FileInput;
 import tessera.core.input.Split;
 import tessera.core.spi.FileStore;
-import tessera.formats.compression.Compression;
 import tessera.formats.edges.ReadSummary;
 import tessera.graph.rows.RowBatch;
 import tessera.graph.rows.RowBlocks;
@@ -92,19 +89,11 @@ public record SavedGraph(String directory, Manifest manifest) {
    */
   public static void read(Split split, FileStore files, boolean weighted, Consumer<RowBatch> rows)
       throws IOException {
-    byte[] stored = new byte[Math.toIntExact(split.end() - split.start())];
-    try (FileStore.Reader reader = files.open(split.location())) {
-      reader.read(split.start(), stored, 0, stored.length);
-    } catch (NoSuchFileException _) {
-      throw Manifest.damaged(split.location(), "is missing");
-    }
-    if (Manifest.checksum(stored, stored.length) != Integer.parseInt(split.version())) {
-      throw Manifest.damaged(split.location(), "does not match its checksum");
-    }
+    int bytes = Math.toIntExact(split.end() - split.start());
+    Manifest.Frame frame = new Manifest.Frame(bytes, Integer.parseInt(split.version()));
     RowBlocks codec = new RowBlocks();
     RowBatch batch = new RowBatch(weighted);
-    try (var in =
-        new DataInputStream(Compression.ZSTD.decompress(new ByteArrayInputStream(stored)))) {
+    try (var in = new DataInputStream(frame.open(files, split.location(), split.start()))) {
       for (int length = in.readInt(); length > 0; length = in.readInt()) {
         byte[] block = codec.buffer(length + RowBlocks.PADDING);
         in.readFully(block, 0, length);

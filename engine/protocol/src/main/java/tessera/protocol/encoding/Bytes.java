@@ -3,8 +3,9 @@ package tessera.protocol.encoding;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.zip.CRC32C;
 
-/** Little-endian numbers in arrays of bytes. */
+/** Little-endian numbers in arrays of bytes, and checksums of such arrays. */
 public final class Bytes {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -27,5 +28,12 @@ public final class Bytes {
 
   public static void putInt(byte[] bytes, int at, int value) {
     INTS.set(bytes, at, value);
+  }
+
+  /** The CRC-32C of the first {@code length} bytes. */
+  public static int checksum(byte[] bytes, int length) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, 0, length);
+    return (int) crc.getValue();
   }
 }

@@ -76,12 +76,12 @@ public final class Catalog {
 
   /** Takes over the tables of earlier leaders. */
   public void inherit() {
-    byte[] names = term.initial().get(NAMES);
-    if (names != null) {
-      recorded = Wire.decode(Names.class, names);
-      intended = recorded;
-    }
-    TableVersion.recordedIn(term).forEach(this::open);
+    recorded = term.inherited(NAMES, Names.class).orElse(recorded);
+intended = recorded;
+for (var contents : term.inheritedUnder(TableVersion.CONTENTS, TableVersion.Contents.class).values()) {
+String key = TableVersion.MANIFEST + contents.info().version();
+open(contents, term.inherited(key, Manifest.class).orElseThrow());
+}
   }
 
   private TableVersion open(TableVersion.Contents contents, Manifest manifest) {

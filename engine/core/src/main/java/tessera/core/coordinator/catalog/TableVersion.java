@@ -15,8 +15,8 @@ import tessera.protocol.Wire;
 
 /** One version in the {@link Catalog}, and the owner of its dataset. Runs on the event loop. */
 final class TableVersion implements Dataset.Owner {
-  private static final String CONTENTS = "table-contents-";
-  private static final String MANIFEST = "table-manifest-";
+  static final String CONTENTS = "table-contents-";
+  static final String MANIFEST = "table-manifest-";
 
   /** What a repair does not change. The info has the copies that the version was published with. */
   record Contents(TableInfo info, Map<String, byte[]> files) {}
@@ -39,21 +39,9 @@ final class TableVersion implements Dataset.Owner {
     usedTick = nowTick;
   }
 
-  /** The versions of earlier leaders. */
-  static Map<Contents, Manifest> recordedIn(Term term) {
-    Map<Contents, Manifest> versions = new LinkedHashMap<>();
-    for (String key : term.initial().keySet().stream().sorted().toList()) {
-      if (key.startsWith(CONTENTS)) {
-        Contents contents = read(term, key, Contents.class);
-        versions.put(contents, read(term, MANIFEST + contents.info.version(), Manifest.class));
-      }
-    }
-    return versions;
-  }
 
-  private static <T> T read(Term term, String key, Class<T> type) {
-    return Wire.decode(type, Objects.requireNonNull(term.initial().get(key)));
-  }
+
+
 
   void record(Term.Changes changes) {
     changes.put(CONTENTS + id(), Contents.class, contents);

@@ -255,15 +255,7 @@ final class CheckpointCoordinator {
     if (shared.isPresent() && !sweeping) {
       sweeping = true;
       Message.Retention retention = dataset.retentionOn(Manifest.SavedFile.SHARED);
-      sweeps.start(
-          "sweep",
-          () -> {
-            try {
-              shared.get().sweep(retention.deletableBefore(), retention.keep());
-            } finally {
-              sweeps.post(() -> sweeping = false);
-            }
-          });
+      sweeps.start("sweep", () -> shared.get().sweep(retention.deletableBefore(), retention.keep()), () -> sweeping = false);
     }
   }
 

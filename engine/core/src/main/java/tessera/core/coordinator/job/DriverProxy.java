@@ -1,15 +1,19 @@
 package tessera.core.coordinator.job;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.core.checkpoint.RestorePlan;
 import tessera.core.driver.ConsistentCut;
-import tessera.core.driver.DriverEpoch;
 import tessera.core.driver.DriverMessage;
+import tessera.core.driver.LiveRounds;
 import tessera.core.driver.program.History;
+import tessera.core.output.Publication;
 import tessera.core.process.ProcessPool;
 import tessera.core.spi.Launcher;
+import tessera.core.step.InputTable;
 import tessera.protocol.EpochMessage;
 import tessera.protocol.Failure;
 import tessera.protocol.ProcessExit;
@@ -32,7 +36,22 @@ final class DriverProxy implements Launcher.Listener {
   private static final long WORTH_LOGGING_NANOS = 100_000_000;
 
   /** Callbacks to the epoch. Never called after {@link #close}. */
-  interface Listener extends DriverEpoch.Progress {
+  interface Listener {
+    void loaded(List<InputTable.Loaded> inputs);
+
+    void restored(RestorePlan.Result result);
+
+    void takeCalls(CompletableFuture<List<Request.Call>> calls);
+
+    /** The next step is a pass, which is where jobs write their output. */
+    void aboutToPass();
+
+    void reached(ConsistentCut cut, boolean numbered, LiveRounds.Results results);
+
+    void note(String message);
+
+    void finished(Optional<Publication> publication);
+
     /** A round is about to change the tables, and waits until it is allowed to. */
     void leavingBarrier(CompletableFuture<Boolean> allowed);
 

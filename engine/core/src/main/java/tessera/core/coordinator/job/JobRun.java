@@ -293,7 +293,7 @@ public final class JobRun {
   }
 
   private Reply notRunning() {
-    return new Reply.Refused(new Failure(Failure.Kind.ERROR, name() + " is not running", ""));
+    return Reply.error(name() + " is not running");
   }
 
   private final class CheckpointOwner implements Dataset.Owner {

@@ -36,13 +36,7 @@ public final class StorageCleanup {
 
   /** Takes up what earlier leaders did not finish. */
   public void inherit() {
-    term.initial()
-        .forEach(
-            (key, bytes) -> {
-              if (key.startsWith(KEY)) {
-                remove(key, Wire.decode(Listed.class, bytes).directories, () -> {});
-              }
-            });
+    term.inheritedUnder(KEY, Listed.class).forEach((key, listed) -> remove(key, listed.directories, () -> {}));
   }
 
   /**

@@ -7,7 +7,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Aggregate;
 import tessera.api.Codec;
@@ -27,6 +26,7 @@ import tessera.core.job.RoundCommand;
 import tessera.core.job.RoundReport;
 import tessera.core.kernel.RoundResults;
 import tessera.core.kernel.view.IllegalCall;
+import tessera.protocol.encoding.Bytes;
 
 /**
  * One run of a program, in one epoch: it replays the recorded history, and then runs real rounds.
@@ -273,9 +273,7 @@ public final class ProgramRun implements Controller {
   }
 
   private static long checksum(byte[] bytes) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes);
-    return (long) bytes.length << 32 | crc.getValue();
+    return (long) bytes.length << 32 | Integer.toUnsignedLong(Bytes.checksum(bytes, bytes.length));
   }
 
   private IllegalStateException diverged(String did) {
