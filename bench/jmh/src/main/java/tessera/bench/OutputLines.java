@@ -71,7 +71,7 @@ public class OutputLines {
             Storage.output(),
             Storage.localDisk(Path.of(System.getProperty("java.io.tmpdir"))),
             new WrittenParts());
-    try (ComparedPart part = parts.of(ORDER, kernelRun())) {
+    try (ComparedPart part = parts.of(ORDER, kernelRun(), 0, List.of())) {
       for (int i = 0; i < LINES; i++) {
         part.addUnsigned(FIRST_ID + i).add(ranks[i]).endLine();
       }

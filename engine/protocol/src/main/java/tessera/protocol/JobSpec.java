@@ -88,18 +88,7 @@ public record JobSpec(
   }
 
   public JobSpec withPartitions(int count) {
-    return new JobSpec(
-        name,
-        submission,
-        code,
-        jar,
-        arguments,
-        directory,
-        minWorkers,
-        checkpointEvery,
-        checkpoints,
-        count,
-        memoryBytes);
+    return with(jar, count);
   }
 
   /** The digest that stands in place of a jar, in hexadecimal. */
@@ -122,17 +111,21 @@ public record JobSpec(
   }
 
   public JobSpec withJar(byte[] other) {
+    return with(other, partitions);
+  }
+
+  private JobSpec with(byte[] otherJar, int otherPartitions) {
     return new JobSpec(
         name,
         submission,
         code,
-        other,
+        otherJar,
         arguments,
         directory,
         minWorkers,
         checkpointEvery,
         checkpoints,
-        partitions,
+        otherPartitions,
         memoryBytes);
   }
 }

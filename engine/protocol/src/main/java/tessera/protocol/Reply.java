@@ -90,5 +90,7 @@ public sealed interface Reply {
     return new Refused(new Failure(Failure.Kind.BAD_INPUT, message, ""));
   }
 
-static Reply error(String message) { return new Refused(new Failure(Failure.Kind.ERROR, message, "")); }
+  static Reply error(String message) {
+    return new Refused(new Failure(Failure.Kind.ERROR, message, ""));
+  }
 }

@@ -99,7 +99,7 @@ final class CheckpointEncoder extends OutputStream {
   private ChainChange add(Snapshot snapshot) throws IOException {
     long offset = length();
     crc.reset();
-    snapshot.writeTo(this);
+    snapshot.content().writeTo(this);
     return new ChainChange(
         snapshot.table(),
         snapshot.partition(),

@@ -92,7 +92,7 @@ public final class CheckpointParticipant {
   public void save(long checkpoint, List<Snapshot> snapshots, boolean replaceable) {
     // A serving job saves a little at a time, and more tasks would only delay it.
     if (replaceable && context.member().threads() > 1) {
-      snapshots.forEach(snapshot -> packing.add(_ -> snapshot.prepare()));
+      snapshots.forEach(snapshot -> packing.add(_ -> snapshot.content().prepare()));
     }
     CompletableFuture<Boolean> written = new CompletableFuture<>();
     unawaited = written;
@@ -102,7 +102,7 @@ public final class CheckpointParticipant {
           SavedFileReport report =
               writeUntilDurable(
                   new SavedFileName(checkpoint, context.self()), replaceable, snapshots);
-          snapshots.forEach(Snapshot::release);
+          snapshots.forEach(each -> each.unpin().run());
           written.complete(true);
           byte[] encoded = Wire.encode(SavedFileReport.class, report);
           scope.post(() -> received(new EpochMessage.FilesDurable(checkpoint, List.of(encoded))));
@@ -141,9 +141,7 @@ public final class CheckpointParticipant {
   public SavedFileReport writeOnWorkers(long dataset, List<Snapshot> segments) throws IOException {
     SpareHolders holders =
         new SpareHolders(context.plan(), context.self(), /* workersDisks= */ true, scope::nowNanos);
-    CheckpointWriter.Context writing =
-        new CheckpointWriter.Context(
-            scope, scheduler, context.plan(), dataset, uploads, holders, why -> problem = why);
+    CheckpointWriter.Context writing = writing(dataset, holders);
     SavedFileName file = new SavedFileName(dataset, context.self());
     SavedFileReport report =
         new CheckpointWriter(writing, file, /* mayStripe= */ false, /* restarts= */ 0)
@@ -183,15 +181,7 @@ public final class CheckpointParticipant {
 
   private SavedFileReport writeUntilDurable(
       SavedFileName file, boolean mayStripe, List<Snapshot> snapshots) {
-    CheckpointWriter.Context writing =
-        new CheckpointWriter.Context(
-            scope,
-            scheduler,
-            context.plan(),
-            context.plan().job(),
-            uploads,
-            spares,
-            why -> problem = why);
+    CheckpointWriter.Context writing = writing(context.plan().job(), spares);
     for (int restarts = 0; ; restarts++) {
       try {
         Optional<SavedFileReport> report =
@@ -205,5 +195,10 @@ public final class CheckpointParticipant {
         scope.sleep(RETRY_DELAY);
       }
     }
+  }
+
+  private CheckpointWriter.Context writing(long dataset, SpareHolders holders) {
+    return new CheckpointWriter.Context(
+        scope, scheduler, context.plan(), dataset, uploads, holders, why -> problem = why);
   }
 }

@@ -13,7 +13,6 @@ import java.util.stream.Collectors;
 import tessera.core.checkpoint.RestorePlan.Result;
 import tessera.core.shuffle.EpochContext;
 import tessera.core.step.Step;
-import tessera.core.step.TableState;
 import tessera.core.step.TaskThreads;
 import tessera.core.store.Manifest;
 import tessera.core.store.SavedFileReader;
@@ -27,7 +26,13 @@ import tessera.protocol.Wire;
  * One worker's part in a restore: it finds each segment of its chains, and applies them in order.
  */
 public final class RestoreStep implements Step {
-  private final TableState tableState;
+  /** Takes the next segment of a chain, whose checksum was good. */
+  @FunctionalInterface
+  public interface Target {
+    void restore(int table, int partition, InputStream segment) throws IOException;
+  }
+
+  private final Target tables;
   private final RestorePlan.Command command;
   private final SavedFileReader reader;
   private final Map<SavedFileName, Manifest.SavedFile> files = new HashMap<>();
@@ -36,9 +41,8 @@ public final class RestoreStep implements Step {
   private final Queue<SavedFileName> unavailable = new ConcurrentLinkedQueue<>();
 
   /** An empty command restores nothing. */
-  public RestoreStep(
-      EpochContext context, WorkerStore store, TableState tableState, byte[] command) {
-    this.tableState = tableState;
+  public RestoreStep(EpochContext context, WorkerStore store, Target tables, byte[] command) {
+    this.tables = tables;
     this.command =
         command.length == 0
             ? new RestorePlan.Command(List.of(), List.of(), Map.of())
@@ -90,7 +94,7 @@ public final class RestoreStep implements Step {
       (search.hasSilentHolders() ? unavailable : lost).add(file.name());
       return false;
     }
-    tableState.restore(chain.table(), chain.partition(), bytes.get());
+    tables.restore(chain.table(), chain.partition(), bytes.get());
     search.release();
     return true;
   }

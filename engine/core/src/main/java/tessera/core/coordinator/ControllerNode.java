@@ -30,7 +30,6 @@ import tessera.core.spi.MetadataStore;
 import tessera.core.store.Store;
 import tessera.core.task.TickClock;
 import tessera.core.task.Ticks;
-import tessera.protocol.Failure;
 import tessera.protocol.Identity;
 import tessera.protocol.Member;
 import tessera.protocol.Message;

@@ -9,7 +9,6 @@ import tessera.core.health.HealthLedger;
 import tessera.core.metadata.Term;
 import tessera.protocol.Member;
 import tessera.protocol.Reply;
-import tessera.protocol.Wire;
 
 /**
  * The drained worker processes. They are recorded, so that a new leader gives them no work.
@@ -45,7 +44,7 @@ final class Drains {
   /** Takes over the drains of earlier leaders. */
   void inherit() {
     term.inherited(KEY, Listed.class).ifPresent(listed -> drained.addAll(listed.workers));
-drained.forEach(health::drain);
+    drained.forEach(health::drain);
   }
 
   /** The write is ordered before any that confirms a reply to the client. */

@@ -10,7 +10,6 @@ import tessera.core.jar.JarStore;
 import tessera.core.jar.PartialJar;
 import tessera.core.metadata.Term;
 import tessera.core.task.Ticks;
-import tessera.protocol.Failure;
 import tessera.protocol.Frames;
 import tessera.protocol.JarPart;
 import tessera.protocol.JobSpec;
@@ -93,9 +92,7 @@ final class JarRetention {
     String why =
         "a majority of the controllers must store the job's jar; see status and their logs";
     return Optional.of(
-        jar.unreplicatedTicks > REPLICATION_TICKS
-            ? Reply.error(why)
-            : new Reply.Busy());
+        jar.unreplicatedTicks > REPLICATION_TICKS ? Reply.error(why) : new Reply.Busy());
   }
 
   boolean isReplicated(String digest) {

@@ -9,7 +9,6 @@ import tessera.core.coordinator.catalog.TableRequests;
 import tessera.core.coordinator.job.JobRun;
 import tessera.core.coordinator.job.LeaderContext;
 import tessera.core.rpc.RequestClient;
-import tessera.protocol.Failure;
 import tessera.protocol.Identity;
 import tessera.protocol.JobSpec;
 import tessera.protocol.Member;

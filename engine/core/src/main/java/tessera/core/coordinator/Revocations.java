@@ -8,7 +8,6 @@ import tessera.core.metadata.Term;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.protocol.Status;
-import tessera.protocol.Wire;
 import tessera.protocol.spi.Network;
 
 /**

@@ -19,7 +19,6 @@ import tessera.core.spi.Environment;
 import tessera.core.task.Scope;
 import tessera.core.task.TaskQueue;
 import tessera.core.task.Ticks;
-import tessera.protocol.Failure;
 import tessera.protocol.JarPart;
 import tessera.protocol.Message.JarsInUse;
 import tessera.protocol.Reply;

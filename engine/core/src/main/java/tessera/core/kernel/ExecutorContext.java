@@ -19,18 +19,24 @@ import tessera.protocol.Placement;
  * each thread.
  */
 final class ExecutorContext {
-  private final Declarations job;
-  private final Placement placement;
+  final Declarations job;
+  final Placement placement;
   private final int worker;
-  private final int[] partitions;
-  private final OwnedTables tables;
-  private final List<KernelInput.Views> inputs;
-  private final List<PreparedExchange> exchanges;
-  private final Broadcasts broadcasts;
+
+  /** Those that this worker owns, ascending. */
+  final int[] partitions;
+
+  final OwnedTables tables;
+
+  /** By index. */
+  final List<KernelInput.Views> inputs;
+
+  final List<PreparedExchange> exchanges;
+  final Broadcasts broadcasts;
   private final Map<Integer, Object> shared = new ConcurrentHashMap<>();
   private final Map<DerivedAt, Object> derived = new ConcurrentHashMap<>();
   private final Map<Integer, ThreadContext> threadContexts = new ConcurrentHashMap<>();
-  private final IllegalCall illegalCall = new IllegalCall();
+  final IllegalCall illegalCall = new IllegalCall();
 
   private record DerivedAt(int index, int partition) {}
 
@@ -53,40 +59,6 @@ final class ExecutorContext {
         .orElseThrow(
             () ->
                 new IllegalArgumentException("no table can be keyed by \"" + input.name() + "\""));
-  }
-
-  Declarations job() {
-    return job;
-  }
-
-  Placement placement() {
-    return placement;
-  }
-
-  /** The partitions that this worker owns, ascending. */
-  int[] partitions() {
-    return partitions;
-  }
-
-  OwnedTables tables() {
-    return tables;
-  }
-
-  /** The input tables, by index. */
-  List<KernelInput.Views> inputs() {
-    return inputs;
-  }
-
-  List<PreparedExchange> exchanges() {
-    return exchanges;
-  }
-
-  Broadcasts broadcasts() {
-    return broadcasts;
-  }
-
-  IllegalCall illegalCall() {
-    return illegalCall;
   }
 
   ThreadContext threadContext(int thread) {

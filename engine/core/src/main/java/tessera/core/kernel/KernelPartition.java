@@ -45,8 +45,8 @@ final class KernelPartition implements Partition {
     this.run = run;
     this.accumulators = accumulators;
     this.lines = lines;
-    tableViews = new Object[executorContext.tables().all().size()];
-    inputViews = new Object[executorContext.inputs().size()];
+    tableViews = new Object[executorContext.tables.all().size()];
+    inputViews = new Object[executorContext.inputs.size()];
   }
 
   @Override
@@ -66,7 +66,7 @@ final class KernelPartition implements Partition {
 
   @Override
   public int count() {
-    return executorContext.placement().partitions();
+    return executorContext.placement.partitions();
   }
 
   @Override
@@ -110,7 +110,7 @@ final class KernelPartition implements Partition {
     run.checkRunning();
     Object view = inputViews[input.index()];
     if (view == null) {
-      view = executorContext.inputs().get(input.index()).view(run);
+      view = executorContext.inputs.get(input.index()).view(run);
       inputViews[input.index()] = view;
     }
     return (V) view;
@@ -130,7 +130,7 @@ final class KernelPartition implements Partition {
   @Override
   public <T> T get(Broadcast<T> broadcast) {
     run.checkRunning();
-    return executorContext.broadcasts().get(broadcast, run);
+    return executorContext.broadcasts.get(broadcast, run);
   }
 
   @Override
@@ -160,6 +160,6 @@ final class KernelPartition implements Partition {
   @Override
   public void keep(Table table) {
     run.checkRunning();
-    executorContext.tables().all().get(table.index()).partition(index()).keep();
+    executorContext.tables.all().get(table.index()).partition(index()).keep();
   }
 }

@@ -59,7 +59,7 @@ final class RoundStep implements Step {
     this.published = published;
     this.executorContext = executorContext;
     this.command = command;
-    this.calls = new ServiceCalls(executorContext.job(), calls);
+    this.calls = new ServiceCalls(executorContext.job, calls);
     this.parts = parts;
   }
 
@@ -68,15 +68,13 @@ final class RoundStep implements Step {
     try {
       command.shared().forEach(executorContext::setShared);
       boolean serving = command.kernel() == RoundCommand.SERVE;
-      int[] partitions = serving ? calls.partitions() : executorContext.partitions();
+      int[] partitions = serving ? calls.partitions() : executorContext.partitions;
       Consumer<Partition> body =
-          serving
-              ? calls::handle
-              : bodyOf(executorContext.job().allKernels().get(command.kernel()));
+          serving ? calls::handle : bodyOf(executorContext.job.allKernels().get(command.kernel()));
       phase =
           serving
               ? "serving"
-              : "in kernel " + executorContext.job().allKernels().get(command.kernel()).name();
+              : "in kernel " + executorContext.job.allKernels().get(command.kernel()).name();
       threads.forEach(
           partitions.length, (thread, item) -> runKernel(body, partitions[item], thread));
       phase = "sending updates";
@@ -84,7 +82,7 @@ final class RoundStep implements Step {
       threads.forEach(
           used.size(),
           (thread, item) -> executorContext.threadContext(used.get(item)).endRound(thread));
-      for (PreparedExchange exchange : executorContext.exchanges()) {
+      for (PreparedExchange exchange : executorContext.exchanges) {
         exchange.send(threads);
       }
     } catch (RuntimeException e) {
@@ -101,21 +99,21 @@ final class RoundStep implements Step {
   private void runKernel(Consumer<Partition> body, int index, TaskThread thread) {
     Accumulators accumulators =
         accumulatorsByThread.computeIfAbsent(
-            thread.index(), _ -> new Accumulators(executorContext.job()));
+            thread.index(), _ -> new Accumulators(executorContext.job));
     KernelRun run =
         new KernelRun(
             index,
             thread,
-            executorContext.tables(),
+            executorContext.tables,
             executorContext.threadContext(thread.index()),
-            executorContext.illegalCall());
+            executorContext.illegalCall);
     PartitionParts files =
         new PartitionParts(
             parts,
             command,
             run,
-            executorContext.placement().partitions(),
-            executorContext.job().allOutputs());
+            executorContext.placement.partitions(),
+            executorContext.job.allOutputs());
     busy.add(index);
     try (files) {
       thread.at(command.label() + ", partition " + index);
@@ -123,7 +121,7 @@ final class RoundStep implements Step {
           published.map(
               each ->
                   each.lines(
-                      executorContext.job().declaredOutput().map(files::of),
+                      executorContext.job.declaredOutput().map(files::of),
                       run::checkRunning,
                       thread));
       // Only the main output is published.
@@ -133,7 +131,7 @@ final class RoundStep implements Step {
       rows.ifPresent(
           each ->
               accumulators.update(
-                  executorContext.job().published().orElseThrow().rows(), each.finish()));
+                  executorContext.job.published().orElseThrow().rows(), each.finish()));
       run.checkHandedOver();
       executorContext.threadContext(thread.index()).endKernel();
       // A store takes several round trips to make even a small file durable.
@@ -162,7 +160,7 @@ final class RoundStep implements Step {
       ShuffleMessages.Kind kind = ShuffleMessages.readKind(message);
       switch (kind) {
         case UPDATES, REMOVALS, PUTS, ELEMENTS ->
-            addressee(executorContext.tables().all(), message).receive(kind, message);
+            addressee(executorContext.tables.all(), message).receive(kind, message);
         case PREPARED -> exchangeFor(message).receive(message);
         case FRAGMENT -> fragments.receive(message).ifPresent(this::receive);
       }
@@ -172,7 +170,7 @@ final class RoundStep implements Step {
   }
 
   private PreparedExchange exchangeFor(ByteBuffer message) {
-    return addressee(executorContext.inputs(), message)
+    return addressee(executorContext.inputs, message)
         .exchange()
         .orElseThrow(() -> new WireException("values arrived for an input table that takes none"));
   }
@@ -184,15 +182,15 @@ final class RoundStep implements Step {
   @Override
   public byte[] finish(TaskThreads threads) throws IOException {
     try {
-      int[] partitions = executorContext.partitions();
+      int[] partitions = executorContext.partitions;
       phase = "committing";
       threads.forEach(partitions.length, (thread, item) -> commit(partitions[item], thread));
-      executorContext.illegalCall().check();
-      Accumulators total = new Accumulators(executorContext.job());
+      executorContext.illegalCall.check();
+      Accumulators total = new Accumulators(executorContext.job);
       accumulatorsByThread.values().forEach(total::add);
       committedParts.forEach(total::addPart);
       total.addReplies(calls.replies());
-      executorContext.tables().all().forEach(total::addTable);
+      executorContext.tables.all().forEach(total::addTable);
       return Wire.encode(RoundReport.class, total.report());
     } catch (RuntimeException e) {
       throw blame("", e);
@@ -202,10 +200,10 @@ final class RoundStep implements Step {
   private void commit(int partition, TaskThread thread) {
     busy.add(partition);
     try {
-      for (PreparedExchange exchange : executorContext.exchanges()) {
+      for (PreparedExchange exchange : executorContext.exchanges) {
         exchange.finish(partition);
       }
-      for (OwnedTable<?> table : executorContext.tables().all()) {
+      for (OwnedTable<?> table : executorContext.tables.all()) {
         thread.checkAborted();
         table.commit(partition);
       }
@@ -225,7 +223,7 @@ final class RoundStep implements Step {
   @Override
   public byte[] combine(byte[] report, byte[] other) {
     try {
-      Accumulators total = new Accumulators(executorContext.job());
+      Accumulators total = new Accumulators(executorContext.job);
       total.add(Wire.decode(RoundReport.class, report));
       total.add(Wire.decode(RoundReport.class, other));
       return Wire.encode(RoundReport.class, total.report());

@@ -12,7 +12,6 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import tessera.protocol.Event;
 import tessera.protocol.Status;
-import tessera.protocol.Wire;
 import tessera.protocol.spi.Scheduler;
 
 /**
@@ -51,9 +50,9 @@ public final class EventLog {
     this.scheduler = scheduler;
     this.prefix = prefix;
     for (var page : term.inheritedUnder(prefix, Page.class).entrySet()) {
-long number = Long.parseLong(page.getKey().substring(prefix.length()));
-pages.put(number, new ArrayList<>(page.getValue().events));
-}
+      long number = Long.parseLong(page.getKey().substring(prefix.length()));
+      pages.put(number, new ArrayList<>(page.getValue().events));
+    }
     pages.values().forEach(page -> page.forEach(this::count));
     double seconds =
         last(_ -> true).flatMap(event -> event.get("at")).map(Double::parseDouble).orElse(0.0);

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -87,7 +86,7 @@ public final class JobMetadata {
   /** Reads what the term inherited of a job, which is nothing if the job is new. */
   public JobMetadata(Term term, Scheduler scheduler, long id) {
     this.id = id;
-    
+
     submitted = new MetadataEntry<>(term, SUBMITTED + id, Submitted.class);
     owners = new MetadataEntry<>(term, "owners-" + id, Owners.class);
     inputs = new MetadataEntry<>(term, "inputs-" + id, Inputs.class);

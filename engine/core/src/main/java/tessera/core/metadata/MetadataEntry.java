@@ -1,8 +1,6 @@
 package tessera.core.metadata;
 
-import java.util.Map;
 import java.util.Optional;
-import tessera.protocol.Wire;
 
 /** One entry of the metadata store, with the value that it has or is about to have. */
 public final class MetadataEntry<T> {

@@ -6,8 +6,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
-import tessera.protocol.Wire;
 
 /** The entries of the metadata store that share a prefix, and that are pages of large values. */
 public final class Pages {

@@ -82,19 +82,21 @@ public final class Term {
     return seen.term() >= metadata.term() || seen.revision() > inherited.revision;
   }
 
-/** An entry that was recorded when this term began. */
-public <T> Optional<T> inherited(String key, Class<T> type) {
-return Optional.ofNullable(metadata.initial().get(key)).map(bytes -> Wire.decode(type, bytes));
-}
+  /** An entry that was recorded when this term began. */
+  public <T> Optional<T> inherited(String key, Class<T> type) {
+    return Optional.ofNullable(metadata.initial().get(key)).map(bytes -> Wire.decode(type, bytes));
+  }
 
-/** All such entries whose keys have a prefix, by key. */
-public <T> Map<String, T> inheritedUnder(String prefix, Class<T> type) {
-Map<String, T> entries = new TreeMap<>();
-for (String key : metadata.initial().keySet()) {
-if (key.startsWith(prefix)) { entries.put(key, inherited(key, type).orElseThrow()); }
-}
-return entries;
-}
+  /** All such entries whose keys have a prefix, by key. */
+  public <T> Map<String, T> inheritedUnder(String prefix, Class<T> type) {
+    Map<String, T> entries = new TreeMap<>();
+    for (String key : metadata.initial().keySet()) {
+      if (key.startsWith(prefix)) {
+        entries.put(key, inherited(key, type).orElseThrow());
+      }
+    }
+    return entries;
+  }
 
   /** The size of all values, once the writes that have begun are done. */
   public long storedBytes() {

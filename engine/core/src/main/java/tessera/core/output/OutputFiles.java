@@ -107,8 +107,8 @@ public final class OutputFiles {
       return Optional.empty();
     }
     try {
-int length = (int) Math.min(file.get().bytes(), MAX_READ_BYTES);
-return Optional.of(new String(files.read(location, 0, length), UTF_8));
+      int length = (int) Math.min(file.get().bytes(), MAX_READ_BYTES);
+      return Optional.of(new String(files.read(location, 0, length), UTF_8));
     } catch (NoSuchFileException _) {
       return Optional.empty();
     }

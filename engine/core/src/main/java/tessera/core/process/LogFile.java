@@ -3,7 +3,6 @@ package tessera.core.process;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
@@ -62,7 +61,7 @@ public final class LogFile {
   private byte[] tail(String file, int mostBytes) throws IOException {
     long size = files.describe(file).map(FileStore.Entry::bytes).orElse(0L);
     int length = (int) Math.min(size, mostBytes);
-return length == 0 ? new byte[0] : files.read(file, size - length, length);
+    return length == 0 ? new byte[0] : files.read(file, size - length, length);
   }
 
   /** The last entries about a job, or about anything if it is empty. */

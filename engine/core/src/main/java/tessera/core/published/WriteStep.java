@@ -1,9 +1,7 @@
 package tessera.core.published;
 
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -122,8 +120,7 @@ public final class WriteStep implements Step {
   @Override
   public byte[] finish(TaskThreads threads) throws IOException {
     ShardBuilder.Built built = builder.build(threads);
-    List<Snapshot> segments = new ArrayList<>();
-    built.segments().forEach(chunk -> segments.add(new Segment(context.self(), chunk)));
+    List<Snapshot> segments = built.segments().stream().map(this::segmentOf).toList();
     SavedFileReport file = checkpoints.writeOnWorkers(command.dataset, segments);
     built.store().close();
     Written written = new Written(file, built.shard(), built.maxValueBytes());
@@ -140,38 +137,8 @@ public final class WriteStep implements Step {
   }
 
   /** In the manifest, a shard is a partition whose chain is its segments. */
-  private record Segment(int partition, LocalFile.Block<byte[]> chunk) implements Snapshot {
-    @Override
-    public void writeTo(OutputStream out) throws IOException {
-      out.write(chunk.read(new byte[0]));
-    }
-
-    @Override
-    public int table() {
-      return 0;
-    }
-
-    @Override
-    public boolean lasting() {
-      return true;
-    }
-
-    @Override
-    public Optional<Integer> rewrites() {
-      return Optional.empty();
-    }
-
-    @Override
-    public int dropsOldest() {
-      return 0;
-    }
-
-    @Override
-    public int dropsNewest() {
-      return 0;
-    }
-
-    @Override
-    public void release() {}
+  private Snapshot segmentOf(LocalFile.Block<byte[]> block) {
+    Snapshot.Content content = out -> out.write(block.read(new byte[0]));
+    return new Snapshot(0, context.self(), true, Optional.empty(), 0, 0, content, () -> {});
   }
 }

@@ -3,7 +3,6 @@ package tessera.core.rpc;
 import java.util.Optional;
 import tessera.api.ServedTable;
 import tessera.api.TableRequest;
-import tessera.protocol.Failure;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.protocol.Role;
@@ -22,8 +21,7 @@ public final class Permissions {
         "permission denied: this needs the role %s, and these credentials have the role %s";
     return asker.includes(needed)
         ? Optional.empty()
-        : Optional.of(
-            Reply.error(message.formatted(needed.label(), asker.label())));
+        : Optional.of(Reply.error(message.formatted(needed.label(), asker.label())));
   }
 
   /** There is no default case, so that a new kind of request must be given a role. */

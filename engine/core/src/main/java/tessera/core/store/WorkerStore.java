@@ -113,8 +113,7 @@ public final class WorkerStore {
           bytes.recycle();
         };
     if (read.onward().isEmpty()) {
-      reads.add(
-          _ -> scope.post(found -> answer.accept(found.reply, found.bytes), read(read)));
+      reads.add(_ -> scope.post(found -> answer.accept(found.reply, found.bytes), read(read)));
     } else {
       Request direct =
           new Request.ReadRange("", read.dataset(), read.file(), read.offset(), read.length());
@@ -132,7 +131,8 @@ public final class WorkerStore {
     sweeping = true;
     swept = kept;
     directivesSinceSweep = 0;
-    scope.start("sweep", () -> missing = removeUnneeded(kept, directive.horizon()), () -> sweeping = false);
+    scope.start(
+        "sweep", () -> missing = removeUnneeded(kept, directive.horizon()), () -> sweeping = false);
   }
 
   /** Some of the checkpoint files that the last sweep should have found, and did not. */

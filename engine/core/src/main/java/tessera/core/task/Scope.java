@@ -62,16 +62,24 @@ public final class Scope {
   }
 
   /** The same. When the task ends, even by throwing, it posts the action. */
-public void start(String name, Body body, Runnable afterwards) {
-start(name, () -> { try { body.run(); } finally { post(afterwards); } });
-}
+  public void start(String name, Body body, Runnable afterwards) {
+    start(
+        name,
+        () -> {
+          try {
+            body.run();
+          } finally {
+            post(afterwards);
+          }
+        });
+  }
 
-/** Posts an action with its argument, which is thus computed on the calling task. */
-public <T> void post(Consumer<T> action, T argument) {
-post(() -> action.accept(argument));
-}
+  /** Posts an action with its argument, which is thus computed on the calling task. */
+  public <T> void post(Consumer<T> action, T argument) {
+    post(() -> action.accept(argument));
+  }
 
-/** Runs the action on the event loop, unless the scope has been aborted by then. */
+  /** Runs the action on the event loop, unless the scope has been aborted by then. */
   public void post(Runnable action) {
     scheduler.post(
         () -> {

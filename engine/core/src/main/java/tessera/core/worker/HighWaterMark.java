@@ -3,7 +3,6 @@ package tessera.core.worker;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,13 +51,15 @@ public final class HighWaterMark {
         "mark",
         () -> {
           try {
-Stored stored = Wire.decode(Stored.class, files.read(location, 0, 64));
+            Stored stored = Wire.decode(Stored.class, files.read(location, 0, 64));
             if (stored.check == Stored.checkOf(stored.version)) {
               scope.post(() -> seen = stored.version);
             }
           } catch (NoSuchFileException _) {
             // A new disk has seen nothing.
-          } }, then);
+          }
+        },
+        then);
   }
 
   public MetadataVersion seen() {
@@ -90,7 +91,9 @@ Stored stored = Wire.decode(Stored.class, files.read(location, 0, 64));
         "mark",
         () -> {
           try {
-files.write(location + ".new", Wire.encode(Stored.class, new Stored(version, Stored.checkOf(version))));
+            files.write(
+                location + ".new",
+                Wire.encode(Stored.class, new Stored(version, Stored.checkOf(version))));
             files.move(Map.of(location + ".new", location));
             writeProblem = "";
           } catch (IOException e) {

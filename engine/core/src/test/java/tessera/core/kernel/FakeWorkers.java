@@ -29,7 +29,6 @@ import tessera.core.kernel.output.Parts;
 import tessera.core.kernel.output.WrittenParts;
 import tessera.core.step.Step;
 import tessera.core.step.Steps;
-import tessera.core.step.TableState;
 import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
 import tessera.core.table.KeyRanges;
@@ -49,7 +48,7 @@ final class FakeWorkers {
 
   final Declarations job;
   final OutputFiles files = new OutputFiles();
-  final List<TableState> shares = new ArrayList<>();
+  final List<RoundRunner> shares = new ArrayList<>();
   final List<byte[]> messages = new ArrayList<>();
   Placement placement;
   int questions;
@@ -104,7 +103,8 @@ final class FakeWorkers {
                   placement,
                   worker,
                   Collections.nCopies(job.allInputs().size(), new Thirds())),
-              new Parts(files, format, Output.Compression.NONE, files, files.disk, written)));
+              new Parts(files, format, Output.Compression.NONE, files, files.disk, written),
+              Optional.empty()));
     }
   }
 

@@ -14,7 +14,7 @@ public final class SavedChain {
   /** Saves and releases the snapshot, and returns its segment's size. */
   public int save(Snapshot snapshot) {
     byte[] segment = bytesOf(snapshot);
-    snapshot.release();
+    snapshot.unpin().run();
     segments.subList(0, Math.min(snapshot.dropsOldest(), segments.size())).clear();
     segments.subList(segments.size() - snapshot.dropsNewest(), segments.size()).clear();
     if (snapshot.rewrites().isPresent()) {
@@ -32,7 +32,7 @@ public final class SavedChain {
   public static byte[] bytesOf(Snapshot snapshot) {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     try {
-      snapshot.writeTo(out);
+      snapshot.content().writeTo(out);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -3,9 +3,8 @@ package tessera.graph.dictionary;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import tessera.internal.ByteSink;
-import tessera.internal.Varints;
 import tessera.core.input.LocalFile;
+import tessera.internal.ByteSink;
 import tessera.internal.Varints;
 
 /**

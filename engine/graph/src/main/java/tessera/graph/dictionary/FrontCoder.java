@@ -1,7 +1,6 @@
 package tessera.graph.dictionary;
 
 import java.util.Arrays;
-import tessera.internal.Varints;
 import tessera.internal.ByteSink;
 
 /**

@@ -14,10 +14,10 @@ import java.util.List;
 import java.util.Optional;
 import tessera.api.BadInputException;
 import tessera.api.Codec;
-import tessera.internal.ByteSink;
 import tessera.core.spi.FileStore;
 import tessera.formats.compression.Compression;
 import tessera.formats.edges.IdType;
+import tessera.internal.ByteSink;
 import tessera.protocol.encoding.Bytes;
 
 /**

@@ -61,8 +61,8 @@ public final class EveryTable {
   public static byte[] save(TablePartition partition) throws IOException {
     ByteArrayOutputStream saved = new ByteArrayOutputStream();
     Snapshot snapshot = partition.snapshot(0, 0);
-    snapshot.writeTo(saved);
-    snapshot.release();
+    snapshot.content().writeTo(saved);
+    snapshot.unpin().run();
     return saved.toByteArray();
   }
 }

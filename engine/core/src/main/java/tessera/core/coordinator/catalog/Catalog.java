@@ -20,7 +20,6 @@ import tessera.core.store.Store;
 import tessera.core.task.TickClock;
 import tessera.core.task.Ticks;
 import tessera.protocol.TableInfo;
-import tessera.protocol.Wire;
 
 /**
  * The cluster's published tables, as one leader holds them. Runs on the event loop. Each version
@@ -77,11 +76,12 @@ public final class Catalog {
   /** Takes over the tables of earlier leaders. */
   public void inherit() {
     recorded = term.inherited(NAMES, Names.class).orElse(recorded);
-intended = recorded;
-for (var contents : term.inheritedUnder(TableVersion.CONTENTS, TableVersion.Contents.class).values()) {
-String key = TableVersion.MANIFEST + contents.info().version();
-open(contents, term.inherited(key, Manifest.class).orElseThrow());
-}
+    intended = recorded;
+    for (var contents :
+        term.inheritedUnder(TableVersion.CONTENTS, TableVersion.Contents.class).values()) {
+      String key = TableVersion.MANIFEST + contents.info().version();
+      open(contents, term.inherited(key, Manifest.class).orElseThrow());
+    }
   }
 
   private TableVersion open(TableVersion.Contents contents, Manifest manifest) {

@@ -1,9 +1,7 @@
 package tessera.core.coordinator.catalog;
 
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import tessera.core.health.FailureDetector;
 import tessera.core.metadata.Term;
 import tessera.core.published.ShardLocation;
@@ -11,7 +9,6 @@ import tessera.core.store.Dataset;
 import tessera.core.store.Manifest;
 import tessera.core.store.ReplicaSet;
 import tessera.protocol.TableInfo;
-import tessera.protocol.Wire;
 
 /** One version in the {@link Catalog}, and the owner of its dataset. Runs on the event loop. */
 final class TableVersion implements Dataset.Owner {
@@ -38,10 +35,6 @@ final class TableVersion implements Dataset.Owner {
     latestTick = nowTick;
     usedTick = nowTick;
   }
-
-
-
-
 
   void record(Term.Changes changes) {
     changes.put(CONTENTS + id(), Contents.class, contents);

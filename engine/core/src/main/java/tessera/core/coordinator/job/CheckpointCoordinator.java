@@ -255,7 +255,10 @@ final class CheckpointCoordinator {
     if (shared.isPresent() && !sweeping) {
       sweeping = true;
       Message.Retention retention = dataset.retentionOn(Manifest.SavedFile.SHARED);
-      sweeps.start("sweep", () -> shared.get().sweep(retention.deletableBefore(), retention.keep()), () -> sweeping = false);
+      sweeps.start(
+          "sweep",
+          () -> shared.get().sweep(retention.deletableBefore(), retention.keep()),
+          () -> sweeping = false);
     }
   }
 

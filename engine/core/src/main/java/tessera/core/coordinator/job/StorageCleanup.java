@@ -10,7 +10,6 @@ import tessera.core.output.OutputDirectory;
 import tessera.core.spi.Environment;
 import tessera.core.store.DatasetDirectory;
 import tessera.core.task.Scope;
-import tessera.protocol.Wire;
 
 /**
  * Removes the directories that stopped jobs leave in shared storage. They are listed in the
@@ -36,7 +35,8 @@ public final class StorageCleanup {
 
   /** Takes up what earlier leaders did not finish. */
   public void inherit() {
-    term.inheritedUnder(KEY, Listed.class).forEach((key, listed) -> remove(key, listed.directories, () -> {}));
+    term.inheritedUnder(KEY, Listed.class)
+        .forEach((key, listed) -> remove(key, listed.directories, () -> {}));
   }
 
   /**

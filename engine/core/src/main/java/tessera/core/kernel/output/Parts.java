@@ -18,14 +18,12 @@ public record Parts(
     OutputServices services,
     LocalDisk disk,
     WrittenParts written) {
-  /** The kernel's part of a main output without declared columns. */
-  public ComparedPart of(RoundCommand command, KernelRun run) {
-    return of(command, run, run.partition(), List.of());
-  }
 
-  ComparedPart of(RoundCommand command, KernelRun run, int number, List<Column> columns) {
+  /** The part with this number. The columns are those that its output declared, if any. */
+  public ComparedPart of(RoundCommand command, KernelRun run, int number, List<Column> columns) {
+    String location = command.partPrefix() + RoundCommand.digitsOf(number) + command.partSuffix();
     return new ComparedPart(
-        fresh(command, number, columns),
+        PartFile.of(files, location, format, compression, columns, services),
         run,
         written.earlier(command, number).map(WrittenParts.Written::fingerprint),
         disk);
@@ -42,10 +40,5 @@ public record Parts(
     }
     written.add(command, number, part.fingerprint());
     return Optional.empty();
-  }
-
-  private PartFile fresh(RoundCommand command, int number, List<Column> columns) {
-    String location = command.partPrefix() + RoundCommand.digitsOf(number) + command.partSuffix();
-    return PartFile.of(files, location, format, compression, columns, services);
   }
 }

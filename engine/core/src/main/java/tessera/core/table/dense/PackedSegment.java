@@ -6,7 +6,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tessera.core.table.partition.Segment;
+import tessera.core.step.Snapshot;
 import tessera.protocol.Payload;
 
 /**
@@ -14,13 +14,13 @@ import tessera.protocol.Payload;
  * first: the checkpoint's writer, or a round that is about to overwrite the array. So a checkpoint
  * pins only its packed bytes, in pooled buffers, and only until it is durable.
  */
-final class PackedSegment implements Segment.Content {
+final class PackedSegment implements Snapshot.Content {
   private final List<Payload> chunks = new ArrayList<>();
-  private Segment.@Nullable Content source;
+  private Snapshot.@Nullable Content source;
   private volatile long bytes;
 
   /** The source only computes. It must not wait, since it runs under a lock. */
-  PackedSegment(Segment.Content source) {
+  PackedSegment(Snapshot.Content source) {
     this.source = source;
   }
 

@@ -34,7 +34,7 @@ public interface TablePartition {
   /** Roughly; callable from any thread. */
   long bytes();
 
-  /** See {@link tessera.core.step.TableState#rewrite}. */
+  /** See {@code RoundRunner.rewrite}. */
   default Snapshot renew(int table, int partition, int position) {
     throw new IllegalStateException("table " + table + " has no lasting chains");
   }

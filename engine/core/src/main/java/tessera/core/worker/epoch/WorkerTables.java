@@ -23,7 +23,6 @@ import tessera.core.shuffle.EpochContext;
 import tessera.core.spi.Environment;
 import tessera.core.step.Snapshot;
 import tessera.core.step.Step;
-import tessera.core.step.TableState;
 import tessera.core.store.WorkerStore;
 import tessera.core.table.KeyRanges;
 import tessera.protocol.Activity;
@@ -34,7 +33,7 @@ import tessera.protocol.Placement;
 /**
  * One worker's tables in one epoch, and the steps that work on them. They come in three stages: the
  * epoch's beginning brings the {@link CachedInputs}, loading fills their inputs, and the restore
- * makes the {@link TableState} that rounds change.
+ * makes the {@link RoundRunner} that rounds change.
  *
  * <p>Only the task that runs commands changes this state. Any thread may read it.
  */
@@ -48,7 +47,7 @@ final class WorkerTables {
   private final CompletableFuture<Optional<CachedInputs>> inherited;
   private volatile @Nullable CachedInputs cached;
   private volatile @Nullable Step loading;
-  private volatile @Nullable TableState tableState;
+  private volatile @Nullable RoundRunner runner;
   private Optional<RowCollector> published = Optional.empty();
   private boolean inputsWereKept;
 
@@ -94,8 +93,8 @@ final class WorkerTables {
         loading = step;
         yield step;
       }
-      case RESTORE -> new RestoreStep(context, store, newTableState(), own);
-      case ROUND, QUIET_ROUND -> tableState().round(command.common(), own);
+      case RESTORE -> new RestoreStep(context, store, newRunner()::restore, own);
+      case ROUND, QUIET_ROUND -> runner().round(command.common(), own);
       case FIND_SCHEMA -> published.orElseThrow().schemaStep();
       case WRITE_TABLE -> published.orElseThrow().writeStep(command.common(), checkpoints);
     };
@@ -118,7 +117,7 @@ final class WorkerTables {
   }
 
   byte[] answer(byte[] request) {
-    TableState restored = tableState;
+    RoundRunner restored = runner;
     if (restored != null) {
       return restored.answer(request);
     }
@@ -131,9 +130,9 @@ final class WorkerTables {
     List<Snapshot> snapshots = new ArrayList<>();
     for (EpochMessage.SegmentRewrite rewrite :
         save.rewrites().getOrDefault(context.self(), List.of())) {
-      snapshots.add(tableState().rewrite(rewrite.table(), rewrite.partition(), rewrite.position()));
+      snapshots.add(runner().rewrite(rewrite.table(), rewrite.partition(), rewrite.position()));
     }
-    snapshots.addAll(tableState().snapshot());
+    snapshots.addAll(runner().snapshot());
     return snapshots;
   }
 
@@ -145,24 +144,24 @@ final class WorkerTables {
   /** The bytes that each table holds here, roughly, by name. */
   Map<String, Long> bytes() {
     Map<String, Long> bytes = new TreeMap<>();
-    Optional.ofNullable(tableState).map(TableState::bytes).ifPresent(bytes::putAll);
+    Optional.ofNullable(runner).map(RoundRunner::bytes).ifPresent(bytes::putAll);
     inputs().forEach(input -> bytes.merge(input.name(), input.bytes(), Long::sum));
     return bytes;
   }
 
   long mutableBytes() {
-    TableState state = tableState;
+    RoundRunner state = runner;
     return state == null ? 0 : state.bytes().values().stream().mapToLong(Long::longValue).sum();
   }
 
   /** The keys that this worker updates most, directly and through input tables. */
   Stream<HotKey> hotKeys() {
     return Stream.concat(
-        Stream.ofNullable(tableState).flatMap(changing -> changing.hotKeys().stream()),
+        Stream.ofNullable(runner).flatMap(changing -> changing.hotKeys().stream()),
         inputs().stream().flatMap(input -> input.hotKeys().stream()));
   }
 
-  private TableState newTableState() {
+  private RoundRunner newRunner() {
     loading = null;
     CachedInputs held = Objects.requireNonNull(cached);
     if (!held.inputs().isEmpty() && !inputsWereKept) {
@@ -172,7 +171,7 @@ final class WorkerTables {
     }
     MemoryCheck.require(placement, context.self(), denseBytes(held));
     published = held.job().published().map(_ -> new RowCollector(context, environment.disk()));
-    tableState =
+    runner =
         new RoundRunner(
             held.job(),
             placement,
@@ -181,7 +180,7 @@ final class WorkerTables {
             held.written(),
             published,
             environment);
-    return tableState();
+    return runner();
   }
 
   private long denseBytes(CachedInputs held) {
@@ -204,7 +203,7 @@ final class WorkerTables {
     return held == null ? List.of() : held.inputs();
   }
 
-  private TableState tableState() {
-    return Objects.requireNonNull(tableState, "no tables before the restore");
+  private RoundRunner runner() {
+    return Objects.requireNonNull(runner, "no tables before the restore");
   }
 }

@@ -18,8 +18,6 @@ import tessera.protocol.EpochPlan;
 import tessera.protocol.Failure;
 import tessera.protocol.Health;
 import tessera.protocol.Message;
-import tessera.protocol.Payload;
-import tessera.protocol.spi.Network.Connection;
 
 /** One job in its executor, through its epochs. Runs on the event loop. */
 final class ExecutorJob {
@@ -109,22 +107,8 @@ final class ExecutorJob {
     }
   }
 
-  void received(Connection from, Message.Envelope envelope, Payload payload) {
-    if (current != null) {
-      current.received(from, envelope, payload);
-    }
-  }
-
-  void lost(String address) {
-    if (current != null) {
-      current.lost(address);
-    }
-  }
-
-  void tick() {
-    if (current != null) {
-      current.tick();
-    }
+  Optional<WorkerEpoch> epoch() {
+    return Optional.ofNullable(current);
   }
 
   Message.JobProgress progress() {

@@ -1,6 +1,7 @@
 package tessera.core.worker.executor;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -13,6 +14,7 @@ import tessera.core.rpc.RequestClient;
 import tessera.core.spi.Environment;
 import tessera.core.spi.ParentChannel;
 import tessera.core.store.WorkerStore;
+import tessera.core.worker.epoch.WorkerEpoch;
 import tessera.protocol.EpochMessage;
 import tessera.protocol.EpochPlan;
 import tessera.protocol.Message;
@@ -101,10 +103,12 @@ public final class ExecutorNode implements ChildEndpoint.Role {
   public void tick() {
     peers.tick(settings.controllers);
     requests.tick();
-    if (assignment != null) {
-      assignment.job.tick();
-    }
+    epoch().ifPresent(WorkerEpoch::tick);
     report();
+  }
+
+  private Optional<WorkerEpoch> epoch() {
+    return assignment == null ? Optional.empty() : assignment.job.epoch();
   }
 
   private void report() {
@@ -132,7 +136,7 @@ public final class ExecutorNode implements ChildEndpoint.Role {
       jar.begin(plan, envelope.epoch(), self);
       current.job.begin(plan, envelope.epoch(), self);
     }
-    current.job.received(from, envelope, payload);
+    epoch().ifPresent(epoch -> epoch.received(from, envelope, payload));
   }
 
   private final class Listener implements Peers.Listener {
@@ -150,9 +154,7 @@ public final class ExecutorNode implements ChildEndpoint.Role {
 
     @Override
     public void lost(String address, boolean refused) {
-      if (assignment != null) {
-        assignment.job.lost(address);
-      }
+      epoch().ifPresent(epoch -> epoch.lost(address));
       requests.lost(address);
     }
   }
