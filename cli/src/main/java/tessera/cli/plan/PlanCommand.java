@@ -97,6 +97,6 @@ public final class PlanCommand implements Action {
 
   private static Declarations declare(String code, byte[] jar, List<String> options) {
     Arguments arguments = new Arguments(options, Path.of("").toAbsolutePath().toString());
-    return new Declarations(BundledJobs.loader().load(code, jar), arguments);
+    return Declarations.of(BundledJobs.loader().load(code, jar), arguments);
   }
 }

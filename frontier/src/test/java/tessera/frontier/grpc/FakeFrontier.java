@@ -35,7 +35,7 @@ final class FakeFrontier implements FrontierJob {
   @SuppressWarnings("unchecked")
   FakeFrontier(int partitions) {
     this.partitions = partitions;
-    Declarations job = new Declarations(new Frontier(), new Arguments(List.of("--port=1"), "/"));
+    Declarations job = Declarations.of(new Frontier(), new Arguments(List.of("--port=1"), "/"));
     service = (Service<Envelope, Answer>) job.allServices().getFirst();
   }
 

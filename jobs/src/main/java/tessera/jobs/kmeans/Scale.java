@@ -9,8 +9,11 @@ import tessera.api.Points;
  * with no rounding at all. A value is cut into <em>limbs</em>, each short enough that the sum over
  * all points fits in a long. Most data needs one or two; data that spans all of float32 needs up to
  * ten.
+ *
+ * @param largest the greatest magnitude in each dimension
+ * @param finest in each dimension, a number no greater than the lowest bit that is set in any value
  */
-final class Scale {
+record Scale(long count, float[] largest, float[] finest) {
   static final Codec<Scale> CODEC =
       Codec.of(
           (scale, out) -> {
@@ -22,20 +25,6 @@ final class Scale {
 
   /** {@link Simd#addExactly} cuts limbs within a double's 53 bits. */
   private static final int MAX_LIMB_BITS = 50;
-
-  private final long count;
-
-  /** The greatest magnitude in each dimension. */
-  private final float[] largest;
-
-  /** In each dimension, a number no greater than the lowest bit that is set in any value. */
-  private final float[] finest;
-
-  private Scale(long count, float[] largest, float[] finest) {
-    this.count = count;
-    this.largest = largest;
-    this.finest = finest;
-  }
 
   static Scale of(Points.View points) {
     float[] largest = new float[points.dimensions()];

@@ -153,9 +153,7 @@ final class Leader {
         || metadata.spec().jarDigest().filter(jars::isReplicated).isEmpty()) {
       return false;
     }
-    Term.Changes changes = new Term.Changes();
-    metadata.submitted.set(metadata.job(), changes);
-    cluster.term().write(changes);
+    cluster.term().write(metadata.submitted.changeTo(metadata.job()));
     return true;
   }
 

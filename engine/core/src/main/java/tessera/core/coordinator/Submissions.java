@@ -292,8 +292,7 @@ final class Submissions {
       BiConsumer<JobMetadata, Term.Changes> state,
       Consumer<Reply> client) {
     JobMetadata metadata = new JobMetadata(cluster.term(), cluster.environment().scheduler(), id);
-    Term.Changes changes = new Term.Changes();
-    metadata.submitted.set(submitted, changes);
+    Term.Changes changes = metadata.submitted.changeTo(submitted);
     state.accept(metadata, changes);
     List<JobRun> forgotten = displacedBy(submitted.spec().name());
 
@@ -316,8 +315,7 @@ final class Submissions {
 
   private void recordAgain(
       JobMetadata metadata, JobMetadata.Submitted again, Consumer<Reply> client) {
-    Term.Changes changes = new Term.Changes();
-    metadata.submitted.set(again, changes);
+    Term.Changes changes = metadata.submitted.changeTo(again);
     metadata.ending.clear(changes);
     cluster.term().write(changes, () -> start(metadata, "it was resumed", client));
   }

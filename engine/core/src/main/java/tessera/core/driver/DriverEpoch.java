@@ -133,10 +133,10 @@ public final class DriverEpoch {
   private Steps stepsOf(int input) {
     return new Steps() {
       @Override
-      public Optional<byte[]> openTable(String name, boolean latest) {
+      public Optional<TableInfo> openTable(String name, boolean latest) {
         var opened =
             (DriverMessage.TableOpened) leader.ask(new DriverMessage.OpenTable(name, latest));
-        return opened.table().map(table -> Wire.encode(TableInfo.class, table));
+        return opened.table();
       }
 
       @Override

@@ -1,6 +1,5 @@
 package tessera.core.job;
 
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import tessera.api.Aggregate;
@@ -21,46 +20,45 @@ import tessera.api.VectorTable;
 import tessera.core.spi.JobLoader;
 import tessera.protocol.JobSpec;
 
-/** What a job declared. A handle's index is its place in the list of its kind. */
-public final class Declarations {
+/**
+ * What a job declared. A handle's index is its place in the list of its kind.
+ *
+ * @param allOutputs the main output and then the named ones, or none
+ */
+public record Declarations(
+    Program program,
+    List<Table> allTables,
+    List<Input<?>> allInputs,
+    List<LongAggregate> allLongAggregates,
+    List<DoubleAggregate> allDoubleAggregates,
+    List<Aggregate<?>> allAggregates,
+    List<Shared<?>> allShared,
+    List<Kernel<?>> allKernels,
+    List<Service<?, ?>> allServices,
+    List<Output> allOutputs,
+    Optional<Published> published) {
   /** The name that the output's lines are published under, and an aggregate that counts them. */
   public record Published(String name, LongAggregate rows) {}
 
-  private final Declarer declared;
-  private final Program program;
-
   /** Runs the job's declarations, and refuses options that it does not take. */
-  public Declarations(Job job, Arguments arguments) {
-    declared = new Declarer(arguments);
-    program = job.declare(declared, arguments);
-    declared.close();
+  public static Declarations of(Job job, Arguments arguments) {
+    Declarations declared = new Declarer(arguments).declare(job);
     arguments.refuseUnused();
+    return declared;
   }
 
   /** Loads a submitted job and runs its declarations. May block. */
   public static Declarations of(JobSpec spec, JobLoader loader) {
-    return new Declarations(
+    return of(
         loader.load(spec.code(), spec.jar()), new Arguments(spec.arguments(), spec.directory()));
   }
 
-  public Optional<Published> published() {
-    return declared.published;
-  }
-
-  public Program program() {
-    return program;
-  }
-
   public Output.Compression outputCompression() {
-    return declared.declaredOutput().map(Output::compression).orElse(Output.Compression.NONE);
+    return declaredOutput().map(Output::compression).orElse(Output.Compression.NONE);
   }
 
   public Output.Format outputFormat() {
-    return declared.declaredOutput().map(Output::format).orElse(Output.Format.TEXT);
-  }
-
-  public List<Table> allTables() {
-    return declared.tables;
+    return declaredOutput().map(Output::format).orElse(Output.Format.TEXT);
   }
 
   /** About what the tables that are dense over an input take on a worker, for each of its keys. */
@@ -80,40 +78,7 @@ public final class Declarations {
     return elements * (2 * Long.BYTES + 5);
   }
 
-  public List<Input<?>> allInputs() {
-    return declared.inputs;
-  }
-
-  public List<LongAggregate> allLongAggregates() {
-    return declared.longAggregates;
-  }
-
-  public List<DoubleAggregate> allDoubleAggregates() {
-    return declared.doubleAggregates;
-  }
-
-  public List<Aggregate<?>> allAggregates() {
-    return declared.aggregates;
-  }
-
-  public List<Shared<?>> allShared() {
-    return declared.shared;
-  }
-
-  public List<Kernel<?>> allKernels() {
-    return declared.kernels;
-  }
-
-  public List<Service<?, ?>> allServices() {
-    return declared.services;
-  }
-
-  /** The main output and then the named ones, or none. */
-  public List<Output> allOutputs() {
-    return Collections.unmodifiableList(declared.outputs);
-  }
-
   public Optional<Output> declaredOutput() {
-    return declared.declaredOutput();
+    return allOutputs.stream().findFirst().filter(each -> !each.location().isEmpty());
   }
 }

@@ -32,6 +32,7 @@ import tessera.api.Options;
 import tessera.api.Output;
 import tessera.api.Partition;
 import tessera.api.Partitioner;
+import tessera.api.Program;
 import tessera.api.PublishedInput;
 import tessera.api.Records;
 import tessera.api.Row;
@@ -43,21 +44,21 @@ import tessera.api.VectorTable;
 
 /** What a job's {@link Job#declare} is handed. It numbers each handle within its kind. */
 final class Declarer implements Tables {
-  final List<Table> tables = new ArrayList<>();
-  final List<Input<?>> inputs = new ArrayList<>();
-  final List<LongAggregate> longAggregates = new ArrayList<>();
-  final List<DoubleAggregate> doubleAggregates = new ArrayList<>();
-  final List<Aggregate<?>> aggregates = new ArrayList<>();
-  final List<Shared<?>> shared = new ArrayList<>();
-  final List<Broadcast<?>> broadcasts = new ArrayList<>();
-  final List<Derived<?>> derived = new ArrayList<>();
-  final List<Kernel<?>> kernels = new ArrayList<>();
-  final List<Service<?, ?>> services = new ArrayList<>();
+  private final List<Table> tables = new ArrayList<>();
+  private final List<Input<?>> inputs = new ArrayList<>();
+  private final List<LongAggregate> longAggregates = new ArrayList<>();
+  private final List<DoubleAggregate> doubleAggregates = new ArrayList<>();
+  private final List<Aggregate<?>> aggregates = new ArrayList<>();
+  private final List<Shared<?>> shared = new ArrayList<>();
+  private final List<Broadcast<?>> broadcasts = new ArrayList<>();
+  private final List<Derived<?>> derived = new ArrayList<>();
+  private final List<Kernel<?>> kernels = new ArrayList<>();
+  private final List<Service<?, ?>> services = new ArrayList<>();
 
   /** The main output comes first, even if the job declared only others. */
-  final List<Output> outputs = new ArrayList<>();
+  private final List<Output> outputs = new ArrayList<>();
 
-  Optional<Declarations.Published> published = Optional.empty();
+  private Optional<Declarations.Published> published = Optional.empty();
 
   private final Options options;
   private final Set<String> names = new HashSet<>();
@@ -67,17 +68,29 @@ final class Declarer implements Tables {
     this.options = options;
   }
 
-  /** Refuses any more: every node must have the same handles, whichever kernels it has run. */
-  void close() {
+  /**
+   * Runs the declarations, and then refuses any more: every node must have the same handles,
+   * whichever kernels it has run.
+   */
+  Declarations declare(Job job) {
+    Program program = job.declare(this, options);
     closed = true;
     if (published.isPresent() && !services.isEmpty()) {
       throw new BadInputException(
           "--publish is for jobs that end by themselves, and this one serves");
     }
-  }
-
-  Optional<Output> declaredOutput() {
-    return outputs.stream().findFirst().filter(each -> !each.location().isEmpty());
+    return new Declarations(
+        program,
+        tables,
+        inputs,
+        longAggregates,
+        doubleAggregates,
+        aggregates,
+        shared,
+        kernels,
+        services,
+        outputs,
+        published);
   }
 
   @Override

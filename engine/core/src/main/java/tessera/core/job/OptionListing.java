@@ -27,9 +27,7 @@ public final class OptionListing implements Options {
     OptionListing listing = new OptionListing();
     String error = "";
     try {
-      Declarer declarer = new Declarer(listing);
-      job.declare(declarer, listing);
-      declarer.close();
+      new Declarer(listing).declare(job);
     } catch (RuntimeException e) {
       error = "There may be more. Without real values the job said: " + e.getMessage();
     }

@@ -23,6 +23,12 @@ public final class MetadataEntry<T> {
     changes.put(key, type, next);
   }
 
+  /** Sets the value, and returns a new write that does only that. */
+  public Term.Changes changeTo(T next) {
+    value = Optional.of(next);
+    return new Term.Changes().put(key, type, next);
+  }
+
   public void clear(Term.Changes changes) {
     if (value.isPresent()) {
       value = Optional.empty();

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import tessera.protocol.Placement;
+import tessera.protocol.TableInfo;
 
 /** How the driver's task runs steps. Each call throws {@link Aborted} if the epoch ends. */
 public interface Steps {
@@ -22,12 +23,11 @@ public interface Steps {
   default void note(String message) {}
 
   /**
-   * The version of a published table that the job is to read, as an encoded {@code TableInfo}. It
-   * is then kept for the job.
+   * The version of a published table that the job is to read. It is then kept for the job.
    *
    * @param latest whether to take the latest again, rather than the one that the first load took
    */
-  default Optional<byte[]> openTable(String name, boolean latest) {
+  default Optional<TableInfo> openTable(String name, boolean latest) {
     return Optional.empty();
   }
 
@@ -51,7 +51,7 @@ public interface Steps {
       }
 
       @Override
-      public Optional<byte[]> openTable(String name, boolean latest) {
+      public Optional<TableInfo> openTable(String name, boolean latest) {
         return all.openTable(name, latest);
       }
 

@@ -74,7 +74,7 @@ final class FakeWorkers {
   FakeWorkers(int workers, long heapBytes, Consumer<Tables> declare) {
     this.heapBytes = heapBytes;
     job =
-        new Declarations(
+        Declarations.of(
             (tables, _) -> {
               declare.accept(tables);
               kernel = tables.kernel("any", partition -> body.accept(partition));

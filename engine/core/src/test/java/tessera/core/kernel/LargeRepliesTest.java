@@ -74,7 +74,7 @@ class LargeRepliesTest {
 
   private CompletableFuture<List<Request.Call>> nextRound() {
     CompletableFuture<List<Request.Call>> taken = new CompletableFuture<>();
-    calls.take(taken);
+    calls.take(taken::complete);
     return taken;
   }
 

@@ -25,7 +25,7 @@ public final class EveryTable {
   private static final Placement PLACEMENT =
       new Placement(new int[1], List.of(new Placement.Machine("host", 1, 1 << 20)));
   private static final Declarations JOB =
-      new Declarations(
+      Declarations.of(
           (tables, options) -> {
             Graph links =
                 Graph.declare(tables, "links", GraphInput.from(options, GraphInput.Use.FOLLOW));

@@ -162,8 +162,7 @@ final class CheckpointCoordinator {
             .map(EventFields::slowest);
 
     Runnable answerClients = calls.takeReplies();
-    Term.Changes changes = new Term.Changes();
-    metadata.checkpoint.set(manifest, changes);
+    Term.Changes changes = metadata.checkpoint.changeTo(manifest);
     history.deleteUnusedPages(changes);
     cluster
         .term()
@@ -188,8 +187,7 @@ final class CheckpointCoordinator {
 
   /** Records the result of re-replication. The old files are deleted only once that is written. */
   void relocate(List<Manifest.Relocation> relocations) {
-    Term.Changes changes = new Term.Changes();
-    metadata.checkpoint.set(checkpoints.relocate(relocations), changes);
+    Term.Changes changes = metadata.checkpoint.changeTo(checkpoints.relocate(relocations));
     cluster
         .term()
         .write(

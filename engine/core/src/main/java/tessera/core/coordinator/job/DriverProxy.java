@@ -1,94 +1,37 @@
 package tessera.core.coordinator.job;
 
-import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.core.checkpoint.RestorePlan;
-import tessera.core.driver.ConsistentCut;
 import tessera.core.driver.DriverMessage;
-import tessera.core.driver.LiveRounds;
-import tessera.core.driver.program.History;
-import tessera.core.output.Publication;
 import tessera.core.process.ProcessPool;
-import tessera.core.spi.Launcher;
-import tessera.core.step.InputTable;
 import tessera.protocol.EpochMessage;
-import tessera.protocol.Failure;
-import tessera.protocol.ProcessExit;
-import tessera.protocol.Request;
 import tessera.protocol.Wire;
 import tessera.protocol.spi.Scheduler;
 
 /**
- * The leader's end of the pipe to one epoch's driver. It runs the steps that the driver requests,
- * reports the driver's progress to the {@link Epoch}, and tracks the current round and kernel for
- * error messages. Runs on the event loop.
+ * The leader's end of the pipe to one epoch's driver. It runs the steps that the {@link Epoch}
+ * permits, and tracks the current round and kernel for error messages. Runs on the event loop.
  */
-final class DriverProxy implements Launcher.Listener {
+final class DriverProxy {
   private static final Logger LOG = LoggerFactory.getLogger(DriverProxy.class);
-
-  /** The leader holds the history, and writes it to the metadata store with every checkpoint. */
-  private static final long MAX_HISTORY_BYTES = 256 << 20;
 
   private static final long WORTH_SHOWING_NANOS = 1_000_000_000;
   private static final long WORTH_LOGGING_NANOS = 100_000_000;
 
-  /** Callbacks to the epoch. Never called after {@link #close}. */
-  interface Listener {
-    void loaded(List<InputTable.Loaded> inputs);
-
-    void restored(RestorePlan.Result result);
-
-    void takeCalls(CompletableFuture<List<Request.Call>> calls);
-
-    /** The next step is a pass, which is where jobs write their output. */
-    void aboutToPass();
-
-    void reached(ConsistentCut cut, boolean numbered, LiveRounds.Results results);
-
-    void note(String message);
-
-    void finished(Optional<Publication> publication);
-
-    /** A round is about to change the tables, and waits until it is allowed to. */
-    void leavingBarrier(CompletableFuture<Boolean> allowed);
-
-    void failed(Failure failure);
-
-    void driverExited(String place, ProcessExit exit);
-  }
-
   private final Scheduler scheduler;
   private final Barrier barrier;
-  private final EpochPublishedTables tables;
-  private final Listener listener;
+
   private final ProcessPool.Lease lease;
-  private History history = History.EMPTY;
+
   private String driverPlace = "declare";
   private String stepPlace = "declare";
   private boolean driverWaits;
   private long busySinceNanos;
-  private boolean nextIsPass;
-  private boolean finished;
 
-  DriverProxy(
-      Scheduler scheduler,
-      ProcessPool drivers,
-      ProcessPool.Demand demand,
-      Barrier barrier,
-      EpochPublishedTables tables,
-      Listener listener) {
-    this.tables = tables;
+  DriverProxy(Scheduler scheduler, Barrier barrier, ProcessPool.Lease lease) {
     this.scheduler = scheduler;
     this.barrier = barrier;
-    this.listener = listener;
-    lease = drivers.acquire(demand, this);
-  }
-
-  void start(DriverMessage.RunEpoch epoch) {
-    send(epoch);
+    this.lease = lease;
   }
 
   /** What the executors were last told to do. */
@@ -104,68 +47,36 @@ final class DriverProxy implements Launcher.Listener {
         : "its driver has been in %s for %d s".formatted(driverPlace, nanos / 1_000_000_000);
   }
 
-  /** The driver is kept for another epoch or job, unless this job has failed or was cancelled. */
-  void close(boolean jobIsOver) {
-    lease.release(finished || !jobIsOver);
+  /** Where the driver is in the job's own code. */
+  String driverPlace() {
+    return driverPlace;
   }
 
-  @Override
-  public void received(byte[] message) {
-    switch (Wire.decode(DriverMessage.ToLeader.class, message)) {
+  void close(boolean reusable) {
+    lease.release(reusable);
+  }
+
+  /** Notes where the driver is, and whether it now waits for an answer. */
+  DriverMessage.ToLeader received(byte[] bytes) {
+    DriverMessage.ToLeader message = Wire.decode(DriverMessage.ToLeader.class, bytes);
+    switch (message) {
       case DriverMessage.Begin _ -> {
         driverWaits = true;
         driverPlace = "loading";
-        barrier.begin(this::stepDone);
       }
-      case DriverMessage.Step step -> run(step);
-      case DriverMessage.Loaded loaded -> listener.loaded(loaded.inputs());
-      case DriverMessage.Restored restored -> {
-        driverPlace = "the program";
-        listener.restored(restored.result());
-      }
-      case DriverMessage.OpenTable open ->
-          send(new DriverMessage.TableOpened(tables.open(open.name(), open.latest())));
-      case DriverMessage.WriteTable table -> {
+      case DriverMessage.Step step -> {
         driverWaits = true;
-        tables.write(table, barrier, this::stepDone);
+        stepPlace = step.place();
+        driverPlace = step.kind().isRound() ? "the program, after " + stepPlace : driverPlace;
       }
-
-      case DriverMessage.TakeCalls _ -> takeCalls();
-      case DriverMessage.AboutToPass _ -> nextIsPass = true;
-      case DriverMessage.Reached reached -> reached(reached);
-      case DriverMessage.Note note -> listener.note(note.message());
-      case DriverMessage.Finished end -> {
-        finished = true;
-        listener.finished(end.publication());
-      }
-      case DriverMessage.Failed failed -> listener.failed(failed.failure());
-      case DriverMessage.Admitted _ -> throw new IllegalStateException("an epoch admits no job");
+      case DriverMessage.Restored _ -> driverPlace = "the program";
+      case DriverMessage.WriteTable _, DriverMessage.TakeCalls _ -> driverWaits = true;
+      default -> {}
     }
+    return message;
   }
 
-  @Override
-  public void exited(ProcessExit exit) {
-    listener.driverExited(driverPlace, exit);
-  }
-
-  private void run(DriverMessage.Step step) {
-    driverWaits = true;
-    stepPlace = step.place();
-    CompletableFuture<Boolean> allowed = new CompletableFuture<>();
-    if (step.kind().isRound()) {
-      driverPlace = "the program, after " + step.place();
-      listener.leavingBarrier(allowed);
-    } else {
-      allowed.complete(true);
-    }
-    var _ = allowed.thenRun(() -> runStep(step));
-  }
-
-  private void runStep(DriverMessage.Step step) {
-    if (nextIsPass) {
-      nextIsPass = false;
-      listener.aboutToPass();
-    }
+  void run(DriverMessage.Step step) {
     long orderedNanos = now();
     long plannedNanos = orderedNanos - busySinceNanos;
     barrier.run(
@@ -196,34 +107,11 @@ final class DriverProxy implements Launcher.Listener {
     }
   }
 
-  private void stepDone(EpochMessage.Report report) {
+  void stepDone(EpochMessage.Report report) {
     send(new DriverMessage.StepDone(report));
   }
 
-  private void takeCalls() {
-    driverWaits = true;
-    CompletableFuture<List<Request.Call>> next = new CompletableFuture<>();
-    var _ =
-        next.thenAccept(
-            calls -> send(new DriverMessage.Calls(calls, tables.isAnyFollowedOutdated())));
-    listener.takeCalls(next);
-  }
-
-  private void reached(DriverMessage.Reached reached) {
-
-    history = history.apply(reached.history());
-    if (history.appliedBytes() > MAX_HISTORY_BYTES) {
-      String message =
-          "%s: the aggregates and files that it has seen take over %d MiB, and must be kept for a recovery; run its rounds in Controller.loop, which keeps only the last step's"
-              .formatted(driverPlace, MAX_HISTORY_BYTES >> 20);
-      listener.failed(new Failure(Failure.Kind.ERROR, message, ""));
-    } else {
-      listener.reached(
-          new ConsistentCut(reached.round(), history), reached.numbered(), reached.results());
-    }
-  }
-
-  private void send(DriverMessage.ToDriver message) {
+  void send(DriverMessage.ToDriver message) {
     driverWaits = false;
     busySinceNanos = now();
     lease.send(Wire.encode(DriverMessage.ToDriver.class, message));

@@ -5,7 +5,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tessera.core.checkpoint.RestorePlan;
@@ -17,14 +16,17 @@ import tessera.core.driver.DriverMessage;
 import tessera.core.driver.EventFields;
 import tessera.core.driver.LiveRounds;
 import tessera.core.driver.program.Calls;
+import tessera.core.driver.program.History;
 import tessera.core.health.BrokenPaths;
 import tessera.core.health.JobHealth;
 import tessera.core.health.Judge;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.output.Publication;
+import tessera.core.process.ProcessPool;
 import tessera.core.shuffle.Grid;
 import tessera.core.shuffle.HopPolicy;
+import tessera.core.spi.Launcher;
 import tessera.core.step.InputTable;
 import tessera.core.store.Manifest;
 import tessera.core.task.Scope;
@@ -36,7 +38,6 @@ import tessera.protocol.Message;
 import tessera.protocol.ProcessExit;
 import tessera.protocol.Request;
 import tessera.protocol.Status;
-import tessera.protocol.spi.Network.Connection;
 
 /**
  * One epoch of a job, on the leader. It has a driver run the {@link DriverEpoch}, and watches for a
@@ -66,9 +67,13 @@ final class Epoch {
     void finished(Optional<Publication> publication);
   }
 
+  /** The leader holds the history, and writes it to the metadata store with every checkpoint. */
+  private static final long MAX_HISTORY_BYTES = 256 << 20;
+
   final long stamp;
   final EpochPlan plan;
   final EpochPublishedTables tables;
+  final Barrier barrier;
 
   private final LeaderContext cluster;
   private final JobMetadata metadata;
@@ -78,7 +83,7 @@ final class Epoch {
   private final ExecutorAllocation allocation;
   private final Outcome outcome;
   private final Scope scope;
-  private final Barrier barrier;
+
   private final BrokenPaths paths;
   private final Rebalancing rebalancing;
   private final DriverProxy driver;
@@ -89,9 +94,12 @@ final class Epoch {
   private final long begunNanos;
   private long round;
   private boolean restored;
+  private boolean finished;
+  private boolean nextIsPass;
+  private History history = History.EMPTY;
 
   /** The round that waits until the barrier before it is saved, and the epoch has moved. */
-  private @Nullable CompletableFuture<Boolean> heldRound;
+  private DriverMessage.@Nullable Step heldRound;
 
   Epoch(
       LeaderContext cluster,
@@ -129,14 +137,12 @@ final class Epoch {
             checkpointCoordinator.checkpoints(),
             allocation);
     tables = new EpochPublishedTables(cluster.term(), cluster.catalog(), cluster.store(), metadata);
+    ProcessPool.Demand demand = DriverMessage.demand(metadata.spec(), allocation.codeId());
     driver =
         new DriverProxy(
             cluster.environment().scheduler(),
-            cluster.drivers(),
-            DriverMessage.demand(metadata.spec(), allocation.codeId()),
             barrier,
-            tables,
-            new Progress());
+            cluster.drivers().acquire(demand, new DriverListener()));
     begunNanos = scope.nowNanos();
     round = metadata.checkpoint.get().map(Manifest::round).orElse(0L);
   }
@@ -149,7 +155,7 @@ final class Epoch {
             metadata.inputs.get(),
             metadata.checkpoint.get().map(saved -> SavedHistory.inlined(metadata, saved)),
             addresses);
-    driver.start(new DriverMessage.RunEpoch(stamp, plan, start));
+    driver.send(new DriverMessage.RunEpoch(stamp, plan, start));
   }
 
   void tick() {
@@ -187,11 +193,15 @@ final class Epoch {
 
   /** Lets the next round begin, unless a move is waiting for this barrier to be saved. */
   private void permitRound() {
-    CompletableFuture<Boolean> next = heldRound;
+    DriverMessage.Step next = heldRound;
     if (next != null && (rebalancing.cause().isEmpty() || checkpointCoordinator.isSuspended())) {
       heldRound = null;
       checkpointCoordinator.leavingBarrier();
-      next.complete(true);
+      if (nextIsPass) {
+        nextIsPass = false;
+        rebalancing.beginning(true);
+      }
+      driver.run(next);
     }
   }
 
@@ -227,7 +237,8 @@ final class Epoch {
 
   void close(boolean jobIsOver) {
     scope.abort();
-    driver.close(jobIsOver);
+    // The driver is kept for another epoch or job, unless this job has failed or was cancelled.
+    driver.close(finished || !jobIsOver);
     tables.close();
   }
 
@@ -248,14 +259,6 @@ final class Epoch {
   /** The last round to reach its barrier. */
   long round() {
     return round;
-  }
-
-  void received(Connection from, Message.Envelope envelope) {
-    barrier.received(from, envelope);
-  }
-
-  void lost(String address) {
-    barrier.lost(address);
   }
 
   List<Status.Waiting> waitingFor() {
@@ -328,10 +331,43 @@ final class Epoch {
         cluster.shuffleSettings().windowBytes(workers));
   }
 
-  /** Handles the driver's progress reports. The methods are in the order of their calls. */
-  private final class Progress implements DriverProxy.Listener {
+  /** Takes the driver's messages. {@link DriverMessage} gives their order. */
+  private final class DriverListener implements Launcher.Listener {
     @Override
-    public void loaded(List<InputTable.Loaded> inputs) {
+    public void received(byte[] message) {
+      switch (driver.received(message)) {
+        case DriverMessage.Begin _ -> barrier.begin(driver::stepDone);
+        case DriverMessage.OpenTable open ->
+            driver.send(new DriverMessage.TableOpened(tables.open(open.name(), open.latest())));
+        case DriverMessage.Loaded loaded -> loaded(loaded.inputs());
+        case DriverMessage.Restored restore -> restored(restore.result());
+        case DriverMessage.TakeCalls _ -> calls.take(this::handOver);
+        case DriverMessage.AboutToPass _ -> nextIsPass = true;
+        case DriverMessage.Step step when step.kind().isRound() -> {
+          rebalancing.beginning(false);
+          heldRound = step;
+          permitRound();
+        }
+        case DriverMessage.Step step -> driver.run(step);
+        case DriverMessage.Reached reached -> reached(reached);
+        case DriverMessage.Note note ->
+            metadata.events.add("note", Field.of("message", note.message()));
+        case DriverMessage.WriteTable table -> tables.write(table, barrier, driver::stepDone);
+        case DriverMessage.Finished end -> {
+          finished = true;
+          outcome.finished(end.publication());
+        }
+        case DriverMessage.Failed failed -> outcome.failed(failed.failure());
+        case DriverMessage.Admitted _ -> throw new IllegalStateException("an epoch admits no job");
+      }
+    }
+
+    @Override
+    public void exited(ProcessExit exit) {
+      outcome.driverExited(driver.driverPlace(), exit);
+    }
+
+    private void loaded(List<InputTable.Loaded> inputs) {
       if (metadata.inputs.get().isPresent()) {
         return;
       }
@@ -342,13 +378,11 @@ final class Epoch {
                 EventFields.ofLoading(scope.nowNanos() - begunNanos, inputs),
                 barrier.takeSlowest()));
       }
-      Term.Changes changes = new Term.Changes();
-      metadata.inputs.set(new JobMetadata.Inputs(stamp, inputs), changes);
+      Term.Changes changes = metadata.inputs.changeTo(new JobMetadata.Inputs(stamp, inputs));
       cluster.term().write(metadata.events.flush(changes));
     }
 
-    @Override
-    public void restored(RestorePlan.Result result) {
+    private void restored(RestorePlan.Result result) {
       if (result.isWhole()) {
         restored = true;
         rebalancing.restored();
@@ -358,55 +392,31 @@ final class Epoch {
       outcome.restored(result, barrier.takeSlowest());
     }
 
-    @Override
-    public void takeCalls(CompletableFuture<List<Request.Call>> next) {
-      calls.take(next);
+    private void handOver(List<Request.Call> taken) {
+      driver.send(new DriverMessage.Calls(taken, tables.isAnyFollowedOutdated()));
     }
 
-    @Override
-    public void leavingBarrier(CompletableFuture<Boolean> allowed) {
-      rebalancing.beginning(false);
-      heldRound = allowed;
-      permitRound();
-    }
-
-    @Override
-    public void aboutToPass() {
-      rebalancing.beginning(true);
-    }
-
-    @Override
-    public void reached(ConsistentCut cut, boolean numbered, LiveRounds.Results results) {
-      round = cut.round();
+    private void reached(DriverMessage.Reached reached) {
+      history = history.apply(reached.history());
+      if (history.appliedBytes() > MAX_HISTORY_BYTES) {
+        String message =
+            "%s: the aggregates and files that it has seen take over %d MiB, and must be kept for a recovery; run its rounds in Controller.loop, which keeps only the last step's"
+                .formatted(driver.driverPlace(), MAX_HISTORY_BYTES >> 20);
+        outcome.failed(new Failure(Failure.Kind.ERROR, message, ""));
+        return;
+      }
+      round = reached.round();
+      LiveRounds.Results results = reached.results();
       metadata.events.add(
-          numbered ? "round" : "pass",
+          reached.numbered() ? "round" : "pass",
           EventFields.withSlowest(results.details(), barrier.takeSlowest()));
       calls.handled(results.replies());
       if (results.hasRows()) {
         checkpointCoordinator.suspend();
       } else {
-        checkpointCoordinator.reached(cut, numbered, results.last());
+        checkpointCoordinator.reached(
+            new ConsistentCut(round, history), reached.numbered(), results.last());
       }
-    }
-
-    @Override
-    public void note(String message) {
-      metadata.events.add("note", Field.of("message", message));
-    }
-
-    @Override
-    public void finished(Optional<Publication> publication) {
-      outcome.finished(publication);
-    }
-
-    @Override
-    public void failed(Failure failure) {
-      outcome.failed(failure);
-    }
-
-    @Override
-    public void driverExited(String place, ProcessExit exit) {
-      outcome.driverExited(place, exit);
     }
   }
 }

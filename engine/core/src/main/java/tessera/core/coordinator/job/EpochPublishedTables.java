@@ -50,9 +50,7 @@ final class EpochPublishedTables {
     if (!settled && !isPinnedToLatest(name, latest)) {
       Map<String, Long> next = new TreeMap<>(pins());
       next.put(key, latestVersion(name));
-      Term.Changes changes = new Term.Changes();
-      metadata.pins.set(new JobMetadata.Pins(next), changes);
-      term.write(changes);
+      term.write(metadata.pins.changeTo(new JobMetadata.Pins(next)));
     }
     return catalog.info(pins().getOrDefault(key, 0L));
   }

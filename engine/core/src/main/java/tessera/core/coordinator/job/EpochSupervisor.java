@@ -11,7 +11,6 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import tessera.core.checkpoint.RestorePlan;
 import tessera.core.coordinator.assignment.Assignment;
-import tessera.core.coordinator.checkpoint.CheckpointState;
 import tessera.core.driver.program.Calls;
 import tessera.core.health.HealthLedger;
 import tessera.core.health.JobHealth;
@@ -228,15 +227,14 @@ final class EpochSupervisor implements Epoch.Outcome {
     noteExcluded(chosen);
     List<Member> members =
         cluster.ranks().rank(chosen, metadata.owners.get().map(JobMetadata.Owners::members));
-    Term.Changes changes = new Term.Changes();
-    metadata.owners.set(
-        Assignment.of(
-            metadata,
-            members,
-            downtime.isRebalancing() || evenOut,
-            worker -> computeTimes.getOrDefault(worker, 1.0),
-            worker -> heapUses.getOrDefault(worker, 0.0)),
-        changes);
+    Term.Changes changes =
+        metadata.owners.changeTo(
+            Assignment.of(
+                metadata,
+                members,
+                downtime.isRebalancing() || evenOut,
+                worker -> computeTimes.getOrDefault(worker, 1.0),
+                worker -> heapUses.getOrDefault(worker, 0.0)));
     evenOut = false;
     cluster.term().write(changes);
     state = downtime.isOn() ? JobState.RECOVERING : JobState.RUNNING;
@@ -436,10 +434,6 @@ final class EpochSupervisor implements Epoch.Outcome {
 
   CheckpointCoordinator checkpointCoordinator() {
     return checkpointCoordinator;
-  }
-
-  CheckpointState checkpoints() {
-    return checkpointCoordinator.checkpoints();
   }
 
   private void announce(HealthLedger.Finding finding) {

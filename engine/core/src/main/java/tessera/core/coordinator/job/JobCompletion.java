@@ -95,17 +95,11 @@ final class JobCompletion {
       directories.add(output().staging());
     }
     if (!resumable) {
-      sharedCheckpointFiles(cluster, metadata).ifPresent(directories::add);
+      DatasetDirectory.sharedLocation(metadata.spec()).ifPresent(directories::add);
     }
     metadata.events.flush(changes);
     cluster.storageCleanup().list(changes, directories, onStopped);
     cluster.term().write(changes);
-  }
-
-  /** The directory of the job's checkpoints, if they go to shared storage. */
-  static Optional<String> sharedCheckpointFiles(LeaderContext cluster, JobMetadata metadata) {
-    return DatasetDirectory.shared(cluster.environment().files(), metadata.spec())
-        .map(DatasetDirectory::location);
   }
 
   /** Whether going on with the job would need files that it has staged. */

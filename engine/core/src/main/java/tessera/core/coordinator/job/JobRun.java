@@ -14,6 +14,7 @@ import tessera.core.metadata.Term;
 import tessera.core.output.Lease;
 import tessera.core.output.Publication;
 import tessera.core.store.Dataset;
+import tessera.core.store.DatasetDirectory;
 import tessera.core.store.Manifest;
 import tessera.core.store.ReplicaSet;
 import tessera.protocol.Failure;
@@ -136,11 +137,11 @@ public final class JobRun {
   }
 
   public void received(Connection from, Message.Envelope envelope) {
-    supervisor.epoch().ifPresent(epoch -> epoch.received(from, envelope));
+    supervisor.epoch().ifPresent(epoch -> epoch.barrier.received(from, envelope));
   }
 
   public void lost(String address) {
-    supervisor.epoch().ifPresent(epoch -> epoch.lost(address));
+    supervisor.epoch().ifPresent(epoch -> epoch.barrier.lost(address));
   }
 
   /** A worker's heartbeat says that its part of an epoch failed. */
@@ -183,7 +184,7 @@ public final class JobRun {
    */
   public void erase(Term.Changes changes) {
     metadata.erase(changes);
-    Optional<String> files = JobCompletion.sharedCheckpointFiles(cluster, metadata);
+    Optional<String> files = DatasetDirectory.sharedLocation(metadata.spec());
     if (state() == JobState.FAILED && files.isPresent()) {
       cluster.storageCleanup().list(changes, List.of(files.get()), () -> {});
     }

@@ -2,7 +2,6 @@ package tessera.core.driver.program;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.protocol.Reply;
@@ -50,7 +49,7 @@ public final class Calls {
   private int handled;
   private int covered;
 
-  private @Nullable CompletableFuture<List<Request.Call>> nextRound;
+  private @Nullable Consumer<List<Request.Call>> nextRound;
 
   public void add(Request.Call request, Consumer<Reply> client) {
     Call call = new Call(request, client);
@@ -67,8 +66,8 @@ public final class Calls {
     }
   }
 
-  /** Completes the future with the next round's calls, as soon as there are any. */
-  public void take(CompletableFuture<List<Request.Call>> next) {
+  /** Hands over the next round's calls, as soon as there are any. */
+  public void take(Consumer<List<Request.Call>> next) {
     nextRound = next;
     offer();
   }
@@ -135,8 +134,8 @@ public final class Calls {
     for (long bytes = 0; taken < open.size() && bytes < MAX_ROUND_BYTES; ) {
       bytes += open.get(taken++).bytes;
     }
-    CompletableFuture<List<Request.Call>> next = nextRound;
+    Consumer<List<Request.Call>> next = nextRound;
     nextRound = null;
-    next.complete(open.subList(from, taken).stream().map(call -> call.request).toList());
+    next.accept(open.subList(from, taken).stream().map(call -> call.request).toList());
   }
 }

@@ -47,10 +47,7 @@ final class PublishedInputTable implements KernelInput {
 
   @Override
   public Loaded load(Steps steps, Optional<Loaded> recorded) {
-    Optional<TableInfo> table =
-        steps
-            .openTable(input.table(), followsLatest())
-            .map(bytes -> Wire.decode(TableInfo.class, bytes));
+    Optional<TableInfo> table = steps.openTable(input.table(), followsLatest());
     if (table.isEmpty() && input.mode() == PublishedInput.Mode.REQUIRED) {
       throw new BadInputException(
           TableInfo.noSuchTable(input.table())
