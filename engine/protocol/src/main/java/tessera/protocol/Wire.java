@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
 import tessera.internal.ByteSink;
 import tessera.internal.RecordSerializer;
 import tessera.internal.Varints;
@@ -40,6 +41,12 @@ public final class Wire {
       throw new WireException(in.remaining() + " bytes after a " + type.getSimpleName());
     }
     return value;
+  }
+
+  /** Applies a function to two encoded values, and encodes its result. */
+  public static <T> byte[] combine(
+      Class<T> type, byte[] one, byte[] other, BinaryOperator<T> function) {
+    return encode(type, function.apply(decode(type, one), decode(type, other)));
   }
 
   static <T> void write(Class<T> type, T value, ByteSink out) {

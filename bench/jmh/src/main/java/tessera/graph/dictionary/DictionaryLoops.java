@@ -82,7 +82,7 @@ public class DictionaryLoops {
   public int merge() throws IOException {
     List<KeyCursor> inputs = new ArrayList<>();
     for (FrontCoder run : runs) {
-      ByteBuffer block = ByteBuffer.wrap(run.array(), 0, run.length());
+      ByteBuffer block = ByteBuffer.wrap(run.bytes.array(), 0, run.bytes.length());
       inputs.add(new KeyCursor(() -> block, false));
     }
     int bytes = 0;

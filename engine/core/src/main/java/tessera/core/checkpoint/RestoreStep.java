@@ -81,8 +81,7 @@ public final class RestoreStep implements Step {
 
   @Override
   public byte[] combine(byte[] report, byte[] other) {
-    Result both = Wire.decode(Result.class, report).plus(Wire.decode(Result.class, other));
-    return Wire.encode(Result.class, both);
+    return Wire.combine(Result.class, report, other, Result::plus);
   }
 
   /** Returns whether the segment was found. */

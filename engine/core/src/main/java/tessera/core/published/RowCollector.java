@@ -70,12 +70,7 @@ public final class RowCollector {
 
   /** The step that finds the {@link Schema} of all executors' rows. */
   public synchronized Step schemaStep() {
-    return Step.reporting(
-        Wire.encode(Schema.class, schema),
-        (one, other) ->
-            Wire.encode(
-                Schema.class,
-                Wire.decode(Schema.class, one).merge(Wire.decode(Schema.class, other))));
+    return Step.reporting(Schema.class, schema, Schema::merge);
   }
 
   /**

@@ -5,28 +5,25 @@ import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.function.BinaryOperator;
 import tessera.protocol.Activity;
+import tessera.protocol.Wire;
 
 /** One worker's part in one step. */
 public interface Step {
-  /** A step that only reports. All workers must give the same report. */
-  static Step reporting(byte[] own) {
-    return reporting(own, (report, _) -> report);
-  }
 
   /** A step that only reports. */
-  static Step reporting(byte[] own, BinaryOperator<byte[]> combiner) {
+  static <T> Step reporting(Class<T> type, T own, BinaryOperator<T> combiner) {
     return new Step() {
       @Override
       public void run(TaskThreads threads) {}
 
       @Override
       public byte[] finish(TaskThreads threads) {
-        return own;
+        return Wire.encode(type, own);
       }
 
       @Override
       public byte[] combine(byte[] report, byte[] other) {
-        return combiner.apply(report, other);
+        return Wire.combine(type, report, other, combiner);
       }
     };
   }

@@ -336,10 +336,11 @@ public final class KeyExchange {
 
     @Override
     public byte[] combine(byte[] report, byte[] other) {
-      Report one = Wire.decode(Report.class, report);
-      Report two = Wire.decode(Report.class, other);
-      return Wire.encode(
-          Report.class, new Report(one.vertices + two.vertices, one.edges + two.edges));
+      return Wire.combine(
+          Report.class,
+          report,
+          other,
+          (a, b) -> new Report(a.vertices + b.vertices, a.edges + b.edges));
     }
   }
 }

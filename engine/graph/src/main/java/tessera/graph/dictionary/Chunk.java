@@ -9,6 +9,7 @@ import tessera.core.step.TaskThread;
 import tessera.graph.rows.RowBatch;
 import tessera.graph.rows.RowBlocks;
 import tessera.graph.rows.RowSink;
+import tessera.graph.rows.StoredBlock;
 
 /**
  * As much of the input as one thread could hold in memory, now on its worker's disk: the distinct
@@ -18,11 +19,11 @@ final class Chunk {
   final int precedence;
   final KeyRun names;
 
-  private final List<LocalFile.Block<byte[]>> rows;
+  private final List<StoredBlock> rows;
   private final LocalFile file;
   private volatile @Nullable DeltaList ids;
 
-  Chunk(int precedence, KeyRun names, List<LocalFile.Block<byte[]>> rows, LocalFile file) {
+  Chunk(int precedence, KeyRun names, List<StoredBlock> rows, LocalFile file) {
     this.precedence = precedence;
     this.names = names;
     this.rows = rows;
@@ -47,11 +48,10 @@ final class Chunk {
     DeltaList.decode(Objects.requireNonNull(ids).encoded(), 0, idOfName, 0);
     RowBlocks coding = new RowBlocks();
     RowBatch batch = new RowBatch(weighted);
-    byte[] buffer = new byte[0];
-    for (LocalFile.Block<byte[]> block : rows) {
+
+    for (StoredBlock block : rows) {
       thread.checkAborted();
-      buffer = block.read(buffer);
-      coding.decode(buffer, block.length() - RowBlocks.PADDING, true, batch);
+      block.read(coding, batch);
       replace(batch.sources, batch.rows, idOfName);
       replace(batch.targets, batch.edges(), idOfName);
       sink.addRows(batch);

@@ -6,6 +6,7 @@ import java.util.List;
 import tessera.core.input.LocalFile;
 import tessera.graph.rows.RowBatch;
 import tessera.graph.rows.RowBlocks;
+import tessera.graph.rows.StoredBlock;
 
 /** The rows of the chunk that a thread is reading, as indexes of the chunk's names. */
 final class ChunkRows {
@@ -53,7 +54,7 @@ final class ChunkRows {
   }
 
   /** Replaces each index by its rank, writes the rows in the order of their sources, and clears. */
-  List<LocalFile.Block<byte[]>> write(int[] ranks, LocalFile file) {
+  List<StoredBlock> write(int[] ranks, LocalFile file) {
     starts[rows] = edges;
     for (int edge = 0; edge < edges; edge++) {
       targets[edge] = ranks[targets[edge]];
@@ -62,7 +63,7 @@ final class ChunkRows {
     Arrays.setAll(order, row -> (long) ranks[sources[row]] << Integer.SIZE | row);
     Arrays.sort(order);
 
-    List<LocalFile.Block<byte[]>> blocks = new ArrayList<>();
+    List<StoredBlock> blocks = new ArrayList<>();
     RowBlocks coding = new RowBlocks();
     RowBatch batch = new RowBatch(weighted);
     for (int i = 0; i < rows; i++) {
@@ -74,8 +75,7 @@ final class ChunkRows {
         from += count;
         boolean isLast = i + 1 == rows && from == starts[row + 1];
         if (isLast || batch.rows + batch.edges() >= ENTRIES_PER_BLOCK) {
-          int length = coding.encode(batch, false);
-          blocks.add(file.append(coding.encoded(), 0, length + RowBlocks.PADDING));
+          blocks.add(StoredBlock.write(batch, 0, coding, file));
           batch.clear();
         }
       } while (from < starts[row + 1]);

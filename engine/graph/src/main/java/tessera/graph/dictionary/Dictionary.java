@@ -12,6 +12,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import tessera.core.step.TaskThread;
 import tessera.core.table.dense.DenseKeys;
+import tessera.graph.ids.Bits;
 import tessera.protocol.Wire;
 
 /** Looks up ids and names in the shards, wherever those are, in batches. For one thread. */
@@ -36,16 +37,8 @@ final class Dictionary {
 
     /** The index of an id, or -1. */
     int indexOf(long id) {
-      for (int low = 0, high = count - 1; low <= high; ) {
-        int middle = (low + high) >>> 1;
-        int order = Long.compareUnsigned(ids[middle], id);
-        if (order == 0) {
-          return middle;
-        }
-        low = order < 0 ? middle + 1 : low;
-        high = order < 0 ? high : middle - 1;
-      }
-      return -1;
+      int floor = Bits.firstAbove(ids, 0, count, id) - 1;
+      return floor >= 0 && ids[floor] == id ? floor : -1;
     }
 
     /** Holds the names, with {@link ByteString#PADDING} bytes after the last. */
@@ -107,12 +100,7 @@ final class Dictionary {
 
   /** The distinct ids, in unsigned order. */
   static long[] ascending(long[] ids) {
-    return Arrays.stream(ids)
-        .map(id -> id ^ Long.MIN_VALUE)
-        .sorted()
-        .distinct()
-        .map(id -> id ^ Long.MIN_VALUE)
-        .toArray();
+    return Bits.sortUnsigned(Arrays.stream(ids).sorted().distinct().toArray());
   }
 
   /** Up to {@code count} of a partition's vertices, from an index on. */

@@ -3,6 +3,7 @@ package tessera.graph.dictionary;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import tessera.graph.ids.Bits;
 
 /**
  * The shards of one epoch, in order.
@@ -29,15 +30,6 @@ record ShardLayout(List<byte[]> lowerBounds, int[] workers, long[] firstIds) {
 
   /** An empty shard has the same first id as the next, so this is the last that could hold it. */
   int shardOf(long id) {
-    int low = 0;
-    for (int high = shards() - 1; low < high; ) {
-      int middle = (low + high + 1) >>> 1;
-      if (Long.compareUnsigned(firstIds[middle], id) <= 0) {
-        low = middle;
-      } else {
-        high = middle - 1;
-      }
-    }
-    return low;
+    return Bits.firstAbove(firstIds, 1, shards(), id) - 1;
   }
 }

@@ -1,9 +1,7 @@
 package tessera.graph.exchange;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import tessera.graph.ids.Bits;
+import tessera.protocol.encoding.Bytes;
 
 /**
  * Packs values eight at a time: a byte for the width of the widest, then that many bits of each,
@@ -12,9 +10,6 @@ import tessera.graph.ids.Bits;
 public final class BitPacking {
   /** A value must fit in the 8 bytes from its first one; wider ones are sent whole. */
   private static final int MAX_PACKED_BITS = 56;
-
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private BitPacking() {}
 
@@ -50,7 +45,7 @@ public final class BitPacking {
       long mask = Bits.mask(bits);
       for (int i = 0; i < 8; i++) {
         values[from + i] =
-            ((long) LONGS.get(bytes, at + ((i * bits) >>> 3)) >>> (i * bits & 7)) & mask;
+            (Bytes.getLong(bytes, at + ((i * bits) >>> 3)) >>> (i * bits & 7)) & mask;
       }
       at += bits;
     }
@@ -68,7 +63,7 @@ public final class BitPacking {
     for (int i = 0; i < 8; i++) {
       int used = i * bits & 7;
       long word = carried | values[from + i] << used;
-      LONGS.set(bytes, start + 1 + ((i * bits) >>> 3), word);
+      Bytes.putLong(bytes, start + 1 + ((i * bits) >>> 3), word);
       carried = bits == Long.SIZE ? 0 : word >>> ((used + bits) & -8);
     }
     return start + 1 + bits;

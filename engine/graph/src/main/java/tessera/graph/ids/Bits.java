@@ -1,6 +1,7 @@
 package tessera.graph.ids;
 
 import java.util.Arrays;
+import tessera.api.Partitioner;
 
 /** Arithmetic on widths and on unsigned ids. */
 public final class Bits {
@@ -50,6 +51,20 @@ public final class Bits {
     return (int) (((~one & other) | (~(one ^ other) & (one - other))) >>> 63);
   }
 
+  /** In a range of ascending ids, the index of the first that is above this one, or the end. */
+  public static int firstAbove(long[] ids, int from, int to, long id) {
+    int low = from;
+    for (int high = to; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (Long.compareUnsigned(ids[middle], id) <= 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
   /** Sorts the array in place, and returns it. */
   public static long[] sortUnsigned(long[] ids) {
     sortUnsigned(ids, ids.length);
@@ -88,9 +103,6 @@ public final class Bits {
 
   /** Folds a value into a fingerprint, in an order that matters. */
   public static long fold(long fingerprint, long value) {
-    long bits = (fingerprint + GOLDEN) ^ value;
-    bits = (bits ^ (bits >>> 30)) * 0xbf58476d1ce4e5b9L;
-    bits = (bits ^ (bits >>> 27)) * 0x94d049bb133111ebL;
-    return bits ^ (bits >>> 31);
+    return Partitioner.mix((fingerprint + GOLDEN) ^ value);
   }
 }

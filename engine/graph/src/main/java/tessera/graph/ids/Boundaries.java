@@ -41,25 +41,13 @@ public final class Boundaries {
   public int floor(long id) {
     long slot = (id - first) >>> shift;
     if (Long.compareUnsigned(slot, lowest.length - 1) >= 0) {
-      return search(id, 0, starts.length - 1);
+      return Bits.firstAbove(starts, 1, starts.length, id) - 1;
     }
     int low = lowest[(int) slot];
     int high = lowest[(int) slot + 1];
     if (high - low > 1) {
-      return search(id, low, high);
+      return Bits.firstAbove(starts, low + 1, high + 1, id) - 1;
     }
     return high - (Bits.isBelow(id, starts[high]) & high - low);
-  }
-
-  private int search(long id, int low, int high) {
-    while (low < high) {
-      int middle = (low + high + 1) >>> 1;
-      if (Long.compareUnsigned(starts[middle], id) <= 0) {
-        low = middle;
-      } else {
-        high = middle - 1;
-      }
-    }
-    return low;
   }
 }

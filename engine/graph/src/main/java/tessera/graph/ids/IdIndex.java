@@ -27,23 +27,7 @@ public final class IdIndex {
     }
   }
 
-  /** The index of the last id that is not above this one, or -1 if all are. */
-  private int floor(long id) {
-    int slot = srunOf(id);
-    int low = directory[slot];
-    int high = directory[slot + 1];
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (Long.compareUnsigned(ids[middle], id) <= 0) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low - 1;
-  }
-
-  private int srunOf(long id) {
+  private int slotOf(long id) {
     // Clamped, not tested, so that the loops that guess have no branches.
     long above = Math.max(id ^ Long.MIN_VALUE, first ^ Long.MIN_VALUE) - (first ^ Long.MIN_VALUE);
     long offset = Math.min(above ^ Long.MIN_VALUE, span ^ Long.MIN_VALUE) ^ Long.MIN_VALUE;
@@ -58,7 +42,7 @@ public final class IdIndex {
       return;
     }
     for (int i = 0; i < count; i++) {
-      indexes[i] = directory[srunOf(wanted[i])];
+      indexes[i] = directory[slotOf(wanted[i])];
     }
     for (int i = 0; i < count; i++) {
       int guess = Math.min(indexes[i], last);
@@ -73,7 +57,8 @@ public final class IdIndex {
 
   /** The id's index, or -1 if it is absent. */
   public int indexOf(long id) {
-    int floor = floor(id);
+    int slot = slotOf(id);
+    int floor = Bits.firstAbove(ids, directory[slot], directory[slot + 1], id) - 1;
     return floor >= 0 && ids[floor] == id ? floor : -1;
   }
 }

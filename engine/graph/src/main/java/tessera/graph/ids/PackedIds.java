@@ -1,9 +1,7 @@
 package tessera.graph.ids;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
+import tessera.protocol.encoding.Bytes;
 
 /**
  * Ascending ids, perhaps with repeats. They are held as the differences between them in
@@ -14,9 +12,6 @@ public record PackedIds(int count, byte[] bytes) {
   private static final byte DIFFERENCES = 0;
   private static final byte BITMAP = 1;
   private static final int BITMAP_START = 1 + Long.BYTES;
-
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   public static PackedIds of(long[] ascending, int from, int to) {
     long words = to == from ? 1 : ((ascending[to - 1] - ascending[from]) >>> 6) + 1;
@@ -44,19 +39,19 @@ public record PackedIds(int count, byte[] bytes) {
     }
     byte[] bytes = new byte[BITMAP_START + Long.BYTES * length];
     bytes[0] = BITMAP;
-    LONGS.set(bytes, 1, first);
+    Bytes.putLong(bytes, 1, first);
     int distinct = 0;
     for (int word = 0; word < length; word++) {
-      LONGS.set(bytes, BITMAP_START + Long.BYTES * word, words[word]);
+      Bytes.putLong(bytes, BITMAP_START + Long.BYTES * word, words[word]);
       distinct += Long.bitCount(words[word]);
     }
     return distinct == to - from ? bytes : null;
   }
 
   private void unpackBitmap(long[] ids) {
-    long first = (long) LONGS.get(bytes, 1);
+    long first = Bytes.getLong(bytes, 1);
     for (int at = BITMAP_START, next = 0; at < bytes.length; at += Long.BYTES, first += Long.SIZE) {
-      for (long rest = (long) LONGS.get(bytes, at); rest != 0; rest &= rest - 1) {
+      for (long rest = Bytes.getLong(bytes, at); rest != 0; rest &= rest - 1) {
         ids[next++] = first + Long.numberOfTrailingZeros(rest);
       }
     }

@@ -39,10 +39,6 @@ public final class Ranges {
     return -1;
   }
 
-  public long first(int range) {
-    return starts[range];
-  }
-
   public long last(int range) {
     return (range + 1 < starts.length ? starts[range + 1] : 0) - 1;
   }

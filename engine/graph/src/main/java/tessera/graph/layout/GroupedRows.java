@@ -76,7 +76,8 @@ public final class GroupedRows {
       merge(
           p, edgeFold.weighted() ? buffers.doubles(weights) : null, totals, base, values, edgeFold);
     } else if (edgeFold.weighted()) {
-      WeightedSums.sum(p, ends, buffers.doubles(weights), edgeFold.scale(), values, totals, base);
+      new WeightedSums(p, buffers.doubles(weights), edgeFold.scale(), values, totals, base)
+          .sum(ends);
     } else {
       sum1(p, ends[0], ends[1], values, totals, base);
       sum2(p, ends[1], ends[2], values, totals, base);

@@ -1,8 +1,5 @@
 package tessera.graph.layout;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -10,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.core.table.dense.DenseKeys;
 import tessera.graph.ids.Bits;
 import tessera.graph.ids.IdIndex;
+import tessera.protocol.encoding.Bytes;
 
 /**
  * One partition's vertices, indexed from 0 in the unsigned order of their ids. Never changes.
@@ -23,9 +21,6 @@ public final class Vertices implements DenseKeys {
 
   /** In place of a degree that is kept among the large ones. */
   private static final char LARGE = Character.MAX_VALUE;
-
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final int count;
   private final long[] frameIds;
@@ -69,7 +64,7 @@ public final class Vertices implements DenseKeys {
     sources = new long[Math.ceilDiv(count, Long.SIZE)];
     IntStream.Builder large = IntStream.builder();
     for (int i = 0; i < count; i++) {
-      LONGS.set(gaps, i * gapBytes, ids[i] - frameIds[i >>> FRAME_BITS] - (i & IN_FRAME));
+      Bytes.putLong(gaps, i * gapBytes, ids[i] - frameIds[i >>> FRAME_BITS] - (i & IN_FRAME));
       degrees[i] = (char) Math.min(outDegrees[i], LARGE);
       sources[i >>> 6] |= (long) Integer.signum(outDegrees[i]) << i;
       if (outDegrees[i] >= LARGE) {
@@ -87,7 +82,7 @@ public final class Vertices implements DenseKeys {
 
   @Override
   public long id(int vertex) {
-    long gap = (long) LONGS.get(gaps, Objects.checkIndex(vertex, count) * gapBytes) & gapMask;
+    long gap = Bytes.getLong(gaps, Objects.checkIndex(vertex, count) * gapBytes) & gapMask;
     return frameIds[vertex >>> FRAME_BITS] + (vertex & IN_FRAME) + gap;
   }
 

@@ -112,8 +112,7 @@ public final class Loader {
   /** Brings back what was lost of an earlier load. */
   public void reload(InputTable.Loaded recorded) throws IOException {
     Layout layout = Wire.decode(Layout.class, recorded.layout());
-    InventoryStep.Report held =
-        run(new LoadCommand.Survey(layout.partitioning()), InventoryStep.Report.class);
+    Inventory held = run(new LoadCommand.Survey(layout.partitioning()), Inventory.class);
     int[] missing = Arrays.stream(held.missing()).sorted().toArray();
     long[] rebuilt = missing.length == 0 ? new long[0] : rebuild(missing, layout);
     long[] groups = Arrays.stream(Bits.concatenate(held.groups(), rebuilt)).sorted().toArray();

@@ -135,9 +135,7 @@ final class ShuffleStep implements Step {
 
   @Override
   public byte[] combine(byte[] report, byte[] other) {
-    return Wire.encode(
-        long[].class,
-        Bits.concatenate(Wire.decode(long[].class, report), Wire.decode(long[].class, other)));
+    return Wire.combine(long[].class, report, other, Bits::concatenate);
   }
 
   @Override

@@ -91,13 +91,14 @@ public final class WorkerLoader {
       }
       case LoadCommand.Summarise(RowSummary.Detail detail) -> {
         RowSummary rows = RowSummary.of(store(machine, null), placement, worker, detail);
-        yield Step.reporting(
-            Wire.encode(RowSummary.class, rows), (one, other) -> combine(one, other, detail));
+        yield Step.reporting(RowSummary.class, rows, (one, other) -> one.with(other, detail));
       }
       case LoadCommand.Survey survey -> {
         dropUnfinished();
-        yield new InventoryStep(
-            under(survey.partitioning(), placement, machine), placement, worker);
+        LocalGraph kept = under(survey.partitioning(), placement, machine);
+        kept.keepOnly(partition -> placement.ownerOf(partition) == worker);
+        Inventory held = Inventory.of(kept, placement.partitionsOf(worker));
+        yield Step.reporting(Inventory.class, held, Inventory::with);
       }
       case LoadCommand.Reread reread -> {
         WantedSources wanted = new WantedSources(graph().ranges(), reread.wanted());
@@ -238,12 +239,6 @@ public final class WorkerLoader {
       store.close();
       store = null;
     }
-  }
-
-  private static byte[] combine(byte[] summary, byte[] other, RowSummary.Detail detail) {
-    return Wire.encode(
-        RowSummary.class,
-        Wire.decode(RowSummary.class, summary).with(Wire.decode(RowSummary.class, other), detail));
   }
 
   /** A worker that missed epochs may hold edges from a load that was never recorded. */

@@ -44,16 +44,7 @@ final class CostHistogram {
 
   /** The first position whose id is not below this one. */
   int positionOf(long id) {
-    int low = 0;
-    for (int high = count; low < high; ) {
-      int middle = (low + high) >>> 1;
-      if (Long.compareUnsigned(ids[middle], id) < 0) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
+    return id == 0 ? 0 : Bits.firstAbove(ids, 0, count, id - 1);
   }
 
   long total() {

@@ -2,6 +2,7 @@ package tessera.graph.rows;
 
 import java.util.Arrays;
 import java.util.function.Consumer;
+import tessera.graph.ids.Bits;
 
 /**
  * Some rows, by column. Row {@code r} has the edges from {@code starts[r]} up to {@code starts[r +
@@ -152,15 +153,6 @@ public final class RowBatch {
 
   /** In a sorted batch, the first row from {@code fromRow} on whose source is above the id. */
   public int firstRowAbove(long id, int fromRow) {
-    int low = fromRow;
-    for (int high = rows; low < high; ) {
-      int middle = (low + high) >>> 1;
-      if (Long.compareUnsigned(sources[middle], id) <= 0) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
+    return Bits.firstAbove(sources, fromRow, rows, id);
   }
 }

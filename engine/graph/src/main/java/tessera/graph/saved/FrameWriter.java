@@ -13,7 +13,6 @@ import tessera.graph.ids.RadixSort;
 import tessera.graph.rows.RowBatch;
 import tessera.graph.rows.RowBlocks;
 import tessera.graph.rows.RowCursor;
-import tessera.internal.ByteSink;
 
 /**
  * Writes a file of rows. A frame holds blocks, each after its length, and then a length of 0. Each

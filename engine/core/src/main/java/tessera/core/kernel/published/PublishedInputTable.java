@@ -70,7 +70,7 @@ final class PublishedInputTable implements KernelInput {
     reader =
         table.map(
             info -> new TableReader(info, patience, Objects.requireNonNull(nodes), scheduler));
-    return Step.reporting(new byte[0]);
+    return Step.reporting(Boolean.class, true, Boolean::logicalAnd);
   }
 
   @Override
