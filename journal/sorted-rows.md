@@ -24,7 +24,8 @@ third of its rows hardly reduces its distinct targets, which a cost that adds up
 
 **Shares.** The first rule was that a worker which claimed more splits keeps more, up to 1.2 times the mean. It failed both ways. On 16 similar VMs the busiest worker received
 1.25 times the median, against 1.1 before, as chance in the claims became an imbalance in every round. On 100 uneven ones a worker waited 40 s for others' builds; probably slow machines
-had kept too much, since only a split's holders can steal it. Shares now follow the rate at which each worker read, with the old load's limits, which had been tuned on such VMs.
+had kept too much, since only a split's holders can steal it. Shares by the rate at which each worker read, with the old load's limits, came next (dc5147e0). On 3.2B `crawl` links and 16 VMs the job took 125.5 s
+with them and 130.1 s without, in single runs whose difference was within the machines' drift; a second run with them took 134 s. That shows no gain of 5%, so they were removed, and shares are even.
 If memory is short, vertices weigh more until every worker's
 tables fit with room to take over lost partitions, since a crawl's links per page vary severalfold.
 

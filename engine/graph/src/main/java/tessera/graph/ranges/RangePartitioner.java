@@ -59,13 +59,11 @@ public final class RangePartitioner {
   public static Cut cut(
       RowSummary rows, Placement placement, long input, Optional<double[]> maxVertices) {
     if (maxVertices.isEmpty()) {
-      return new RangePartitioner(rows, placement, 0).cut(input, Double.POSITIVE_INFINITY);
+      return new RangePartitioner(rows, placement, 0).cut(input);
     }
     double[] room = maxVertices.get();
-    double maxShare =
-        Math.max(1, Arrays.stream(room).min().orElseThrow() * room.length / rows.vertices());
     for (int attempt = 0; ; attempt++) {
-      Cut cut = new RangePartitioner(rows, placement, VERTEX_COSTS[attempt]).cut(input, maxShare);
+      Cut cut = new RangePartitioner(rows, placement, VERTEX_COSTS[attempt]).cut(input);
       Ranges ranges = cut.partitioning.ranges();
       double[] left = room.clone();
       for (long vertex : rows.vertexSample()) {
@@ -77,9 +75,12 @@ public final class RangePartitioner {
     }
   }
 
-  private Cut cut(long input, double maxShare) {
+  private Cut cut(long input) {
     int[] partitions = placement.partitionCounts();
-    double[] shares = Shares.of(rows.workers(), partitions, maxShare);
+    double[] shares =
+        Arrays.stream(partitions)
+            .mapToDouble(count -> (double) count / placement.partitions())
+            .toArray();
     List<Interval> held = held();
     List<Interval> best = List.of();
     double bestTime = Double.POSITIVE_INFINITY;

@@ -61,13 +61,10 @@ public record RowSummary(
   /**
    * What one worker holds.
    *
-   * @param size its rows and edges together
-   * @param busyNanos how long it took to read them
    * @param points the quantiles of their cost: ids, each of which stands for {@code pointCost}
    * @param firstSources where each of its splits begins
    */
-  public record Held(
-      int worker, long size, long busyNanos, long pointCost, long[] points, long[] firstSources) {}
+  public record Held(int worker, long pointCost, long[] points, long[] firstSources) {}
 
   public static RowSummary of(RowStore store, Placement placement, int worker, Detail detail) {
     List<RowSample> samples = store.samples();
@@ -94,14 +91,7 @@ public record RowSummary(
         Math.clamp(Math.min(size / SIZE_PER_POINT, POINTS_IN_ALL / placement.workers()), 256, 4096);
     CostHistogram.Points quantiles = new CostHistogram(points).quantiles(count, worker);
 
-    Held held =
-        new Held(
-            worker,
-            size,
-            store.busyNanos(),
-            quantiles.cost(),
-            quantiles.ids(),
-            store.firstSources());
+    Held held = new Held(worker, quantiles.cost(), quantiles.ids(), store.firstSources());
     return bounded(
         List.of(held),
         samples.stream().mapToLong(sample -> sample.least).reduce(-1, Bits::minUnsigned),

@@ -32,8 +32,6 @@ public final class RowStore implements AutoCloseable {
   private final Deque<Buffers> freeBuffers = new ArrayDeque<>();
   private final List<StoredBlock> blocks = new ArrayList<>();
   private final List<Long> firstSources = new ArrayList<>();
-  private long startNanos = Long.MAX_VALUE;
-  private long endNanos = Long.MIN_VALUE;
 
   /**
    * @param addsReverses whether each edge is also stored the other way
@@ -60,7 +58,6 @@ public final class RowStore implements AutoCloseable {
    *     replace their source's rows of any lower one
    */
   public synchronized Writer writer(int precedence, TaskThread thread) {
-    startNanos = Math.min(startNanos, thread.nowNanos());
     if (freeBuffers.isEmpty()) {
       allBuffers.add(new Buffers());
       freeBuffers.push(allBuffers.getLast());
@@ -99,11 +96,6 @@ public final class RowStore implements AutoCloseable {
 
   public synchronized List<RowSample> samples() {
     return allBuffers.stream().map(buffers -> buffers.sample).toList();
-  }
-
-  /** The time from the first writer's start to the last one's end. */
-  public synchronized long busyNanos() {
-    return endNanos < startNanos ? 0 : endNanos - startNanos;
   }
 
   /** Frees the memory for sorting and merging. No more may be written. */
@@ -190,7 +182,6 @@ public final class RowStore implements AutoCloseable {
         forward.addAll(backward);
         blocks.addAll(forward);
         freeBuffers.push(buffers);
-        endNanos = Math.max(endNanos, thread.nowNanos());
       }
       return extentOf(forward);
     }

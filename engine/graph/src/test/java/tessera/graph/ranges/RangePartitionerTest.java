@@ -7,7 +7,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
-import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
@@ -23,7 +22,6 @@ import tessera.protocol.Placement;
 class RangePartitionerTest {
   private static final int SPLITS_EACH = 48;
   private static final int IDS_PER_SPLIT = 10;
-  private static final long MINUTE = 60_000_000_000L;
 
   /**
    * The vertices that each worker owns, in even shares, and what part of all rows changes its
@@ -42,7 +40,7 @@ class RangePartitionerTest {
     for (int worker = 1; worker < workers; worker += 2) {
       readers[worker * SPLITS_EACH] -= random.nextInt(2);
     }
-    Outcome outcome = cut(workers, partitionsEach, split -> readers[split], _ -> 0, 1.2);
+    Outcome outcome = cut(workers, partitionsEach, split -> readers[split], 1.2);
     assertThat(outcome.moved).isLessThan(0.02);
     assertThat(Arrays.stream(outcome.shares).max().orElseThrow()).isLessThan(1.03);
   }
@@ -54,46 +52,28 @@ class RangePartitionerTest {
         Arrays.asList(
             IntStream.range(0, 100 * SPLITS_EACH / splitsPerFile).boxed().toArray(Integer[]::new));
     Collections.shuffle(files, random);
-    Outcome outcome = cut(100, 16, split -> files.get(split / splitsPerFile) % 100, _ -> 0, 1.2);
+    Outcome outcome = cut(100, 16, split -> files.get(split / splitsPerFile) % 100, 1.2);
     assertThat(outcome.moved).isLessThan(mostMoved);
     assertThat(Arrays.stream(outcome.shares).max().orElseThrow()).isLessThan(1.05);
   }
 
   @Test
   void oneFileThatCannotBeSplitIsSharedEvenly() {
-    Outcome outcome = cut(20, 8, _ -> 7, worker -> worker == 7 ? MINUTE : 0, 1.2);
+    Outcome outcome = cut(20, 8, _ -> 7, 1.2);
     assertThat(Arrays.stream(outcome.shares)).allMatch(share -> Math.abs(share - 1) < 0.02);
-  }
-
-  @Test
-  void workerThatReadSlowlyKeepsLessAndOneThatStartedLateDoesNot() {
-    IntUnaryOperator readers = split -> split < 24 ? 0 : 1 + (split - 24) / 56;
-    Outcome slow = cut(4, 8, readers, _ -> MINUTE, 1.2);
-    assertThat(slow.shares[0]).isBetween(0.48, 0.56);
-    assertThat(slow.moved).isLessThan(0.02);
-
-    Outcome late = cut(4, 8, readers, worker -> worker == 0 ? MINUTE * 24 / 56 : MINUTE, 1.2);
-    assertThat(late.shares[0]).isBetween(0.97, 1.03);
-
-    Outcome shortOfMemory = cut(4, 8, readers, _ -> MINUTE, 1.05);
-    assertThat(Arrays.stream(shortOfMemory.shares).max().orElseThrow()).isLessThan(1.07);
   }
 
   @Test
   void whenMemoryIsShortVerticesAreDividedEvenlyRatherThanWork() {
     // The first worker has read five times as many vertices as each of the others.
     isVertex = id -> id < SPLITS_EACH * IDS_PER_SPLIT || id % 5 == 0;
-    assertThat(cut(4, 8, split -> split / SPLITS_EACH, _ -> 0, 3).moved).isZero();
-    assertThat(Arrays.stream(cut(4, 8, split -> split / SPLITS_EACH, _ -> 0, 1.25).shares))
+    assertThat(cut(4, 8, split -> split / SPLITS_EACH, 3).moved).isZero();
+    assertThat(Arrays.stream(cut(4, 8, split -> split / SPLITS_EACH, 1.25).shares))
         .allMatch(share -> share <= 1.25);
   }
 
   private Outcome cut(
-      int workers,
-      int partitionsEach,
-      IntUnaryOperator readerOfSplit,
-      IntToLongFunction busyNanos,
-      double maxShare) {
+      int workers, int partitionsEach, IntUnaryOperator readerOfSplit, double maxShare) {
     int ids = workers * SPLITS_EACH * IDS_PER_SPLIT;
     List<LongStream.Builder> read =
         IntStream.range(0, workers).mapToObj(_ -> LongStream.builder()).toList();
@@ -104,7 +84,7 @@ class RangePartitionerTest {
     for (int worker = 0; worker < workers; worker++) {
       long[] own = read.get(worker).build().toArray();
       long[] firsts = Arrays.stream(own).filter(id -> id % IDS_PER_SPLIT == 0).toArray();
-      held[worker] = new Held(worker, own.length, busyNanos.applyAsLong(worker), 20, own, firsts);
+      held[worker] = new Held(worker, 20, own, firsts);
     }
     Placement placement =
         new Placement(

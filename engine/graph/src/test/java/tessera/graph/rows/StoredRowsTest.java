@@ -23,7 +23,7 @@ import tessera.graph.ids.Bits;
 class StoredRowsTest {
   private static final RowLimits LIMITS = new RowLimits(256, 0, 1);
 
-  /** It is only asked for the time, and whether to stop. */
+  /** It is only asked whether to stop. */
   private static final TaskThread THREAD =
       (TaskThread)
           Proxy.newProxyInstance(
