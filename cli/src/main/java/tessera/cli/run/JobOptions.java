@@ -23,7 +23,6 @@ final class JobOptions {
   @Option(
       names = "--min-workers",
       paramLabel = "N",
-      converter = Numbers.Positive.class,
       description = "Starts once this many workers have joined.")
   int minWorkers;
 
@@ -44,7 +43,6 @@ final class JobOptions {
   @Option(
       names = "--partitions",
       paramLabel = "P",
-      converter = Numbers.Positive.class,
       description = "How many partitions each table has. The default suits the cluster.")
   int partitions;
 

@@ -15,7 +15,6 @@ import tessera.api.BadInputException;
 import tessera.cli.bundled.JobChoice;
 import tessera.cli.cluster.ThrowawayCluster;
 import tessera.cli.command.Action;
-import tessera.cli.command.Numbers;
 import tessera.client.ProtocolClient;
 import tessera.client.RequestException;
 import tessera.frontier.Endpoint;
@@ -34,8 +33,7 @@ import tessera.protocol.Status;
       "  tessera run pagerank --input links --output ranks",
       "  tessera run pagerank --input hdfs://nn/links --output hdfs://nn/ranks --cluster prod",
       "  tessera run --jar labels.jar org.example.Labels --input links --output labels"
-    },
-    sortOptions = false)
+    })
 public final class RunCommand implements Action {
   @Option(
       names = "--cluster",
@@ -46,14 +44,12 @@ public final class RunCommand implements Action {
   @Option(
       names = "--workers",
       paramLabel = "N",
-      converter = Numbers.Positive.class,
       description = "Without --cluster: how many workers to start. The default fits the machine.")
   int workers;
 
   @Option(
       names = "--threads",
       paramLabel = "T",
-      converter = Numbers.Positive.class,
       description = "Without --cluster: the threads of each.")
   int threads;
 

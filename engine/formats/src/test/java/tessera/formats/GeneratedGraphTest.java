@@ -48,7 +48,7 @@ class GeneratedGraphTest {
     GraphFiles graph = new GraphFiles(Storage.files(), recipe);
     graph.write(directory + "/whole", Layout.WHOLE, false);
     for (int part = 2; part >= 0; part--) {
-      graph.write(directory + "/parts", new Layout(part, 3, 4, true), false);
+      graph.write(directory + "/parts", new Layout(part, 3, 4, true, Compression.NONE), false);
     }
     List<String> links = Read.links("generated:" + name, 70_001);
     assertThat(links).hasSize((int) recipe.links());
@@ -125,7 +125,7 @@ class GeneratedGraphTest {
   @Test
   void anOccupiedDirectoryIsReplacedOnlyOnRequest() throws IOException {
     GraphFiles graph = new GraphFiles(Storage.files(), GraphRecipe.of("web", 100, 1));
-    graph.write(directory.toString(), new Layout(0, 1, 5, false), false);
+    graph.write(directory.toString(), new Layout(0, 1, 5, false, Compression.NONE), false);
     assertThatThrownBy(() -> graph.write(directory.toString(), Layout.WHOLE, false))
         .isInstanceOf(BadInputException.class);
     graph.write(directory.toString(), Layout.WHOLE, true);

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.FileStore.Entry;
+import tessera.formats.compression.Compression;
 import tessera.formats.generate.GraphFiles;
 import tessera.formats.generate.GraphRecipe;
 
@@ -106,7 +107,7 @@ class FileStoreIT {
     String recipe = "generated:web?links=200K";
     String directory = store.freshLocation();
     new GraphFiles(FILES, GraphRecipe.parse(recipe))
-        .write(directory, new GraphFiles.Layout(0, 1, 3, true), false);
+        .write(directory, new GraphFiles.Layout(0, 1, 3, true, Compression.NONE), false);
     assertThat(Arrays.mismatch(Store.links(directory, 300_000), Store.links(recipe, 1 << 30)))
         .isEqualTo(-1);
   }

@@ -46,12 +46,7 @@ public final class GraphFiles {
    * @param uneven whether file sizes follow a power law
    */
   public record Layout(int part, int parts, int files, boolean uneven, Compression compression) {
-    public static final Layout WHOLE = new Layout(0, 1, 0, false);
-
-    /** Plain text. */
-    public Layout(int part, int parts, int files, boolean uneven) {
-      this(part, parts, files, uneven, Compression.NONE);
-    }
+    public static final Layout WHOLE = new Layout(0, 1, 0, false, Compression.NONE);
 
     public Layout {
       PartFiles.check(part, parts);
