@@ -23,7 +23,7 @@ class Nights:
         self._files = files
         self._spell = spell
         self._ids = ["--ids", "text"] * (spell is _url)
-        self.name = "urls" if self._ids else "numbers"
+        self.name = "crawl-of-urls" if self._ids else "crawl-of-numbers"
         self._draw = draw = random.Random(seed)
         self._pages = pages
         rows = self._fetch("crawl", pages // 2, pages * 3 // 4)
