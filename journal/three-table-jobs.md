@@ -17,18 +17,22 @@ but `LabelCounts` along both directions of each edge.
 | `LabelCounts`, 50M links in one direction, 10 rounds | 18.4 for both directions | 41.1 | 34.0 |
 | `SmallBatches`, 500 rounds | 3.5 | 16.2 | 15.0 |
 
-The build under "After" still counted equal updates, as described below. Placing by site is slower here because the generated graph has a few very large sites.
+The build under "After" still counted equal updates, as described below, and its `SmallBatches` ran without the merge queue and the branch-free probing.
+With the final code `UrlRank` took 26.5 s, and three rounds of `LabelCounts` in both directions took 30.6 s against 42.5. `SmallBatches` took 22.0 s, in a run
+whose processors were shared with other machines, so its gain is not confirmed. Placing by site is slower here because the generated graph has a few very large sites.
 
 ## What was kept
 
 - **Large heaps grow only when they must.** A fifth of `UrlRank`'s processor time went to touching new pages. G1 expands the heap when pauses exceed a share of the
   time, and scales that share down to 1% while the heap is far below half of its limit. Four executors of `LabelCounts` with 0.4 GB of live data each grew to 34 GB
   in all. With `-XX:GCTimeRatio=1` they stayed at 8 GB, and used 124 core-seconds instead of 152. Capping the young generation at 256 MB as well was worse: 25 GB
-  and 136 core-seconds. The option applies above 8 GiB, so 4 GiB machines are as they were.
+  and 136 core-seconds. The option applies above 8 GiB, so 4 GiB machines are as they were. It costs the bundled PageRank nothing: on 500M links, 10.3 and 8.9 s against
+  13.4 and 9.3.
 - **`Codec.mapOf` writes and reads a map directly.** It used to copy each map twice to write it, and once to read it. The bytes are the same.
 - **`fetch` leaves out repeated keys** that a direct-mapped cache finds: 106 to 91 core-seconds for `SmallBatches` on a busy machine.
 - **A worker's kernels share requests for large values** (`SharedReads`). A cache by key was built first. It needed much more code for values that are on their way
   or arrive in chunks, and did nothing for vectors. Sharing whole requests covers both kinds of table, but only where kernels ask for the same keys.
+  `BlockProduct --size 4096 --block 512` on 16 partitions sends 0.27 GB instead of 1.08. On one machine it takes as long as before.
 
 ## What failed
 
