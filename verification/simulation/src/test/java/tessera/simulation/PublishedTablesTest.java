@@ -126,8 +126,9 @@ class PublishedTablesTest {
     assertThat(describe().copies()).isEqualTo(3);
   }
 
-  @Test
-  void lateCopyOfASubmissionDoesNotPublishAnOlderTableAgain() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lateCopyOfASubmissionDoesNotPublishAnOlderTableAgain(boolean newLeader) {
     cluster.offer("nightly", GivenLines::new);
     List<JobSpec> nights = new ArrayList<>();
     for (int night = 1; night <= 2; night++) {
@@ -150,6 +151,9 @@ class PublishedTablesTest {
       await(() -> job.state().stopped());
     }
 
+    if (newLeader) {
+      cluster.ensemble().leader().kill();
+    }
     ask(new Request.Submit(nights.getFirst()));
     world.eventQueue().runFor(10 * SECOND);
 

@@ -1,8 +1,6 @@
 package tessera.core.coordinator;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,6 +18,7 @@ import tessera.core.coordinator.job.LeaderContext;
 import tessera.core.driver.Admission;
 import tessera.core.driver.DriverMessage;
 import tessera.core.metadata.JobMetadata;
+import tessera.core.metadata.MetadataEntry;
 import tessera.core.metadata.Term;
 import tessera.core.output.Claims;
 import tessera.core.task.Scope;
@@ -63,6 +62,8 @@ final class Submissions {
 
   private record Erased(String name, long submission) {}
 
+  private record ErasedJobs(List<Erased> oldestFirst) {}
+
   private final LeaderContext cluster;
   private final Jobs jobs;
   private final JarRetention jars;
@@ -73,10 +74,10 @@ final class Submissions {
   private final Set<String> reserved = new HashSet<>();
 
   /**
-   * The jobs that this leader erased last. A copy of a request can be delayed until another job has
+   * The jobs that were erased last. A copy of a request can be delayed until another job has
    * taken its job's place, and must not run that job again.
    */
-  private final Deque<Erased> erased = new ArrayDeque<>();
+  private final MetadataEntry<ErasedJobs> erased;
 
   Submissions(LeaderContext cluster, Jobs jobs, JarRetention jars, Runnable onStarted) {
     this.jars = jars;
@@ -84,6 +85,7 @@ final class Submissions {
     admissions = new Admissions(cluster.environment(), cluster.drivers());
     this.cluster = cluster;
     this.jobs = jobs;
+    erased = new MetadataEntry<>(cluster.term(), "erased-jobs", ErasedJobs.class);
     scope = new Scope(cluster.environment().scheduler(), _ -> {});
   }
 
@@ -121,7 +123,7 @@ final class Submissions {
   Optional<Reply> checkName(JobSpec spec) {
     Optional<JobRun> sameName = jobs.named(spec.name());
     if (sameName.filter(job -> job.metadata().spec().submission() == spec.submission()).isPresent()
-        || erased.contains(new Erased(spec.name(), spec.submission()))) {
+        || erasedJobs().contains(new Erased(spec.name(), spec.submission()))) {
       // The client did not hear the first answer.
       return Optional.of(new Reply.Accepted());
     }
@@ -299,18 +301,22 @@ final class Submissions {
     for (JobRun job : forgotten) {
       reserved.add(job.name());
       job.erase(changes);
+      List<Erased> all = new ArrayList<>(erasedJobs());
+      all.add(new Erased(job.name(), job.metadata().spec().submission()));
+      all.subList(0, Math.max(0, all.size() - MAX_ERASED)).clear();
+      erased.set(new ErasedJobs(all), changes);
       changes.then(
           () -> {
             jobs.forget(job);
-            erased.add(new Erased(job.name(), job.metadata().spec().submission()));
-            if (erased.size() > MAX_ERASED) {
-              erased.remove();
-            }
             reserved.remove(job.name());
           });
     }
     // Only a restored job has run before.
     cluster.term().write(changes, () -> start(metadata, "it was restored from a backup", client));
+  }
+
+  private List<Erased> erasedJobs() {
+    return erased.get().map(ErasedJobs::oldestFirst).orElse(List.of());
   }
 
   private void recordAgain(

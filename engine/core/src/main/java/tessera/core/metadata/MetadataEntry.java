@@ -8,7 +8,7 @@ public final class MetadataEntry<T> {
   private final Class<T> type;
   private Optional<T> value;
 
-  MetadataEntry(Term term, String key, Class<T> type) {
+  public MetadataEntry(Term term, String key, Class<T> type) {
     this.key = key;
     this.type = type;
     value = term.inherited(key, type);

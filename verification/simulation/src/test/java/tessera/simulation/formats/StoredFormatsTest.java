@@ -46,6 +46,7 @@ class StoredFormatsTest {
           "core.metadata.EventLog$Page",
           "core.coordinator.job.StorageCleanup$Listed",
           "core.coordinator.Drains$Listed",
+          "core.coordinator.Submissions$ErasedJobs",
           "core.coordinator.catalog.Catalog$Names",
           "core.coordinator.catalog.TableVersion$Contents",
           "core.driver.program.History$Entries",
