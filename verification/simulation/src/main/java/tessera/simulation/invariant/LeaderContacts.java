@@ -22,7 +22,7 @@ final class LeaderContacts implements Observer {
   private record Pair(Machine leader, String worker) {}
 
   private record Contact(
-      long incarnation, Optional<SimulatedProcess> process, long since, long last) {}
+      long incarnation, long beat, Optional<SimulatedProcess> process, long since, long last) {}
 
   private final Cluster cluster;
   private final Map<Pair, Contact> contacts = new HashMap<>();
@@ -56,17 +56,22 @@ final class LeaderContacts implements Observer {
   private void answered(Machine leader, Message.Directive directive) {
     String name = directive.route().worker().name();
     long incarnation = directive.route().worker().incarnation();
+    long beat = directive.route().beat();
     Pair pair = new Pair(leader, name);
     Contact before = contacts.get(pair);
+    if (before != null && before.incarnation == incarnation && before.beat == beat) {
+      // A leader also sends directives unasked, even to a worker that has long been silent.
+      return;
+    }
     if (before != null && before.incarnation == incarnation && now() - before.last <= LONGEST_GAP) {
-      contacts.put(pair, new Contact(incarnation, before.process, before.since, now()));
+      contacts.put(pair, new Contact(incarnation, beat, before.process, before.since, now()));
     } else {
       Optional<SimulatedProcess> process =
           cluster.workers().stream()
               .filter(worker -> cluster.nameOf(worker).equals(name))
               .flatMap(worker -> worker.process().stream())
               .findFirst();
-      contacts.put(pair, new Contact(incarnation, process, now(), now()));
+      contacts.put(pair, new Contact(incarnation, beat, process, now(), now()));
     }
   }
 
