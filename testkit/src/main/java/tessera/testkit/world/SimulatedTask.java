@@ -41,14 +41,26 @@ final class SimulatedTask implements Scheduler.Task {
   }
 
   private void wakeSoon() {
-    long usual = world.random().around(world.latencies().task());
+    awaitProcessor(world.random().around(world.latencies().task()), turn);
+  }
+
+  /** A long wait goes by in seconds, so that it ends once the machine is no longer slow. */
+  private void awaitProcessor(long usual, long expectedTurn) {
+    if (turn != expectedTurn) {
+      return;
+    }
     long nanos = machine().slowed(usual);
     if (nanos > usual) {
       // The task is ready to run, and waits for the processor.
       process.computing(1);
-      world.eventQueue().after(nanos, () -> process.computing(-1));
+      world.eventQueue().after(Math.min(nanos, EventQueue.SECOND), () -> process.computing(-1));
     }
-    wakeAfter(nanos);
+    if (nanos > EventQueue.SECOND) {
+      long rest = usual - EventQueue.SECOND / machine().slowed(1);
+      process.after(EventQueue.SECOND, () -> awaitProcessor(rest, expectedTurn));
+    } else {
+      wakeAfter(nanos);
+    }
   }
 
   private void wakeAfter(long nanos) {

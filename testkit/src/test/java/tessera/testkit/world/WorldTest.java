@@ -66,6 +66,18 @@ class WorldTest {
   }
 
   @Test
+  void aTaskWaitsForASlowProcessorOnlyWhileItIsSlow() {
+    one.machine().setSlowness(Integer.MAX_VALUE);
+    one.start("starved", () -> heard.add(1));
+    world.eventQueue().runFor(10 * SECOND);
+    assertThat(heard).isEmpty();
+
+    one.machine().setSlowness(1);
+    world.eventQueue().runFor(2 * SECOND);
+    assertThat(heard).containsExactly(1);
+  }
+
+  @Test
   void aPausedTaskFinishesItsWriteOnWaking() {
     one.start("write", () -> write(one, "/shared/late", true));
     one.pause();
