@@ -7,12 +7,22 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Passes HTTP on to a local port, and lets a test hold up a request that would change something.
  */
 final class Gate {
   static volatile Runnable beforeChange = () -> {};
+
+  private static final int ALL_PERMITS = 1000;
+
+  /**
+   * Unlike S3, s3proxy lists the temporary file of a write under way. So until it is answered, a
+   * change holds one permit and a listing holds them all.
+   */
+  private static final Semaphore PERMITS = new Semaphore(ALL_PERMITS, true);
 
   private Gate() {}
 
@@ -25,14 +35,15 @@ final class Gate {
           while (true) {
             Socket client = listener.accept();
             Socket server = new Socket(loopback, serverPort);
-            inBackground(() -> pass(client, server));
-            inBackground(() -> pass(server, client));
+            AtomicInteger held = new AtomicInteger();
+            inBackground(() -> pass(client, server, held));
+            inBackground(() -> pass(server, client, held));
           }
         });
     return listener.getLocalPort();
   }
 
-  private static void pass(Socket from, Socket to) throws IOException {
+  private static void pass(Socket from, Socket to, AtomicInteger held) throws IOException {
     try (from;
         to) {
       to.setTcpNoDelay(true);
@@ -42,9 +53,18 @@ final class Gate {
         String start = new String(bytes, 0, Math.min(count, 20), ISO_8859_1);
         if (start.matches("(?s)(PUT|POST|DELETE) /.*")) {
           beforeChange.run();
+          PERMITS.acquireUninterruptibly();
+          held.incrementAndGet();
+        } else if (start.matches("(?s)GET /bucket/?\\?.*")) {
+          PERMITS.acquireUninterruptibly(ALL_PERMITS);
+          held.addAndGet(ALL_PERMITS);
+        } else if (start.matches("(?s)HTTP/1.1 [2-5].*")) {
+          PERMITS.release(held.getAndSet(0));
         }
         to.getOutputStream().write(bytes, 0, count);
       }
+    } finally {
+      PERMITS.release(held.getAndSet(0));
     }
   }
 
