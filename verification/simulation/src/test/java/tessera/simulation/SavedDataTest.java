@@ -110,6 +110,19 @@ class SavedDataTest {
   }
 
   @Test
+  void onlyCopyIsRepairedThoughOneOfThreeMembersCannotCopyIt() {
+    start(3);
+    worker(1).disk().erase();
+    worker(2).disk().erase();
+    Runnable freeSpace = worker(2).disk().health().fill();
+    world.eventQueue().runFor(PATIENCE);
+
+    worker(0).kill();
+    freeSpace.run();
+    checkCounts();
+  }
+
+  @Test
   void batchJobBetweenCheckpointsHasItsVanishedFilesReplaced() {
     cluster = new Cluster(world, ClusterShape.plain(5));
     cluster.offer(

@@ -74,8 +74,8 @@ final class Submissions {
   private final Set<String> reserved = new HashSet<>();
 
   /**
-   * The jobs that were erased last. A copy of a request can be delayed until another job has
-   * taken its job's place, and must not run that job again.
+   * The jobs that were erased last. A copy of a request can be delayed until another job has taken
+   * its job's place, and must not run that job again.
    */
   private final MetadataEntry<ErasedJobs> erased;
 
