@@ -120,7 +120,7 @@ final class Admissions {
     }
 
     private ProcessPool.Lease startDriver() {
-      var lease = drivers.acquire(DriverMessage.demand(spec, spec.codeId()), this);
+      var lease = drivers.acquire(DriverMessage.demand(spec), this);
 
       lease.send(Wire.encode(DriverMessage.ToDriver.class, request.get()));
       return lease;

@@ -96,7 +96,7 @@ public final class ControllerNode {
   }
 
   private boolean isJob(String name) {
-    return leader != null && leader.hasJob(name);
+    return leader != null && leader.jobs.named(name).isPresent();
   }
 
   private List<Long> childPids() {
@@ -221,11 +221,11 @@ public final class ControllerNode {
       jars.answer(read, client);
     } else if (leader == null) {
       client.accept(new Reply.NotLeader(controllers.problem()));
-    } else if (!asker.isNode() && leader.hasRevoked(asker)) {
+    } else if (!asker.isNode() && leader.requests.hasRevoked(asker)) {
       client.accept(replyToRevoked(from, asker));
     } else {
-      Leader leading = leader;
-      open.admit(from, asker, request, client, admitted -> leading.asked(request, admitted));
+      Requests requests = leader.requests;
+      open.admit(from, asker, request, client, admitted -> requests.answer(request, admitted));
     }
   }
 

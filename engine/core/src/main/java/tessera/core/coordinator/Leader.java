@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,14 +18,11 @@ import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.rpc.RequestClient;
 import tessera.core.task.Ticks;
-import tessera.protocol.Identity;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
 import tessera.protocol.Member;
 import tessera.protocol.Message;
 import tessera.protocol.Processes;
-import tessera.protocol.Reply;
-import tessera.protocol.Request;
 import tessera.protocol.spi.Network.Connection;
 
 /**
@@ -40,14 +36,17 @@ final class Leader {
   private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
   private static final int REVIEW_TICKS = 5;
 
+  final Jobs jobs;
+  final Requests requests;
+
   private final LeaderContext cluster;
-  private final Jobs jobs;
+
   private final JarRetention jars;
   private final Submissions submissions;
   private final RollbackCheck rollbackCheck;
   private final Drains drains;
   private final BackupRequests backups;
-  private final Requests requests;
+
   private final HeartbeatRelaySelection relaySelection;
 
   /** The jobs whose entries in the metadata store may still hold their jars. */
@@ -242,18 +241,6 @@ final class Leader {
 
   void lost(String address) {
     jobs.all().forEach(job -> job.lost(address));
-  }
-
-  boolean hasJob(String name) {
-    return jobs.named(name).isPresent();
-  }
-
-  boolean hasRevoked(Identity client) {
-    return requests.hasRevoked(client);
-  }
-
-  void asked(Request request, Consumer<Reply> client) {
-    requests.answer(request, client);
   }
 
   void close() {

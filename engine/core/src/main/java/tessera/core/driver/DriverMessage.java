@@ -42,8 +42,8 @@ public final class DriverMessage {
 
   private DriverMessage() {}
 
-  public static ProcessPool.Demand demand(JobSpec spec, long codeId) {
-    return new ProcessPool.Demand(spec.name(), OPTIONS, codeId, OFF_HEAP_BYTES);
+  public static ProcessPool.Demand demand(JobSpec spec) {
+    return new ProcessPool.Demand(spec.name(), OPTIONS, spec.codeId(), OFF_HEAP_BYTES);
   }
 
   /** From the leader. */

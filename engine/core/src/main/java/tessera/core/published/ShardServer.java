@@ -50,15 +50,8 @@ public final class ShardServer {
     waitingBytes += bytes;
     ShardRead read = Wire.decode(ShardRead.class, request.read());
     TaskQueue queue = read instanceof ShardRead.Keys ? lookups : scans;
-    queue.add(
-        _ -> {
-          Reply reply = run(read);
-          scope.post(
-              () -> {
-                waitingBytes -= bytes;
-                asker.accept(reply);
-              });
-        });
+    Consumer<Reply> answer = asker.andThen(_ -> waitingBytes -= bytes);
+    queue.add(_ -> scope.post(answer, run(read)));
   }
 
   /** It must not throw, since its queue would lose a slot. */

@@ -14,13 +14,10 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.Partitioner;
-import tessera.core.health.FailureDetector;
-import tessera.core.health.HealthLedger;
 import tessera.core.store.FileCopier.Place;
 import tessera.core.store.FileCopier.Source;
 import tessera.core.store.Manifest.SavedFile;
 import tessera.core.store.Manifest.Segment;
-import tessera.core.task.TickClock;
 import tessera.core.task.Ticks;
 import tessera.protocol.Member;
 import tessera.protocol.Message.ReplicaReport;
@@ -79,17 +76,12 @@ final class CopyScheduler {
 
   final int partBytes;
 
-  private final TickClock clock;
-  private final FailureDetector failureDetector;
-  private final HealthLedger health;
   private final Store store;
   private final Map<QueueKey, Queue> queues = new LinkedHashMap<>();
 
   CopyScheduler(Store store, int partBytes) {
     this.store = store;
-    clock = store.clock;
-    failureDetector = store.failureDetector;
-    health = store.health;
+
     this.partBytes = partBytes;
   }
 
@@ -106,7 +98,7 @@ final class CopyScheduler {
       Queue queue = queueOf(worker, kind);
       Task task = queue.tasks.remove(report.task());
       if (task != null) {
-        queue.progressTick = clock.now();
+        queue.progressTick = store.clock.now();
         task.done.accept(report);
       }
     }
@@ -114,10 +106,10 @@ final class CopyScheduler {
 
   /** Fails the tasks of workers that hang. */
   void tick() {
-    queues.keySet().removeIf(key -> !failureDetector.isAlive(key.worker));
+    queues.keySet().removeIf(key -> !store.failureDetector.isAlive(key.worker));
     for (QueueKey key : List.copyOf(queues.keySet())) {
       Queue queue = queueOf(key.worker, key.kind);
-      if (clock.now() - queue.progressTick > TASK_TICKS + queue.bytes() / BYTES_PER_TICK) {
+      if (store.clock.now() - queue.progressTick > TASK_TICKS + queue.bytes() / BYTES_PER_TICK) {
         for (long task : List.copyOf(queue.tasks.keySet())) {
           received(key.worker, new ReplicaReport(task, Outcome.FAILED, "it took too long"));
         }
@@ -139,7 +131,7 @@ final class CopyScheduler {
       Member worker, Kind kind, FileCopier.Task work, long bytes, Consumer<ReplicaReport> done) {
     Queue queue = queueOf(worker, kind);
     if (queue.tasks.isEmpty()) {
-      queue.progressTick = clock.now();
+      queue.progressTick = store.clock.now();
     }
     long id = store.nextStamp();
     ReplicaTask message = new ReplicaTask(id, Wire.encode(FileCopier.Task.class, work));
@@ -198,12 +190,13 @@ final class CopyScheduler {
           && !(isEnough.test(targets.size()) && targets.stream().allMatch(this::isUsable))) {
         abandon();
       }
-      if (!isWaiting() || clock.now() < notBeforeTick) {
+      if (!isWaiting() || store.clock.now() < notBeforeTick) {
         return;
       }
       List<Member> choice =
           candidates.stream()
-              .filter(each -> !failedTargets.contains(each) && !health.shouldStorageAvoid(each))
+              .filter(
+                  each -> !failedTargets.contains(each) && !store.health.shouldStorageAvoid(each))
               .toList();
       if (!isEnough.test(Math.min(wanted, choice.size()))) {
         failedTargets.clear();
@@ -271,7 +264,7 @@ final class CopyScheduler {
     }
 
     private boolean isUsable(Member target) {
-      return failureDetector.isAlive(target) && !health.isDrained(target);
+      return store.failureDetector.isAlive(target) && !store.health.isDrained(target);
     }
 
     /**
@@ -298,7 +291,7 @@ final class CopyScheduler {
       Set<String> involved = new HashSet<>(targets.stream().map(Member::name).toList());
       sources.forEach(source -> involved.addAll(source.file().holders()));
       Map<String, String> addresses = new TreeMap<>();
-      failureDetector.workers().stream()
+      store.failureDetector.workers().stream()
           .filter(worker -> involved.contains(worker.name()))
           .forEach(worker -> addresses.put(worker.name(), worker.address()));
       FileCopier.Task work = new FileCopier.Copy(from, sources, to, name, addresses, partBytes);
@@ -321,10 +314,10 @@ final class CopyScheduler {
         failedReads++;
       } else if (kind == Kind.REPAIR) {
         // A transfer's failure may be that of the shared storage.
-        health.copyFailed(target);
+        store.health.copyFailed(target);
       }
       failedTargets.add(target);
-      notBeforeTick = clock.now() + kind.retryTicks;
+      notBeforeTick = store.clock.now() + kind.retryTicks;
       abandon();
     }
   }

@@ -109,8 +109,7 @@ public final class FileCopier {
 
   private void runIfWanted(long id, Task task) {
     if (wanted.contains(id)) {
-      ReplicaReport report = run(id, task);
-      scope.post(() -> reports.put(id, report));
+      scope.post(report -> reports.put(id, report), run(id, task));
     }
   }
 

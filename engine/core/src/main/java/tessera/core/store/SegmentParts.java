@@ -79,8 +79,7 @@ final class SegmentParts {
   }
 
   private Optional<List<ByteBuffer>> fromCopy(String holder, Segment part) throws IOException {
-    return read(holder, FileRange.of(part))
-        .map(chunks -> chunks.stream().map(Payload::contents).toList());
+    return read(holder, FileRange.of(part)).map(SegmentSearch::contentsOf);
   }
 
   private Optional<List<ByteBuffer>> fromStripes(int leftOut, Segment part) throws IOException {

@@ -113,7 +113,7 @@ public final class SegmentSearch {
     onBad.accept(new BadCopy(file.name(), holder));
   }
 
-  private static List<ByteBuffer> contentsOf(List<Payload> chunks) {
+  static List<ByteBuffer> contentsOf(List<Payload> chunks) {
     return chunks.stream().map(Payload::contents).toList();
   }
 

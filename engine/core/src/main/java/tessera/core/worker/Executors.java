@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -152,6 +153,10 @@ final class Executors {
     return Math.max(0, memoryBytes - byJob.values().stream().mapToLong(Slot::charge).sum());
   }
 
+  private Stream<ProcessPool.Lease> leases() {
+    return byJob.values().stream().flatMap(slot -> Stream.ofNullable(slot.lease));
+  }
+
   private List<Slot> running() {
     return byJob.values().stream().filter(slot -> slot.lease != null).toList();
   }
@@ -172,7 +177,7 @@ final class Executors {
         Duration.ofNanos(nanos),
         () -> {
           measuring = false;
-          running().forEach(Slot::measure);
+          leases().forEach(ProcessPool.Lease::measure);
           relievePressure();
           measureSoonIfNearlyFull();
         });
@@ -192,7 +197,7 @@ final class Executors {
     pool.keepIdle(0);
     if (running.size() > 1 && tick >= nextReleaseTick) {
       nextReleaseTick = tick + RELEASE_MEMORY_TICKS;
-      running.forEach(Slot::releaseMemory);
+      leases().forEach(ProcessPool.Lease::releaseMemory);
     }
     if (resident > limitBytes(running)) {
       running.stream()
@@ -299,18 +304,6 @@ final class Executors {
                 ProcessExit.Cause.OUT_OF_MEMORY,
                 "ran out of memory: it took %d MiB, and other jobs %d, of the worker's %d"
                     .formatted(residentBytes() >> 20, othersBytes >> 20, memoryBytes >> 20)));
-      }
-    }
-
-    void measure() {
-      if (lease != null) {
-        lease.measure();
-      }
-    }
-
-    void releaseMemory() {
-      if (lease != null) {
-        lease.releaseMemory();
       }
     }
 

@@ -16,7 +16,7 @@ import tessera.graph.ids.Partitioning;
 import tessera.graph.layout.CsrEdges;
 import tessera.graph.layout.GroupFiles;
 import tessera.graph.layout.PopularTarget;
-import tessera.graph.rows.PartitionRows;
+import tessera.graph.rows.StoredRows;
 
 /**
  * Builds the edge layout of the partitions that a worker loads together, a <em>group</em>, from
@@ -42,7 +42,7 @@ public final class GroupBuilder {
   }
 
   /** The rows are in the order of their partitions, and are not needed afterwards. */
-  public GroupDraft build(List<PartitionRows> rows) throws IOException {
+  public GroupDraft build(List<StoredRows> rows) throws IOException {
     LocalFile temporary =
         context.graph().files().create((long) (TEMPORARY_HEAP * context.heapBytes()));
     Runnable discard = temporary::close;
@@ -71,8 +71,7 @@ public final class GroupBuilder {
         context.graph().makeRoom(Arrays.stream(sources).mapToLong(each -> each.count).sum()));
   }
 
-  private void fill(GroupDraft group, List<PartitionRows> rows, Sources[] sources)
-      throws IOException {
+  private void fill(GroupDraft group, List<StoredRows> rows, Sources[] sources) throws IOException {
     List<PartitionDraft> drafts = group.partitions;
     for (int item = 0; item < sources.length; item++) {
       drafts.add(emptyDraft(rows.get(item).partition(), sources[item], group));
@@ -116,7 +115,7 @@ public final class GroupBuilder {
   }
 
   /** Samples the targets, which also shows the popular ones. */
-  private TargetBuckets cutBuckets(GroupDraft group, List<PartitionRows> rows) throws IOException {
+  private TargetBuckets cutBuckets(GroupDraft group, List<StoredRows> rows) throws IOException {
     long edges = group.partitions.stream().mapToLong(each -> each.sources().edges).sum();
     long stride = Math.max(1, edges / SAMPLED_TARGETS);
     long[][] samples = new long[rows.size()][];

@@ -16,9 +16,9 @@ import tessera.graph.layout.KeyBlock;
 import tessera.graph.layout.Mirror;
 import tessera.graph.layout.Route;
 import tessera.graph.layout.SourceBlock;
-import tessera.graph.rows.PartitionRows;
 import tessera.graph.rows.RowBatch;
 import tessera.graph.rows.RowCursor;
+import tessera.graph.rows.StoredRows;
 
 /**
  * The second pass over a partition's rows, on one thread. It gives each edge its source's slot, and
@@ -110,7 +110,7 @@ final class SourceBlockBuilder {
   }
 
   /** Adds the blocks to a draft. */
-  void build(PartitionDraft partition, PartitionRows rows, TaskThread thread) throws IOException {
+  void build(PartitionDraft partition, StoredRows rows, TaskThread thread) throws IOException {
     if (partition.sources().count == 0) {
       return;
     }

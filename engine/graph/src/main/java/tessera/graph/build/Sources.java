@@ -11,9 +11,9 @@ import tessera.graph.ids.IdIndex;
 import tessera.graph.ids.PackedIds;
 import tessera.graph.layout.IdBlock;
 import tessera.graph.layout.KeyBlock;
-import tessera.graph.rows.PartitionRows;
 import tessera.graph.rows.RowBatch;
 import tessera.graph.rows.RowCursor;
+import tessera.graph.rows.StoredRows;
 
 /** The sources of one partition, in blocks, as a first pass over its rows finds them. */
 final class Sources {
@@ -45,7 +45,7 @@ final class Sources {
   int count;
   long edges;
 
-  Sources(PartitionRows rows, BuildContext context, LocalFile temporary, TaskThread thread)
+  Sources(StoredRows rows, BuildContext context, LocalFile temporary, TaskThread thread)
       throws IOException {
     int capacity = Math.clamp(rows.edges(), 1, context.sizes().blockVertices());
     Scan scan = new Scan(capacity, context.hasWeights(), temporary);

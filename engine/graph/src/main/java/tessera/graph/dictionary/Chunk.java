@@ -8,7 +8,7 @@ import tessera.core.input.LocalFile;
 import tessera.core.step.TaskThread;
 import tessera.graph.rows.RowBatch;
 import tessera.graph.rows.RowBlocks;
-import tessera.graph.rows.RowSink;
+import tessera.graph.rows.RowStore;
 import tessera.graph.rows.StoredBlock;
 
 /**
@@ -43,7 +43,7 @@ final class Chunk {
   }
 
   /** Hands over the rows of a resolved chunk with their ids, in the order of their sources. */
-  void translate(RowSink sink, boolean weighted, TaskThread thread) {
+  void translate(RowStore.Writer sink, boolean weighted, TaskThread thread) {
     long[] idOfName = new long[Math.toIntExact(names.size())];
     DeltaList.decode(Objects.requireNonNull(ids).encoded(), 0, idOfName, 0);
     RowBlocks coding = new RowBlocks();

@@ -15,7 +15,6 @@ import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.edges.ReadSummary;
 import tessera.graph.GraphInput;
 import tessera.graph.rows.RowBatch;
-import tessera.graph.rows.RowSink;
 import tessera.graph.rows.RowStore;
 import tessera.graph.saved.SavedGraph;
 import tessera.protocol.Placement;
@@ -87,7 +86,7 @@ public final class FileRows implements RowSource {
     };
   }
 
-  private ReadSummary read(ScanStep.Task task, RowSink rows) throws IOException {
+  private ReadSummary read(ScanStep.Task task, RowStore.Writer rows) throws IOException {
     if (GraphFiles.isSaved(task.input())) {
       // Its checksum is its version, which is part of the scan's fingerprint.
       SavedGraph.read(

@@ -18,7 +18,6 @@ import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
 import tessera.graph.ids.Bits;
 import tessera.graph.ids.Ranges;
-import tessera.graph.rows.PartitionRows;
 import tessera.graph.rows.RowBatch;
 import tessera.graph.rows.RowBlocks;
 import tessera.graph.rows.RowStore;
@@ -40,7 +39,7 @@ final class ShuffleStep implements Step {
   @FunctionalInterface
   interface Next {
     /** Takes this worker's wanted partitions, ascending, and returns its part of the report. */
-    long[] accept(List<PartitionRows> partitions, TaskThreads threads) throws IOException;
+    long[] accept(List<StoredRows> partitions, TaskThreads threads) throws IOException;
   }
 
   /** The partition, and the fields of a {@link StoredBlock}. */
@@ -122,7 +121,7 @@ final class ShuffleStep implements Step {
     activity = "building the graph";
     store.keepOnly(owned.values().stream().flatMap(List::stream).toList());
     var partitions = List.copyOf(owned.entrySet());
-    PartitionRows[] rows = new PartitionRows[partitions.size()];
+    StoredRows[] rows = new StoredRows[partitions.size()];
     threads.forEach(
         rows.length,
         (thread, i) ->

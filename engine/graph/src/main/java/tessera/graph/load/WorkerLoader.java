@@ -24,11 +24,11 @@ import tessera.graph.layout.BlockSizes;
 import tessera.graph.layout.LocalGraph;
 import tessera.graph.layout.PopularTarget;
 import tessera.graph.ranges.RowSummary;
-import tessera.graph.rows.PartitionRows;
 import tessera.graph.rows.RowBlocks;
 import tessera.graph.rows.RowCursor;
 import tessera.graph.rows.RowLimits;
 import tessera.graph.rows.RowStore;
+import tessera.graph.rows.StoredRows;
 import tessera.protocol.Placement;
 import tessera.protocol.Wire;
 
@@ -45,7 +45,7 @@ public final class WorkerLoader {
   /** What has been read and not yet built. */
   private @Nullable RowStore store;
 
-  private final Map<Integer, PartitionRows> rowsToSave = new ConcurrentHashMap<>();
+  private final Map<Integer, StoredRows> rowsToSave = new ConcurrentHashMap<>();
 
   /** What shuffles have built. */
   private final List<GroupDraft> drafts = new ArrayList<>();
@@ -70,7 +70,7 @@ public final class WorkerLoader {
   }
 
   /** Only if the graph was loaded to be saved. */
-  public PartitionRows rowsOf(int partition) {
+  public StoredRows rowsOf(int partition) {
     return Objects.requireNonNull(rowsToSave.get(partition), "the rows were not kept");
   }
 
@@ -147,7 +147,7 @@ public final class WorkerLoader {
   }
 
   private long[] build(
-      List<PartitionRows> partitions, LoadCommand.Shuffle command, TaskThreads threads)
+      List<StoredRows> partitions, LoadCommand.Shuffle command, TaskThreads threads)
       throws IOException {
     if (!partitions.isEmpty()) {
       BlockSizes bounded = sizes.within(graph().budget().heapBytes() / 4 / threads.count());
@@ -170,7 +170,7 @@ public final class WorkerLoader {
     return new ShuffleStep(rows, partitioning.ranges(), all, placement, worker, next);
   }
 
-  private static long[] findWeights(List<PartitionRows> partitions, TaskThreads threads)
+  private static long[] findWeights(List<StoredRows> partitions, TaskThreads threads)
       throws IOException {
     boolean[] found = new boolean[partitions.size()];
     threads.forEach(
@@ -188,7 +188,7 @@ public final class WorkerLoader {
   }
 
   private long[] addReverses(
-      List<PartitionRows> partitions, Placement.Machine machine, TaskThreads threads)
+      List<StoredRows> partitions, Placement.Machine machine, TaskThreads threads)
       throws IOException {
     try (RowStore _ = store) {
       RowStore bothWays = new RowStore(files, RowLimits.of(machine), input.weighted(), true, null);

@@ -125,8 +125,12 @@ public final class RowStore implements AutoCloseable {
         new ArrayList<>(List.of(new RunWriter(limits, weighted), new RunWriter(limits, weighted)));
   }
 
-  /** Its rows are in the store once it has {@linkplain #finish finished}. */
-  public final class Writer implements RowSink {
+  /**
+   * Takes rows in any order; those of one source add up. Input that is sorted by source costs
+   * least. It is for one thread, and neither changes nor keeps the arrays. Its rows are in the
+   * store once it has {@linkplain #finish finished}.
+   */
+  public final class Writer {
     private final Buffers buffers;
     private final int precedence;
     private final TaskThread thread;
@@ -141,7 +145,7 @@ public final class RowStore implements AutoCloseable {
       this.thread = thread;
     }
 
-    @Override
+    /** The weights are read only if the graph is weighted. */
     public void addEdges(long[] sources, long[] targets, double[] weights, int count) {
       if (count > 0) {
         buffers.given.clear();
@@ -150,7 +154,7 @@ public final class RowStore implements AutoCloseable {
       }
     }
 
-    @Override
+    /** Rows without edges: vertices that exist even if no edge mentions them. */
     public void addVertices(long[] ids, int count) {
       // They come apart from the edges around them. With those, sorted input would need sorting.
       buffers.given.clear();
@@ -162,7 +166,7 @@ public final class RowStore implements AutoCloseable {
       add(buffers.given, buffers.runs.getLast(), toBackward);
     }
 
-    @Override
+    /** Rows in any order, of any size. */
     public void addRows(RowBatch rows) {
       add(rows, buffers.runs.getFirst(), toForward);
       if (addsReverses) {

@@ -10,8 +10,11 @@ import java.util.stream.LongStream;
 import tessera.core.input.LocalFile;
 import tessera.core.step.TaskThread;
 
-/** A partition's rows, as the blocks that the shuffle left with its owner. */
-public final class StoredRows implements PartitionRows {
+/**
+ * A partition's rows, as the blocks that the shuffle left with its owner: what the layout is built
+ * from.
+ */
+public final class StoredRows {
   private final int partition;
   private final RowStore store;
   private final boolean weighted;
@@ -46,22 +49,21 @@ public final class StoredRows implements PartitionRows {
     }
   }
 
-  @Override
   public int partition() {
     return partition;
   }
 
-  @Override
+  /** How many edges there are at most. It is exact unless changes replace some rows. */
   public long edges() {
     return levels.values().stream().flatMap(List::stream).mapToLong(StoredBlock::edges).sum();
   }
 
-  @Override
+  /** Reads the rows. Several threads may each open a cursor, any number of times. */
   public RowCursor open(TaskThread thread) {
     return open(true, thread);
   }
 
-  @Override
+  /** The same for a reader of sources, degrees and weights alone, at less cost. */
   public RowCursor openWithoutTargets(TaskThread thread) {
     return open(false, thread);
   }
@@ -81,7 +83,10 @@ public final class StoredRows implements PartitionRows {
     return merged;
   }
 
-  @Override
+  /**
+   * The targets of about one edge in {@code stride}, in no order, for the cost of reading a few
+   * blocks.
+   */
   public long[] sampleTargets(long stride) {
     // Some hundreds of blocks are read at most, and more of each block's edges are taken instead.
     long edgeStride = Math.min(stride, 31);

@@ -20,7 +20,7 @@ import tessera.graph.layout.Vertices;
 import tessera.graph.load.Loader;
 import tessera.graph.load.RowSource;
 import tessera.graph.load.WorkerLoader;
-import tessera.graph.rows.PartitionRows;
+import tessera.graph.rows.StoredRows;
 import tessera.protocol.HotKey;
 import tessera.protocol.Placement;
 
@@ -111,7 +111,7 @@ public final class GraphTable implements KernelInput, KeyRanges {
   }
 
   /** Only with {@link GraphInput.Use#SAVE}. */
-  public PartitionRows rowsOf(int partition) {
+  public StoredRows rowsOf(int partition) {
     return loader.rowsOf(partition);
   }
 

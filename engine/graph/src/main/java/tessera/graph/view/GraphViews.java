@@ -32,7 +32,7 @@ import tessera.graph.layout.EdgeFold;
 import tessera.graph.layout.EdgePartition;
 import tessera.graph.layout.LocalGraph;
 import tessera.graph.layout.PartitionGroup;
-import tessera.graph.rows.PartitionRows;
+import tessera.graph.rows.StoredRows;
 import tessera.protocol.Placement;
 
 /** A loaded graph, joined to the tables on its vertices for one epoch. */
@@ -44,7 +44,7 @@ final class GraphViews implements KernelInput.Views, PreparedExchange {
   private final LocalGraph local;
   private final BlockSizes sizes;
   private final Function<KernelRun, VertexIds> ids;
-  private final IntFunction<PartitionRows> rows;
+  private final IntFunction<StoredRows> rows;
   private final OwnedTables tables;
   private final Placement placement;
   private final int worker;
@@ -67,7 +67,7 @@ final class GraphViews implements KernelInput.Views, PreparedExchange {
       LocalGraph local,
       BlockSizes sizes,
       Function<KernelRun, VertexIds> ids,
-      IntFunction<PartitionRows> rows,
+      IntFunction<StoredRows> rows,
       OwnedTables tables,
       Placement placement,
       int worker) {
@@ -99,7 +99,7 @@ final class GraphViews implements KernelInput.Views, PreparedExchange {
         + inbounds.values().stream().mapToLong(Inbound::bytes).sum();
   }
 
-  PartitionRows rowsOf(int partition) {
+  StoredRows rowsOf(int partition) {
     return rows.apply(partition);
   }
 

@@ -31,7 +31,8 @@ import tessera.protocol.SavedFileName;
  *
  * <p>Clients wait for each checkpoint of a serving job, so there the work is spread over many.
  */
-public final class ChainCompaction {
+public record ChainCompaction(
+    int[] owners, Set<String> members, boolean ownDisks, long epoch, long paceBytes) {
   /** About how much a worker rewrites in one checkpoint of a serving job. */
   private static final long PACE_BYTES = 3 << 20;
 
@@ -42,12 +43,6 @@ public final class ChainCompaction {
 
   private record Use(SegmentRewrite rewrite, long bytes) {}
 
-  private final long epoch;
-  private final int[] owners;
-  private final Set<String> members;
-  private final boolean ownDisks;
-  private final long paceBytes;
-
   public ChainCompaction(EpochPlan plan, long epoch, boolean serves) {
     this(
         plan.owners(),
@@ -55,14 +50,6 @@ public final class ChainCompaction {
         plan.spec().savesOnWorkers(),
         epoch,
         serves ? PACE_BYTES : Long.MAX_VALUE);
-  }
-
-  ChainCompaction(int[] owners, Set<String> members, boolean ownDisks, long epoch, long paceBytes) {
-    this.owners = owners;
-    this.members = members;
-    this.ownDisks = ownDisks;
-    this.epoch = epoch;
-    this.paceBytes = paceBytes;
   }
 
   /** What each worker is to write again in the checkpoint that follows this one. */

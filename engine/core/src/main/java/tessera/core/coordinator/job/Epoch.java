@@ -137,7 +137,7 @@ final class Epoch {
             checkpointCoordinator.checkpoints(),
             allocation);
     tables = new EpochPublishedTables(cluster.term(), cluster.catalog(), cluster.store(), metadata);
-    ProcessPool.Demand demand = DriverMessage.demand(metadata.spec(), allocation.codeId());
+    ProcessPool.Demand demand = DriverMessage.demand(metadata.spec());
     driver =
         new DriverProxy(
             cluster.environment().scheduler(),

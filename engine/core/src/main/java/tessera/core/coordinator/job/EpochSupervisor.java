@@ -25,7 +25,6 @@ import tessera.protocol.Failure;
 import tessera.protocol.JobState;
 import tessera.protocol.Member;
 import tessera.protocol.ProcessExit;
-import tessera.protocol.Processes;
 
 /**
  * The recovery protocol. It begins a job's first epoch, and whenever one ends early, another from
@@ -68,15 +67,18 @@ final class EpochSupervisor implements Epoch.Outcome {
   /** How long a batch job's recovery gives way to a serving job's, whose clients are waiting. */
   private static final int GIVING_WAY_TICKS = 10 * Ticks.PER_SECOND;
 
+  final JobHealth health;
+  final ExecutorAllocation allocation;
+  final CheckpointCoordinator checkpointCoordinator;
+
   private final LeaderContext cluster;
   private final BooleanSupplier servingJobRecovers;
   private final JobMetadata metadata;
   private final Calls calls;
   private final Outcome outcome;
-  private final JobHealth health;
-  private final ExecutorAllocation allocation;
+
   private final Retries retries;
-  private final CheckpointCoordinator checkpointCoordinator;
+
   private final Downtime downtime;
   private final MissingCheckpointFiles missingCheckpointFiles;
   private final Map<Member, Failure> storageFailures = new LinkedHashMap<>();
@@ -353,14 +355,6 @@ final class EpochSupervisor implements Epoch.Outcome {
     }
   }
 
-  /**
-   * The executor that each worker should run. A job that is committing its output keeps those it
-   * has.
-   */
-  Optional<Processes.Request> executorRequest() {
-    return allocation.request();
-  }
-
   /** Storage may recover, so its failures are retried for a while. Any other stops the job. */
   @Override
   public void failed(Failure failure) {
@@ -402,10 +396,6 @@ final class EpochSupervisor implements Epoch.Outcome {
     return waitingFor;
   }
 
-  List<String> slowHosts() {
-    return health.slowHosts();
-  }
-
   Map<Member, String> excluded() {
     return excluded;
   }
@@ -430,10 +420,6 @@ final class EpochSupervisor implements Epoch.Outcome {
   /** The last round to reach its barrier. */
   long round() {
     return epoch != null ? epoch.round() : lastEpochsRound;
-  }
-
-  CheckpointCoordinator checkpointCoordinator() {
-    return checkpointCoordinator;
   }
 
   private void announce(HealthLedger.Finding finding) {

@@ -42,7 +42,7 @@ final class ExecutorAllocation {
   private final TickClock clock;
   private final Term term;
   private final JobMetadata metadata;
-  private final long codeId;
+
   private Processes.Request request;
   private boolean requested;
   private long waitingSinceTick = NOT_WAITING;
@@ -58,7 +58,7 @@ final class ExecutorAllocation {
     this.clock = clock;
     this.term = term;
     this.metadata = metadata;
-    codeId = metadata.spec().codeId();
+
     request = newRequest();
     requested = hasRun();
   }
@@ -68,7 +68,7 @@ final class ExecutorAllocation {
         metadata.id,
         term.nextStamp(),
         metadata.spec().name(),
-        codeId,
+        metadata.spec().codeId(),
         metadata.spec().memoryBytes(),
         metadata.job().needs().vectorApi(),
         metadata.job().serves());
@@ -77,10 +77,6 @@ final class ExecutorAllocation {
   /** What every worker is to be asked for, if anything yet. */
   Optional<Processes.Request> request() {
     return requested ? Optional.of(request) : Optional.empty();
-  }
-
-  long codeId() {
-    return codeId;
   }
 
   /** What the job is waiting for, if too few of these workers have memory for it. */

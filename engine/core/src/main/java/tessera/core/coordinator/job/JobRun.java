@@ -155,9 +155,9 @@ public final class JobRun {
     }
   }
 
-  /** The executor that every worker is to have for this job, if any. */
+  /** The executor that every worker is to have for this job, until its end is recorded. */
   public Optional<Processes.Request> executorRequest() {
-    return supervisor.executorRequest().filter(_ -> ended.isEmpty());
+    return supervisor.allocation.request().filter(_ -> ended.isEmpty());
   }
 
   public void call(Request.Call call, Consumer<Reply> client) {
@@ -223,7 +223,7 @@ public final class JobRun {
         supervisor.epoch().map(epoch -> epoch.has(worker)).orElse(!supervisor.isOver());
     return Optional.of(
         new Message.JobDirective(
-            metadata.id, supervisor.endedBefore(), member, supervisor.slowHosts()));
+            metadata.id, supervisor.endedBefore(), member, supervisor.health.slowHosts()));
   }
 
   public Status.Job status() {
@@ -321,7 +321,7 @@ public final class JobRun {
 
     @Override
     public void relocate(List<Manifest.Relocation> relocations) {
-      supervisor.checkpointCoordinator().relocate(relocations);
+      supervisor.checkpointCoordinator.relocate(relocations);
     }
   }
 
