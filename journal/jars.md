@@ -14,7 +14,7 @@ Each epoch also encoded the jar once for each of twelve children. And since a fi
 |---|---|---|
 | In the metadata store, once for each content, with a quota | Hardly any code; replication is ZooKeeper's | The quota would be a few jars, and a large write holds up every checkpoint's record |
 | On the workers, as saved files | Repair exists already | A job must be accepted before any worker has joined, and its driver runs beside the controller |
-| On the controllers' disks | The same machines, and the same majority, as the job's record | A small protocol of its own. With an external ZooKeeper the controllers' disks now matter |
+| On the controllers' disks | The same machines, and the same majority, as the job's record | A small protocol of its own. With an external ZooKeeper it needs a further copy (see below) |
 
 We took the third. The package comment of `tessera.core.jar` has the protocol. Three details:
 
@@ -37,6 +37,10 @@ On one busy 32-core machine, with jars of 45 MB:
 
 ## What failed
 
+- **Keeping the jar on the controllers alone.** With an external ZooKeeper and `--checkpoints`, erasing every node's disk used to lose nothing. The fault test
+  `outside_record_and_checkpoints` found that such a job now waited for its jar for ever. So the driver that admits a job also writes the jar to its checkpoint directory,
+  and a driver whose controller lacks the jar copies it back. The drivers do this because they already use the job's storage, and may block.
+  A job that an earlier release accepted has no such copy. A running job whose every copy is lost waits and says so, since submitting the jar again repairs it.
 - **Sending the jar with the submission.** A client repeats a request 20 ms after "busy", so it would have sent 45 MB fifty times a second. It now sends the digest, and parts of 512 KiB on demand.
 - **Trusting the controllers' heartbeats.** With a jar in every simulated job, one seed in 1,000 refused a job. Controllers reconnected only to those that they did not hear, so a
   connection that was silent in the other direction stayed so. Sidecars had the same flaw. A heartbeat now says whom its sender hears.

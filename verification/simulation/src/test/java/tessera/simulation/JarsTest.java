@@ -20,6 +20,7 @@ import tessera.api.Options;
 import tessera.api.Program;
 import tessera.api.Tables;
 import tessera.core.shuffle.ShuffleSettings;
+import tessera.protocol.JarPart;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
 import tessera.testkit.cluster.Cluster;
@@ -43,6 +44,7 @@ class JarsTest {
       new Cluster(world, new ClusterShape(3, WORKERS, 1, 0, 2 * SECOND, ShuffleSettings.DEFAULT));
   private final byte[] jar = new byte[1_200_000];
   private boolean failing;
+  private String checkpoints = "";
 
   @BeforeEach
   void offer() {
@@ -139,6 +141,31 @@ class JarsTest {
     await(() -> job.state() == JobState.DONE);
   }
 
+  @Test
+  void aJarThatEveryControllerHasLostIsCopiedFromTheCheckpointsAndDeletedWithThem() {
+    checkpoints = Cluster.CHECKPOINTS;
+    Submission job = submit(WORKERS + 1);
+    await(job::accepted);
+    String incomplete = checkpoints + "/job-1/" + JarPart.digestOf(jar) + "-0.jar";
+    String foreign = checkpoints + "/job-1/mine.jar";
+    world.shared().put(incomplete, new byte[100]);
+    world.shared().put(foreign, new byte[100]);
+    cluster.controllers().forEach(this::restartWithEmptyDisk);
+    cluster.addWorker();
+    await(() -> job.state() == JobState.DONE);
+    assertThat(world.shared().filesUnder(checkpoints)).containsExactly(foreign);
+  }
+
+  @Test
+  void aJobWhoseJarIsLostIsNotResumed() {
+    failing = true;
+    Submission job = submit(3);
+    await(() -> job.state() == JobState.FAILED);
+    cluster.controllers().forEach(this::restartWithEmptyDisk);
+    job.resume();
+    await(() -> job.failure().toString().contains("gave up waiting for a controller"));
+  }
+
   private void restartWithEmptyDisk(Machine controller) {
     controller.kill();
     controller.disk().erase();
@@ -163,7 +190,7 @@ class JarsTest {
     world.eventQueue().runFor(5 * SECOND);
     Submission job =
         new Submission(
-            cluster, new JobSpec("job", 1, "job", jar, List.of(), "/", minWorkers, 1, "", 0));
+            cluster, new JobSpec("job", 1, "job", jar, List.of(), "/", minWorkers, 1, checkpoints, 0));
     job.submit();
     return job;
   }

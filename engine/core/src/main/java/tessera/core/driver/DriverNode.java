@@ -15,6 +15,7 @@ import tessera.core.spi.ParentChannel;
 import tessera.core.task.Scope;
 import tessera.core.task.Ticks;
 import tessera.protocol.Failure;
+import tessera.protocol.JobSpec;
 import tessera.protocol.Wire;
 
 /**
@@ -66,14 +67,16 @@ public final class DriverNode implements ChildEndpoint.Role {
   private void run(DriverMessage.RunEpoch run) {
     LeaderProxy proxy = new LeaderProxy(scope, this::send);
     leader = proxy;
-    Environment withJars = withJars(scope, proxy::note);
+    Environment withJars = withJars(run.plan().spec(), scope, proxy::note);
     scope.start(
         "program",
         () -> new DriverEpoch(withJars, proxy, run.epoch(), run.plan()).run(run.start()));
   }
 
   private void admit(DriverMessage.Admit admit, Scope tasks) {
-    Environment withJars = withJars(tasks, _ -> {});
+    Environment withJars = withJars(admit.spec(), tasks, why -> {
+ throw new Failure.Expected("gave up " + why);
+});
     tasks.start(
         "admit",
         () -> {
@@ -86,18 +89,24 @@ public final class DriverNode implements ChildEndpoint.Role {
                       () ->
                           Admission.admit(
                               admit.spec(), admit.stamp(), admit.hasRun(), claims, withJars));
+          if (admit.resumed().isEmpty()) {
+            jars.copyToCheckpoints(admit.spec(), admit.stamp());
+          }
           tasks.post(() -> send(new DriverMessage.Admitted(job)));
         });
   }
 
   /** A controller that lacks a jar downloads it, so its driver waits for the file. */
-  private Environment withJars(Scope tasks, Consumer<String> note) {
+  private Environment withJars(JobSpec spec, Scope tasks, Consumer<String> note) {
     return environment.withJars(
         digest -> {
           for (int ticks = 0; ; ticks++) {
             Optional<byte[]> jar = jars.read(digest);
             if (jar.isPresent()) {
               return jar.get();
+            }
+            if (ticks % Ticks.PER_SECOND == 0) {
+              jars.copyFromCheckpoints(spec, digest);
             }
             if (ticks == 5 * Ticks.PER_SECOND) {
               note.accept(WAITING_FOR_JAR);

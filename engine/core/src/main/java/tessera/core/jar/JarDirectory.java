@@ -10,6 +10,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.spi.FileStore;
+import tessera.core.store.DatasetDirectory;
+import tessera.protocol.Frames;
 import tessera.protocol.JarPart;
 import tessera.protocol.JobSpec;
 
@@ -80,6 +82,33 @@ public final class JarDirectory {
     files.makeDirectory(location);
     files.write(location + "/" + temporaryName, jar);
     files.move(Map.of(location + "/" + temporaryName, locationOf(digest, stamp)));
+  }
+
+  /** Copies a job's jar durably into its directory under {@code --checkpoints}, if it has both. */
+  public void copyToCheckpoints(JobSpec spec, long stamp) throws IOException {
+    Optional<DatasetDirectory> shared = DatasetDirectory.shared(files, spec);
+    if (shared.isPresent() && spec.jarDigest().isPresent()) {
+      String digest = spec.jarDigest().get();
+      byte[] jar = read(digest).orElseThrow(() -> new NoSuchFileException(location + "/" + digest));
+      files.write(shared.get().locationOfJar(digest, stamp), jar);
+    }
+  }
+
+  /** Copies a job's jar back from there, if an intact copy can be read. */
+  public void copyFromCheckpoints(JobSpec spec, String digest) {
+    Optional<DatasetDirectory> shared = DatasetDirectory.shared(files, spec);
+    try {
+      for (var copy : shared.isPresent() ? shared.get().jars() : List.<FileStore.Entry>of()) {
+        int size = (int) Math.min(copy.bytes(), Frames.MAX_VALUE_BYTES);
+        byte[] jar = files.read(copy.location(), 0, size);
+        if (JarPart.digestOf(jar).equals(digest)) {
+          write(digest, 0, jar, "restoring-" + digest);
+          return;
+        }
+      }
+    } catch (IOException e) {
+      LOG.warn("cannot copy the jar of {} from its checkpoints: {}", spec.name(), e.toString());
+    }
   }
 
   void restamp(JarFile file, long stamp) throws IOException {

@@ -65,13 +65,30 @@ public record DatasetDirectory(FileStore files, String location) {
     return List.copyOf(unseen);
   }
 
-  /** Deletes all checkpoint files, and the directory too unless somebody has put more into it. */
+  /** Deletes checkpoints and jars, and the directory too unless somebody has put more into it. */
   public void remove() throws IOException {
-    if (files.list(location).stream().allMatch(DatasetDirectory::isCheckpointFile)) {
+    if (files.list(location).stream().allMatch(entry -> isCheckpointFile(entry) || isJar(entry))) {
       files.delete(location);
     } else {
       sweep(Long.MAX_VALUE, List.of());
+      for (FileStore.Entry jar : jars()) {
+        files.delete(jar.location());
+      }
     }
+  }
+
+  /** Each attempt to admit a job has its own stamp, so a late one truncates no earlier copy. */
+  public String locationOfJar(String digest, long stamp) {
+    return location + "/" + digest + "-" + Long.toHexString(stamp) + ".jar";
+  }
+
+  /** The copies of the job's jar. Some may be incomplete. */
+  public List<FileStore.Entry> jars() throws IOException {
+    return files.list(location).stream().filter(DatasetDirectory::isJar).toList();
+  }
+
+  public static boolean isJar(FileStore.Entry entry) {
+    return !entry.directory() && entry.name().matches("[0-9a-f]{64}-[0-9a-f]{1,16}\\.jar");
   }
 
   private static boolean isCheckpointFile(FileStore.Entry entry) {
