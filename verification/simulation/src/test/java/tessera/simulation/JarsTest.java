@@ -190,7 +190,8 @@ class JarsTest {
     world.eventQueue().runFor(5 * SECOND);
     Submission job =
         new Submission(
-            cluster, new JobSpec("job", 1, "job", jar, List.of(), "/", minWorkers, 1, checkpoints, 0));
+            cluster,
+            new JobSpec("job", 1, "job", jar, List.of(), "/", minWorkers, 1, checkpoints, 0));
     job.submit();
     return job;
   }

@@ -121,7 +121,8 @@ public final class Admission {
       Optional<DatasetDirectory> checkpoints = DatasetDirectory.shared(environment.files(), spec);
       if (checkpoints.isPresent()) {
         String location = checkpoints.get().location();
-        if (!hasRun && !environment.files().list(location).stream().allMatch(DatasetDirectory::isJar)) {
+        if (!hasRun
+            && !environment.files().list(location).stream().allMatch(DatasetDirectory::isJar)) {
           throw new BadInputException(
               location + " is not empty; choose another name, submission or --checkpoints");
         }

@@ -74,9 +74,13 @@ public final class DriverNode implements ChildEndpoint.Role {
   }
 
   private void admit(DriverMessage.Admit admit, Scope tasks) {
-    Environment withJars = withJars(admit.spec(), tasks, why -> {
- throw new Failure.Expected("gave up " + why);
-});
+    Environment withJars =
+        withJars(
+            admit.spec(),
+            tasks,
+            why -> {
+              throw new Failure.Expected("gave up " + why);
+            });
     tasks.start(
         "admit",
         () -> {

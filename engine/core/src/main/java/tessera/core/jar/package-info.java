@@ -9,8 +9,8 @@
  *   <li>The job is recorded only once a majority of controllers have its jar on disk.
  *   <li>A job with {@code --checkpoints} must have a copy there too before it is recorded. A driver
  *       whose controller lacks the jar copies it back.
- *   <li>Drivers read the jar from their controller's disk. Each executor downloads it once, from another
- *       executor where it can ({@link tessera.core.jar.ExecutorJar}).
+ *   <li>Drivers read the jar from their controller's disk. Each executor downloads it once, from
+ *       another executor where it can ({@link tessera.core.jar.ExecutorJar}).
  *   <li>It is removed when no job that is running or may be resumed uses it.
  * </ol>
  */

@@ -29,6 +29,7 @@ class ScanTest {
 
   private final List<String> notes = new ArrayList<>();
   private int checksum = 7;
+  private boolean stealing = true;
   private BadRecords badRecords = BadRecords.NONE;
 
   @ParameterizedTest
@@ -71,6 +72,23 @@ class ScanTest {
 
     assertThat(Arrays.stream(readers).filter(reader -> reader == 7)).hasSize(SPLITS_A_FILE / 2);
     assertThat(Arrays.stream(readers).filter(reader -> reader == 9)).hasSize(SPLITS_A_FILE / 2);
+  }
+
+  @Test
+  void aDeadWorkersFileIsReadAgainByThoseWhoHoldItsCopies() throws IOException {
+    IntFunction<List<String>> replicas =
+        split -> split < SPLITS_A_FILE ? List.of("dead", "7", "9") : hosts(split / SPLITS_A_FILE);
+    Scan scan = scanOf(splits(FILES * SPLITS_A_FILE, replicas));
+    int[] lost = IntStream.range(0, SPLITS_A_FILE).toArray();
+
+    assertThat(scan.read(new Workers(FILES), new byte[0], lost).splits())
+        .hasSize(SPLITS_A_FILE)
+        .allMatch(split -> split.worker() == 7 || split.worker() == 9);
+
+    stealing = false;
+    List<Scan.SplitResult> read = scan.read(new Workers(FILES), new byte[0], lost).splits();
+    assertThat(read).filteredOn(split -> split.worker() == 7).hasSize(SPLITS_A_FILE / 2);
+    assertThat(read).filteredOn(split -> split.worker() == 9).hasSize(SPLITS_A_FILE / 2);
   }
 
   @Test
@@ -227,7 +245,8 @@ class ScanTest {
 
     @Override
     public CompletableFuture<byte[]> ask(int worker, byte[] request) {
-      return CompletableFuture.completedFuture(steps.get(worker).answer(request));
+      return CompletableFuture.completedFuture(
+          stealing ? steps.get(worker).answer(request) : new byte[0]);
     }
 
     @Override
