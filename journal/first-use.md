@@ -59,3 +59,15 @@ Tessera ran on 4 workers of 2 threads, on a busy machine, so the times are rough
 ## Left
 
 - The `round` event still has `published_rows`, and the `loaded` event does not name the published table.
+
+# A third try: SALSA by host, and sessions from a click log
+
+A new user wrote both jobs from the documents alone, and used the test kit, jdb, a running cluster and the Java client. Both matched plain loops
+(17,000 links; 50,000 clicks). No worker was killed outside the test kit.
+
+**Fixed.** No guide showed a table of objects with text keys, its `Optional` reads, `prefetch` or the codecs; the model now has a tested job that does. The guides also
+lacked the arguments of `sendAgainst`, the package of `Row`, and that the bound of `exactSum` covers all keys together, which its error now says too.
+A client in the job's own Maven module failed with `NoClassDefFoundError`, because `tessera-api` is `provided` there; the client's guide says to use another module.
+
+**Left.** An exception in a job prints about 20 to 30 lines of stack trace, of which one or two are the job's. The errors for a null or an unsupported field
+of a record do not name the field. Records that are not cached print `Loaded the list of 1 input files`.

@@ -99,7 +99,7 @@ class RoundStepTest {
     workers.round(partition -> partition.of(exact).update(7, partition.index() % 2 == 0 ? 1 : -1));
     workers.round(partition -> partition.update(total, partition.index() % 2 == 0 ? 1 : -1));
     assertThat(failureOf(p -> p.of(exact).update(7, p.index() % 2 == 0 ? 1 : -1.001)).message())
-        .contains("\"exact\" is an exact sum with the bound 3.0");
+        .contains("\"exact\" is an exact sum with the bound 3.0", "updates to all keys");
     assertThat(failureOf(p -> p.update(total, p.index() % 2 == 0 ? 1 : -1.001)).message())
         .contains("\"total\"");
   }

@@ -149,7 +149,9 @@ public final class Fold {
   /** Throws if a round's total of magnitudes is past the bound. */
   public void check(long magnitude) {
     if (exceeds(magnitude)) {
-      throw pastBound("went past twice that");
+      throw pastBound(
+          "went past twice that; raise the bound, which must cover the sum of the absolute values"
+              + " of a round's updates to all keys");
     }
   }
 
