@@ -48,15 +48,19 @@ def _aim_at_nights(setting, *spell):
     with setting.cluster(workers=5, isolated=True) as cluster:
         loads, faults = Loads(cluster, files, setting.seed), Faults(cluster)
         draw, struck = loads.draw, 0
+
+        def is_reading():
+            return any(worker.has_open(str(store.root)) for worker in cluster.workers)
+
         for name, reference in pipeline(nights, files, "nights"):
             cluster.expect_everyone()
             job = cluster.batch_job(files, name, reference)
             job.start("--checkpoint-every", 3, "--partitions", draw.choice([3, 5, 10, 23]))
-            job.wait(lambda: any(worker.temporary_files() for worker in cluster.workers))
+            job.wait(lambda: "loaded" in job.events.seen or is_reading())
             if draw.random() < 0.4:
                 job.wait(lambda: "loaded" in job.events.seen)
             else:
-                job.wait(seconds=draw.uniform(0, 0.7))
+                job.wait(seconds=draw.uniform(0, 0.3))
             struck += job.status() is None
             draw.choice(loads.faults)(job)
             job.wait()
