@@ -66,6 +66,10 @@ A wrong guess: that sorted rows would make the builder cheaper by as much as the
 
 One worker of four threads gives bit-identical ranks with `--memory 1500m` and with 12g, on 500M `web` links and on 200M shuffled ones with hashed ids.
 
+Dividing a quarter of the heap among all threads did not bound the load. With 128 threads and 256 MB a block held 85 edges, and the heap lists every block. Only one thread
+for each 32 MiB now sorts or builds. A merge of weighted rows also took twice its share, and the shares of the rows, the sorting and the layout added up to more than
+the heap, so the layout now gets only what the others leave. `import` of 6M `crawl` links with 32 threads and 384 MB held 334 MB after a full collection, and now holds 189.
+
 `plan` now multiplies vertices by the bytes that `run` checks. Only the count of vertices is estimated. Extrapolating from a sample gave 17.6B pages for a crawl of 3B
 with URLs, because the targets within a huge site look like new pages. For input that comes source by source, it now counts the sources and assumes 1.6 vertices for each, unless ids are dense: 2.4B there,
 and from 19% too few to 31% too many on three other graphs.

@@ -60,6 +60,11 @@ public abstract class ScanStep implements Step {
   /** Reads one split. Called on several threads at once. */
   protected abstract Outcome read(Task task, TaskThread thread) throws IOException;
 
+  /** How many splits may be read at once. */
+  protected int maxThreads() {
+    return Integer.MAX_VALUE;
+  }
+
   /** Called when this worker has read its last split. It may still send messages. */
   protected void flush(TaskThreads threads) throws IOException {}
 
@@ -70,7 +75,7 @@ public abstract class ScanStep implements Step {
 
   @Override
   public final void run(TaskThreads threads) throws IOException {
-    threads.forEach(threads.count(), (thread, _) -> readAll(thread));
+    threads.forEach(Math.min(threads.count(), maxThreads()), (thread, _) -> readAll(thread));
     flush(threads);
   }
 

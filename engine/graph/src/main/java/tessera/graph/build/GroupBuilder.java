@@ -30,6 +30,9 @@ public final class GroupBuilder {
   /** So much of the heap may hold blocks of the temporary file. */
   private static final double TEMPORARY_HEAP = 1.0 / 8;
 
+  /** About what an executor holds apart from any table, with its messages. */
+  private static final long EXECUTOR_BYTES = 32 << 20;
+
   /** About what an edge takes in one form of the layout, without its weight. */
   private static final int EDGE_BYTES = 6;
 
@@ -65,10 +68,14 @@ public final class GroupBuilder {
   private GroupFiles createFiles(Sources[] sources) {
     long edges = Arrays.stream(sources).mapToLong(each -> each.edges).sum();
     int forms = context.input().use() == GraphInput.Use.BOTH ? 2 : 1;
+    long room = context.graph().makeRoom(Arrays.stream(sources).mapToLong(s -> s.count).sum());
+    // The other half of the heap is for the rows, the temporary file and the buckets' chunks.
+    long sorting = threads.count() * context.sizes().sortBytes();
+    long besideSorting = context.heapBytes() / 2 - EXECUTOR_BYTES - sorting;
     return GroupFiles.create(
         context.graph().files(),
         forms * edges * (EDGE_BYTES + (context.hasWeights() ? Double.BYTES : 0)),
-        context.graph().makeRoom(Arrays.stream(sources).mapToLong(each -> each.count).sum()));
+        Math.clamp(besideSorting, 0, room));
   }
 
   private void fill(GroupDraft group, List<StoredRows> rows, Sources[] sources) throws IOException {
@@ -91,6 +98,7 @@ public final class GroupBuilder {
         });
     List<SourceBlockBuilder> used = Arrays.stream(builders).filter(Objects::nonNull).toList();
     threads.forEach(used.size(), (_, item) -> used.get(item).flush());
+    rows.forEach(StoredRows::releaseBuffers);
     buckets.addTo(group);
     List<TargetBlockBuilder> finders =
         Stream.generate(() -> new TargetBlockBuilder(group)).limit(threads.count()).toList();

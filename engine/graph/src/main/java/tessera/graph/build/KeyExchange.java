@@ -28,6 +28,7 @@ import tessera.graph.layout.GroupFiles;
 import tessera.graph.layout.IdBlock;
 import tessera.graph.layout.KeyBlock;
 import tessera.graph.layout.LocalGraph;
+import tessera.graph.layout.MemoryBudget;
 import tessera.graph.layout.PartitionGroup;
 import tessera.graph.layout.Route;
 import tessera.graph.layout.RoutingTable;
@@ -122,6 +123,10 @@ public final class KeyExchange {
     drafts.forEach(GroupDraft::discard);
   }
 
+  private TaskThreads building(TaskThreads threads) {
+    return threads.atMost(MemoryBudget.loadingThreads(graph.budget().heapBytes()));
+  }
+
   /** Each worker starts elsewhere, so that they do not all send to the same one at once. */
   private <T> List<T> inSendingOrder(List<T> messages, ToIntFunction<T> destination) {
     return messages.stream()
@@ -199,7 +204,8 @@ public final class KeyExchange {
 
     /** Completes the new partitions, and finds the new keys in the old ones. */
     @Override
-    public byte[] finish(TaskThreads threads) throws IOException {
+    public byte[] finish(TaskThreads allThreads) throws IOException {
+      TaskThreads threads = building(allThreads);
       List<VertexNumbering> numberings =
           Stream.generate(VertexNumbering::new).limit(threads.count()).toList();
       for (GroupDraft group : drafts) {
@@ -309,7 +315,8 @@ public final class KeyExchange {
     }
 
     @Override
-    public byte[] finish(TaskThreads threads) throws IOException {
+    public byte[] finish(TaskThreads allThreads) throws IOException {
+      TaskThreads threads = building(allThreads);
       List<PartitionGroup> added = new ArrayList<>();
       for (GroupDraft draft : drafts) {
         List<EdgePartition> members =

@@ -140,13 +140,15 @@ final class DictionaryWorker {
     List<Chunk> own = List.copyOf(ownRuns.values());
     return work(
         (threads, _) ->
-            threads.forEach(
-                own.size(),
-                (thread, item) -> {
-                  RowStore.Writer writer = rows.writer(own.get(item).precedence, thread);
-                  own.get(item).translate(writer, rows.weighted(), thread);
-                  writer.finish();
-                }));
+            threads
+                .atMost(rows.maxThreads())
+                .forEach(
+                    own.size(),
+                    (thread, item) -> {
+                      RowStore.Writer writer = rows.writer(own.get(item).precedence, thread);
+                      own.get(item).translate(writer, rows.weighted(), thread);
+                      writer.finish();
+                    }));
   }
 
   /** Once resolved: replaces a saved graph's numbers by ids. */

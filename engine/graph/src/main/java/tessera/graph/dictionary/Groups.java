@@ -122,18 +122,20 @@ final class Groups {
     return DictionaryWorker.work(
         (threads, report) -> {
           long[] skipped = new long[partitions.length];
-          threads.forEach(
-              partitions.length,
-              (thread, item) -> {
-                RowStore.Writer writer = store.writer(0, thread);
-                RowBatch grouped = new RowBatch(store.weighted());
-                RowCursor rows = pages.edges().rowsOf(partitions[item]).open(thread);
-                while (rows.next()) {
-                  skipped[item] += group(rows.batch(), grouped);
-                  writer.addRows(grouped);
-                }
-                writer.finish();
-              });
+          threads
+              .atMost(store.maxThreads())
+              .forEach(
+                  partitions.length,
+                  (thread, item) -> {
+                    RowStore.Writer writer = store.writer(0, thread);
+                    RowBatch grouped = new RowBatch(store.weighted());
+                    RowCursor rows = pages.edges().rowsOf(partitions[item]).open(thread);
+                    while (rows.next()) {
+                      skipped[item] += group(rows.batch(), grouped);
+                      writer.addRows(grouped);
+                    }
+                    writer.finish();
+                  });
           report.skipped().add(Arrays.stream(skipped).sum());
         });
   }

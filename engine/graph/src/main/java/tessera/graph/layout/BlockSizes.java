@@ -18,6 +18,11 @@ public record BlockSizes(
   /** What a thread holds for each edge that it sorts, at most. */
   private static final int SORTED_EDGE_BYTES = 96;
 
+  /** What a thread holds for sorting, at most. */
+  public long sortBytes() {
+    return (long) SORTED_EDGE_BYTES * sortedEdges;
+  }
+
   /** The same, if need be with fewer edges sorted at once, for a thread that has so many bytes. */
   public BlockSizes within(long threadBytes) {
     int affordable = Math.clamp(threadBytes / SORTED_EDGE_BYTES, 1 << 14, Integer.MAX_VALUE);

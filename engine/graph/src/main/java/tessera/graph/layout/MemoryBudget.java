@@ -23,6 +23,16 @@ public record MemoryBudget(long heapBytes, long spareBytes, long sources) {
   /** A job's other tables and derived values are of unknown size, so they are left much room. */
   private static final double MAX_LAYOUT_HEAP = 0.5;
 
+  /**
+   * With less, a thread's fixed buffers would not fit, and its blocks would be too many to list.
+   */
+  private static final long LOADING_THREAD_BYTES = 32 << 20;
+
+  /** How many threads may sort rows or build the layout at once. */
+  public static int loadingThreads(long heapBytes) {
+    return Math.clamp(heapBytes / LOADING_THREAD_BYTES, 1, Integer.MAX_VALUE);
+  }
+
   static MemoryBudget of(long heapBytes, long vertexBytes, long sources) {
     return new MemoryBudget(heapBytes, (long) (USABLE_HEAP * heapBytes) - vertexBytes, sources);
   }

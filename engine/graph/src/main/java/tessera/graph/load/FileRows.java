@@ -77,6 +77,11 @@ public final class FileRows implements RowSource {
   public Step step(Placement placement, int worker, byte[] common, byte[] own, RowStore store) {
     return new ScanStep(worker, own) {
       @Override
+      protected int maxThreads() {
+        return store.maxThreads();
+      }
+
+      @Override
       protected Outcome read(Task task, TaskThread thread) throws IOException {
         RowStore.Writer writer = store.writer(GraphFiles.precedenceOf(task.input()), thread);
         ReadSummary summary = FileRows.this.read(task, writer);

@@ -48,11 +48,6 @@ final class ShuffleStep implements Step {
   /** A piece of this size fits in a message, whatever its ids and weights. */
   private static final int PIECE_SIZE = 3500;
 
-  /**
-   * Some of a building thread's buffers have a fixed size, so a small heap affords only so many.
-   */
-  private static final long BUILDING_THREAD_BYTES = 32 << 20;
-
   private final RowStore store;
   private final Ranges ranges;
   private final int[] wanted;
@@ -116,8 +111,7 @@ final class ShuffleStep implements Step {
 
   @Override
   public byte[] finish(TaskThreads all) throws IOException {
-    long heapBytes = placement.machines().get(worker).heapBytes();
-    TaskThreads threads = all.atMost(Math.clamp(heapBytes / BUILDING_THREAD_BYTES, 1, all.count()));
+    TaskThreads threads = all.atMost(store.maxThreads());
     activity = "building the graph";
     store.keepOnly(owned.values().stream().flatMap(List::stream).toList());
     var partitions = List.copyOf(owned.entrySet());

@@ -149,6 +149,10 @@ public final class WorkerLoader {
   private long[] build(
       List<StoredRows> partitions, LoadCommand.Shuffle command, TaskThreads threads)
       throws IOException {
+    if (input.use() == GraphInput.Use.SAVE) {
+      // A kernel will read them, on any number of threads.
+      threads.forEach(partitions.size(), (thread, item) -> partitions.get(item).mergeAll(thread));
+    }
     if (!partitions.isEmpty()) {
       BlockSizes bounded = sizes.within(graph().budget().heapBytes() / 4 / threads.count());
       BuildContext context = new BuildContext(input, command.hasWeights(), bounded, graph());

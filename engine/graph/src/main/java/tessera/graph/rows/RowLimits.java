@@ -1,5 +1,6 @@
 package tessera.graph.rows;
 
+import tessera.graph.layout.MemoryBudget;
 import tessera.protocol.Placement;
 
 /**
@@ -9,21 +10,24 @@ import tessera.protocol.Placement;
  * @param sortSize how much is sorted at once
  * @param residentBytes how many bytes of blocks may stay on the heap, of those that are read and
  *     again of those that are received or merged. Fresh pages of a file cost more than the heap's
+ * @param threads how many may write or merge rows at once
  */
 public record RowLimits(int sortSize, long residentBytes, int threads) {
-  /** Two batches and a radix sort's arrays, twice over for reversed edges, with room to grow. */
-  private static final int BYTES_PER_UNIT = 96;
+  /**
+   * A merge needs the most: its last window takes all that is open, so it holds {@link #mergeSize}
+   * three times, with weights and room to grow.
+   */
+  private static final int BYTES_PER_UNIT = 192;
 
   /** Beyond this the buffers leave the processor's cache, and sorting slows down. */
   private static final int MAX_SORT_SIZE = 1 << 21;
 
   /** The buffers of all threads take at most a quarter of the heap. */
   public static RowLimits of(Placement.Machine machine) {
-    long bytes = machine.heapBytes() / 4 / machine.threads();
+    int threads = Math.min(machine.threads(), MemoryBudget.loadingThreads(machine.heapBytes()));
+    long bytes = machine.heapBytes() / 4 / threads;
     return new RowLimits(
-        Math.clamp(bytes / BYTES_PER_UNIT, 256, MAX_SORT_SIZE),
-        machine.heapBytes() / 10,
-        machine.threads());
+        Math.clamp(bytes / BYTES_PER_UNIT, 256, MAX_SORT_SIZE), machine.heapBytes() / 10, threads);
   }
 
   /** The size of a block of a run. */

@@ -69,6 +69,11 @@ public final class RowStore implements AutoCloseable {
     return weighted;
   }
 
+  /** How many threads may write or merge rows at once. */
+  public int maxThreads() {
+    return limits.threads();
+  }
+
   RowLimits limits() {
     return limits;
   }

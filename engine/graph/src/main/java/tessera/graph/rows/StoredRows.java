@@ -42,11 +42,18 @@ public final class StoredRows {
       long rows = own.stream().mapToLong(StoredBlock::rows).sum();
       long edges = own.stream().mapToLong(StoredBlock::edges).sum();
       // The rows are read twice, and such a merge costs more than writing its result.
-      if (RowSorter.areShort(rows, edges) && RowMerge.overlap(own) > 8L * limits.blockSize()) {
-        own = mergeAll(own, store.spillFile(), thread);
-      }
-      level.setValue(own);
+      level.setValue(RowSorter.areShort(rows, edges) ? mergeAll(own, thread) : own);
     }
+  }
+
+  /** Merges the blocks that overlap into a file, so that reading them takes little memory. */
+  public void mergeAll(TaskThread thread) {
+    levels.replaceAll((_, blocks) -> mergeAll(blocks, thread));
+  }
+
+  /** Frees the memory that the store keeps for the merges of all its partitions. */
+  public void releaseBuffers() {
+    store.mergeBuffers.clear();
   }
 
   public int partition() {
@@ -131,9 +138,12 @@ public final class StoredRows {
     return merged;
   }
 
-  private List<StoredBlock> mergeAll(List<StoredBlock> blocks, LocalFile file, TaskThread thread) {
+  private List<StoredBlock> mergeAll(List<StoredBlock> blocks, TaskThread thread) {
+    if (RowMerge.overlap(blocks) <= 8L * limits.blockSize()) {
+      return blocks;
+    }
     List<StoredBlock> merged = new ArrayList<>();
-    Consumer<RowBatch> output = output(blocks, file, merged);
+    Consumer<RowBatch> output = output(blocks, store.spillFile(), merged);
     RowBatch block = new RowBatch(weighted);
     for (RowMerge rows = merge(blocks, true, thread); rows.next(); ) {
       rows.batch().cut(0, rows.batch().rows, 4 * limits.blockSize(), block, output);
