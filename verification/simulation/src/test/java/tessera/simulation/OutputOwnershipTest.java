@@ -59,6 +59,17 @@ class OutputOwnershipTest {
   }
 
   @Test
+  void aDeposedLeaderMakesNoClaim() {
+    world.eventQueue().runFor(SECOND);
+    cluster.ensemble().depose(60 * SECOND);
+
+    submit("late", 3, "--overwrite");
+    world.eventQueue().runFor(5 * SECOND);
+
+    assertThat(world.shared().filesUnder(OUTPUT)).isEmpty();
+  }
+
+  @Test
   void ofTwoJobsSubmittedAtOnceExactlyOneIsAdmitted() {
     List<Submission> both = List.of(submit("red", 4), submit("blue", 4));
 

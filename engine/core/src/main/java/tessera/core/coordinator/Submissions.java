@@ -173,12 +173,12 @@ final class Submissions {
       submitters.put(spec.name(), new Submitter(spec, client));
       Consumer<Reply> latest =
           reply -> Objects.requireNonNull(submitters.remove(spec.name())).client.accept(reply);
-      admit(
-          spec,
-          restored,
-          Optional.empty(),
-          latest,
-          job -> recordNew(job, id.getAsLong(), state, latest));
+      Consumer<JobMetadata.Submitted> record = job -> recordNew(job, id.getAsLong(), state, latest);
+      reserved.add(spec.name());
+      // This write fails if the leader is deposed. It would claim the output and never release it.
+      cluster
+          .term()
+          .write(new Term.Changes(), () -> admit(spec, restored, Optional.empty(), latest, record));
     }
   }
 
