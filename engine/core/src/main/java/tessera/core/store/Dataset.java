@@ -51,7 +51,7 @@ public final class Dataset {
       return Optional.empty();
     }
 
-    /** A file is never moved to fewer disks than this. */
+    /** A file is never moved to fewer disks than this, except to give an only copy a second. */
     int leastCopies();
 
     /** Has the dataset {@link #record} a manifest with these files in place of their sources. */

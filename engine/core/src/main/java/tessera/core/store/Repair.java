@@ -235,7 +235,10 @@ final class Repair {
       copy.advance(
           candidates,
           possibleCopies,
-          count -> count >= owner.leastCopies() && (count >= possibleCopies || count > sound));
+          count ->
+              count > sound
+                  ? count >= Math.min(2, owner.leastCopies())
+                  : count >= Math.max(possibleCopies, owner.leastCopies()));
       if (!copy.isDurable()) {
         return Optional.empty();
       }

@@ -16,6 +16,7 @@ import tessera.core.output.Publication;
 import tessera.core.store.Dataset;
 import tessera.core.store.DatasetDirectory;
 import tessera.core.store.Manifest;
+import tessera.core.store.ReplicaSet;
 import tessera.protocol.Failure;
 import tessera.protocol.JobState;
 import tessera.protocol.Member;
@@ -316,7 +317,8 @@ public final class JobRun {
 
     @Override
     public int leastCopies() {
-      return Readiness.leastWorkers(metadata);
+      int members = writers().map(List::size).orElse(0);
+      return Math.max(Readiness.leastWorkers(metadata), Math.min(ReplicaSet.COPIES, members));
     }
 
     @Override
