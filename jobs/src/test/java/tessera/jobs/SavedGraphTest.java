@@ -168,7 +168,7 @@ class SavedGraphTest {
 
   @Test
   void aNightMayHaveNoChangesButNotRemoveEverything() {
-    tester.file("links", "1 2\n").file("day/_SUCCESS", "").file("all", "1\n");
+    tester.file("links", "1 2\n").file("none", "").file("day/_SUCCESS", "").file("all", "1\n");
     assertThat(
             tester.run(Components::new, "--input=links", "--changes=day", "--removed=none").lines())
         .containsExactly("1 1", "2 1");
