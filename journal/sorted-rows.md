@@ -60,6 +60,18 @@ On a quiet 32-core machine, PageRank with 4 workers of 4 threads, text input and
 
 So shuffled input misses the limit of 5%. On 16 one-core VMs, 2.4B sorted `web` links load in 30.3 s against 29.8: no faster.
 
+A later profile of 150M `rmat` links, with 2 workers of 2 threads on a busy machine, had 18 to 24 processor seconds in the load's own code, with the generator. The first sort took 3 to 4 of them, and the merge
+about as many. Four small changes were tried, in one or two paired runs each. None saves 5% of the job, and none was kept:
+
+| Change | The load's processor time |
+|---|---|
+| Runs of a half (with smaller windows) or a quarter of the size, on 100M links | -3% and +3%: the merge loses what the sort gains |
+| Windows of twice the size | +2 to +6% |
+| Growing the sort's buffer in one step | 0 to -4% |
+| A first block of random size in each run, so that the merge's windows are even | -2 to -7% |
+
+With 8 one-thread workers, 1,600 partitions and 40M links, the JIT took twice as long as the load's code.
+
 A wrong guess: that sorted rows would make the builder cheaper by as much as the sort costs. The old load distributed shuffled edges once and never sorted them whole.
 
 ## Memory
@@ -69,6 +81,7 @@ One worker of four threads gives bit-identical ranks with `--memory 1500m` and w
 Dividing a quarter of the heap among all threads did not bound the load. With 128 threads and 256 MB a block held 85 edges, and the heap lists every block. Only one thread
 for each 32 MiB now sorts or builds. A merge of weighted rows also took twice its share, and the shares of the rows, the sorting and the layout added up to more than
 the heap, so the layout now gets only what the others leave. `import` of 6M `crawl` links with 32 threads and 384 MB held 334 MB after a full collection, and now holds 189.
+The buffers are half as large where a thread has less than 1.5 GiB, which cost 3% of the load's processor time for 150M `rmat` links on 2 workers with 4 threads and `--memory 2g`.
 
 `plan` now multiplies vertices by the bytes that `run` checks. Only the count of vertices is estimated. Extrapolating from a sample gave 17.6B pages for a crawl of 3B
 with URLs, because the targets within a huge site look like new pages. For input that comes source by source, it now counts the sources and assumes 1.6 vertices for each, unless ids are dense: 2.4B there,

@@ -30,6 +30,9 @@ public final class GroupBuilder {
   /** So much of the heap may hold blocks of the temporary file. */
   private static final double TEMPORARY_HEAP = 1.0 / 8;
 
+  /** A layout that needs no more of the heap than this is not displaced by the load's buffers. */
+  private static final double MIN_LAYOUT_HEAP = 1.0 / 32;
+
   /** About what an executor holds apart from any table, with its messages. */
   private static final long EXECUTOR_BYTES = 32 << 20;
 
@@ -75,7 +78,7 @@ public final class GroupBuilder {
     return GroupFiles.create(
         context.graph().files(),
         forms * edges * (EDGE_BYTES + (context.hasWeights() ? Double.BYTES : 0)),
-        Math.clamp(besideSorting, 0, room));
+        Math.min(room, Math.max(besideSorting, (long) (MIN_LAYOUT_HEAP * context.heapBytes()))));
   }
 
   private void fill(GroupDraft group, List<StoredRows> rows, Sources[] sources) throws IOException {
