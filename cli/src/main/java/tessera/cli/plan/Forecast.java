@@ -56,12 +56,14 @@ record Forecast(Map<String, Long> counts, long tableBytes, long diskBytes, List<
   /** The heap with which each of so many workers gets through a run in which none is lost. */
   long heapBytes(int workers) {
     return Math.max(
-        MIN_HEAP_BYTES, (long) (IMBALANCE * tableBytes / workers / MemoryCheck.USABLE_HEAP));
+        MIN_HEAP_BYTES, MemoryCheck.heapFor(IMBALANCE * tableBytes / workers, workers));
   }
 
   int fewestWorkers(long heapBytes) {
-    return (int)
-        Math.max(1, Math.ceil(IMBALANCE * tableBytes / (MemoryCheck.USABLE_HEAP * heapBytes)));
+    double bytes = IMBALANCE * tableBytes;
+    return bytes <= MemoryCheck.room(heapBytes, 1)
+        ? 1
+        : (int) Math.ceil(bytes / MemoryCheck.room(heapBytes, 2));
   }
 
   /** A survivor takes lost partitions whole, so it needs room for at least one more than it has. */

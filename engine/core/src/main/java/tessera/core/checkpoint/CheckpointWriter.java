@@ -69,6 +69,8 @@ final class CheckpointWriter {
   /** But by no more than this fraction of the writer's heap. */
   private static final int HEAP_FRACTION = 32;
 
+  private static final int MIN_CHUNKS_AHEAD = 32;
+
   /**
    * No cell is larger than a neighbour's window, which tests shrink so that small files are striped
    * too.
@@ -202,7 +204,8 @@ final class CheckpointWriter {
     }
     long heapChunks =
         context.plan.executors().get(file.writer()).heapBytes() / HEAP_FRACTION / Payload.CAPACITY;
-    int chunks = striped ? Math.clamp(heapChunks, CHUNKS_AHEAD, MAX_CHUNKS_AHEAD) : CHUNKS_AHEAD;
+    int chunks =
+        Math.clamp(heapChunks, MIN_CHUNKS_AHEAD, striped ? MAX_CHUNKS_AHEAD : CHUNKS_AHEAD);
     rowsAhead = chunks / slots.stream().mapToInt(this::chunksPerRow).sum();
   }
 

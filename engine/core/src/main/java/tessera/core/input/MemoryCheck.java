@@ -11,7 +11,12 @@ import tessera.protocol.Placement;
  */
 public final class MemoryCheck {
   /** The rest is for buffers and the collector. */
-  public static final double USABLE_HEAP = 0.85;
+  private static final double USABLE_HEAP = 0.85;
+
+  /** With other workers, messages and checkpoints in flight take this much, or less if they must. */
+  private static final long IN_FLIGHT_BYTES = 160 << 20;
+
+  private static final double MAX_IN_FLIGHT_HEAP = 0.4;
 
   /**
    * What an input holds for each key and cannot keep in files: its id, and its totals in flight.
@@ -28,12 +33,24 @@ public final class MemoryCheck {
     return keys * (denseBytesPerKey + INPUT_BYTES_PER_KEY);
   }
 
+  /** What tables may take of the heap of one of so many workers. */
+  public static double room(long heapBytes, int workers) {
+    double inFlight = workers == 1 ? 0 : Math.min(IN_FLIGHT_BYTES, MAX_IN_FLIGHT_HEAP * heapBytes);
+    return USABLE_HEAP * heapBytes - inFlight;
+  }
+
+  /** The least heap that has this much {@link #room}. */
+  public static long heapFor(double roomBytes, int workers) {
+    double small = roomBytes / (USABLE_HEAP - (workers == 1 ? 0 : MAX_IN_FLIGHT_HEAP));
+    return (long) Math.ceil(Math.min(small, (roomBytes + IN_FLIGHT_BYTES) / USABLE_HEAP));
+  }
+
   /** Throws unless the worker has room for so many bytes. */
   public static void require(Placement placement, int worker, long neededBytes) {
     Placement.Machine machine = placement.machines().get(worker);
-    double room = USABLE_HEAP * machine.heapBytes();
+    double room = room(machine.heapBytes(), placement.workers());
     if (neededBytes > room) {
-      long workers = (long) Math.ceil(placement.workers() * (neededBytes / room));
+      long workers = (long) Math.ceil(placement.workers() * (neededBytes / room(machine.heapBytes(), 2)));
       throw new Failure.TooLarge(
           String.format(
               Locale.ROOT,

@@ -14,6 +14,11 @@ public record ShuffleSettings(
   public static final ShuffleSettings DEFAULT =
       new ShuffleSettings(12, 128, 64, 48 << 20, new Costs(32 << 10, 9));
 
+  /** Both ends hold what is in flight, so on a small heap it is limited to this fraction. */
+  private static final int HEAP_FRACTION = 32;
+
+  private static final int MIN_IN_FLIGHT_BYTES = 2 << 20;
+
   /**
    * What the parts of an exchange cost in terms of each other, as measured on one-core machines;
    * see journal/relays.md.
@@ -42,8 +47,9 @@ public record ShuffleSettings(
   }
 
   /** What one worker may have unmerged at one neighbour. */
-  public int windowBytes(int workers) {
+  public int windowBytes(int workers, long heapBytes) {
     int neighbours = relayed(workers) ? 2 * (int) Math.sqrt(workers) : workers;
-    return Math.max(1, inFlightBytes / Math.max(4, neighbours));
+    long affordable = Math.max(MIN_IN_FLIGHT_BYTES, heapBytes / HEAP_FRACTION);
+    return (int) Math.max(1, Math.min(inFlightBytes, affordable) / Math.max(4, neighbours));
   }
 }

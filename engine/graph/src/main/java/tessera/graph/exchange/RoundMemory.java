@@ -66,6 +66,9 @@ public final class RoundMemory {
     }
   }
 
+  /** However little is spare, bins get a twenty-fourth of the heap, or passes would be too many. */
+  private static final int HEAP_BYTES_PER_LEAST_ENTRY = 24 * MemoryBudget.BIN_ENTRY_BYTES;
+
   private final LocalGraph graph;
   private final BlockSizes sizes;
   private final int passEntries;
@@ -81,7 +84,8 @@ public final class RoundMemory {
     this.sizes = sizes;
     MemoryBudget budget = graph.budget();
     long entries = budget.binBytes() / MemoryBudget.BIN_ENTRY_BYTES;
-    passEntries = Math.clamp(entries, sizes.leastBinEntries(), 1 << 30);
+    long least = Math.min(sizes.leastBinEntries(), budget.heapBytes() / HEAP_BYTES_PER_LEAST_ENTRY);
+    passEntries = Math.clamp(Math.max(entries, least), 1, 1 << 30);
     roomForValues = budget.valueBytes(graph.residentBytes());
   }
 

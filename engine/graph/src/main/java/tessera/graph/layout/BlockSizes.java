@@ -8,7 +8,7 @@ package tessera.graph.layout;
  * @param sortedEdges the most edges that are sorted at once while loading
  * @param hubBlocks how many blocks of sources a group treats as hubs
  * @param mirrorDegree the least out-degree of a source that is mirrored
- * @param leastBinEntries so many external edges are always binned in one pass
+ * @param leastBinEntries so many external edges are binned in one pass, unless the heap is tiny
  */
 public record BlockSizes(
     int blockVertices, int sortedEdges, int hubBlocks, int mirrorDegree, int leastBinEntries) {

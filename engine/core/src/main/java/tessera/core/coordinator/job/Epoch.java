@@ -317,18 +317,21 @@ final class Epoch {
       LeaderContext cluster, JobMetadata metadata, ExecutorAllocation allocation, long stamp) {
     JobMetadata.Owners owners = metadata.owners.get().orElseThrow();
     int workers = owners.members().size();
+    var executors =
+        owners.members().stream().map(each -> allocation.executorOn(each).orElseThrow()).toList();
+    long leastHeap = executors.stream().mapToLong(each -> each.heapBytes()).min().orElseThrow();
     return new EpochPlan(
         metadata.id,
         metadata.spec(),
         metadata.job().staging(),
         cluster.environment().network().address(),
         owners.members(),
-        owners.members().stream().map(each -> allocation.executorOn(each).orElseThrow()).toList(),
+        executors,
         owners.owners(),
         metadata.inputs.get().map(JobMetadata.Inputs::epoch).orElse(stamp),
         cluster.shuffleSettings().fanOut(),
         cluster.shuffleSettings().columns(workers, owners.mostWorkers()),
-        cluster.shuffleSettings().windowBytes(workers));
+        cluster.shuffleSettings().windowBytes(workers, leastHeap));
   }
 
   /** Takes the driver's messages. {@link DriverMessage} gives their order. */

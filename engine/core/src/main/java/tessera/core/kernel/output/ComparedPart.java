@@ -86,13 +86,18 @@ public final class ComparedPart extends TypedLines implements Closeable {
     }
   }
 
+  /** Writes what is left, unless the earlier file stands in for this one. */
+  void endWriting() {
+    if (held == null || !earlier.equals(Optional.of(fingerprint()))) {
+      release();
+      file.endWriting();
+    }
+  }
+
   /** Makes the file durable, unless the earlier one stands in for it. Says whether there is one. */
   public boolean commit() {
-    if (held != null && earlier.equals(Optional.of(fingerprint()))) {
-      return true;
-    }
-    release();
-    return file.commit();
+    endWriting();
+    return held != null || file.commit();
   }
 
   /** What the store threw, whatever the kernel did about it. */

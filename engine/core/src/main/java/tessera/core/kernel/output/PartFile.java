@@ -32,6 +32,7 @@ public abstract sealed class PartFile extends TypedLines implements Closeable
   private final String location;
   private FileStore.@Nullable Writer writer;
   private @Nullable IOException failure;
+  private boolean ended;
 
   /** Leads to the writer while there is one, so that {@link #release} never waits for the store. */
   private final OutputStream stream =
@@ -93,10 +94,18 @@ public abstract sealed class PartFile extends TypedLines implements Closeable
     }
   }
 
+  /** Hands the store the rest of the file. Nothing may be added afterwards. */
+  final void endWriting() {
+    checkSound();
+    if (!ended) {
+      ended = true;
+      finish();
+    }
+  }
+
   /** Makes the file durable, and says whether there is one. */
   public final boolean commit() {
-    checkSound();
-    finish();
+    endWriting();
     FileStore.Writer whole = writer;
     if (whole == null) {
       return false;

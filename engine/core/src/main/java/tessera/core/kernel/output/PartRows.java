@@ -81,6 +81,7 @@ final class PartRows extends PartFile {
     }
     if (rows > 0) {
       write(file -> encoder(file).finish());
+      encoder = null;
     }
   }
 

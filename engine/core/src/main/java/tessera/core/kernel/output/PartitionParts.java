@@ -74,6 +74,8 @@ public final class PartitionParts implements Closeable {
     if (byNumber.isEmpty()) {
       return;
     }
+    // Here, so that the formats' buffers are free before the next kernel fills its own.
+    byNumber.values().forEach(ComparedPart::endWriting);
     handedOver = true;
     run.thread()
         .inBackground(
