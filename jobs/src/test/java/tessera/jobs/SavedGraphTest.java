@@ -167,6 +167,13 @@ class SavedGraphTest {
   }
 
   @Test
+  void theFirstRemovedIdIsNeverTakenForAHeader() {
+    tester.file("links", "from to\na b\nb c\n").file("gone", "a\n");
+    String[] options = {"--input=links", "--header", "--ids=text", "--removed=gone"};
+    assertThat(tester.run(Components::new, options).byKey()).containsOnlyKeys("b", "c");
+  }
+
+  @Test
   void aNightMayHaveNoChangesButNotRemoveEverything() {
     tester.file("links", "1 2\n").file("none", "").file("day/_SUCCESS", "").file("all", "1\n");
     assertThat(

@@ -144,8 +144,8 @@ public final class JarStore {
           if (jar.download(sources, requests, scope).isPresent()) {
             scope.call(written -> write(jar, stamp, written::complete));
           }
-          scope.post(() -> downloading = false);
-        });
+        },
+        () -> downloading = false);
   }
 
   private void update(JarsInUse list) throws IOException {

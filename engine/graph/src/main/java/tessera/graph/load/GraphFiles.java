@@ -63,7 +63,7 @@ public record GraphFiles(
     inputs.add(vertices.isPresent() ? split(vertices.get(), splitBytes) : List.of());
     inputs.add(
         changes.removed().isPresent()
-            ? splitUnlessEmpty(edges.auxiliary(changes.removed().get()), splitBytes)
+            ? splitUnlessEmpty(FileInput.of(changes.removed().get()), splitBytes)
             : List.of());
     for (String path : changes.paths()) {
       inputs.add(splitUnlessEmpty(edges.withLocations(List.of(path)), splitBytes));
