@@ -1,7 +1,9 @@
 package tessera.core.health;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import tessera.protocol.Failure;
 import tessera.protocol.Member;
 import tessera.protocol.ProcessExit;
@@ -19,6 +21,7 @@ public final class Retries {
   private final boolean serves;
   private final Map<Cause, Integer> exits = new HashMap<>();
   private final Map<String, Member> firstToCrash = new HashMap<>();
+  private final Set<Member> excused = new HashSet<>();
   private int storageFailures;
   private long furthestRound = -1;
 
@@ -44,9 +47,15 @@ public final class Retries {
     return !firstToCrash.computeIfAbsent(symptom, _ -> worker).equals(worker);
   }
 
-  /** Counts an attempt that ended after this round, because its storage failed. */
-  public boolean mayRetryStorage(long round) {
+  /**
+   * Counts an attempt that ended after this round, because its storage failed on these workers, or
+   * else in the driver. Like a crash, a machine's first failure is its own and not the job's.
+   */
+  public boolean mayRetryStorage(long round, Set<Member> workers) {
     reached(round);
+    if (workers.size() == 1 && excused.size() < MAX_ATTEMPTS && excused.addAll(workers)) {
+      return true;
+    }
     return ++storageFailures < MAX_ATTEMPTS;
   }
 
@@ -84,6 +93,7 @@ public final class Retries {
       furthestRound = round;
       exits.clear();
       firstToCrash.clear();
+      excused.clear();
       storageFailures = 0;
     }
   }

@@ -363,7 +363,7 @@ final class EpochSupervisor implements Epoch.Outcome {
     }
     if (failure.kind() == Failure.Kind.STORAGE
         && epoch != null
-        && retries.mayRetryStorage(epoch.round())) {
+        && retries.mayRetryStorage(epoch.round(), storageFailures.keySet())) {
       pause(retries.storagePauseTicks());
       epochFailed(failure.message());
     } else if (failure.kind() == Failure.Kind.MEMORY && health.takeBackWorkers()) {
