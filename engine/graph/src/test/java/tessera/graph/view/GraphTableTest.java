@@ -335,7 +335,7 @@ class GraphTableTest {
     steps.heapBytes = 1 << 20;
     assertThatThrownBy(() -> table(42).load(steps, Optional.empty()))
         .isInstanceOf(Failure.TooLarge.class)
-        .hasMessageContaining("It has 2 workers and needs about 5");
+        .hasMessageContaining("It has 2 workers and needs about 10");
     assertThat(steps.remoteBytes).isZero();
   }
 
