@@ -2,6 +2,7 @@ package tessera.core.health;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import tessera.protocol.Failure;
@@ -48,12 +49,14 @@ public final class Retries {
   }
 
   /**
-   * Counts an attempt that ended after this round, because its storage failed on these workers, or
-   * else in the driver. Like a crash, a machine's first failure is its own and not the job's.
+   * Counts an attempt that ended after this round, because its storage failed.
+   *
+   * @param damaged the workers that could not read their temporary files. The next attempt makes
+   *     those again, so the first time on a machine does not count
    */
-  public boolean mayRetryStorage(long round, Set<Member> workers) {
+  public boolean mayRetryStorage(long round, List<Member> damaged) {
     reached(round);
-    if (workers.size() == 1 && excused.size() < MAX_ATTEMPTS && excused.addAll(workers)) {
+    if (excused.size() < MAX_ATTEMPTS && excused.addAll(damaged)) {
       return true;
     }
     return ++storageFailures < MAX_ATTEMPTS;

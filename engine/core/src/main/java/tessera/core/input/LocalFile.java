@@ -41,6 +41,11 @@ public final class LocalFile implements AutoCloseable {
               .formatted(action, disk.location(), cause.getMessage()),
           cause);
     }
+
+    /** Whether a failure's message, which is all that reaches the leader, tells of damage. */
+    public static boolean isFailedRead(String message) {
+      return message.contains("cannot read a temporary file in ");
+    }
   }
 
   private final LocalFiles owner;

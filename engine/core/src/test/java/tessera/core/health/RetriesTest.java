@@ -2,7 +2,7 @@ package tessera.core.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Set;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -10,16 +10,16 @@ class RetriesTest {
   private final Retries retries = new Retries(false);
 
   @Test
-  void unrelatedDiskFailuresOnSeveralMachinesDoNotFailAJob() {
+  void damagedFilesOnSeveralMachinesDoNotFailAJob() {
     assertThat(IntStream.of(4, 5, 2, 2, 1, 4)).allMatch(this::failsOn);
   }
 
   @Test
-  void storageThatFailsOnOneMachineAfterAnotherFailsTheJobInTheEnd() {
+  void damageOnOneMachineAfterAnotherFailsTheJobInTheEnd() {
     assertThat(IntStream.range(0, 100).takeWhile(this::failsOn).count()).isEqualTo(11);
   }
 
   private boolean failsOn(int worker) {
-    return retries.mayRetryStorage(0, Set.of(FakeCluster.worker("worker-" + worker)));
+    return retries.mayRetryStorage(0, List.of(FakeCluster.worker("worker-" + worker)));
   }
 }

@@ -15,6 +15,7 @@ import tessera.core.driver.program.Calls;
 import tessera.core.health.HealthLedger;
 import tessera.core.health.JobHealth;
 import tessera.core.health.Retries;
+import tessera.core.input.LocalFile;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.output.Publication;
@@ -308,6 +309,13 @@ final class EpochSupervisor implements Epoch.Outcome {
     }
   }
 
+  private List<Member> workersWithDamagedFiles() {
+    return storageFailures.entrySet().stream()
+        .filter(each -> LocalFile.DiskException.isFailedRead(each.getValue().message()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   private void failIfGathered() {
     if (!storageFailures.isEmpty() && cluster.clock().now() >= gatheredTick) {
       failed(storageFailures.values().iterator().next());
@@ -363,7 +371,7 @@ final class EpochSupervisor implements Epoch.Outcome {
     }
     if (failure.kind() == Failure.Kind.STORAGE
         && epoch != null
-        && retries.mayRetryStorage(epoch.round(), storageFailures.keySet())) {
+        && retries.mayRetryStorage(epoch.round(), workersWithDamagedFiles())) {
       pause(retries.storagePauseTicks());
       epochFailed(failure.message());
     } else if (failure.kind() == Failure.Kind.MEMORY && health.takeBackWorkers()) {
