@@ -55,8 +55,7 @@ record Forecast(Map<String, Long> counts, long tableBytes, long diskBytes, List<
 
   /** The heap with which each of so many workers gets through a run in which none is lost. */
   long heapBytes(int workers) {
-    return Math.max(
-        MIN_HEAP_BYTES, MemoryCheck.heapFor(IMBALANCE * tableBytes / workers, workers));
+    return Math.max(MIN_HEAP_BYTES, MemoryCheck.heapFor(IMBALANCE * tableBytes / workers, workers));
   }
 
   int fewestWorkers(long heapBytes) {

@@ -13,7 +13,9 @@ public final class MemoryCheck {
   /** The rest is for buffers and the collector. */
   private static final double USABLE_HEAP = 0.85;
 
-  /** With other workers, messages and checkpoints in flight take this much, or less if they must. */
+  /**
+   * With other workers, messages and checkpoints in flight take this much, or less if they must.
+   */
   private static final long IN_FLIGHT_BYTES = 160 << 20;
 
   private static final double MAX_IN_FLIGHT_HEAP = 0.4;
@@ -50,7 +52,8 @@ public final class MemoryCheck {
     Placement.Machine machine = placement.machines().get(worker);
     double room = room(machine.heapBytes(), placement.workers());
     if (neededBytes > room) {
-      long workers = (long) Math.ceil(placement.workers() * (neededBytes / room(machine.heapBytes(), 2)));
+      long workers =
+          (long) Math.ceil(placement.workers() * (neededBytes / room(machine.heapBytes(), 2)));
       throw new Failure.TooLarge(
           String.format(
               Locale.ROOT,

@@ -14,6 +14,9 @@ public record MemoryBudget(long heapBytes, long spareBytes, long sources) {
   /** The rest is for the collector, messages in flight, and whatever else the job holds. */
   private static final double USABLE_HEAP = 0.75;
 
+  /** Buffers shrink less than the heap does, so a small heap leaves at least this, or half. */
+  private static final long MIN_RESERVE_BYTES = 160 << 20;
+
   /** Every pass reads all sources' values, but with bins of this size that costs little. */
   private static final int MAX_BIN_ENTRIES_PER_SOURCE = 2;
 
@@ -34,7 +37,9 @@ public record MemoryBudget(long heapBytes, long spareBytes, long sources) {
   }
 
   static MemoryBudget of(long heapBytes, long vertexBytes, long sources) {
-    return new MemoryBudget(heapBytes, (long) (USABLE_HEAP * heapBytes) - vertexBytes, sources);
+    long usable =
+        Math.clamp(heapBytes - MIN_RESERVE_BYTES, heapBytes / 2, (long) (USABLE_HEAP * heapBytes));
+    return new MemoryBudget(heapBytes, usable - vertexBytes, sources);
   }
 
   public long binBytes() {

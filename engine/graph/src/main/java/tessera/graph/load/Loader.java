@@ -149,7 +149,8 @@ public final class Loader {
         MemoryCheck.require(
             placement, worker, MemoryCheck.bytesFor((long) (0.9 * share), tableBytesPerVertex));
       }
-      double room = MemoryCheck.room(placement.machines().get(worker).heapBytes(), placement.workers());
+      double room =
+          MemoryCheck.room(placement.machines().get(worker).heapBytes(), placement.workers());
       maxVertices[worker] = OWN_ROOM * room / MemoryCheck.bytesFor(1, tableBytesPerVertex);
       tight |= MAX_VERTEX_SKEW * share > maxVertices[worker];
     }
