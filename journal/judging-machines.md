@@ -34,6 +34,12 @@ The first version was tried on VMs. It named no link on fresh JVMs, where the ol
 - On 96 VMs one machine was named for its processor in three light jobs, and two rolled back near their end, which cost more than it saved. No samples were kept, so it may really have been slow.
   During output, a slow processor or disk now gets as long as the rollback would repeat, and 5 s at least.
 
+Two simulated tests later showed weaknesses with disks. When all twelve disks stalled, only two were in use. They blocked the checkpoint, so the other ten stayed idle and looked healthy, and the two were named.
+Now a disk is named without waiting only if it was slow from a second before another disk did work at a normal speed until a second after. Storage still avoids it after 2 s.
+In the other test a slow disk was first used by the recovery that left out two other machines. It delayed that by 2 s, was named, and stayed, since checkpoints went around it.
+Now a named disk that held up an epoch's set-up is charged as if the job waited for it, for as long as it stays slow. A longer back-off was tried first, and still failed on 4 seeds of 24.
+One weakness remains: a move that leaves out one slow machine takes back any other whose back-off has ended.
+
 ## Failures
 
 A crash excludes its machine from that job, as in Spark. The job is blamed when a second machine crashes at the same place with the same signal, or at the third crash, with no new round in between.

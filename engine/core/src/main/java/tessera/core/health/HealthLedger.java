@@ -27,8 +27,8 @@ import tessera.protocol.Message;
  * </pre>
  *
  * <p>Outliers add up and other samples take from the sum, as in a cumulative sum control chart
- * (Page, 1954). A slow disk is named as soon as it is avoided: storage then goes around it, so no
- * job may ever wait for it.
+ * (Page, 1954). A slow disk is named once it is avoided and another disk has worked meanwhile:
+ * storage goes around it, so no job may ever wait for it.
  *
  * <p>Apart from that, no job uses a worker that is drained, or that is suspended because others
  * could not reach it.
@@ -51,6 +51,10 @@ public final class HealthLedger {
   private static final int MIN_TICKS_BETWEEN_SAMPLES = 3;
 
   private static final int FRESH_TICKS = 15;
+
+  /** Samples that arrive within this time of each other may describe the same moment. */
+  private static final int OVERLAP_TICKS = Ticks.PER_SECOND;
+
   private static final long FIRST_BACKOFF_TICKS = 15 * Ticks.PER_SECOND;
 
   /** For this long after its pause or its election, the cluster is catching up with the leader. */
@@ -83,6 +87,11 @@ public final class HealthLedger {
     boolean outlier;
     long outlierTick;
     long confirmedTick;
+    long diskSlowSinceTick;
+
+    /** Follows {@code healthyDiskTick} until that is clearly after {@link #diskSlowSinceTick}. */
+    long diskComparedTick;
+
     @Nullable Finding named;
 
     Machine(Member worker) {
@@ -118,6 +127,9 @@ public final class HealthLedger {
   private final Map<Member, Machine> machines = new LinkedHashMap<>();
   private List<Machine> avoided = List.of();
   private final long electedTick;
+
+  /** When a sample last showed a disk that did work at a normal speed. */
+  private long healthyDiskTick;
 
   public HealthLedger(FailureDetector failureDetector, TickClock clock) {
     this.failureDetector = failureDetector;
@@ -305,6 +317,9 @@ public final class HealthLedger {
   private void weigh(Machine machine, Resource resource, boolean outlier, double median) {
     int index = resource.ordinal();
     double seconds = SAMPLE_SECONDS * Math.max(Sample.MIN_BUSY, machine.sample.busy(resource));
+    if (resource == Resource.DISK) {
+      compareDisk(machine, median);
+    }
     double sum = machine.outlierSeconds[index] + (outlier ? seconds : -seconds);
     machine.outlierSeconds[index] = Math.clamp(sum, 0, 2 * AVOIDED_SECONDS);
     if (!outlier) {
@@ -315,10 +330,32 @@ public final class HealthLedger {
     machine.measurement[index] = resource.describe(machine.sample.cost(resource), median);
     if (sum >= AVOIDED_SECONDS) {
       avoid(machine);
-      if (resource == Resource.DISK && machine.named == null) {
+      if (resource == Resource.DISK && machine.named == null && isSlowerThanAnotherDisk(machine)) {
         nameSlow(new Finding(machine.worker, resource, machine.measurement[index]));
       }
     }
+  }
+
+  private void compareDisk(Machine machine, double median) {
+    Sample sample = machine.sample;
+    if (sample.diskMib() > 0 && sample.cost(Resource.DISK) < Resource.DISK.slowCost(median)) {
+      healthyDiskTick = now();
+    }
+    if (machine.outlierSeconds[Resource.DISK.ordinal()] == 0) {
+      machine.diskSlowSinceTick = now();
+    }
+    if (machine.diskComparedTick <= machine.diskSlowSinceTick + OVERLAP_TICKS) {
+      machine.diskComparedTick = healthyDiskTick;
+    }
+  }
+
+  /**
+   * Whether the disk was slow both before and after another one worked well. When all disks stall,
+   * the few that were in use block the checkpoint, and the rest are idle and only look healthy.
+   */
+  private boolean isSlowerThanAnotherDisk(Machine machine) {
+    return machine.diskComparedTick > machine.diskSlowSinceTick + OVERLAP_TICKS
+        && now() > machine.diskComparedTick + OVERLAP_TICKS;
   }
 
   private void avoid(Machine machine) {

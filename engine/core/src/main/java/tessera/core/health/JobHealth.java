@@ -49,7 +49,8 @@ public final class JobHealth {
    *
    * @param firstLoad whether the input is being loaded for the first time
    * @param active whether a step is open, or clients are waiting for a checkpoint
-   * @param awaited whether the barrier or a late checkpoint is waiting for a worker
+   * @param awaited whether the barrier or a late checkpoint is waiting for a worker; asked only
+   *     about those whose disks are slow
    */
   public record Activity(boolean firstLoad, boolean active, Predicate<Member> awaited) {}
 

@@ -112,6 +112,36 @@ class JobHealthTest {
     assertThat(job.decide(members, CHEAP)).isEqualTo(Action.MOVE);
   }
 
+  @Test
+  void stalledDiskIsNamedOnlyIfItStaysSlowAfterAnotherHasWorked() {
+    Member stalled = workers(1).getFirst();
+    Health.Usage working = new Health.Usage(5_000_000, 4 << 20);
+
+    stallFirstDisk(16, Health.Usage.NONE);
+    // When a stall of all disks ends, the others' samples may arrive first.
+    stallFirstDisk(1, working);
+    assertThat(cluster.ledger.findingOn(stalled)).isEmpty();
+    assertThat(cluster.ledger.shouldStorageAvoid(stalled)).isTrue();
+
+    stallFirstDisk(3, Health.Usage.NONE);
+    assertThat(cluster.ledger.findingOn(stalled)).isPresent();
+  }
+
+  private void stallFirstDisk(int samples, Health.Usage otherDisks) {
+    List<Member> members = workers(12);
+    long nanos = FakeCluster.SAMPLE_NANOS;
+    for (int tick = 0; tick < samples * FakeCluster.SAMPLE_TICKS; tick++) {
+      long number = 1 + cluster.clock.now() / FakeCluster.SAMPLE_TICKS;
+      for (Member member : members) {
+        Health.Usage disk =
+            member.equals(members.getFirst()) ? new Health.Usage(nanos, 0) : otherDisks;
+        cluster.report(
+            member, new Health(number, nanos, Health.Usage.NONE, disk, 0, 0, 0), false, 0);
+      }
+      cluster.tick();
+    }
+  }
+
   private static Judge.Suspect suspect(Resource resource, double waitedSeconds) {
     return new Judge.Suspect(
         new Finding(FakeCluster.worker("w"), resource, ""), waitedSeconds, waitedSeconds);

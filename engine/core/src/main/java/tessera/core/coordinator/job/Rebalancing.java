@@ -1,6 +1,7 @@
 package tessera.core.coordinator.job;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -60,6 +61,9 @@ final class Rebalancing {
   private final List<Member> members;
   private final boolean mayCheckpoint;
   private final boolean loadsAll;
+
+  /** The members that held up this epoch's set-up while their disks were slow. */
+  private final Set<Member> delayedSetUp = new HashSet<>();
 
   /** Ticks since the epoch began. */
   private long now;
@@ -128,7 +132,7 @@ final class Rebalancing {
           new JobHealth.Activity(
               metadata.inputs.get().isEmpty(),
               stepOpen || saveLate,
-              worker -> saveLate || holdsUpStep.test(worker)));
+              worker -> isDiskAwaited(worker, saveLate || holdsUpStep.test(worker))));
     } else {
       health.chargeInFull(move.slow);
     }
@@ -159,6 +163,17 @@ final class Rebalancing {
         && metadata.job().serves()
         && now - move.sinceTick > DRAIN_PATIENCE_TICKS
         && members.stream().anyMatch(ledger::isDrained);
+  }
+
+  /**
+   * Checkpoints go around a slow disk, but a set-up does not. A disk that held up this one would
+   * hold up the next, so once it is named it counts as awaited for as long as it stays slow.
+   */
+  private boolean isDiskAwaited(Member worker, boolean awaitedNow) {
+    if (awaitedNow && !restored) {
+      delayedSetUp.add(worker);
+    }
+    return awaitedNow || (delayedSetUp.contains(worker) && ledger.findingOn(worker).isPresent());
   }
 
   /** The parts that a pass has finished are kept, so a rollback does not repeat its time. */
