@@ -1,5 +1,6 @@
 package tessera.core.coordinator;
 
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,9 +13,11 @@ import java.util.stream.Stream;
 import tessera.core.driver.DriverMessage;
 import tessera.core.health.Retries;
 import tessera.core.metadata.JobMetadata;
+import tessera.core.output.OutputDirectory;
 import tessera.core.process.ProcessPool;
 import tessera.core.spi.Environment;
 import tessera.core.spi.Launcher;
+import tessera.core.task.Scope;
 import tessera.protocol.Failure;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
@@ -29,6 +32,7 @@ import tessera.protocol.Wire;
  */
 final class Admissions {
   private static final int MAX_ABORTED = 50;
+  private static final Duration LAST_ANSWER = Duration.ofSeconds(2);
 
   /**
    * An admission that was cancelled or lost its driver. It is not stored, so a new leader forgets
@@ -40,6 +44,7 @@ final class Admissions {
   private final ProcessPool drivers;
   private final Map<String, Attempt> open = new LinkedHashMap<>();
   private final SequencedMap<String, Aborted> aborted = new LinkedHashMap<>();
+  private boolean closed;
 
   Admissions(Environment environment, ProcessPool drivers) {
     this.environment = environment;
@@ -93,9 +98,25 @@ final class Admissions {
         .toList();
   }
 
+  /** A driver may be about to claim an output, so it gets a moment to say which claim is its. */
   void close() {
-    open.values().forEach(attempt -> attempt.driver.release(false));
+    closed = true;
+    for (Attempt attempt : open.values()) {
+      environment.scheduler().schedule(LAST_ANSWER, () -> attempt.driver.release(false));
+    }
     open.clear();
+  }
+
+  /** Removes the staging directory of a new job that is sure never to be recorded. */
+  void releaseClaim(JobMetadata.Submitted job) {
+    if (job.output().isEmpty()) {
+      return;
+    }
+    String staging =
+        new OutputDirectory(environment.files(), job.output(), job.staging()).staging();
+    // If this fails, the next job that publishes there removes it.
+    new Scope(environment.scheduler(), _ -> {})
+        .start("release-claim", () -> environment.files().delete(staging));
   }
 
   private final class Attempt implements Launcher.Listener {
@@ -106,6 +127,7 @@ final class Admissions {
     private final Retries retries = new Retries(false);
     private final long sinceNanos = environment.scheduler().nowNanos();
     private ProcessPool.Lease driver;
+    private boolean claimsAnew;
 
     Attempt(
         JobSpec spec,
@@ -122,7 +144,9 @@ final class Admissions {
     private ProcessPool.Lease startDriver() {
       var lease = drivers.acquire(DriverMessage.demand(spec), this);
 
-      lease.send(Wire.encode(DriverMessage.ToDriver.class, request.get()));
+      DriverMessage.Admit admit = request.get();
+      claimsAnew = admit.resumed().isEmpty();
+      lease.send(Wire.encode(DriverMessage.ToDriver.class, admit));
       return lease;
     }
 
@@ -130,7 +154,12 @@ final class Admissions {
     public void received(byte[] bytes) {
       DriverMessage.ToLeader message = Wire.decode(DriverMessage.ToLeader.class, bytes);
       open.remove(spec.name());
-      if (message instanceof DriverMessage.Failed(Failure failure)) {
+      if (closed) {
+        driver.release(false);
+        if (claimsAnew && message instanceof DriverMessage.Admitted admitted) {
+          releaseClaim(admitted.job());
+        }
+      } else if (message instanceof DriverMessage.Failed(Failure failure)) {
         driver.release(failure.kind() == Failure.Kind.BAD_INPUT);
         onRefused.accept(failure);
       } else {
@@ -141,6 +170,9 @@ final class Admissions {
 
     @Override
     public void exited(ProcessExit exit) {
+      if (closed) {
+        return;
+      }
       if (retries.mayRetry(exit.cause(), 0)) {
         driver = startDriver();
       } else {

@@ -72,6 +72,7 @@ final class Submissions {
   private final Scope scope;
   private final Map<String, Submitter> submitters = new TreeMap<>();
   private final Set<String> reserved = new HashSet<>();
+  private final Map<String, JobMetadata.Submitted> unrecorded = new TreeMap<>();
 
   /**
    * The jobs that were erased last. A copy of a request can be delayed until another job has taken
@@ -173,13 +174,31 @@ final class Submissions {
       submitters.put(spec.name(), new Submitter(spec, client));
       Consumer<Reply> latest =
           reply -> Objects.requireNonNull(submitters.remove(spec.name())).client.accept(reply);
-      Consumer<JobMetadata.Submitted> record = job -> recordNew(job, id.getAsLong(), state, latest);
+      Consumer<JobMetadata.Submitted> record =
+          job -> whileLeading(job, () -> recordNew(job, id.getAsLong(), state, latest));
       reserved.add(spec.name());
-      // This write fails if the leader is deposed. It would claim the output and never release it.
+      // This write fails if the leader is deposed already, so it makes no claim at all.
       cluster
           .term()
           .write(new Term.Changes(), () -> admit(spec, restored, Optional.empty(), latest, record));
     }
+  }
+
+  /**
+   * Goes on with a job that has claimed its output, after one fenced write. A leader that was
+   * deposed during the admission thus knows that the job is not recorded, and releases the claim.
+   */
+  private void whileLeading(JobMetadata.Submitted job, Runnable record) {
+    unrecorded.put(job.spec().name(), job);
+    cluster
+        .term()
+        .write(
+            new Term.Changes(),
+            () -> {
+              if (unrecorded.remove(job.spec().name()) != null) {
+                record.run();
+              }
+            });
   }
 
   private static Optional<Reply> checkSize(JobSpec spec) {
@@ -239,6 +258,8 @@ final class Submissions {
   void close() {
     scope.abort();
     admissions.close();
+    unrecorded.values().forEach(admissions::releaseClaim);
+    unrecorded.clear();
   }
 
   private void admit(
