@@ -28,6 +28,8 @@ counted on 2027-01-05 over the mechanism's own classes. They leave out its calls
 | [Compiler directives](optimisations-on-and-off.md) | 6% of a job on 16 cores, and 12% on one | Not counted | A new JDK brings that under 5% |
 | [Start-up caches](start-up.md) | A tiny job takes 2.9 to 3.5 s against 3.7 to 4.5 | Not counted | They save under 5% of a small job |
 | [Distance bounds in k-means](kmeans-arithmetic.md) | About twice as fast on clustered data; little on uniform data | 75 | Real data gains under 5% |
+| [A checkpoint gets the processor first](checkpoint-first.md) | A checkpoint takes 1.6 s against 2.2. The job is no faster | 45 | A checkpoint need not be shorter than a round |
+| [Committing output in the background](main-job-on-vms.md) | 7% of a light job on 100 VMs | Not counted | It saves under 5% of such a job |
 | [Striped checkpoints](stripes.md) | A checkpoint takes 0.61 s against 0.91 | 96 | Three copies cost a job under 5% more |
 | [Hedged writes of checkpoints](slow-holders.md) | Not measured in pairs. Without them, one full disk stopped a serving job for 186 s | 89 | Never: a promise depends on them |
 | [Direct I/O for checkpoints](slow-holders.md) | The slowest writer takes 167 ms against 255. Not measured for a whole job | 78 | It saves under 5% of a job |
@@ -82,6 +84,7 @@ counted on 2027-01-05 over the mechanism's own classes. They leave out its calls
 - [loading-on-uneven-machines](loading-on-uneven-machines.md): work stealing and shares by speed, and why they have not yet shortened the load.
 - [bytes-of-a-round](bytes-of-a-round.md): totals as differences from the last round; why a 2D partition and cheaper checkpoints were not built.
 - [hundred-machines](hundred-machines.md): the main job on 100 machines, the aims that it met and missed, a failure for lack of memory, and where its time goes.
+- [main-job-on-vms](main-job-on-vms.md): the main job after the move to files: it finishes on a crawl, and is slower on `web`.
 - [scale-first-results](scale-first-results.md): the first figures on 8 to 600 machines, against the aims of the time.
 - [cluster-benchmarks](cluster-benchmarks.md): unattended tables of faults on many machines, and the run beside Spark on eight.
 
@@ -94,6 +97,7 @@ counted on 2027-01-05 over the mechanism's own classes. They leave out its calls
 - [jars](jars.md): jars by content on the controllers' disks, and the outage that put them there.
 - [misuse-and-limits](misuse-and-limits.md): calls from other threads, values larger than a frame, and inputs that change.
 - [stripes](stripes.md): what a checkpoint costs on one core, and which ways of making it cheaper paid.
+- [checkpoint-first](checkpoint-first.md): why a checkpoint gets the processor before the next round, and what that does not save.
 - [slow-holders](slow-holders.md): backup writes round a slow or full disk, direct I/O, and what a checkpoint pins.
 - [one-store](one-store.md): one rule of retention and one scheduler of copies; why a restored checkpoint and the last round are not saved.
 - [backups](backups.md): copying the recorded checkpoint, and why the client writes the manifest.
