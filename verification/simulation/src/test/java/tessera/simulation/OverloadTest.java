@@ -6,6 +6,7 @@ import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -70,9 +71,18 @@ class OverloadTest {
 
   @Test
   void jobThatKeepsLeavingOutWorkersBacksOff() {
+    assertBacksOff(Machine::setLag);
+  }
+
+  @Test
+  void jobBacksOffUnderASteadyDelayToo() {
+    assertBacksOff(this::delayPaths);
+  }
+
+  private void assertBacksOff(ObjLongConsumer<Machine> delay) {
     Submission job = running("first", 1);
 
-    List<Long> waits = IntStream.range(1, 4).mapToObj(n -> timeToLeaveOut(job, n)).toList();
+    List<Long> waits = IntStream.range(1, 4).mapToObj(n -> timeToLeaveOut(job, n, delay)).toList();
 
     assertThat(waits.subList(0, 2)).allMatch(wait -> wait < SECOND);
     assertThat(waits.get(2)).isGreaterThanOrEqualTo(4 * SECOND);
@@ -100,16 +110,16 @@ class OverloadTest {
   }
 
   /** From the verdict to the end of the epoch. */
-  private long timeToLeaveOut(Submission job, int worker) {
+  private long timeToLeaveOut(Submission job, int worker, ObjLongConsumer<Machine> delay) {
     Machine machine = cluster.workers().get(worker);
     String name = cluster.nameOf(machine);
-    delayPaths(machine, 200 * MILLISECOND);
+    delay.accept(machine, 200 * MILLISECOND);
     await(() -> events(job, "slow_machine").size() == worker);
     long start = world.eventQueue().now();
     await(
         () ->
             job.events().stream().anyMatch(event -> event.get("cause").orElse("").contains(name)));
-    delayPaths(machine, 0);
+    delay.accept(machine, 0);
     return world.eventQueue().now() - start;
   }
 
