@@ -24,6 +24,7 @@ So it fails the rule that an optimisation must save 5% of a job. It stays becaus
 | Input | ab46c19e | abf3def0 |
 |---|--:|--:|
 | 40B `web` links | 4.09 / 3.74 = 1.09 | 2.86 / 4.27 = 0.67 |
+| The same, to Parquet | 4.67 / 4.11 = 1.14 | 2.98 / 4.38 = 0.68 |
 | 500M `rmat` links, three runs | 1.00, 0.69, 0.64 | 0.86, 0.79, 0.88 |
 
-Part of the first row's gain is that the round became slower. Against the old round it is 0.76. Light checkpoints are no faster.
+Part of the gain at 40B is that the round became slower. Against the old round the ratios are 0.77 and 0.72. Light checkpoints are no faster.

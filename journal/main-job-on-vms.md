@@ -2,7 +2,7 @@
 
 Date: 2027-01-05. Status: standing.
 
-**The job now finishes on a crawl-like graph, on 100 machines and on 50. On `web` it is 17% slower than ab46c19e, where the goal was 1.4 times as fast.**
+**The job now finishes on a crawl-like graph, on 100 machines and on 50. On `web` it was 17% slower than ab46c19e to text and 2% slower to Parquet, where the goals were 1.4 and 1.5 times as fast.**
 [Scaling](../docs/scaling.md) has the figures. This entry says where the time went, and what to try next.
 
 ## Where the time went
@@ -24,9 +24,16 @@ The cause is **not established**. In order of suspicion:
 1. Workers now get even shares. Shares by speed were removed in 350cf213, on evidence from 16 VMs only. The slowest of 100 is slower than the slowest of 16.
 2. About 16 s pass in the driver before the scan starts.
 3. Totals are no longer sent as differences (3b77134e), which adds 15 MB to a round. That too was decided on 16 VMs.
-4. The hosts are shared, and other clusters of ours ran on them meanwhile. One pair of runs cannot separate that from the code.
+4. The hosts are shared, and other clusters of ours ran on them meanwhile. In the second pair, to Parquet and with the new version first, the loads took 97 s (old) and 103 s.
+   So the old version's own load varied from 81 to 97 s, and much of the first gap may be the machines. Rounds were slower in both pairs, by 14% and 6%.
 
 The next step is to repeat the pair three times, and then to revert 350cf213 and 3b77134e in turn on 100 machines.
+
+## Rows of URLs at full size
+
+The same 40B `crawl` links as rows of URLs take 16.3 bytes a link in zstd. Even at two copies, that left about 8 GB free on a disk. One disk filled 237 s into the load, and two more after
+502 s. Each time the job left those machines out and repeated the whole scan, on fewer disks. We stopped it there. Two things would help: smaller temporary files for names,
+and keeping the other workers' part of a first scan after a fault.
 
 ## Wrong guesses
 
