@@ -81,9 +81,8 @@ public final class RoundRunner {
   }
 
   /**
-   * Answers another worker's {@link TaskThread#ask} from the frozen version. Called on several
-   * tasks at once: perhaps before this worker has begun the asker's round, never after it has
-   * finished it.
+   * Answers another worker's request from the frozen version. Called on several tasks at once:
+   * perhaps before this worker has begun the asker's round, never after it has finished it.
    */
   public byte[] answer(byte[] request) {
     ByteBuffer in = ByteBuffer.wrap(request).order(ByteOrder.LITTLE_ENDIAN);
