@@ -33,15 +33,38 @@ public final class S3Files implements FileStore {
   public Optional<Entry> describe(String location) throws IOException {
     S3Key at = S3Key.of(location);
     Optional<HeadObjectResponse> head = at.key().isEmpty() ? Optional.empty() : at.headIfPresent();
-    if (head.isPresent()) {
-      return Optional.of(file(location, head.get().contentLength(), head.get().eTag()));
-    }
+    // Some tools mark a directory by an empty object with its name.
+    boolean surelyFile =
+        head.isPresent() && head.get().contentLength() > 0 && !location.endsWith("/");
     try {
-      boolean exists =
-          !at.send(s3 -> s3.listObjectsV2(below(at).maxKeys(1).build())).contents().isEmpty();
-      return exists || at.key().isEmpty() ? Optional.of(directory(location)) : Optional.empty();
+      if (!surelyFile && (hasKeysBelow(at) || at.key().isEmpty())) {
+        return Optional.of(directory(location));
+      }
     } catch (NoSuchFileException _) {
       return Optional.empty();
+    }
+    return head.map(found -> file(location, found.contentLength(), found.eTag()));
+  }
+
+  /** A page may be empty and yet not the last, as it is behind many delete markers. */
+  private static boolean hasKeysBelow(S3Key at) throws IOException {
+    ListObjectsV2Request request = below(at).maxKeys(1).build();
+    return at.send(
+        s3 -> {
+          for (ListObjectsV2Response page : s3.listObjectsV2Paginator(request)) {
+            if (!page.contents().isEmpty()) {
+              return true;
+            }
+            requireContinuation(at, page);
+          }
+          return false;
+        });
+  }
+
+  private static void requireContinuation(S3Key at, ListObjectsV2Response page) throws IOException {
+    String token = page.nextContinuationToken();
+    if (Boolean.TRUE.equals(page.isTruncated()) && (token == null || token.isEmpty())) {
+      throw new IOException(at.location() + ": the store lists only a part, and cannot go on");
     }
   }
 
@@ -61,6 +84,12 @@ public final class S3Files implements FileStore {
         entries.add(directory(StoreUri.child(directory, name)));
       }
     }
+    Set<Entry> listed = new HashSet<>(entries);
+    entries.removeIf(
+        entry ->
+            !entry.directory()
+                && entry.bytes() == 0
+                && listed.contains(directory(entry.location())));
     entries.sort(Comparator.comparing(Entry::location));
     return entries;
   }
@@ -151,7 +180,8 @@ public final class S3Files implements FileStore {
     try {
       copy(source, target, source.head().contentLength());
     } catch (NoSuchFileException e) {
-      if (target.headIfPresent().isEmpty()) {
+      // What is missing may also be the upload, and then the target is not the copy.
+      if (source.headIfPresent().isPresent() || target.headIfPresent().isEmpty()) {
         throw e;
       }
     }
@@ -174,7 +204,9 @@ public final class S3Files implements FileStore {
   private static List<ListObjectsV2Response> pages(S3Key at, ListObjectsV2Request request)
       throws IOException {
     try {
-      return at.send(s3 -> s3.listObjectsV2Paginator(request).stream().toList());
+      var pages = at.send(s3 -> s3.listObjectsV2Paginator(request).stream().toList());
+      requireContinuation(at, pages.getLast());
+      return pages;
     } catch (NoSuchFileException _) {
       return List.of();
     }

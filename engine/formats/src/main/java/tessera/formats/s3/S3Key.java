@@ -1,9 +1,11 @@
 package tessera.formats.s3;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -48,7 +50,15 @@ record S3Key(String location, String bucket, String key) {
   String copyTo(S3Key target) throws IOException {
     var copy = CopyObjectRequest.builder().sourceBucket(bucket).sourceKey(key);
     copy.destinationBucket(target.bucket).destinationKey(target.key);
-    return send(s3 -> s3.copyObject(copy.build())).copyObjectResult().eTag();
+    return requireTag(send(s3 -> s3.copyObject(copy.build())).copyObjectResult().eTag());
+  }
+
+  /** An object's tag, which an answer has only if the object was made. */
+  String requireTag(@Nullable String tag) throws IOException {
+    if (tag == null) {
+      throw new IOException(location + ": the store did not confirm the request");
+    }
+    return tag;
   }
 
   /** Sends a request, interruptibly, and fails as a file system would. */
@@ -61,7 +71,7 @@ record S3Key(String location, String bucket, String key) {
         case FORBIDDEN -> new AccessDeniedException(location, null, e.getMessage());
         default -> new IOException(location + ": " + e.getMessage(), e);
       };
-    } catch (SdkException e) {
+    } catch (SdkException | UncheckedIOException e) {
       throw new IOException(location + ": " + e.getMessage(), e);
     }
   }

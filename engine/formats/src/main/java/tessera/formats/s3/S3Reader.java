@@ -2,9 +2,14 @@ package tessera.formats.s3;
 
 import java.io.EOFException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.FileSystemException;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import tessera.formats.remote.ReadAhead;
 
 /** Reads ranges of one version of an object. */
@@ -15,12 +20,17 @@ final class S3Reader extends ReadAhead {
   /** The SDK repeats a failed request, but not one whose answer breaks off. */
   private static final int ATTEMPTS = 3;
 
-  private final S3Key at;
-  private final String tag;
+  private static final int PARTIAL_CONTENT = 206;
+  private static final Pattern CONTENT_RANGE = Pattern.compile("bytes[ =](\\d{1,18})-.*");
 
-  S3Reader(S3Key at, long bytes, String tag) {
+  private final S3Key at;
+  private final long bytes;
+  private final @Nullable String tag;
+
+  S3Reader(S3Key at, long bytes, @Nullable String tag) {
     super(bytes, FETCH_BYTES);
     this.at = at;
+    this.bytes = bytes;
     this.tag = tag;
   }
 
@@ -44,12 +54,52 @@ final class S3Reader extends ReadAhead {
 
   private byte[] get(S3Client s3, long position, int length, byte[] into) throws IOException {
     String range = "bytes=" + position + "-" + (position + length - 1);
-    try (InputStream body =
+    try (ResponseInputStream<GetObjectResponse> body =
         s3.getObject(get -> get.bucket(at.bucket()).key(at.key()).range(range).ifMatch(tag))) {
-      if (body.readNBytes(into, 0, length) < length) {
-        throw new EOFException(at.location() + ": the answer broke off");
+      boolean atEnd = false;
+      try {
+        GetObjectResponse answer = body.response();
+        requireSameVersion(answer.eTag());
+        body.skipNBytes(position - startOf(answer, position, length));
+        if (body.readNBytes(into, 0, length) < length) {
+          throw new EOFException(at.location() + ": the answer broke off");
+        }
+        atEnd = Objects.equals(answer.contentLength(), (long) length);
+        return into;
+      } finally {
+        if (!atEnd) {
+          body.abort();
+        }
       }
-      return into;
     }
+  }
+
+  /** Where in the object an answer begins. HTTP lets a server ignore the range and send it all. */
+  private long startOf(GetObjectResponse answer, long position, int length) throws IOException {
+    Long sent = answer.contentLength();
+    if (answer.contentRange() != null) {
+      Matcher range = CONTENT_RANGE.matcher(answer.contentRange());
+      if (range.matches() && Long.parseLong(range.group(1)) <= position) {
+        return Long.parseLong(range.group(1));
+      }
+    } else if (answer.sdkHttpResponse().statusCode() == PARTIAL_CONTENT) {
+      if (sent == null || sent == length) {
+        return position;
+      }
+    } else if (sent == null || sent == bytes) {
+      return 0;
+    }
+    throw new IOException(at.location() + ": the store sent other bytes than were asked for");
+  }
+
+  /** A server that ignores the range may ignore the condition too. */
+  private void requireSameVersion(@Nullable String sent) throws IOException {
+    if (sent != null && tag != null && !unquoted(sent).equals(unquoted(tag))) {
+      throw new IOException(at.location() + " changed while it was read");
+    }
+  }
+
+  private static String unquoted(String tag) {
+    return tag.replaceFirst("^W/", "").replace("\"", "");
   }
 }

@@ -56,7 +56,8 @@ final class S3Settings {
             UrlConnectionHttpClient.builder()
                 .connectionTimeout(Duration.ofSeconds(3))
                 .socketTimeout(Duration.ofSeconds(30)))
-        .overrideConfiguration(client -> client.retryStrategy(retries))
+        .overrideConfiguration(
+            client -> client.retryStrategy(retries).addExecutionInterceptor(new CompleteAnswers()))
         .build();
   }
 

@@ -70,7 +70,7 @@ final class Upload implements AutoCloseable {
   void complete() throws IOException {
     var end = CompleteMultipartUploadRequest.builder().bucket(at.bucket()).key(at.key());
     end.uploadId(id).multipartUpload(upload -> upload.parts(parts));
-    at.send(s3 -> s3.completeMultipartUpload(end.build()));
+    at.requireTag(at.send(s3 -> s3.completeMultipartUpload(end.build())).eTag());
     ended = true;
   }
 

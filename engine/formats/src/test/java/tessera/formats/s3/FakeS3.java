@@ -1,0 +1,141 @@
+package tessera.formats.s3;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URLDecoder;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/** One bucket in memory, at which this JVM's client points. A fault may answer in its place. */
+final class FakeS3 {
+  static final FakeS3 INSTANCE = new FakeS3();
+
+  enum Operation {
+    LIST,
+    COPY,
+    START,
+    COMPLETE,
+    PUT,
+    HEAD,
+    GET,
+    DELETE
+  }
+
+  interface Fault {
+    /** Whether it has answered the request. */
+    boolean answers(Operation operation, HttpExchange request) throws IOException;
+  }
+
+  final Map<String, byte[]> objects = new ConcurrentSkipListMap<>();
+  volatile Fault fault = (_, _) -> false;
+
+  private FakeS3() {
+    try {
+      var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+      server.createContext("/", this::serve);
+      server.start();
+      System.setProperty("aws.endpointUrl", "http://127.0.0.1:" + server.getAddress().getPort());
+      System.setProperty("aws.accessKeyId", "tester");
+      System.setProperty("aws.secretAccessKey", "secret");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static void answer(HttpExchange request, int status, String body) throws IOException {
+    answer(request, status, body.getBytes(UTF_8));
+  }
+
+  static void answer(HttpExchange request, int status, byte[] body) throws IOException {
+    request.sendResponseHeaders(status, body.length == 0 ? -1 : body.length);
+    request.getResponseBody().write(body);
+    request.close();
+  }
+
+  private void serve(HttpExchange request) throws IOException {
+    byte[] body = request.getRequestBody().readAllBytes();
+    Map<String, String> query = new HashMap<>();
+    for (String pair : Objects.toString(request.getRequestURI().getRawQuery(), "").split("&", -1)) {
+      String[] parts = (pair + "=").split("=", -1);
+      query.put(parts[0], URLDecoder.decode(parts[1], UTF_8));
+    }
+    String key = request.getRequestURI().getPath().replaceFirst("/bucket/?", "");
+    String source = request.getRequestHeaders().getFirst("x-amz-copy-source");
+    Operation operation = operationOf(request.getRequestMethod(), query, source != null);
+    if (fault.answers(operation, request)) {
+      return;
+    }
+    byte[] found = objects.get(source == null ? key : source.replaceFirst("/?bucket/", ""));
+    if (found == null
+        && Set.of(Operation.COPY, Operation.HEAD, Operation.GET).contains(operation)) {
+      answer(request, 404, "");
+      return;
+    }
+    request.getResponseHeaders().set("ETag", "\"tag\"");
+    switch (operation) {
+      case LIST ->
+          answer(request, 200, listing(query.get("prefix"), query.containsKey("delimiter")));
+      case COPY -> {
+        objects.put(key, found);
+        answer(request, 200, "<CopyObjectResult><ETag>tag</ETag></CopyObjectResult>");
+      }
+      case START -> answer(request, 200, "<Result><UploadId>1</UploadId></Result>");
+      case COMPLETE -> answer(request, 200, "<Result><ETag>tag</ETag></Result>");
+      case PUT -> {
+        objects.put(query.containsKey("partNumber") ? "part" : key, body);
+        answer(request, 200, "");
+      }
+      case HEAD -> {
+        request.getResponseHeaders().set("Content-Length", String.valueOf(found.length));
+        answer(request, 200, "");
+      }
+      case GET -> {
+        String[] range = request.getRequestHeaders().getFirst("Range").split("[=-]", -1);
+        int end = Integer.parseInt(range[2]) + 1;
+        answer(request, 206, Arrays.copyOfRange(found, Integer.parseInt(range[1]), end));
+      }
+      case DELETE -> {
+        objects.remove(query.containsKey("uploadId") ? "part" : key);
+        answer(request, 204, "");
+      }
+    }
+  }
+
+  private static Operation operationOf(String method, Map<String, String> query, boolean copies) {
+    if (query.containsKey("list-type")) {
+      return Operation.LIST;
+    }
+    if (method.equals("POST")) {
+      return query.containsKey("uploadId") ? Operation.COMPLETE : Operation.START;
+    }
+    return copies ? Operation.COPY : Operation.valueOf(method);
+  }
+
+  private String listing(String prefix, boolean byDirectory) {
+    Set<String> found = new LinkedHashSet<>();
+    objects.forEach(
+        (key, bytes) -> {
+          int slash = byDirectory ? key.indexOf('/', prefix.length()) : -1;
+          if (key.startsWith(prefix)) {
+            found.add(
+                slash < 0
+                    ? "<Contents><Key>%s</Key><Size>%d</Size></Contents>"
+                        .formatted(key, bytes.length)
+                    : "<CommonPrefixes><Prefix>%s</Prefix></CommonPrefixes>"
+                        .formatted(key.substring(0, slash + 1)));
+          }
+        });
+    return "<ListBucketResult>" + String.join("", found) + "</ListBucketResult>";
+  }
+}

@@ -1,0 +1,147 @@
+package tessera.formats.s3;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static tessera.formats.s3.FakeS3.answer;
+
+import com.sun.net.httpserver.HttpHandler;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.core.spi.FileStore;
+import tessera.formats.s3.FakeS3.Operation;
+
+@Execution(ExecutionMode.SAME_THREAD)
+class S3FilesTest {
+  private static final String FILE = "s3://bucket/directory/file";
+  private static final byte[] CONTENT = "0123456789".getBytes(UTF_8);
+
+  private final FakeS3 store = FakeS3.INSTANCE;
+  private final FileStore files = new S3Files();
+
+  @BeforeEach
+  void holdOneFile() {
+    store.fault = (_, _) -> false;
+    store.objects.clear();
+    store.objects.put("directory/file", CONTENT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "<?xml version=\"1.0\"?>\n   ", "<html></html>"})
+  void answerWithoutAResultIsAskedForAgain(String body) throws IOException {
+    once(Operation.LIST, request -> answer(request, 200, body));
+    assertThat(files.list("s3://bucket/directory")).hasSize(1);
+
+    once(Operation.COPY, request -> answer(request, 200, body));
+    files.move(Map.of(FILE, "s3://bucket/moved"));
+    assertThat(store.objects).containsOnlyKeys("moved");
+
+    once(Operation.PUT, request -> answer(request, 200, body));
+    files.write(FILE, CONTENT);
+    assertThat(store.objects).containsKey("directory/file");
+  }
+
+  @Test
+  void answerThatBreaksOffIsAskedForAgain() throws IOException {
+    once(
+        Operation.COPY,
+        request -> {
+          request.sendResponseHeaders(200, 0);
+          request.getResponseBody().flush();
+          throw new IOException("the server hangs up");
+        });
+    files.move(Map.of(FILE, "s3://bucket/moved"));
+    assertThat(store.objects).containsOnlyKeys("moved");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "<Error><Code>InvalidPart</Code></Error>"})
+  void uploadThatIsNeverConfirmedFails(String body) {
+    always(Operation.COMPLETE, request -> answer(request, 200, body));
+    assertThatIOException().isThrownBy(() -> files.write(FILE, new byte[9 << 20]));
+  }
+
+  @Test
+  void sourceOfACopyThatFailedStays() {
+    store.objects.put("old", new byte[1]);
+    always(Operation.COPY, request -> answer(request, 404, ""));
+    assertThatIOException().isThrownBy(() -> files.move(Map.of(FILE, "s3://bucket/old")));
+    assertThat(store.objects).containsKey("directory/file");
+  }
+
+  @Test
+  void emptyObjectDoesNotHideADirectory() throws IOException {
+    store.objects.put("directory", new byte[0]);
+    store.objects.put("empty", new byte[0]);
+    assertThat(files.describe("s3://bucket/directory").orElseThrow().directory()).isTrue();
+    assertThat(files.describe("s3://bucket/empty").orElseThrow().directory()).isFalse();
+    assertThat(files.list("s3://bucket"))
+        .map(FileStore.Entry::directory)
+        .containsExactly(true, false);
+  }
+
+  @Test
+  void emptyFirstPageDoesNotHideADirectory() throws IOException {
+    once(Operation.LIST, truncatedPage("<NextContinuationToken>more</NextContinuationToken>"));
+    assertThat(files.describe("s3://bucket/directory")).isPresent();
+  }
+
+  @Test
+  void listingThatCannotBeContinuedFails() {
+    always(Operation.LIST, truncatedPage(""));
+    assertThatIOException().isThrownBy(() -> files.describe("s3://bucket/directory"));
+    assertThatIOException().isThrownBy(() -> files.list("s3://bucket/directory"));
+  }
+
+  @Test
+  void rangeIsFoundInAnAnswerWithTheWholeObject() throws IOException {
+    always(Operation.GET, request -> answer(request, 200, CONTENT));
+    assertThat(files.read(FILE, 4, 3)).asString(UTF_8).isEqualTo("456");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Content-Range: bytes 5-7/10", "ETag: another"})
+  void bytesOfAnotherRangeOrVersionAreRefused(String header) {
+    always(
+        Operation.GET,
+        request -> {
+          String[] parts = header.split(": ", -1);
+          request.getResponseHeaders().set(parts[0], parts[1]);
+          answer(request, 206, "567");
+        });
+    assertThatIOException().isThrownBy(() -> files.read(FILE, 4, 3));
+  }
+
+  private static HttpHandler truncatedPage(String token) {
+    String page =
+        "<ListBucketResult><IsTruncated>true</IsTruncated>%s</ListBucketResult>".formatted(token);
+    return request -> answer(request, 200, page);
+  }
+
+  private void once(Operation operation, HttpHandler instead) {
+    fail(operation, instead, /* again= */ false);
+  }
+
+  private void always(Operation operation, HttpHandler instead) {
+    fail(operation, instead, /* again= */ true);
+  }
+
+  private void fail(Operation failing, HttpHandler instead, boolean again) {
+    AtomicBoolean armed = new AtomicBoolean(true);
+    store.fault =
+        (operation, request) -> {
+          if (operation != failing || !armed.getAndSet(again)) {
+            return false;
+          }
+          instead.handle(request);
+          return true;
+        };
+  }
+}
