@@ -139,6 +139,11 @@ final class StagingDirectory {
     write(STATE, state);
   }
 
+  /** Whether the directory is there, and no application master has ever started a node from it. */
+  boolean isUnused() throws IOException {
+    return files.exists(path) && state().hosts().isEmpty();
+  }
+
   void requestStop() throws IOException {
     // An empty file needs no DataNode, so a dead one cannot delay it.
     files.create(new Path(path, STOP), true).close();

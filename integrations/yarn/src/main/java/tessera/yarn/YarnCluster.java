@@ -45,6 +45,7 @@ public final class YarnCluster implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(250);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration RESOURCE_MANAGER_TIMEOUT = Duration.ofSeconds(60);
   private static final int FAILURES_AT_START = 3;
 
@@ -163,7 +164,10 @@ public final class YarnCluster implements AutoCloseable {
    */
   public void stop(boolean discard) throws IOException {
     Application application = application();
-    if (!hasEnded(describe(application))) {
+    Optional<ApplicationReport> report = describe(application);
+    if (report.isEmpty()) {
+      requireGone(application, discard);
+    } else if (!hasEnded(report)) {
       if (!discard) {
         requireNothingSaved();
       }
@@ -174,6 +178,30 @@ public final class YarnCluster implements AutoCloseable {
       }
     }
     remove(application);
+  }
+
+  /** YARN forgets old applications, but it also does not know those of other Hadoop clusters. */
+  private void requireGone(Application application, boolean discard) throws IOException {
+    if (!ClusterDirectory.exists(directory) && !Files.exists(directory.resolve("credentials"))) {
+      return;
+    }
+    String unknown = "this ResourceManager does not know " + application.id();
+    if (ClusterDirectory.exists(directory) && answers()) {
+      throw new IOException(
+          unknown + ", but the cluster is running; set HADOOP_CONF_DIR as it was for \"yarn up\"");
+    }
+    if (!discard && !application.staging().isUnused()) {
+      throw new IOException(
+          unknown
+              + "; set HADOOP_CONF_DIR as it was for \"yarn up\", or give --discard if the"
+              + " application has ended");
+    }
+  }
+
+  private boolean answers() throws IOException {
+    try (ProtocolClient client = ProtocolClient.connect(directory).withTimeout(PROBE_TIMEOUT)) {
+      return client.tryStatus().isPresent();
+    }
   }
 
   private void requireNothingSaved() throws IOException {

@@ -140,6 +140,12 @@ class YarnIT {
   @Order(5)
   void downRefusesToDeleteAPublishedTableAndOtherwiseLeavesNothing() throws Exception {
     assertThat(failure(tessera("yarn down %s", cluster))).contains("the published table ranks");
+    // To another Hadoop cluster's ResourceManager, the application is as unknown as this one.
+    Path settings = cluster.resolve("yarn.properties");
+    String real = Files.readString(settings);
+    Files.writeString(settings, real.replaceAll("application_\\d+", "application_1"));
+    assertThat(failure(tessera("yarn down %s --discard", cluster))).contains("HADOOP_CONF_DIR");
+    Files.writeString(settings, real);
     client.dropTable("ranks");
     Machine.run(tessera("yarn down %s", cluster));
     await().untilAsserted(() -> assertThat(hadoop.containerProcesses()).isEmpty());
