@@ -3,6 +3,7 @@ package tessera.cli;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
@@ -58,10 +59,35 @@ public final class Main {
     if (command.equals("run") && !List.of(arguments).contains("--cluster")) {
       Thread.ofPlatform().daemon().name("warm-keys").start(Credentials::warm);
     }
-    return TesseraCommand.parserFor(command)
-        .setParameterExceptionHandler((e, _) -> explainUsage(e))
-        .setExecutionExceptionHandler((e, _, _) -> explain(e))
-        .execute(arguments);
+    CommandLine parser = TesseraCommand.parserFor(command);
+    int status =
+        parser
+            .setParameterExceptionHandler((e, _) -> explainUsage(e))
+            .setExecutionExceptionHandler((e, _, _) -> explain(e))
+            .execute(keepingValues(parser, arguments));
+    // A PrintStream keeps its failures to itself.
+    return status == Exit.SUCCESS && System.out.checkError()
+        ? say(Exit.FAILURE, "cannot write to standard output")
+        : status;
+  }
+
+  /** Joins {@code -h} to a job's option before it. It may be that option's value, such as an id. */
+  static String[] keepingValues(CommandLine parser, String[] arguments) {
+    CommandLine command = parser.getSubcommands().get(arguments[0]);
+    if (command == null || !command.isUnmatchedOptionsArePositionalParams()) {
+      return arguments;
+    }
+    List<String> words = new ArrayList<>();
+    for (String word : arguments) {
+      if (word.matches("(?s)-h(=.*)?")
+          && words.getLast().matches("--[^=]+")
+          && command.getCommandSpec().findOption(words.getLast()) == null) {
+        words.add(words.removeLast() + "=" + word);
+      } else {
+        words.add(word);
+      }
+    }
+    return words.toArray(String[]::new);
   }
 
   private static int explainUsage(ParameterException e) {

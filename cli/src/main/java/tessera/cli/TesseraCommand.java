@@ -96,6 +96,8 @@ final class TesseraCommand {
     listOptionsAsDeclared(parser);
     return parser
         .setExpandAtFiles(false)
+        // Or every word that starts with -h would ask for help.
+        .setPosixClusteredShortOptionsAllowed(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setUsageHelpWidth(100);
   }

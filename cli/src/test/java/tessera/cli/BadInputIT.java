@@ -1,10 +1,12 @@
 package tessera.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,6 +33,29 @@ class BadInputIT {
   void helpBeforeACommandIsNoMistake() throws IOException {
     assertThat(Command.start(work, "help", "logs").exitsWith(0).out())
         .startsWith("Usage: tessera logs");
+  }
+
+  @Test
+  void clusterUpLeavesAUsersDirectoryAsItIs() throws IOException {
+    Command.start(work, "cluster", "up", "occupied", "--workers", 1).exitsWith(2);
+    assertThat(Results.names(work.resolve("occupied"))).containsExactly("mine");
+  }
+
+  @Test
+  void anInputThatIsTheOutputUnderAnotherMountIsRefused() throws IOException {
+    String mount = "mount --bind data hollow";
+    Files.copy(
+        work.resolve("good"), Files.createDirectory(work.resolve("data")).resolve("part-00000"));
+    List<String> probe = List.of("bash", "-c", "unshare -rm " + mount);
+    assumeTrue(Command.startProgram(work, probe).status() == 0, "needs a mount namespace");
+    String run =
+        " && bash \"$0\"/tessera run pagerank --input hollow --output data --overwrite --workers 1";
+
+    Command.startProgram(
+            work, List.of("unshare", "-rm", "bash", "-c", mount + run, Command.HOME.toString()))
+        .exitsWith(2);
+
+    assertThat(work.resolve("data/part-00000")).hasSameTextualContentAs(work.resolve("good"));
   }
 
   /** A worker's JVM says a few things of its own first. */
@@ -74,6 +99,9 @@ class BadInputIT {
           status                                                     | --cluster
           cluster down hollow                                        | not a cluster directory
           cluster init out --controllers a:1 --zookeeper z:1/root/   | z:1/root/
+          cluster init occupied --controllers a:1                    | holds mine
+          run pagerank --input -hello --output out --workers 1       | -hello
+          run pagerank --input -h --output out --workers 1           | -h: no such file
           controller --cluster one --state out --id 60000            | ids 0 to 0
           controller --cluster one --state out --id 0 --listen a:1   | --listen
           """)

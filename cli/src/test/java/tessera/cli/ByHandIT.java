@@ -34,6 +34,8 @@ class ByHandIT {
   void workersJoinAreDrainedAndAreReplacedWhileNoUpdateIsLost() throws Exception {
     String address = "127.0.0.1:" + FreePorts.take(1).getFirst();
     Command.start(work, "cluster", "init", "cluster", "--controllers", address).succeeds();
+    // Anybody can make this in /tmp. Executors that waited for a debugger would never serve.
+    Files.createDirectory(work.resolve("throwaway-debug"));
     Command first = worker("a");
     Command second = worker("b");
     worker("c");

@@ -83,6 +83,8 @@ class HttpApiIT {
     assertThat(ask("reader", "GET /v1/tables/a/keys/%FF%FE", "")).contains(" 400 ", "not UTF-8");
     assertThat(ask("cluster", "DELETE /v1/tables/a?versoin=1", ""))
         .contains(" 400 ", "unknown parameter");
+    assertThat(ask("cluster", "DELETE /v1/tables/a", "{\"version\":1}"))
+        .contains(" 400 ", "unknown member");
     assertThat(ask("reader", "GET /v1/tables/a/top?count=1&count=2", ""))
         .contains(" 400 ", "twice");
     assertThat(ask("reader", "POST /v1/tables/a/lookup", "{\"keys\":[\"\\ud800\"]}"))

@@ -54,7 +54,24 @@ class ThrowawayClusterIT {
     assertThat(Results.processesUsing(work)).isEmpty();
   }
 
-  private Command startHeldInOutput() throws Exception {
+  @Test
+  void aSignalDuringTheCommitWaitsForIt() throws Exception {
+    HeldCommit commit = new HeldCommit(work.resolve("out"));
+    Command run = startHeldInOutput("--overwrite");
+    commit.set();
+    Files.delete(work.resolve("bait"));
+    commit.awaitBegun();
+
+    Command.signal("TERM", run.process().pid());
+    eventually().until(() -> run.err().contains("Waiting for") || !run.process().isAlive());
+    assertThat(run.process().isAlive()).as(run::err).isTrue();
+    commit.release();
+
+    run.succeeds();
+    assertThat(Results.lines(work.resolve("out"))).containsExactly("label 3");
+  }
+
+  private Command startHeldInOutput(String... options) throws Exception {
     UserJar.write(work.resolve("user.jar"), "label");
     Path bait = Files.createFile(work.resolve("bait"));
     Command run =
@@ -62,7 +79,8 @@ class ThrowawayClusterIT {
             work,
             List.of("run", "--jar", "user.jar", Trapped.class.getName(), "--workers", 2),
             List.of("--trap", "WAIT", "--kernel", "write", "--after", 1, "--bait", "bait"),
-            List.of("--job", Labelled.class.getName(), "--rounds", 3, "--output", "out"));
+            List.of("--job", Labelled.class.getName(), "--rounds", 3, "--output", "out"),
+            List.of(options));
     run.awaitTrap(bait);
     return run;
   }

@@ -42,6 +42,7 @@ final class InitCommand implements Action {
 
   @Override
   public void perform() throws IOException {
+    ClusterDirectory.requireNew(directory);
     ClusterDirectory.create(directory, controllers, zookeeper, validity.duration);
     if (!zookeeper.isEmpty()) {
       System.err.println("Set up TLS to ZooKeeper in " + directory.resolve("zookeeper.properties"));

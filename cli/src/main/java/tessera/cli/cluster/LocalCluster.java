@@ -20,6 +20,7 @@ import tessera.api.BadInputException;
 import tessera.formats.Storage;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.server.WorkerMemory;
+import tessera.server.child.JvmLauncher;
 
 /**
  * A cluster's processes on this machine, and how each is started: by the same launcher and commands
@@ -28,6 +29,7 @@ import tessera.server.WorkerMemory;
  * @param tied whether the processes end when this one does
  */
 record LocalCluster(Path directory, int controllers, ClusterSize size, boolean tied) {
+  static final String LOCK = ".lock";
   private static final String CONTROLLER = "controller-";
 
   private static final int LAST_WORDS_LINES = 12;
@@ -42,7 +44,7 @@ record LocalCluster(Path directory, int controllers, ClusterSize size, boolean t
 
   /** One "up" or "down" at a time, so that no process is started twice. Closing unlocks. */
   static FileChannel lock(Path directory) throws IOException {
-    FileChannel file = FileChannel.open(directory.resolve(".lock"), CREATE, WRITE);
+    FileChannel file = FileChannel.open(directory.resolve(LOCK), CREATE, WRITE);
     file.lock();
     return file;
   }
@@ -67,6 +69,9 @@ record LocalCluster(Path directory, int controllers, ClusterSize size, boolean t
             .redirectOutput(console(name).toFile())
             .redirectInput(tied ? Redirect.PIPE : Redirect.from(Path.of("/dev/null").toFile()));
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    Path debugFolder = directory.resolve(ThrowawayCluster.DEBUG_FOLDER);
+    boolean debugging = tied && Files.isDirectory(debugFolder);
+    builder.environment().put(JvmLauncher.DEBUG_VARIABLE, debugging ? debugFolder.toString() : "");
     if (!name.startsWith(CONTROLLER)) {
       // A worker gets its part of the memory and the cores. The user's own settings win.
       shareMemory(builder.environment());

@@ -17,7 +17,7 @@ import tessera.client.ProtocolClient;
 import tessera.client.RequestException;
 import tessera.formats.Storage;
 import tessera.net.cluster.ClusterDirectory;
-import tessera.protocol.JobState;
+import tessera.protocol.Reply;
 
 /**
  * Local processes for one job, removed afterwards with all their state.
@@ -29,8 +29,14 @@ public final class ThrowawayCluster implements AutoCloseable {
   /** An empty file, without which no controller removes its cluster's directory. */
   private static final String MARKER = "throwaway";
 
+  /** If its owner makes this in the cluster's private directory, jobs wait for a debugger. */
+  public static final String DEBUG_FOLDER = "throwaway-debug";
+
   private static final int MOST_LIVES = 6;
   private static final Duration CANCEL_PATIENCE = Duration.ofSeconds(5);
+
+  /** Long enough for a controller that dies in a commit to be started again. */
+  private static final Duration RESTART_PATIENCE = Duration.ofSeconds(60);
 
   private final Path home;
   private final ClusterDirectory directory;
@@ -121,14 +127,37 @@ public final class ThrowawayCluster implements AutoCloseable {
     end(ProcessHandle::destroy);
   }
 
-  /** Stops a job, which makes the controller remove its unfinished output. Says how it ended. */
-  public JobState cancel(String job) throws IOException {
+  /**
+   * Stops a job, which makes the controller remove its unfinished output. Says how it ended.
+   *
+   * @param onWaiting runs now and then if that takes long, as it does in the job's commit
+   */
+  public Optional<Reply.Progress> cancel(String job, Runnable onWaiting) throws IOException {
     try (ProtocolClient client = ProtocolClient.connect(directory).withTimeout(CANCEL_PATIENCE)) {
-      client.cancel(job);
-      return client.watch(job, Long.MAX_VALUE).state();
+      cancel(client, job, onWaiting);
+      return Optional.of(client.watch(job, Long.MAX_VALUE));
     } catch (RequestException _) {
       // It was never accepted, or the controller is gone. The processes must end regardless.
-      return JobState.CANCELLED;
+      return Optional.empty();
+    }
+  }
+
+  /** A commit that has begun cannot be cancelled, and is given as long as it takes. */
+  private static void cancel(ProtocolClient client, String job, Runnable onWaiting) {
+    ProtocolClient patient = client;
+    while (true) {
+      try {
+        patient.cancel(job);
+        return;
+      } catch (RequestException e) {
+        if (e.reason().refused()
+            || patient.jobs().stream()
+                .noneMatch(each -> each.name().equals(job) && !each.state().stopped())) {
+          return;
+        }
+        onWaiting.run();
+        patient = client.withTimeout(RESTART_PATIENCE);
+      }
     }
   }
 
@@ -140,7 +169,7 @@ public final class ThrowawayCluster implements AutoCloseable {
     try (ProtocolClient client = ProtocolClient.connect(cluster).withTimeout(CANCEL_PATIENCE)) {
       new LocalProcesses(cluster.path()).killAll();
       try {
-        client.status().jobs().forEach(job -> client.cancel(job.name()));
+        client.status().jobs().forEach(job -> cancel(client, job.name(), () -> {}));
       } finally {
         Storage.files().delete(cluster.path().toString());
       }

@@ -2,6 +2,7 @@ package tessera.cli.cluster;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import picocli.CommandLine.Command;
@@ -51,6 +52,10 @@ final class UpCommand implements Action {
   @Override
   public void perform() throws IOException {
 
+    // An "up" that holds the lock may be half way through making the cluster.
+    if (Files.notExists(directory.resolve(LocalCluster.LOCK))) {
+      ClusterDirectory.requireNew(directory);
+    }
     Path home = DurableFiles.createDirectory(directory).toRealPath();
     try (FileChannel _ = LocalCluster.lock(home)) {
       ClusterDirectory cluster = openOrCreate(home);
@@ -71,6 +76,7 @@ final class UpCommand implements Action {
 
   private ClusterDirectory openOrCreate(Path home) throws IOException {
     if (!ClusterDirectory.exists(home)) {
+      ClusterDirectory.requireNew(home);
       return ClusterDirectory.createLocal(home, Math.max(1, controllers), zookeeper);
     }
     ClusterDirectory cluster = ClusterDirectory.open(home);

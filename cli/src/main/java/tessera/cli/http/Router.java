@@ -14,6 +14,7 @@ import java.net.URLDecoder;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.cli.http.ApiException.Code;
@@ -21,6 +22,7 @@ import tessera.client.ProtocolClient;
 import tessera.client.RequestException;
 import tessera.core.task.FairQuota;
 import tessera.net.cluster.Credentials;
+import tessera.protocol.Failure;
 import tessera.protocol.Identity;
 
 /** Checks one client's requests against its certificate and its quota, and runs them. */
@@ -62,6 +64,13 @@ record Router(ProtocolClient leader, Identity peer, Credentials credentials, Fai
               "shard",
               "segment"));
 
+  private static final Set<String> WITH_BODY =
+      Set.of(
+          "PUT /v1/jobs/*",
+          "POST /v1/jobs/*/cancel",
+          "POST /v1/jobs/*/tables/*/updates",
+          "POST /v1/tables/*/lookup");
+
   /** Each so many bytes of a body add one to the request's cost: parsing it takes memory. */
   private static final int BYTES_PER_COST = 64 << 10;
 
@@ -73,6 +82,8 @@ record Router(ProtocolClient leader, Identity peer, Credentials credentials, Fai
       return e.toResponse();
     } catch (RequestException e) {
       return ApiException.of(e).toResponse();
+    } catch (Failure.Expected e) {
+      return new ApiException(Code.REFUSED, String.valueOf(e.getMessage())).toResponse();
     } catch (BadInputException | IllegalArgumentException e) {
       return ApiException.badRequest(String.valueOf(e.getMessage())).toResponse();
     }
@@ -92,6 +103,10 @@ record Router(ProtocolClient leader, Identity peer, Credentials credentials, Fai
               .formatted(route.role().label(), peer.role().label()));
     }
     route.check(uri.parameters());
+    if (body.length > 0 && !WITH_BODY.contains(route.method() + " " + route.pattern())) {
+      // Only an empty object will do: a drop that ignored a version would take the latest.
+      var _ = JsonBody.parse(body);
+    }
     int cost = route.cost() + body.length / BYTES_PER_COST;
     if (!openRequests.tryAcquire(peer.serial(), cost)) {
       throw new ApiException(Code.BUSY, "these credentials have too many requests in progress");

@@ -18,6 +18,7 @@ import tessera.client.Client;
 import tessera.client.ProtocolClient;
 import tessera.client.TableSnapshot;
 import tessera.core.job.Arguments;
+import tessera.formats.Storage;
 import tessera.protocol.TableInfo;
 
 /** The subcommands of {@code tessera table} for published tables. */
@@ -41,6 +42,17 @@ final class PublishedTableCommands {
           "the keys of %s are whole numbers, and \"%s\" is not".formatted(table.name(), key));
     }
     return Client.await(version.get(key));
+  }
+
+  private static void requireOneLine(Row row) {
+    for (int column = 0; column < row.size(); column++) {
+      for (byte each : row.getBytes(column)) {
+        if (each == '\n' || each == '\r') {
+          throw new BadInputException(
+              "an id or other field holds a line break, which would pass for another row; use \"table export --output-format parquet\"");
+        }
+      }
+    }
   }
 
   /** Text is printed as its bytes, whatever the terminal's encoding. */
@@ -110,7 +122,9 @@ final class PublishedTableCommands {
     @Override
     void run(ProtocolClient client) throws IOException {
 
-      print(client.published(name).top(count), 0);
+      List<Row> rows = client.published(name).top(count);
+      rows.forEach(PublishedTableCommands::requireOneLine);
+      print(rows, 0);
     }
   }
 
@@ -155,7 +169,7 @@ final class PublishedTableCommands {
               Output.Format.from(options),
               Output.Compression.from(options));
 
-      new TableExport(output).write(client.published(name));
+      new TableExport(Storage.files(), output).write(client.published(name));
     }
   }
 

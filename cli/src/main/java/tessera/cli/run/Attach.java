@@ -2,17 +2,29 @@ package tessera.cli.run;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import tessera.api.BadInputException;
+import tessera.client.Client;
 import tessera.client.ProtocolClient;
 import tessera.client.RequestException;
 import tessera.core.job.Arguments;
+import tessera.protocol.Failure;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.protocol.TableInfo;
 
 /** {@code run --attach}: makes a submission safe for a scheduler to repeat. */
 public final class Attach {
+  /** After a restart, workers need a moment to join. An HTTP client waits only a little longer. */
+  private static final int TABLE_POLLS = 32;
+
+  private static final Duration TABLE_POLL = Duration.ofMillis(250);
+
   private Attach() {}
 
   /**
@@ -39,16 +51,17 @@ public final class Attach {
   }
 
   private static Optional<JobSpec> attach(ProtocolClient client, JobSpec wanted) {
-    JobSpec existing;
+    Reply.Specified found;
     try {
-      existing = client.specification(wanted.name());
+      found = (Reply.Specified) Client.await(client.send(new Request.Specify(wanted.name())));
     } catch (RequestException e) {
       if (e.reason() == RequestException.Reason.BAD_REQUEST) {
         return Optional.empty();
       }
       throw e;
     }
-    if (!isSameJob(existing, wanted)) {
+    JobSpec existing = found.spec();
+    if (!isSameJob(existing, found.hasRelativePaths(), wanted)) {
       return Optional.empty();
     }
     if (existing.submission() != wanted.submission()) {
@@ -63,18 +76,38 @@ public final class Attach {
   private static void requireItsTable(ProtocolClient client, JobSpec job) {
     Optional<String> table =
         new Arguments(job.arguments(), job.directory()).optionalText("--publish");
-    if (table.isPresent()
-        && client.jobs().stream()
-            .anyMatch(each -> each.name().equals(job.name()) && each.state() == JobState.DONE)
-        && client.publishedTables().stream().noneMatch(each -> each.name().equals(table.get()))) {
-      throw new BadInputException(
-          "%s is done, but its table %s has been dropped; to run it again, choose another name"
-              .formatted(job.name(), table.get()));
+    if (table.isEmpty()
+        || client.jobs().stream()
+            .noneMatch(each -> each.name().equals(job.name()) && each.state() == JobState.DONE)) {
+      return;
+    }
+    for (int poll = 1; ; poll++) {
+      Optional<TableInfo> found =
+          client.publishedTables().stream()
+              .filter(each -> each.name().equals(table.get()))
+              .findFirst();
+      if (found.isEmpty()) {
+        throw new BadInputException(
+            "%s is done, but its table %s has been dropped; to run it again, choose another name"
+                .formatted(job.name(), table.get()));
+      } else if (found.get().copies() > 0) {
+        return;
+      } else if (poll == TABLE_POLLS) {
+        throw new Failure.Expected(
+            ("%s is done, but some rows of its table %s have no copy on a live worker; start the"
+                    + " missing workers, or run the job again under another name")
+                .formatted(job.name(), table.get()));
+      }
+      LockSupport.parkNanos(TABLE_POLL.toNanos());
     }
   }
 
-  /** The first is the job that the cluster has. */
-  static boolean isSameJob(JobSpec one, JobSpec other) {
+  /**
+   * The first is the job that the cluster has.
+   *
+   * @param hasRelativePaths what its admission found, unless an earlier release admitted it
+   */
+  static boolean isSameJob(JobSpec one, Optional<Boolean> hasRelativePaths, JobSpec other) {
     return one.code().equals(other.code())
         // Earlier releases kept nothing of the jar of a job that had ended.
         && (one.jar().length == 0 || Arrays.equals(one.jar(), other.withJarDigest().jar()))
@@ -86,7 +119,7 @@ public final class Attach {
         && one.memoryBytes() == other.memoryBytes()
         // Schedulers often start each attempt in a new working directory.
         && (one.directory().equals(other.directory())
-            || !(hasRelativePath(one) || hasRelativePath(other)));
+            || !hasRelativePaths.orElseGet(() -> hasRelativePath(one)));
   }
 
   /** Only the job knows which arguments are paths, so this goes by what exists. */

@@ -6,11 +6,12 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import tessera.server.child.JvmLauncher;
+import tessera.cli.cluster.ThrowawayCluster;
 
 /**
- * {@code run --debug}. If a cluster's directory has a debug folder, the launcher script starts the
- * job's processes with a debugger agent, and sends what they print to files there. This shows it.
+ * {@code run --debug}. If a throw-away cluster's directory has a debug folder, the launcher script
+ * starts the job's processes with a debugger agent, and sends what they print to files there. This
+ * shows it.
  */
 final class DebugOutput {
   private static final String AGENT_LINE = "Listening for transport dt_socket at address: ";
@@ -22,7 +23,7 @@ final class DebugOutput {
 
   /** Called before the cluster starts. */
   static void show(Path cluster) throws IOException {
-    Path folder = Files.createDirectory(cluster.resolve(JvmLauncher.DEBUG_FOLDER));
+    Path folder = Files.createDirectory(cluster.resolve(ThrowawayCluster.DEBUG_FOLDER));
     BufferedReader executor = create(folder.resolve("executor"));
     BufferedReader driver = create(folder.resolve("driver"));
     Thread.startVirtualThread(() -> follow(executor, driver));

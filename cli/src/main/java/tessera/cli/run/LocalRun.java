@@ -2,6 +2,7 @@ package tessera.cli.run;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -10,12 +11,14 @@ import tessera.cli.cluster.ThrowawayCluster;
 import tessera.cli.command.Action;
 import tessera.cli.command.CommandFailure;
 import tessera.cli.command.Exit;
+import tessera.cli.command.Interruption;
 import tessera.cli.operate.StatusJson;
 import tessera.client.ProtocolClient;
 import tessera.client.RequestException;
 import tessera.protocol.Event;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
+import tessera.protocol.Reply;
 
 /** One job on a throw-away cluster, which is gone afterwards however the job or command ends. */
 final class LocalRun {
@@ -103,7 +106,12 @@ final class LocalRun {
       if (following != null) {
         // First, so that the submission cannot be repeated after the cancellation.
         stopFollowing(false);
-        succeeded = cluster.cancel(spec.name()) == JobState.DONE;
+        Optional<Reply.Progress> end =
+            cluster.cancel(
+                spec.name(),
+                () -> progress.lasting("Waiting for the job to finish with its output."));
+        succeeded = end.filter(last -> last.state() == JobState.DONE).isPresent();
+        end.flatMap(Reply.Progress::failure).ifPresent(why -> progress.lasting(why.message()));
       }
     }
   }

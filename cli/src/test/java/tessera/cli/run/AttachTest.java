@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,8 +30,10 @@ class AttachTest {
       throws IOException {
     Files.createFile(first.resolve("links"));
 
-    assertThat(Attach.isSameJob(job(arguments, first), job(arguments, second))).isEqualTo(same);
-    assertThat(Attach.isSameJob(job(arguments, first), job(arguments, first))).isTrue();
+    assertThat(Attach.isSameJob(job(arguments, first), Optional.empty(), job(arguments, second)))
+        .isEqualTo(same);
+    assertThat(Attach.isSameJob(job(arguments, first), Optional.empty(), job(arguments, first)))
+        .isTrue();
   }
 
   private static JobSpec job(String arguments, Path directory) {

@@ -25,6 +25,10 @@ class InputInOutputTest {
     "hdfs:///out/links, hdfs:/out, true",
     "hdfs:/out/links, hdfs:///out, true",
     "s3a://bucket/out/links, s3://bucket/out, true",
+    "/crawl, /crawl/day=2, true",
+    "s3://bucket/crawl, s3://bucket/crawl/2027/day=2, true",
+    "/crawl, /crawl/_ranks, false",
+    "/.data/crawl, /.data/crawl/day=2, true",
     "/output/links, /out, false",
     "hdfs:///out/links, /out, false",
     "hdfs://one/out/links, hdfs://other/out, false"
@@ -61,6 +65,22 @@ class InputInOutputTest {
     assertThat(liesIn(in, out)).isFalse();
     assertThat(liesIn(in, root.resolve("new"))).isFalse();
     assertThat(Storage.files().liesIn("generated:web?links=1M", out.toString())).isFalse();
+  }
+
+  @Test
+  void anOutputBelowTheInputIsFoundUnderAnyName() throws IOException {
+    Path day = Files.createDirectories(root.resolve("crawl/day=2"));
+    Path skipped = Files.createDirectories(root.resolve("crawl/_ranks"));
+    Path crawl = Files.createSymbolicLink(root.resolve("latest"), root.resolve("crawl"));
+
+    assertThat(liesIn(crawl, day)).isTrue();
+    assertThat(liesIn(crawl, skipped)).isFalse();
+  }
+
+  @Test
+  void aHardLinkOutlivesTheOutput() throws IOException {
+    Path part = Files.createFile(Files.createDirectory(root.resolve("out")).resolve("part"));
+    assertThat(liesIn(Files.createLink(root.resolve("kept"), part), root.resolve("out"))).isFalse();
   }
 
   private static boolean liesIn(Path input, Path output) throws IOException {

@@ -4,11 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -126,6 +131,91 @@ class OutputDirectoryTest {
     assertThat(directory.toFile().list()).containsOnly("4000000008-1", "ranks");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"_staging-20270105", "_staging-20270105123000", "_staging-cafe"})
+  void aUsersDirectoryThatIsNamedAsStagingIsNeverRemoved(String name) throws IOException {
+    OutputDirectory output = claim(true);
+    put(name + "/data.csv");
+    publish(output, "part-00000");
+
+    assertThatThrownBy(() -> claim(true)).hasMessageContaining("it holds " + name);
+    assertThat(directory.resolve(name + "/data.csv")).exists();
+  }
+
+  @Test
+  void whatAStaleWriterLeftOfAClaimIsRemoved() throws IOException {
+    put("_staging-1000000000abc/part-00003-4000000007-2", "_staging-1000000000abc/_lease-7-1");
+    publish(claim(true), "part-00000");
+    assertThat(directory.toFile().list()).containsOnly("part-00000", "_SUCCESS");
+  }
+
+  @Test
+  void aStrayFileFailsNoJobWithoutOverwrite() throws IOException {
+    OutputDirectory output = claim();
+    put(".DS_Store");
+    String staged = output.stage("part-00000", new byte[1], 1);
+    output.publish(output.prepare(Map.of("part-00000", staged), false, 1));
+    assertThat(directory.toFile().list()).containsOnly("part-00000", "_SUCCESS", ".DS_Store");
+  }
+
+  @Test
+  void aCommitOutlastsAnUncheckedFailureOfTheStore() throws IOException {
+    OutputDirectory output = claim(true);
+    Publication publication = prepare(output, "part-00000");
+    AtomicInteger calls = new AtomicInteger();
+    FileStore flaky = failing(method -> method.equals("move") && calls.incrementAndGet() == 1);
+
+    new OutputDirectory(flaky, location(), output.claim()).publishPatiently(publication, _ -> {});
+
+    assertThat(output.whyNotPublished()).isEmpty();
+  }
+
+  @Test
+  void whereverACommitStopsTheNextClaimFindsAWholeOutput() throws IOException {
+    for (int works = 0; ; works++) {
+      FILES.delete(location());
+      OutputDirectory old = claim(true);
+      publish(old, "model.bin", "part-00000", "part-00002");
+      OutputDirectory next = claim(true);
+      Publication publication = prepare(next, "other.bin", "part-00000", "part-00001");
+      AtomicInteger left = new AtomicInteger(works);
+      FileStore dying = failing(_ -> left.getAndDecrement() <= 0);
+      try {
+        new OutputDirectory(dying, location(), next.claim()).publish(publication);
+        return;
+      } catch (UncheckedIOException _) {
+        boolean untouched = old.whyNotPublished().isEmpty();
+        claim(true);
+        assertThat((untouched ? old : next).whyNotPublished()).as("call %d", works).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void theOldOutputStaysIfAStagedFileIsGoneBeforeTheCommit() throws IOException {
+    OutputDirectory old = claim(true);
+    publish(old, "part-00009");
+    OutputDirectory next = claim(true);
+    Publication publication = prepare(next, "part-00000");
+    FILES.delete(next.staging() + "/" + publication.winners().get("part-00000"));
+
+    assertThatThrownBy(() -> next.publish(publication)).hasMessageContaining("were removed");
+    assertThat(old.whyNotPublished()).isEmpty();
+  }
+
+  /** The real store, but for calls whose method the predicate picks. */
+  private static FileStore failing(Predicate<String> fails) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (fails.test(method.getName())) {
+            throw new UncheckedIOException(new IOException("the answer broke off"));
+          }
+          return method.invoke(FILES, arguments);
+        };
+    Class<?>[] types = {FileStore.class};
+    return (FileStore) Proxy.newProxyInstance(FileStore.class.getClassLoader(), types, handler);
+  }
+
   private void put(String... names) throws IOException {
     for (String name : names) {
       FILES.makeDirectory(String.valueOf(directory.resolve(name).getParent()));
@@ -134,11 +224,15 @@ class OutputDirectoryTest {
   }
 
   private static void publish(OutputDirectory output, String... names) throws IOException {
+    output.publish(prepare(output, names));
+  }
+
+  private static Publication prepare(OutputDirectory output, String... names) throws IOException {
     Map<String, String> winners = new TreeMap<>();
     for (String name : names) {
       winners.put(name, output.stage(name, new byte[1], 1));
     }
-    output.publish(output.prepare(winners, true, 1));
+    return output.prepare(winners, true, 1);
   }
 
   private String location() {

@@ -31,7 +31,7 @@ public sealed interface Reply {
   record Described(Status status) implements Reply {}
 
   /** What was submitted. */
-  record Specified(JobSpec spec) implements Reply {}
+  record Specified(JobSpec spec, Optional<Boolean> hasRelativePaths) implements Reply {}
 
   /** One encoded reply for each request of a call. */
   record Served(List<byte[]> replies) implements Reply {

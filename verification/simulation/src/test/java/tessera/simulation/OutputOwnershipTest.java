@@ -7,6 +7,7 @@ import static tessera.testkit.world.EventQueue.SECOND;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -18,6 +19,7 @@ import tessera.api.Options;
 import tessera.api.Output;
 import tessera.api.Program;
 import tessera.api.Tables;
+import tessera.protocol.Failure;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
 import tessera.protocol.ProcessExit;
@@ -160,6 +162,89 @@ class OutputOwnershipTest {
     assertThat(marker()).contains("\"later\"");
   }
 
+  @Test
+  void aJobThatFailedInItsCommitIsNotCancelledButResumed() {
+    Submission job = failAfterTheFirstPart();
+
+    job.cancel();
+    world.eventQueue().runFor(10 * SECOND);
+    assertThat(job.failure().orElseThrow().message()).contains("too late to cancel");
+    job.resume();
+
+    assertThat(awaitStop(job)).isEqualTo(JobState.DONE);
+    assertThat(marker()).contains("\"second\"");
+  }
+
+  @Test
+  void theCommitOfAFailedJobIsFinishedWhenTheJobIsForgotten() {
+    JobSpec failed = failAfterTheFirstPart().spec();
+
+    Submission sameName =
+        submit("second", failed.submission() + 1, 3, List.of("--output", OUTPUT + "-2"));
+
+    assertThat(awaitStop(sameName)).isEqualTo(JobState.DONE);
+    assertThat(marker()).contains("\"second\"");
+  }
+
+  @Test
+  void aFailedJobThatStagedNothingIsResumedOnlyUntilAnotherCommits() {
+    assertThat(awaitStop(submit("sunday", 3))).isEqualTo(JobState.DONE);
+    Submission monday = submit("monday", 3, "--overwrite", "--fail");
+    assertThat(awaitStop(monday)).isEqualTo(JobState.FAILED);
+    monday.resume();
+    assertThat(awaitStop(monday)).isEqualTo(JobState.FAILED);
+    assertThat(monday.failure().orElseThrow().message()).contains("on purpose");
+    assertThat(awaitStop(submit("tuesday", 3, "--overwrite"))).isEqualTo(JobState.DONE);
+
+    monday.resume();
+
+    assertThat(awaitStop(monday)).isEqualTo(JobState.FAILED);
+    assertThat(monday.failure().orElseThrow().message()).contains("after monday was submitted");
+  }
+
+  @Test
+  void aJobIsCancelledWhileItsOutputStoreHangs() {
+    Submission waiting = submit("waiting", 4);
+    world.eventQueue().runFor(5 * SECOND);
+    world.shared().health().stall(600 * SECOND);
+
+    waiting.cancel();
+
+    assertThat(awaitStop(waiting)).isEqualTo(JobState.CANCELLED);
+  }
+
+  @Test
+  void aStoreThatIsDownAtSubmissionIsNoBadInput() {
+    Runnable repair = world.shared().health().takeDown();
+    Submission refused = submit("refused", 3);
+    assertThat(awaitStop(refused)).isEqualTo(JobState.FAILED);
+    assertThat(refused.failure().orElseThrow().kind()).isEqualTo(Failure.Kind.ERROR);
+
+    world.eventQueue().after(SECOND, repair);
+
+    assertThat(awaitStop(submit("patient", 3))).isEqualTo(JobState.DONE);
+  }
+
+  /** Leaves the store working, and the output half replaced. */
+  private Submission failAfterTheFirstPart() {
+    assertThat(awaitStop(submit("first", 3))).isEqualTo(JobState.DONE);
+    Submission job = submit("second", 3, "--overwrite");
+    AtomicBoolean struck = new AtomicBoolean();
+    world.addObserver(
+        new Observer() {
+          @Override
+          public void created(Machine machine, Disk disk, String location) {
+            if (location.equals(OUTPUT + "/part-00000") && !struck.getAndSet(true)) {
+              world.eventQueue().after(40 * SECOND, disk.health().takeDown());
+            }
+          }
+        });
+    assertThat(awaitStop(job)).isEqualTo(JobState.FAILED);
+    world.eventQueue().runFor(40 * SECOND);
+    assertThat(world.shared().read(OUTPUT + "/_SUCCESS")).isEmpty();
+    return job;
+  }
+
   /** The store goes down before the leader has seen that its last move worked. */
   private Submission failJustAfterTheMarker() {
     Submission job = submit("first", 3);
@@ -183,22 +268,16 @@ class OutputOwnershipTest {
 
   /** A job that asks for more than three workers stays under way. */
   private Submission submit(String name, int minWorkers, String... options) {
-    cluster.offer(name, () -> OutputOwnershipTest::writeIndexes);
     List<String> arguments =
         Stream.concat(Stream.of("--output", OUTPUT), Stream.of(options)).toList();
+    return submit(name, name.hashCode(), minWorkers, arguments);
+  }
+
+  private Submission submit(String name, long number, int minWorkers, List<String> arguments) {
+    cluster.offer(name, () -> OutputOwnershipTest::writeIndexes);
     JobSpec spec =
         new JobSpec(
-            name,
-            name.hashCode(),
-            name,
-            new byte[0],
-            arguments,
-            World.SHARED,
-            minWorkers,
-            1,
-            "",
-            3,
-            0);
+            name, number, name, new byte[0], arguments, World.SHARED, minWorkers, 1, "", 3, 0);
     Submission submission = new Submission(cluster, spec);
     submission.submit();
     return submission;
@@ -213,6 +292,12 @@ class OutputOwnershipTest {
     Output output = tables.output();
     Kernel<Codec.Nothing> write =
         tables.kernel("write", partition -> partition.of(output).add(partition.index()).endLine());
-    return controller -> controller.pass(write);
+    boolean fails = options.flag("--fail");
+    return controller -> {
+      if (fails) {
+        throw new IllegalStateException("on purpose");
+      }
+      controller.pass(write);
+    };
   }
 }

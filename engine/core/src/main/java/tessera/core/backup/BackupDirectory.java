@@ -81,7 +81,7 @@ public record BackupDirectory(FileStore files, String location) {
     VersionedFile manifest =
         VersionedFile.decode(SIGNATURE, readManifest())
             .orElseThrow(() -> damaged(MANIFEST + " fails its checksum"));
-    if (manifest.format() != Term.FORMAT) {
+    if (!Term.canRead(manifest.format())) {
       throw new BadInputException(
           "the backup in %s is in format %d, and this release reads %d; restore it with the release that made it"
               .formatted(location, manifest.format(), Term.FORMAT));

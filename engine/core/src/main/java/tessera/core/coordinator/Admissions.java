@@ -13,7 +13,6 @@ import java.util.stream.Stream;
 import tessera.core.coordinator.job.StorageCleanup;
 import tessera.core.driver.DriverMessage;
 import tessera.core.health.Retries;
-import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.process.ProcessPool;
 import tessera.core.spi.Environment;
@@ -48,7 +47,7 @@ final class Admissions {
    */
   record Applicant(
       Supplier<DriverMessage.Admit> request,
-      BiConsumer<JobMetadata.Submitted, Term.Changes> onAdmitted,
+      BiConsumer<DriverMessage.Admitted, Term.Changes> onAdmitted,
       Consumer<Failure> onRefused) {}
 
   private final Environment environment;
@@ -141,7 +140,7 @@ final class Admissions {
               Wire.encode(DriverMessage.ToDriver.class, new DriverMessage.ClaimRecorded());
           claim = Optional.of(cleanup.listClaim(staging, () -> asker.send(answer)));
         }
-        case DriverMessage.Admitted(JobMetadata.Submitted job) -> {
+        case DriverMessage.Admitted job -> {
           open.remove(spec.name());
           driver.release(true);
           Term.Changes changes = new Term.Changes();

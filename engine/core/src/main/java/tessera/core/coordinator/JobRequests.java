@@ -40,6 +40,14 @@ record JobRequests(Scheduler scheduler, Jobs jobs, Submissions submissions) {
     String name = request.job();
     Predicate<JobSpec> isMeant =
         spec -> request.submission().orElse(spec.submission()) == spec.submission();
+    Optional<JobRun> failedInCommit =
+        jobs.named(name)
+            .filter(job -> isMeant.test(job.metadata().spec()) && job.state() == JobState.FAILED)
+            .filter(job -> job.metadata().publication.get().isPresent());
+    if (failedInCommit.isPresent()) {
+      submissions.cancelFailedCommit(failedInCommit.get(), client);
+      return;
+    }
     // First, so that a resume which this interrupts finds the job cancelled.
     jobs.named(name).filter(job -> isMeant.test(job.metadata().spec())).ifPresent(JobRun::cancel);
     submissions.admissions.cancel(name, isMeant);

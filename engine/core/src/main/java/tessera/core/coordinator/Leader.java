@@ -287,8 +287,7 @@ final class Leader {
       case Request.Resume(String name) ->
           jobRequests.withJob(name, client, job -> submissions.resume(job, client));
       case Request.Specify(String name) ->
-          jobRequests.withJob(
-              name, client, job -> client.accept(new Reply.Specified(job.metadata().spec())));
+          jobRequests.withJob(name, client, job -> client.accept(job.metadata().specified()));
       case Request.Call call ->
           jobRequests.withJob(call.job(), client, job -> job.call(call, client));
       case Request.Drain(String worker) -> drains.drain(worker, client);

@@ -1,5 +1,6 @@
 package tessera.core.coordinator;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,6 +22,8 @@ import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.MetadataEntry;
 import tessera.core.metadata.Term;
 import tessera.core.output.Claims;
+import tessera.core.output.OutputDirectory;
+import tessera.core.output.Publication;
 import tessera.core.process.ProcessPool;
 import tessera.core.spi.Environment;
 import tessera.core.store.Store;
@@ -172,9 +175,9 @@ final class Submissions {
       submitters.put(spec.name(), new Submitter(spec, client));
       Consumer<Reply> latest =
           reply -> Objects.requireNonNull(submitters.remove(spec.name())).client.accept(reply);
-      BiConsumer<JobMetadata.Submitted, Term.Changes> record =
+      BiConsumer<DriverMessage.Admitted, Term.Changes> record =
           (job, changes) -> recordNew(job, changes, restored, latest);
-      admit(spec, restored.isPresent(), Optional.empty(), latest, record);
+      admit(spec, restored.isPresent(), Optional.empty(), Optional.empty(), latest, record);
     }
   }
 
@@ -228,14 +231,47 @@ final class Submissions {
           why ->
               client.accept(
                   job.isStopping() || job.state() == JobState.CANCELLED ? new Reply.Busy() : why);
-      BiConsumer<JobMetadata.Submitted, Term.Changes> record =
+      BiConsumer<DriverMessage.Admitted, Term.Changes> record =
           (again, changes) -> {
-            metadata.submitted.set(again, changes);
+            metadata.submitted.set(again.job(), changes);
             metadata.ending.clear(changes);
             term.write(changes, () -> start(metadata, "it was resumed", client));
           };
-      admit(metadata.spec(), true, resumed, refuse, record);
+      admit(metadata.spec(), true, resumed, metadata.context.get(), refuse, record);
     }
+  }
+
+  /**
+   * Cancels a job that failed in its commit, unless that can still be finished. Its staged files
+   * may then be all that is left of either output.
+   */
+  void cancelFailedCommit(JobRun job, Consumer<Reply> client) {
+    JobMetadata.Submitted submitted = job.metadata().job();
+    Publication publication = job.metadata().publication.get().orElseThrow();
+    var output = new OutputDirectory(environment.files(), submitted.output(), submitted.staging());
+    String refusal =
+        "%s has begun to commit its output, so it is too late to cancel it; resume it"
+            .formatted(job.name());
+    Runnable cancel =
+        () -> {
+          if (jobs.named(job.name()).equals(Optional.of(job)) && !isReserved(job.name())) {
+            job.cancel();
+          }
+          client.accept(new Reply.Busy());
+        };
+    scope.start(
+        "check-commit",
+        () -> {
+          try {
+            if (output.canFinish(publication) || output.whyNotPublished().isEmpty()) {
+              scope.post(client, Reply.error(refusal));
+            } else {
+              scope.post(cancel);
+            }
+          } catch (IOException | RuntimeException e) {
+            scope.post(client, Reply.error(refusal + " once its store works (" + e + ")"));
+          }
+        });
   }
 
   void close() {
@@ -247,11 +283,14 @@ final class Submissions {
       JobSpec spec,
       boolean hasRun,
       Optional<DriverMessage.Resumed> resumed,
+      Optional<JobMetadata.Context> context,
       Consumer<Reply> client,
-      BiConsumer<JobMetadata.Submitted, Term.Changes> then) {
+      BiConsumer<DriverMessage.Admitted, Term.Changes> then) {
     reserved.add(spec.name());
     Supplier<DriverMessage.Admit> request =
-        () -> new DriverMessage.Admit(spec, term.nextStamp(), knownClaims(), hasRun, resumed);
+        () ->
+            new DriverMessage.Admit(
+                spec, term.nextStamp(), knownClaims(), hasRun, resumed, context);
     Consumer<Failure> refuse = why -> answer(spec, new Reply.Refused(why), client);
     admissions.admit(spec, new Admissions.Applicant(request, then, refuse));
   }
@@ -288,13 +327,15 @@ final class Submissions {
   }
 
   private void recordNew(
-      JobMetadata.Submitted submitted,
+      DriverMessage.Admitted admitted,
       Term.Changes changes,
       Optional<Restored> restored,
       Consumer<Reply> client) {
     long id = restored.map(Restored::id).orElseGet(() -> store.create().id());
     JobMetadata metadata = new JobMetadata(term, environment.scheduler(), id);
+    JobMetadata.Submitted submitted = admitted.job();
     metadata.submitted.set(submitted, changes);
+    admitted.context().ifPresent(context -> metadata.context.set(context, changes));
     restored.ifPresent(saved -> saved.state.accept(metadata, changes));
     List<JobRun> forgotten = displacedBy(submitted.spec().name());
 

@@ -1,17 +1,28 @@
 package tessera.core.driver;
 
+import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import tessera.api.BadInputException;
 import tessera.api.Input;
 import tessera.api.Output;
 import tessera.api.Partitioner;
+import tessera.core.job.Arguments;
 import tessera.core.job.Declarations;
 import tessera.core.job.Glob;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.output.Claims;
 import tessera.core.output.OutputDirectory;
+import tessera.core.output.OutputFiles;
 import tessera.core.output.Publication;
 import tessera.core.spi.Environment;
 import tessera.core.spi.FileStore;
@@ -23,33 +34,73 @@ import tessera.protocol.JobSpec;
 /** The checks that a job passes before it is recorded. They run on a task of its driver. */
 public record Admission(Environment environment) {
   private static final long MIN_MEMORY_BYTES = 32 << 20;
+  private static final int ATTEMPTS = 3;
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
-  /** Checks a job and makes its directories, or throws {@link BadInputException}. */
-  JobMetadata.Submitted admit(DriverMessage.Admit request, LeaderProxy leader) {
-    Claims claims = new Claims(environment.files(), request.claims(), leader.scope::sleep);
-    try {
-      return request.resumed().isPresent()
-          ? readmit(request.resumed().get(), claims)
-          : admitNew(request, claims, leader);
-    } catch (IOException e) {
-      throw unusableOutput(e);
+  /** The system's errors that Java has no class for, and Hadoop's, which the core cannot name. */
+  private static final Pattern WRONG_LOCATION =
+      Pattern.compile(
+          "Not a directory|Read-only file system|File name too long|Too many levels of symbolic"
+              + "|(AccessControl|ParentNotDirectory|FileAlreadyExists|UnsupportedFileSystem)Exception");
+
+  /**
+   * Checks a job and makes its directories. Throws {@link BadInputException} if the job is at
+   * fault, and {@link Failure.Expected} if a store keeps failing.
+   */
+  DriverMessage.Admitted admit(DriverMessage.Admit request, LeaderProxy leader) {
+    Claims.Known known =
+        new Claims.Known(request.claims().running(), new ArrayList<>(request.claims().stopped()));
+    Claims claims = new Claims(environment.files(), known, leader.scope::sleep);
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return request.resumed().isPresent()
+            ? new DriverMessage.Admitted(readmit(request.resumed().get(), claims), Optional.empty())
+            : admitNew(request, claims, leader, attempt);
+      } catch (IOException | UncheckedIOException e) {
+        if (isWrongLocation(e) || attempt == ATTEMPTS) {
+          throw unusable("input, output or checkpoints", e);
+        }
+        leader.scope.sleep(RETRY_DELAY);
+      }
     }
   }
 
-  private JobMetadata.Submitted admitNew(
-      DriverMessage.Admit request, Claims claims, LeaderProxy leader) throws IOException {
+  private DriverMessage.Admitted admitNew(
+      DriverMessage.Admit request, Claims claims, LeaderProxy leader, int attempt)
+      throws IOException {
     JobSpec spec = request.spec();
-    Declarations job = check(spec, request.hasRun());
+    Arguments arguments = new Arguments(spec.arguments(), spec.directory());
+    Declarations job = check(spec, arguments, request.hasRun());
     String location = job.declaredOutput().map(Output::location).orElse("");
     long claim = 0;
+    String replaced = "";
     if (!location.isEmpty()) {
       long seed = Partitioner.mix(spec.submission()) + Partitioner.mix(request.stamp());
       boolean overwrite = job.declaredOutput().orElseThrow().overwrite();
-      Consumer<String> announce = staging -> leader.ask(new DriverMessage.Claiming(staging));
-      claim = claims.acquire(location, overwrite, spec.name(), seed, announce);
+      Consumer<String> announce =
+          staging -> {
+            leader.ask(new DriverMessage.Claiming(staging));
+            // A later attempt need not wait for this one's lease.
+            claims
+                .known()
+                .stopped()
+                .add(OutputDirectory.ofStaging(environment.files(), staging).claim());
+          };
+      claim =
+          claims.acquire(location, overwrite, spec.name(), seed + ((attempt - 1L) << 32), announce);
+      // Under the claim, so that no other job can commit after this.
+      replaced = overwrite ? OutputFiles.identify(environment.files(), location) : "";
+    }
+    String atFirst = request.context().map(JobMetadata.Context::replacedOutput).orElse(replaced);
+    if (!replaced.isEmpty() && !replaced.equals(atFirst)) {
+      throw new Failure.Expected(
+          "%s holds an output that was written after %s was submitted; run the job anew to replace it"
+              .formatted(location, spec.name()));
     }
     JobLoader.Needs needs = environment.jobs().needs(spec.code(), spec.jar());
-    return new JobMetadata.Submitted(spec, location, claim, !job.allServices().isEmpty(), needs);
+    return new DriverMessage.Admitted(
+        new JobMetadata.Submitted(spec, location, claim, !job.allServices().isEmpty(), needs),
+        Optional.of(new JobMetadata.Context(arguments.hasRelativePaths(), replaced)));
   }
 
   /** Checks that a failed job can go on with the files that it has staged, or has published. */
@@ -59,7 +110,7 @@ public record Admission(Environment environment) {
     Optional<Publication> publication = resumed.publication();
     OutputDirectory output = new OutputDirectory(environment.files(), job.output(), job.staging());
     if (publication.isEmpty()) {
-      check(job.spec(), true);
+      check(job.spec(), new Arguments(job.spec().arguments(), job.spec().directory()), true);
     }
     if (publication.isPresent() ? output.isPending(publication.get()) : output.isClaimed()) {
       claims.reacquire(job.output());
@@ -77,16 +128,32 @@ public record Admission(Environment environment) {
       if (problem.isPresent()) {
         throw new Failure.Expected(problem.get());
       }
-    } catch (IOException e) {
-      throw unusableOutput(e);
+    } catch (IOException | UncheckedIOException e) {
+      throw unusable("output", e);
     }
   }
 
-  private static BadInputException unusableOutput(IOException cause) {
-    return new BadInputException("cannot use the job's output: " + cause);
+  private static RuntimeException unusable(String what, Exception cause) {
+    String message = "cannot use the job's " + what + ": " + cause;
+    return isWrongLocation(cause) ? new BadInputException(message) : new Failure.Expected(message);
   }
 
-  private Declarations check(JobSpec spec, boolean hasRun) {
+  /** Whether the store has answered that a location cannot be used, and has not merely failed. */
+  private static boolean isWrongLocation(Exception thrown) {
+    for (Throwable each = thrown; each != null; each = each.getCause()) {
+      if (each instanceof NoSuchFileException
+          || each instanceof FileNotFoundException
+          || each instanceof AccessDeniedException
+          || each instanceof NotDirectoryException
+          || each instanceof FileAlreadyExistsException
+          || WRONG_LOCATION.matcher(each.toString()).find()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Declarations check(JobSpec spec, Arguments arguments, boolean hasRun) throws IOException {
     if (!spec.name().matches("[A-Za-z0-9][A-Za-z0-9._-]{0,99}")) {
       throw new BadInputException(
           "--name takes letters, digits, dots, dashes and underscores, not \""
@@ -102,26 +169,22 @@ public record Admission(Environment environment) {
     if (spec.memoryBytes() != JobSpec.DEFAULT_MEMORY && spec.memoryBytes() < MIN_MEMORY_BYTES) {
       throw new BadInputException("--memory takes at least " + (MIN_MEMORY_BYTES >> 20) + "m");
     }
-    Declarations job = Declarations.of(spec, environment.jobs());
+    Declarations job = Declarations.of(environment.jobs().load(spec.code(), spec.jar()), arguments);
     FileStore files = environment.files();
-    try {
-      for (Input<?> input : job.allInputs()) {
-        for (String location : input.locations()) {
-          checkInput(location, job.declaredOutput().filter(_ -> !input.mayBeOutput()), files);
-        }
+    for (Input<?> input : job.allInputs()) {
+      for (String location : input.locations()) {
+        checkInput(location, job.declaredOutput().filter(_ -> !input.mayBeOutput()), files);
       }
-      Optional<DatasetDirectory> checkpoints = DatasetDirectory.shared(files, spec);
-      if (checkpoints.isPresent()) {
-        String location = checkpoints.get().location();
-        if (!hasRun && !files.list(location).stream().allMatch(DatasetDirectory::isJar)) {
-          throw new BadInputException(
-              location + " is not empty; choose another name, submission or --checkpoints");
-        }
-        files.makeDirectory(location);
-        files.tryMakePrivate(location);
+    }
+    Optional<DatasetDirectory> checkpoints = DatasetDirectory.shared(files, spec);
+    if (checkpoints.isPresent()) {
+      String location = checkpoints.get().location();
+      if (!hasRun && !files.list(location).stream().allMatch(DatasetDirectory::isJar)) {
+        throw new BadInputException(
+            location + " is not empty; choose another name, submission or --checkpoints");
       }
-    } catch (IOException e) {
-      throw new BadInputException("cannot use the job's input, output or checkpoints: " + e);
+      files.makeDirectory(location);
+      files.tryMakePrivate(location);
     }
     return job;
   }
@@ -135,7 +198,7 @@ public record Admission(Environment environment) {
       if (output.isPresent() && files.liesIn(match.location(), output.get().location())) {
         throw new BadInputException(
             match.location()
-                + " lies in the output directory, and would be replaced; choose another --output");
+                + " lies in the output directory or holds it, so input would be replaced; choose another --output");
       }
     }
   }

@@ -59,9 +59,15 @@ public final class DriverMessage {
    * @param stamp differs from that of every other attempt to admit this job
    * @param hasRun whether it is resumed or restored, and so may have checkpoint files
    * @param resumed present if it has failed, and goes on with the files that it has staged
+   * @param context present if it has failed, unless an earlier release admitted it
    */
   public record Admit(
-      JobSpec spec, long stamp, Claims.Known claims, boolean hasRun, Optional<Resumed> resumed)
+      JobSpec spec,
+      long stamp,
+      Claims.Known claims,
+      boolean hasRun,
+      Optional<Resumed> resumed,
+      Optional<JobMetadata.Context> context)
       implements ToDriver {}
 
   /** What the metadata store has of a failed job. */
@@ -86,7 +92,8 @@ public final class DriverMessage {
   public record Claiming(String staging) implements ToLeader {}
 
   /** The job may be recorded. */
-  public record Admitted(JobMetadata.Submitted job) implements ToLeader {}
+  public record Admitted(JobMetadata.Submitted job, Optional<JobMetadata.Context> context)
+      implements ToLeader {}
 
   /** The admission or the epoch's task threw. */
   public record Failed(Failure failure) implements ToLeader {}

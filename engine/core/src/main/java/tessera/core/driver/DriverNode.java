@@ -5,7 +5,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import tessera.core.jar.JarDirectory;
-import tessera.core.metadata.JobMetadata;
 import tessera.core.process.ChildEndpoint;
 import tessera.core.spi.Environment;
 import tessera.core.spi.Launcher;
@@ -73,12 +72,12 @@ public final class DriverNode implements ChildEndpoint.Role {
         why -> {
           throw new Failure.Expected("gave up " + why);
         };
-    JobMetadata.Submitted job =
+    DriverMessage.Admitted admitted =
         new Admission(withJars(admit.spec(), proxy.scope, giveUp)).admit(admit, proxy);
     if (admit.resumed().isEmpty()) {
       jars.copyToCheckpoints(admit.spec(), admit.stamp());
     }
-    proxy.tell(new DriverMessage.Admitted(job));
+    proxy.tell(admitted);
   }
 
   /** A controller that lacks a jar downloads it, so its driver waits for the file. */

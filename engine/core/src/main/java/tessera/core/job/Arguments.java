@@ -1,12 +1,15 @@
 package tessera.core.job;
 
+import java.io.IOException;
 import java.nio.file.InvalidPathException;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -45,6 +48,7 @@ public final class Arguments implements Options {
   private final String directory;
   private final BitSet used = new BitSet();
   private final Set<String> known = new TreeSet<>();
+  private boolean hasRelativePaths;
 
   public Arguments(List<String> words, String directory) {
     this.words = words;
@@ -116,21 +120,60 @@ public final class Arguments implements Options {
     if (text.isBlank()) {
       throw new BadInputException(name + " needs a path or URI");
     }
+    hasRelativePaths |= !isUri(text) && !withoutScheme(text).startsWith("/");
     return resolve(directory, text);
+  }
+
+  /** Whether any location that the job has asked for depends on the working directory. */
+  public boolean hasRelativePaths() {
+    return hasRelativePaths;
   }
 
   /** A URI as it is, or a path made absolute; only a root ends with a slash. */
   public static String resolve(String directory, String location) {
-    // Hadoop writes hdfs:/path and file:/path too, which must not pass for relative paths.
-    if (location.matches("(?s)([a-z][a-z0-9]*://|(hdfs|viewfs|s3a?):/|generated:).*")
-        && !location.startsWith("file://")) {
+    if (isUri(location)) {
       return location.replaceFirst("(?<=[^:/])/+$", "");
     }
-    String path = location.replaceFirst("^file:(//|(?=/))", "");
     try {
-      return Path.of(directory).resolve(path).normalize().toString();
+      Path path = Path.of(directory).resolve(withoutScheme(location));
+      Path shortened = Objects.requireNonNullElse(path.getRoot(), Path.of(""));
+      for (Path name : path) {
+        shortened =
+            name.toString().equals("..") ? above(shortened) : shortened.resolve(name).normalize();
+      }
+      return shortened.toString();
     } catch (InvalidPathException e) {
       throw new BadInputException("not a valid path: " + e.getMessage());
+    }
+  }
+
+  /** Hadoop writes hdfs:/path and file:/path too, which must not pass for relative paths. */
+  private static boolean isUri(String location) {
+    return location.matches("(?s)([a-z][a-z0-9]*://|(hdfs|viewfs|s3a?):/|generated:).*")
+        && !location.startsWith("file://");
+  }
+
+  private static String withoutScheme(String location) {
+    return location.replaceFirst("^file:(//|(?=/))", "");
+  }
+
+  /**
+   * Where {@code ..} leads from a directory. After a symbolic link, that is the parent of the
+   * link's target, which only the system knows. No simulated path has {@code ..} in it.
+   */
+  private static Path above(Path directory) {
+    Path byName = directory.resolve("..").normalize();
+    try {
+      var _ = directory.toRealPath(LinkOption.NOFOLLOW_LINKS);
+    } catch (IOException _) {
+      // What is not there is no link.
+      return byName;
+    }
+    try {
+      Path real = directory.toRealPath().resolve("..").normalize();
+      return real.equals(byName.toRealPath()) ? byName : real;
+    } catch (IOException e) {
+      throw new BadInputException("cannot tell where " + directory + "/.. leads: " + e);
     }
   }
 

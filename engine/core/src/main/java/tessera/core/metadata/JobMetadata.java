@@ -18,6 +18,7 @@ import tessera.protocol.Failure;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
 import tessera.protocol.Member;
+import tessera.protocol.Reply;
 import tessera.protocol.Wire;
 import tessera.protocol.WireException;
 import tessera.protocol.spi.Scheduler;
@@ -41,6 +42,14 @@ public final class JobMetadata {
       return new Submitted(function.apply(spec), output, staging, serves, needs);
     }
   }
+
+  /**
+   * What a job's first admission found. Formats before 6 have none.
+   *
+   * @param hasRelativePaths whether the job takes any of its arguments for a relative path
+   * @param replacedOutput identifies the output that the job is to overwrite, or is empty
+   */
+  public record Context(boolean hasRelativePaths, String replacedOutput) {}
 
   /**
    * Who had the partitions last, so that a new leader can leave them there.
@@ -78,6 +87,7 @@ public final class JobMetadata {
   public final Term term;
 
   public final MetadataEntry<Submitted> submitted;
+  public final MetadataEntry<Context> context;
   public final MetadataEntry<Owners> owners;
   public final MetadataEntry<Inputs> inputs;
   public final MetadataEntry<Manifest> checkpoint;
@@ -93,6 +103,7 @@ public final class JobMetadata {
     this.term = term;
 
     submitted = new MetadataEntry<>(term, SUBMITTED + id, Submitted.class);
+    context = new MetadataEntry<>(term, "context-" + id, Context.class);
     owners = new MetadataEntry<>(term, "owners-" + id, Owners.class);
     inputs = new MetadataEntry<>(term, "inputs-" + id, Inputs.class);
     checkpoint = new MetadataEntry<>(term, "checkpoint-" + id, Manifest.class);
@@ -139,6 +150,11 @@ public final class JobMetadata {
     return job().spec();
   }
 
+  /** What a client needs to tell whether this is the job that it means. */
+  public Reply.Specified specified() {
+    return new Reply.Specified(spec(), context.get().map(Context::hasRelativePaths));
+  }
+
   public boolean hasPinned(long version) {
     return pins.get().filter(each -> each.versions.containsValue(version)).isPresent();
   }
@@ -162,6 +178,7 @@ public final class JobMetadata {
   /** Drops everything. The job can still be described afterwards. */
   public void erase(Term.Changes changes) {
     strip(changes);
+    context.clear(changes);
     events.erase(changes);
     changes.delete(SUBMITTED + id).delete("ending-" + id);
   }

@@ -20,7 +20,10 @@ import tessera.protocol.Wire;
  */
 public final class Term {
   /** Of the metadata store, and of the checkpoints that it points at. */
-  public static final int FORMAT = 5;
+  public static final int FORMAT = 6;
+
+  /** Format 6 only adds to 5, so entries of both can lie side by side. */
+  private static final int FORMAT_OF_FIRST_RELEASE = 5;
 
   private static final int COUNTER_BITS = 38;
   private static final String HEAD = "head";
@@ -68,9 +71,14 @@ public final class Term {
     return new Message.MetadataVersion(metadata.term(), written, author);
   }
 
+  /** Whether this release reads what was stored in that format. */
+  public static boolean canRead(int format) {
+    return format == FORMAT || format == FORMAT_OF_FIRST_RELEASE;
+  }
+
   /** Why this release cannot use the metadata store, if it cannot. */
   public Optional<String> incompatibility() {
-    return inherited.format == FORMAT
+    return canRead(inherited.format)
         ? Optional.empty()
         : Optional.of(
             "the saved jobs and checkpoints are in format %d, and this release reads %d; finish them with the release that started them"

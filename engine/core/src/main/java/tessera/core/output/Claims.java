@@ -2,9 +2,9 @@ package tessera.core.output;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -42,8 +42,25 @@ public record Claims(FileStore files, Known known, Consumer<Duration> sleep) {
    */
   public record Known(Map<Long, String> running, List<Long> stopped) {}
 
+  /** An output directory's entries: the numbers of its claims, and all else. */
+  record Listing(List<Long> claims, List<FileStore.Entry> content) {
+    static Listing of(FileStore files, String location) throws IOException {
+      Listing listing = new Listing(new ArrayList<>(), new ArrayList<>());
+      for (FileStore.Entry entry : files.list(location)) {
+        OutputDirectory.claimOf(files, entry)
+            .ifPresentOrElse(listing.claims::add, () -> listing.content.add(entry));
+      }
+      return listing;
+    }
+
+    boolean hasMarker() {
+      return content.stream().anyMatch(entry -> entry.name().equals(OutputFiles.SUCCESS));
+    }
+  }
+
   /**
-   * Claims an output and returns the claim's number, or throws {@link BadInputException}.
+   * Claims an output and returns the claim's number, or throws {@link BadInputException}. First it
+   * finishes any commit there that was interrupted.
    *
    * @param seed differs between any two calls, on any cluster
    * @param announce is given each staging directory before it is made
@@ -55,19 +72,33 @@ public record Claims(FileStore files, Known known, Consumer<Duration> sleep) {
       throw new BadInputException(location + " is a file; --output needs a directory");
     }
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
-      List<FileStore.Entry> present = files.list(location);
-      OutputFiles.requireReplaceable(files, location, overwrite, contentAmong(present));
-      List<Long> earlier = claimsAmong(present);
-      refuseRunning(location, earlier);
+      Listing present = Listing.of(files, location);
+      boolean interrupted = !present.claims.isEmpty() && !present.hasMarker();
+      if (interrupted) {
+        refuseRunning(location, present.claims);
+        for (long other : present.claims) {
+          new OutputDirectory(files, location, other).finishInterruptedCommit();
+        }
+        Listing after = Listing.of(files, location);
+        if (!present.claims.containsAll(after.claims)) {
+          continue;
+        }
+        present = after;
+      }
+      OutputFiles.requireReplaceable(files, location, overwrite, present.content);
+      List<Long> earlier = present.claims;
+      if (!interrupted) {
+        refuseRunning(location, earlier);
+      }
       long unique = Partitioner.mix(seed + attempt) >>> (Long.SIZE - UNIQUE_BITS);
       long claim = nextGeneration(location, earlier) << UNIQUE_BITS | unique;
       OutputDirectory output = new OutputDirectory(files, location, claim);
       announce.accept(output.staging());
       output.create(job);
-      present = files.list(location);
+      present = Listing.of(files, location);
       boolean contested =
-          claimsAmong(present).stream().anyMatch(each -> each != claim && !earlier.contains(each));
-      List<FileStore.Entry> content = contentAmong(present);
+          present.claims.stream().anyMatch(each -> each != claim && !earlier.contains(each));
+      List<FileStore.Entry> content = present.content;
       boolean filled = !overwrite && !content.isEmpty();
       if (!contested && !filled && output.isClaimed()) {
         if (overwrite) {
@@ -83,7 +114,7 @@ public record Claims(FileStore files, Known known, Consumer<Duration> sleep) {
 
   /** Refuses to go on with a stopped job's claim while another job is writing there. */
   public void reacquire(String location) throws IOException {
-    refuseRunning(location, claimsAmong(files.list(location)));
+    refuseRunning(location, Listing.of(files, location).claims);
   }
 
   /** Returns once each claim is gone, has a stopped job, or has let its lease expire. */
@@ -119,10 +150,6 @@ public record Claims(FileStore files, Known known, Consumer<Duration> sleep) {
     return claim >>> UNIQUE_BITS > 1;
   }
 
-  static List<FileStore.Entry> contentAmong(List<FileStore.Entry> entries) {
-    return entries.stream().filter(entry -> OutputDirectory.claimOf(entry).isEmpty()).toList();
-  }
-
   private static long nextGeneration(String location, List<Long> claims) {
     long highest = claims.stream().mapToLong(claim -> claim >>> UNIQUE_BITS).max().orElse(0);
     if (highest == LAST_GENERATION) {
@@ -130,10 +157,6 @@ public record Claims(FileStore files, Known known, Consumer<Duration> sleep) {
           "remove the _staging directories that stopped jobs have left in " + location);
     }
     return highest + 1;
-  }
-
-  private static List<Long> claimsAmong(List<FileStore.Entry> entries) {
-    return entries.stream().map(OutputDirectory::claimOf).flatMap(Optional::stream).toList();
   }
 
   private static BadInputException inUse(String job, String location) {

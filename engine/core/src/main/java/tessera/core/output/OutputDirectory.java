@@ -4,16 +4,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static tessera.core.output.OutputFiles.SUCCESS;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.api.BadInputException;
 import tessera.core.output.OutputFiles.Marker;
 import tessera.core.spi.FileStore;
@@ -39,15 +45,29 @@ import tessera.protocol.Failure;
  * directory. A job revokes all lower claims before it touches anything, and never a higher one.
  * Neither a bin nor a staged file is ever made twice.
  *
+ * <p>A commit that has begun is finished. Whoever has begun it keeps the staging directory for as
+ * long as it {@link #canFinish}. If it never comes back, the next job to claim the directory
+ * finishes the commit from the <em>plan</em>, a copy of the {@link Publication} that is staged too.
+ *
  * <p>The old files are the {@link OutputFiles} that were there when the claim was made, and those
  * that the jobs of earlier claims have published since. Nothing else is ever removed or replaced.
  */
 public record OutputDirectory(FileStore files, String location, long claim) {
+  private static final Logger LOG = LoggerFactory.getLogger(OutputDirectory.class);
   private static final String STAGING = "_staging-";
-  private static final Pattern ANY_STAGING = Pattern.compile(STAGING + "([0-9a-f]{1,16})");
-  private static final String BIN = "_bin";
+  private static final Pattern ANY_STAGING = Pattern.compile(STAGING + "([1-9a-f][0-9a-f]{12,15})");
+  static final String BIN = "_bin";
   private static final String OWNER = "_owner-";
   private static final String REPLACED = "_replaces";
+  private static final String PLAN = "_plan-";
+
+  /** What may be left of a claim that was partly removed, or was written to after its removal. */
+  private static final Pattern LEFTOVER =
+      Pattern.compile(
+          "_replaces|(_lease|_plan|_SUCCESS|part-\\d{5,})-[0-9a-f]+(-\\d+)?|.+-[0-9a-f]{10,16}");
+
+  private static final int PUBLISH_ATTEMPTS = 10;
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
 
   /** Where kernels write. A machine that does not see it has a different directory at this path. */
   public String staging() {
@@ -121,14 +141,16 @@ public record OutputDirectory(FileStore files, String location, long claim) {
             staging() + "/" + name + " was removed while the job ran; run it again");
       }
     }
-    List<FileStore.Entry> present = files.list(location);
-    oldAmong(present, all.keySet(), overwrite);
+    Claims.Listing present = Claims.Listing.of(files, location);
+    oldAmong(present.content(), all.keySet(), overwrite);
     List<String> lower =
-        present.stream()
-            .filter(entry -> claimOf(entry).filter(this::isHigherThan).isPresent())
-            .map(FileStore.Entry::name)
+        present.claims().stream()
+            .filter(this::isHigherThan)
+            .map(other -> STAGING + Long.toHexString(other))
             .toList();
-    return new Publication(location, all, overwrite, BIN, lower);
+    Publication publication = new Publication(location, all, overwrite, BIN, lower);
+    files.write(staging() + "/" + PLAN + Long.toHexString(epoch), publication.encode());
+    return publication;
   }
 
   private boolean isHigherThan(long other) {
@@ -140,9 +162,96 @@ public record OutputDirectory(FileStore files, String location, long claim) {
     return files.describe(stagedSuccessFile(publication)).isPresent();
   }
 
+  /** Whether a publication is pending, and none of its files has been removed. */
+  public boolean canFinish(Publication publication) throws IOException {
+    // In this order, since files only move from the first to the second.
+    Set<String> staged = OutputFiles.lengthsOf(files.list(staging())).keySet();
+    Set<String> moved =
+        files.describe(bin()).isPresent()
+            ? Set.of()
+            : OutputFiles.lengthsOf(files.list(location)).keySet();
+    return publication.winners().entrySet().stream()
+            .allMatch(file -> staged.contains(file.getValue()) || moved.contains(file.getKey()))
+        && isPending(publication);
+  }
+
+  /** As {@link #publish}, but waits about 20 s for a store that fails. */
+  public void publishPatiently(Publication publication, Consumer<Duration> sleep)
+      throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        publish(publication);
+        return;
+      } catch (IOException | UncheckedIOException e) {
+        if (attempt == PUBLISH_ATTEMPTS) {
+          throw new IOException(
+              ("cannot finish the commit in %s (%s). The new files are kept: once the store works,"
+                      + " resume the job, or repeat the command")
+                  .formatted(location, e),
+              e);
+        }
+        LOG.warn("cannot publish {} yet: {}", location, e.toString());
+        sleep.accept(RETRY_DELAY);
+      }
+    }
+  }
+
+  /**
+   * Finishes the commit of a job that has stopped, if that has left the directory with no whole
+   * output. Like a deposed leader, the caller may do so at the same time as anyone else.
+   */
+  public void finishInterruptedCommit() throws IOException {
+    // No epoch follows the one whose publication was recorded.
+    Optional<FileStore.Entry> latest =
+        files.list(staging()).stream()
+            .filter(entry -> entry.name().startsWith(PLAN))
+            .max(
+                Comparator.comparingInt((FileStore.Entry entry) -> entry.name().length())
+                    .thenComparing(FileStore.Entry::name));
+    if (latest.isEmpty()) {
+      return;
+    }
+    Optional<Publication> plan =
+        OutputFiles.read(files, latest.get().location())
+            .flatMap(text -> Publication.parse(location, text));
+    if (plan.isPresent() && hasBegun(plan.get()) && canFinish(plan.get())) {
+      LOG.info("finishing the interrupted commit of {}", staging());
+      try {
+        publish(plan.get());
+      } catch (BadInputException | Failure.Expected e) {
+        LOG.warn("cannot finish the commit of {}: {}", staging(), e.getMessage());
+      }
+    }
+  }
+
+  /** A job that has only prepared may yet be cancelled, so its plan is not enough. */
+  private boolean hasBegun(Publication plan) throws IOException {
+    Set<String> present = OutputFiles.lengthsOf(files.list(location)).keySet();
+    if (files.describe(bin()).isEmpty()) {
+      return true;
+    }
+    return plan.overwrite()
+        && !present.contains(SUCCESS)
+        && (!present.containsAll(recordedAsReplaced().orElse(Set.of()))
+            || (Claims.followsOthers(claim) && hasRevokedAll(plan)));
+  }
+
+  private boolean hasRevokedAll(Publication plan) throws IOException {
+    for (String name : plan.earlierStagings()) {
+      if (files.describe(location + "/" + name).isPresent()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Carries out a recorded publication, from wherever an earlier attempt stopped. */
   public void publish(Publication publication) throws IOException {
     if (isPending(publication)) {
+      if (!canFinish(publication) && isPending(publication)) {
+        throw new Failure.Expected(
+            "files were removed from " + staging() + " before the commit; run the job again");
+      }
       for (String name : publication.earlierStagings()) {
         revoke(location + "/" + name);
       }
@@ -194,7 +303,7 @@ public record OutputDirectory(FileStore files, String location, long claim) {
   private void tidy() {
     try {
       files.delete(staging());
-    } catch (IOException _) {
+    } catch (IOException | UncheckedIOException _) {
       // The output is whole, and a job must not fail for what is only left over.
     }
   }
@@ -218,7 +327,7 @@ public record OutputDirectory(FileStore files, String location, long claim) {
   private void discardOld(Publication publication) throws IOException {
     String bin = staging() + "/" + publication.bin();
     // Listed before the bin is seen to exist, so none of these is one of the new files.
-    List<FileStore.Entry> present = files.list(location);
+    List<FileStore.Entry> present = Claims.Listing.of(files, location).content();
     if (files.describe(bin).isEmpty()) {
       return;
     }
@@ -238,17 +347,9 @@ public record OutputDirectory(FileStore files, String location, long claim) {
    * file, or one that readers would take for a part of the new output.
    */
   private List<String> oldAmong(
-      List<FileStore.Entry> present, Set<String> newNames, boolean overwrite) throws IOException {
-    List<FileStore.Entry> content = Claims.contentAmong(present);
-    if (!overwrite) {
-      OutputFiles.requireReplaceable(files, location, false, content);
-      return List.of();
-    }
-    // An earlier release recorded none.
-    Optional<Set<String>> recorded =
-        OutputFiles.read(files, staging() + "/" + REPLACED)
-            .map(names -> names.lines().collect(Collectors.toSet()));
-    boolean anyOutputIsOld = recorded.isEmpty() || Claims.followsOthers(claim);
+      List<FileStore.Entry> content, Set<String> newNames, boolean overwrite) throws IOException {
+    Optional<Set<String>> recorded = overwrite ? recordedAsReplaced() : Optional.of(Set.of());
+    boolean anyOutputIsOld = overwrite && (recorded.isEmpty() || Claims.followsOthers(claim));
     Predicate<FileStore.Entry> isOutput = OutputFiles.in(files, location);
     List<String> old = new ArrayList<>();
     for (FileStore.Entry entry : content) {
@@ -262,6 +363,12 @@ public record OutputDirectory(FileStore files, String location, long claim) {
       }
     }
     return old;
+  }
+
+  /** Empty without {@code --overwrite}, and for a claim that an earlier release made. */
+  private Optional<Set<String>> recordedAsReplaced() throws IOException {
+    return OutputFiles.read(files, staging() + "/" + REPLACED)
+        .map(names -> names.lines().collect(Collectors.toSet()));
   }
 
   /** The file that is to become {@code _SUCCESS}. Without it, nothing can be published. */
@@ -280,11 +387,27 @@ public record OutputDirectory(FileStore files, String location, long claim) {
             + " is gone: another job has taken over the output, or it was removed; run this job again");
   }
 
-  /** The claim that an entry stands for. Anything else is the user's, however like its name is. */
-  static Optional<Long> claimOf(FileStore.Entry entry) {
+  /** The output and claim that a staging directory belongs to. */
+  public static OutputDirectory ofStaging(FileStore files, String staging) {
+    int at = staging.lastIndexOf("/" + STAGING);
+    String number = staging.substring(at + 1 + STAGING.length());
+    return new OutputDirectory(files, staging.substring(0, at), Long.parseUnsignedLong(number, 16));
+  }
+
+  /**
+   * The claim that an entry stands for, if both its name and its content are those of a staging
+   * directory. Anything else is the user's.
+   */
+  static Optional<Long> claimOf(FileStore files, FileStore.Entry entry) throws IOException {
     Matcher name = ANY_STAGING.matcher(entry.name());
-    return entry.directory() && name.matches()
-        ? Optional.of(Long.parseUnsignedLong(name.group(1), 16))
-        : Optional.empty();
+    if (!entry.directory() || !name.matches()) {
+      return Optional.empty();
+    }
+    List<FileStore.Entry> staged = files.list(entry.location());
+    boolean ours =
+        owner(staged).isPresent()
+            || staged.stream().anyMatch(each -> each.name().equals(BIN))
+            || staged.stream().allMatch(each -> LEFTOVER.matcher(each.name()).matches());
+    return ours ? Optional.of(Long.parseUnsignedLong(name.group(1), 16)) : Optional.empty();
   }
 }

@@ -118,6 +118,20 @@ public final class OutputFiles {
     }
   }
 
+  /** Tells the directory's present output from any that replaces it. Empty if there is none. */
+  public static String identify(FileStore files, String directory) throws IOException {
+    Optional<Marker> marker = read(files, directory + "/" + SUCCESS).flatMap(Marker::parse);
+    if (marker.isPresent()) {
+      return "claim " + Long.toHexString(marker.get().claim);
+    }
+    List<String> versions =
+        files.list(directory).stream()
+            .filter(in(files, directory))
+            .map(entry -> entry.name() + " " + entry.version())
+            .toList();
+    return versions.isEmpty() ? "" : versions.size() + " files with hash " + versions.hashCode();
+  }
+
   /** Which entries of the directory are a job's output. */
   static Predicate<FileStore.Entry> in(FileStore files, String directory) throws IOException {
     Set<String> listed =

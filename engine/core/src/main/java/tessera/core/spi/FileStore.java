@@ -32,11 +32,16 @@ public interface FileStore {
   }
 
   /**
-   * Whether emptying the directory would remove any of what is at the location. This goes by their
-   * names, whatever their slashes; a store that has several names for one place must look further.
+   * Whether emptying the directory would remove any of what is read at the location: one lies in
+   * the other, and not under a name that readers skip. This goes by their names, whatever their
+   * slashes; a store that has several names for one place must look further.
    */
   default boolean liesIn(String location, String directory) throws IOException {
-    return plainly(location).startsWith(plainly(directory));
+    String input = plainly(location);
+    String output = plainly(directory);
+    return input.startsWith(output)
+        || (output.startsWith(input)
+            && !output.substring(input.length() - 1).matches("(?s).*/[_.].*"));
   }
 
   private static String plainly(String location) {

@@ -1,9 +1,16 @@
 package tessera.core.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tessera.api.BadInputException;
 
 class LocationsTest {
   @ParameterizedTest
@@ -20,5 +27,20 @@ class LocationsTest {
   })
   void aUriIsNeverTakenForARelativePath(String given, String resolved) {
     assertThat(Arguments.resolve("/home", given)).isEqualTo(resolved);
+  }
+
+  @Test
+  void dotDotAfterASymbolicLinkLeadsWhereTheSystemSays(@TempDir Path temporary) throws IOException {
+    Path root = temporary.toRealPath();
+    Path monday = Files.createDirectories(root.resolve("store/monday"));
+    Files.createSymbolicLink(root.resolve("latest"), monday);
+    Files.createSymbolicLink(root.resolve("broken"), root.resolve("gone/away"));
+    String home = root.toString();
+
+    assertThat(Arguments.resolve(home, "latest/../ranks")).isEqualTo(home + "/store/ranks");
+    assertThat(Arguments.resolve(home, "latest/./../../ranks")).isEqualTo(home + "/ranks");
+    assertThat(Arguments.resolve(home, "store/../latest")).isEqualTo(home + "/latest");
+    assertThatThrownBy(() -> Arguments.resolve(home, "broken/../ranks"))
+        .isInstanceOf(BadInputException.class);
   }
 }

@@ -8,8 +8,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import tessera.api.BadInputException;
+import tessera.core.job.Glob;
 import tessera.core.output.OutputFiles;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.PeerHosts;
@@ -45,7 +47,7 @@ record PartFiles(FileStore store, String location, int part, int parts) {
   void write(int files, String suffix, boolean overwrite, Content content) throws IOException {
     String directory = location.replaceFirst("(?<=[^/])/+$", "");
     String prefix = parts == 1 ? "part-" : "part-" + padded(part) + "-";
-    List<FileStore.Entry> replaced = replacedFiles(directory, prefix, overwrite);
+    List<FileStore.Entry> replaced = replacedFiles(directory, prefix, suffix, overwrite);
     store.makeDirectory(directory);
     if (parts > 1) {
       store.preferHosts(new PeerHosts.Writers(part, parts));
@@ -82,8 +84,8 @@ record PartFiles(FileStore store, String location, int part, int parts) {
         });
   }
 
-  private List<FileStore.Entry> replacedFiles(String directory, String prefix, boolean overwrite)
-      throws IOException {
+  private List<FileStore.Entry> replacedFiles(
+      String directory, String prefix, String suffix, boolean overwrite) throws IOException {
     if (store.describe(directory).filter(existing -> !existing.directory()).isPresent()) {
       throw new BadInputException(directory + ": the output is a file, not a directory");
     }
@@ -92,6 +94,13 @@ record PartFiles(FileStore store, String location, int part, int parts) {
       if (content.stream().anyMatch(entry -> entry.name().equals(SUCCESS))) {
         throw new BadInputException(directory + ": the output is not empty: it has whole data");
       }
+      Pattern ofAnyPart = Pattern.compile("part-\\d{5}-\\d{5}" + Pattern.quote(suffix));
+      List<FileStore.Entry> foreign =
+          content.stream()
+              .filter(entry -> !Glob.isHidden(entry.name()))
+              .filter(entry -> !ofAnyPart.matcher(entry.name()).matches())
+              .toList();
+      OutputFiles.requireReplaceable(store, directory, overwrite, foreign);
       content = content.stream().filter(entry -> entry.name().startsWith(prefix)).toList();
     }
     OutputFiles.requireReplaceable(store, directory, overwrite || parts > 1, content);

@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import tessera.core.job.Glob;
 import tessera.core.spi.FileStore;
 import tessera.formats.remote.StoreUri;
 
@@ -85,28 +86,60 @@ public final class LocalFileStore implements FileStore {
       return true;
     }
     Path outer = path(directory);
-    return Files.isDirectory(outer)
-        && leadsInto(path(location), outer.toRealPath(), new HashSet<>());
+    if (!Files.isDirectory(outer)) {
+      return false;
+    }
+    // A file that is mounted elsewhere is the same file. One with a second hard link outlives this.
+    Set<Object> emptied = new HashSet<>(Set.of(identity(outer)));
+    for (Path child : children(outer)) {
+      try {
+        if (Files.isRegularFile(child, LinkOption.NOFOLLOW_LINKS)
+            && Files.getAttribute(child, "unix:nlink").equals(1)) {
+          emptied.add(identity(child));
+        }
+      } catch (NoSuchFileException _) {
+        // Removed since the listing.
+      }
+    }
+    return leadsInto(path(location), emptied, new HashSet<>());
   }
 
   /**
-   * Whether a path, or a symbolic link at any depth below it, really lies in a directory. A loop,
-   * or what may not be read, is for whoever reads the input to report.
+   * Whether a path, or what readers find at any depth below it, is one of these files and
+   * directories or lies in one. A loop, or what may not be read, is for whoever reads the input to
+   * report.
    */
-  private static boolean leadsInto(Path path, Path directory, Set<Path> searched)
+  private static boolean leadsInto(Path path, Set<Object> emptied, Set<Object> searched)
       throws IOException {
-    boolean redirected = searched.isEmpty() || Files.isSymbolicLink(path);
-    if (redirected && Files.exists(path) && path.toRealPath().startsWith(directory)) {
+    if (!Files.exists(path)) {
+      return false;
+    }
+    if (searched.isEmpty() || Files.isSymbolicLink(path)) {
+      for (Path above = path.toRealPath(); above != null; above = above.getParent()) {
+        if (emptied.contains(identity(above))) {
+          return true;
+        }
+      }
+    }
+    Object identity = identity(path);
+    if (emptied.contains(identity)) {
       return true;
     }
-    if (Files.isDirectory(path) && Files.isReadable(path) && searched.add(path.toRealPath())) {
+    if (Files.isDirectory(path) && Files.isReadable(path) && searched.add(identity)) {
       for (Path child : children(path)) {
-        if (leadsInto(child, directory, searched)) {
+        if (!Glob.isHidden(String.valueOf(child.getFileName()))
+            && leadsInto(child, emptied, searched)) {
           return true;
         }
       }
     }
     return false;
+  }
+
+  /** The same under every name and mount of a file: its device and inode. */
+  private static Object identity(Path path) throws IOException {
+    Object key = Files.readAttributes(path, BasicFileAttributes.class).fileKey();
+    return key == null ? path.toRealPath() : key;
   }
 
   @Override

@@ -2,6 +2,7 @@ package tessera.net.cluster;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -87,6 +88,31 @@ public final class ClusterDirectory {
     return IntStream.range(0, controllers)
         .mapToObj(i -> ControllerPorts.of(free.subList(4 * i, 4 * i + 4)))
         .toList();
+  }
+
+  /**
+   * Refuses a directory that holds anything but what a user may prepare for a new cluster: the
+   * settings for ZooKeeper, with their key stores. Hidden files do not count.
+   */
+  public static void requireNew(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)
+        || exists(directory)
+        || Files.exists(directory.resolve(ZOOKEEPER_SETTINGS))) {
+      return;
+    }
+    try (Stream<Path> entries = Files.list(directory)) {
+      Optional<String> found =
+          entries
+              .map(entry -> String.valueOf(entry.getFileName()))
+              .filter(name -> !name.startsWith(".") && !name.equals("lost+found"))
+              .sorted()
+              .findFirst();
+      if (found.isPresent()) {
+        throw new BadInputException(
+            "%s has no %s, but holds %s; choose a new or empty directory"
+                .formatted(directory, SETTINGS, found.get()));
+      }
+    }
   }
 
   public static boolean exists(Path directory) {
@@ -295,7 +321,13 @@ public final class ClusterDirectory {
     if (exists(directory)) {
       throw new BadInputException(directory + " already holds a cluster; choose another directory");
     }
-
+    for (String name : ENTRIES) {
+      if (Files.exists(directory.resolve(name), LinkOption.NOFOLLOW_LINKS)) {
+        throw new BadInputException(
+            "%s already holds %s, which would be replaced; choose another directory"
+                .formatted(directory, name));
+      }
+    }
     String id = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
     DurableFiles.createDirectory(directory);
     return new ClusterDirectory(directory.toAbsolutePath(), id, List.copyOf(ports), zooKeeper);

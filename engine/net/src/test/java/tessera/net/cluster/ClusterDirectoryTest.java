@@ -115,6 +115,17 @@ class ClusterDirectoryTest {
     assertThat(ClusterDirectory.open(directory).credentials().current()).isEqualTo(first.current());
   }
 
+  @Test
+  void keysAreNotOverwrittenWhenTheSettingsAreMissing() throws IOException {
+    ClusterDirectory.createLocal(directory, 1, "");
+    String key = Files.readString(directory.resolve("authority/key.pem"));
+    Files.delete(directory.resolve("cluster.properties"));
+
+    assertThatThrownBy(() -> ClusterDirectory.createLocal(directory, 1, ""))
+        .hasMessageContaining("already holds credentials");
+    assertThat(directory.resolve("authority/key.pem")).hasContent(key);
+  }
+
   private static List<String> split(String controllers) {
     return List.of(controllers.split(","));
   }

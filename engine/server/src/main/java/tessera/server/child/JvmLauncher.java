@@ -38,8 +38,11 @@ public final class JvmLauncher implements Launcher {
   /** Every process that a child starts inherits this variable, and so can be found afterwards. */
   private static final String MARKER = "TESSERA_CHILD";
 
-  /** Beside the state directories of a cluster that {@code run --debug} made. */
-  public static final String DEBUG_FOLDER = "throwaway-debug";
+  /**
+   * If a node has this variable, its children start with a debugger agent, and print to files in
+   * the folder that it names. Only {@code run --debug} sets it.
+   */
+  public static final String DEBUG_VARIABLE = "TESSERA_DEBUG_FOLDER";
 
   private static final String LAST_CRASH = "last-crash.log";
   private static final Path SETPRIV = Path.of("/usr/bin/setpriv");
@@ -67,7 +70,7 @@ public final class JvmLauncher implements Launcher {
   private final Scheduler scheduler;
   private final Path state;
   private final List<String> arguments;
-  private final boolean debugging;
+  private final String debugFolder = System.getenv().getOrDefault(DEBUG_VARIABLE, "");
   private long children;
 
   /** Belongs to the starter's thread. */
@@ -80,12 +83,11 @@ public final class JvmLauncher implements Launcher {
     this.scheduler = scheduler;
     this.state = state;
     this.arguments = arguments;
-    debugging = Files.isDirectory(state.resolveSibling(DEBUG_FOLDER));
   }
 
   @Override
   public boolean isDebugging() {
-    return debugging;
+    return !debugFolder.isEmpty();
   }
 
   /** Whether {@code tessera train} is running, when each JVM writes a cache as it exits. */
@@ -163,8 +165,7 @@ public final class JvmLauncher implements Launcher {
       variables.put(MARKER + "_HEAP", String.valueOf(heapBytes));
       variables.put(MARKER + "_VECTOR_API", String.valueOf(options.vectorApi()));
       variables.put(MARKER + "_CRASH_LOG", crashLog().toString());
-      variables.put(
-          MARKER + "_DEBUG", debugging ? state.resolveSibling(DEBUG_FOLDER).toString() : "");
+      variables.put(MARKER + "_DEBUG", debugFolder);
       try {
         startCleaner();
         Process started = builder.start();

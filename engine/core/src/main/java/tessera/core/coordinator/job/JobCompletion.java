@@ -1,14 +1,11 @@
 package tessera.core.coordinator.job;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import tessera.core.coordinator.catalog.Catalog;
 import tessera.core.coordinator.checkpoint.SavedHistory;
 import tessera.core.metadata.JobMetadata;
@@ -31,10 +28,6 @@ import tessera.protocol.TableInfo;
  * loop.
  */
 final class JobCompletion {
-  private static final Logger LOG = LoggerFactory.getLogger(JobCompletion.class);
-  private static final int PUBLISH_ATTEMPTS = 10;
-  private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
-
   /** The job's checkpoint files, which are kept for as long as it may run again. */
   final Dataset dataset;
 
@@ -89,7 +82,8 @@ final class JobCompletion {
   }
 
   boolean isTooLateToCancel() {
-    return publishing || stopping || !mayRunAgain();
+    boolean inheritedCommit = ended.isEmpty() && metadata.publication.get().isPresent();
+    return publishing || inheritedCommit || stopping || !mayRunAgain();
   }
 
   /**
@@ -108,7 +102,7 @@ final class JobCompletion {
     metadata.publication.set(publication.get(), changes);
     recordingTable = table.isPresent();
     changes.then(() -> recordingTable = false);
-    changes.then(() -> scope.start("publish", () -> publishPatiently(publication.get())));
+    changes.then(() -> scope.start("publish", () -> publish(publication.get())));
     metadata.term.write(metadata.events.flush(changes));
   }
 
@@ -163,9 +157,12 @@ final class JobCompletion {
 
   /**
    * Adds to a write the erasing of this job, which has stopped. If it failed, its checkpoint in
-   * shared storage goes too: nobody could free that later.
+   * shared storage goes too: nobody could free that later. Nor could anybody resume its commit.
    */
   void erase(Term.Changes changes) {
+    if (metadata.publication.get().isPresent()) {
+      storageCleanup.listCommit(changes, output());
+    }
     metadata.erase(changes);
     Optional<String> files = DatasetDirectory.sharedLocation(metadata.spec());
     if (mayRunAgain() && files.isPresent()) {
@@ -217,20 +214,9 @@ final class JobCompletion {
     metadata.events.add(state.name().toLowerCase(Locale.ROOT), fields);
   }
 
-  private void publishPatiently(Publication publication) throws IOException {
-    for (int attempt = 1; ; attempt++) {
-      try {
-        output().publish(publication);
-        scope.post(() -> stop(JobState.DONE, Optional.empty()));
-        return;
-      } catch (IOException e) {
-        if (attempt == PUBLISH_ATTEMPTS) {
-          throw e;
-        }
-        LOG.warn("cannot publish {} yet: {}", publication.location(), e.toString());
-        scope.sleep(RETRY_DELAY);
-      }
-    }
+  private void publish(Publication publication) throws IOException {
+    output().publishPatiently(publication, scope::sleep);
+    scope.post(() -> stop(JobState.DONE, Optional.empty()));
   }
 
   private OutputDirectory output() {

@@ -3,6 +3,7 @@ package tessera.core.coordinator.job;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.core.metadata.Term;
@@ -21,6 +22,12 @@ public final class StorageCleanup {
   private static final String KEY = "leftovers-";
   private static final Duration RETRY_DELAY = Duration.ofSeconds(30);
   private static final String CLAIM_KEY = KEY + "claim-";
+
+  /** Its staging directories are not removed, but have their interrupted commits finished. */
+  private static final String COMMIT_KEY = KEY + "commit-";
+
+  /** How long a store that hangs can hold up the end of a job. */
+  private static final Duration PATIENCE = Duration.ofSeconds(20);
 
   /**
    * The driver of a deposed leader that was paused may make a claim after it has been removed. If
@@ -49,12 +56,29 @@ public final class StorageCleanup {
   /**
    * Adds to a write some directories that nothing will ever use again.
    *
-   * @param tried runs after the first attempt to remove them, whether or not that worked
+   * @param tried runs after the first attempt to remove them, whether or not that worked, or once
+   *     that has taken too long
    */
   void list(Term.Changes changes, List<String> directories, Runnable tried) {
     String key = KEY + term.nextStamp();
     changes.put(key, Listed.class, new Listed(directories));
-    changes.then(() -> remove(key, directories, tried));
+    CompletableFuture<Boolean> over = new CompletableFuture<>();
+    Runnable once =
+        () -> {
+          if (over.complete(true)) {
+            tried.run();
+          }
+        };
+    changes.then(() -> remove(key, directories, once));
+    changes.then(() -> environment.scheduler().schedule(PATIENCE, () -> scope.post(once)));
+  }
+
+  /** Adds to a write the commit of a failed job that is being forgotten. */
+  void listCommit(Term.Changes changes, OutputDirectory output) {
+    String key = COMMIT_KEY + term.nextStamp();
+    List<String> staging = List.of(output.staging());
+    changes.put(key, Listed.class, new Listed(staging));
+    changes.then(() -> remove(key, staging, () -> {}));
   }
 
   /**
@@ -101,7 +125,9 @@ public final class StorageCleanup {
         () -> {
           try {
             for (String directory : directories) {
-              if (OutputDirectory.isStaged(directory)) {
+              if (key.startsWith(COMMIT_KEY)) {
+                OutputDirectory.ofStaging(environment.files(), directory).finishInterruptedCommit();
+              } else if (OutputDirectory.isStaged(directory)) {
                 environment.files().delete(directory);
               } else {
                 new DatasetDirectory(environment.files(), directory).remove();

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Output;
+import tessera.api.Row;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.OutputServices;
 import tessera.protocol.encoding.ByteWriter;
@@ -59,6 +60,28 @@ public abstract sealed class PartFile extends TypedLines implements Closeable
 
   /** Throws if these bytes would not stay within their line. */
   void checkField(byte[] text, int offset, int length) {}
+
+  /** This file, for lines that no kernel has checked: it refuses what a job's output would. */
+  public final Output.Lines checked() {
+    PartFile file = this;
+    return new TypedLines() {
+      @Override
+      public void addNumber(Row.Type type, long bits) {
+        file.addNumber(type, bits);
+      }
+
+      @Override
+      public void addText(byte[] text, int offset, int length) {
+        file.checkField(text, offset, length);
+        file.addText(text, offset, length);
+      }
+
+      @Override
+      public void endLine() {
+        file.endLine();
+      }
+    };
+  }
 
   /** Writes all that the format still holds, an unfinished line included. */
   abstract void finish();

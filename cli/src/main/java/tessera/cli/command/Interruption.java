@@ -1,14 +1,13 @@
-package tessera.cli.run;
+package tessera.cli.command;
 
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntSupplier;
-import tessera.cli.command.Exit;
 
 /** While it is open, Ctrl-C or a termination signal runs an action that gives the exit status. */
-final class Interruption implements AutoCloseable {
+public final class Interruption implements AutoCloseable {
   private final Thread hook;
 
-  Interruption(IntSupplier action) {
+  public Interruption(IntSupplier action) {
     hook = new Thread(() -> haltAfter(action));
     Runtime.getRuntime().addShutdownHook(hook);
   }
