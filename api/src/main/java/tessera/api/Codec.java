@@ -92,9 +92,10 @@ public interface Codec<T> {
    * A codec for a record, or a sealed interface of records, that does not contain itself. Fields
    * may be booleans, ints, longs, doubles, strings, arrays of bytes, ints, longs, floats or
    * doubles, enums, other such records, and lists, optionals or maps of any of these, such as
-   * {@code List<Long>}. A map's keys must be comparable. Nothing may be null. The bytes follow the
-   * order of a record's fields and of an enum's constants, and the names of an interface's records,
-   * so a change to any of those makes saved tables unreadable.
+   * {@code List<Long>}. A map's keys must be comparable, in an order that agrees with {@code
+   * equals}. Nothing may be null. The bytes follow the order of a record's fields and of an enum's
+   * constants, and the names of an interface's records, so a change to any of those makes saved
+   * tables unreadable.
    *
    * @throws IllegalArgumentException if a field is of any other type
    */

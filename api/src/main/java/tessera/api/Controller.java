@@ -10,7 +10,10 @@ import java.util.function.UnaryOperator;
  * Using it from any thread but its own fails the job.
  */
 public interface Controller {
-  /** Runs the kernel on every partition, and returns once every update has been merged. */
+  /**
+   * Runs the kernel on every partition, and returns once every update has been merged. If the round
+   * fails, so does the job, whatever the program catches.
+   */
   <A> void round(Kernel<A> kernel, A argument);
 
   /** Runs a round of a kernel that takes no argument. */
@@ -51,7 +54,8 @@ public interface Controller {
    * Runs {@code state = step(state)} while the condition holds, and returns the last state. Unlike
    * a Java loop it records only the latest state, so it can go on for ever. Recovery skips finished
    * steps: a step must leave all that later code needs in its state, in tables or in shared values.
-   * Aggregates read as empty at the start of each step and after the loop.
+   * The state passes through the codec before every step, so a step gets a copy, never {@code
+   * initial} itself. Aggregates read as empty at the start of each step and after the loop.
    */
   <S> S loop(Codec<S> codec, S initial, Predicate<S> condition, UnaryOperator<S> step);
 

@@ -3,13 +3,14 @@ package tessera.api;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
 import tessera.internal.BigEndian;
 import tessera.internal.ByteSource;
 import tessera.internal.Varints;
+import tessera.internal.Wtf8;
 
 /** The byte-level work behind {@link Codec}'s constants. */
 final class Encoding {
@@ -21,9 +22,7 @@ final class Encoding {
     @Override
     public void write(Map<K, V> map, DataOutput out) throws IOException {
       Varints.write(map.size(), out);
-      boolean ordered =
-          map.size() < 2 || (map instanceof TreeMap<K, V> tree && tree.comparator() == null);
-      for (Map.Entry<K, V> entry : (ordered ? map : new TreeMap<>(map)).entrySet()) {
+      for (Map.Entry<K, V> entry : inOrder(map).entrySet()) {
         keys.write(entry.getKey(), out);
         values.write(entry.getValue(), out);
       }
@@ -31,11 +30,37 @@ final class Encoding {
 
     @Override
     public Map<K, V> read(DataInput in) throws IOException {
-      Map<K, V> map = new TreeMap<>();
+      Map<K, V> map = new TreeMap<>(new KeyOrder<>(keys));
       for (int left = Varints.readLength(in); left > 0; left--) {
         map.put(keys.read(in), values.read(in));
       }
       return map;
+    }
+
+    private Map<K, V> inOrder(Map<K, V> map) {
+      if (map.size() < 2
+          || (map instanceof TreeMap<K, V> tree
+              && (tree.comparator() == null || tree.comparator() instanceof KeyOrder))) {
+        return map;
+      }
+      Map<K, V> sorted = new TreeMap<>(new KeyOrder<>(keys));
+      sorted.putAll(map);
+      if (sorted.size() != map.size()) {
+        throw new IllegalArgumentException(
+            "two keys of a map are not equal, but their codec gives them the same bytes");
+      }
+      return sorted;
+    }
+  }
+
+  /** The natural order, but unequal keys that it cannot tell apart, like 1.0 and 1.00, stay two. */
+  private record KeyOrder<K extends Comparable<K>>(Codec<K> keys) implements Comparator<K> {
+    @Override
+    public int compare(K one, K other) {
+      int order = one.compareTo(other);
+      return order != 0 || one.equals(other)
+          ? order
+          : Arrays.compareUnsigned(keys.encode(one), keys.encode(other));
     }
   }
 
@@ -62,15 +87,16 @@ final class Encoding {
   }
 
   static void writeString(String text, DataOutput out) throws IOException {
-    writeBytes(text.getBytes(StandardCharsets.UTF_8), out);
+    writeBytes(Wtf8.encode(text), out);
   }
 
   static String readString(DataInput in) throws IOException {
     if (in instanceof ByteSource source) {
       int length = Varints.readLength(in);
-      return new String(source.array(), source.take(length), length, StandardCharsets.UTF_8);
+      return Wtf8.decode(source.array(), source.take(length), length);
     }
-    return new String(readBytes(in), StandardCharsets.UTF_8);
+    byte[] bytes = readBytes(in);
+    return Wtf8.decode(bytes, 0, bytes.length);
   }
 
   // Loops, because a buffer's bulk copy swaps bytes in native code, which is slow for short arrays.

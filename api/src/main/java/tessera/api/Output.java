@@ -126,7 +126,8 @@ public record Output(
 
     /**
      * Adds a field as it is, with no escaping. A line break in it fails a job whose output is text
-     * or TSV, and so does a tab in TSV. Parquet can hold both.
+     * or TSV, and so does a tab in TSV. Parquet can hold both. Half of a surrogate pair fails a job
+     * in any format. The job fails even if the kernel catches the exception.
      */
     Lines add(String text);
 

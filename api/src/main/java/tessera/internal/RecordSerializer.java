@@ -174,6 +174,10 @@ public final class RecordSerializer<O, I> {
     return new Format<>(
         (map, out) -> {
           Map<Object, Object> sorted = new TreeMap<Object, Object>((Map<?, ?>) map);
+          if (sorted.size() != ((Map<?, ?>) map).size()) {
+            throw new IllegalArgumentException(
+                "two keys of a map compare as equal but are not; make compareTo agree with equals");
+          }
           primitives.sizes.writer.write(sorted.size(), out);
           for (Map.Entry<Object, Object> entry : sorted.entrySet()) {
             keys.writer.write(entry.getKey(), out);

@@ -15,6 +15,7 @@ import tessera.core.driver.program.Dispatch;
 import tessera.core.driver.program.History;
 import tessera.core.input.LocalFiles;
 import tessera.core.job.Declarations;
+import tessera.core.job.Outline;
 import tessera.core.job.RoundCommand;
 import tessera.core.job.RoundReport;
 import tessera.core.kernel.InputProvider;
@@ -99,7 +100,8 @@ public final class DriverEpoch {
   void run(Start start) throws IOException {
     // An earlier release may have made the directory.
     DatasetDirectory.sharedLocation(plan.spec()).ifPresent(environment.files()::tryMakePrivate);
-    leader.ask(new DriverMessage.Begin());
+    var joined = (DriverMessage.StepDone) leader.ask(new DriverMessage.Begin());
+    Outline.of(job).requireSameOnWorkers(joined.report().report());
 
     tables.addAll(InputProvider.openAll(job, environment, new LocalFiles(environment.disk())));
     for (InputTable table : tables) {

@@ -29,6 +29,7 @@ import tessera.core.job.RoundReport;
 import tessera.core.kernel.RoundResults;
 import tessera.core.kernel.view.IllegalCall;
 import tessera.core.output.OutputDirectory;
+import tessera.core.step.Aborted;
 import tessera.protocol.encoding.Bytes;
 
 /**
@@ -58,6 +59,7 @@ final class ProgramRun implements Controller {
   private long round;
   private long expectedRounds;
   private long commands;
+  private boolean failed;
 
   ProgramRun(DriverEpoch epoch, History recorded) {
     this.epoch = epoch;
@@ -76,7 +78,7 @@ final class ProgramRun implements Controller {
     } finally {
       thread = null;
     }
-    illegalCall.check();
+    checkSound();
     if (!replay.isEmpty()) {
       throw diverged("ended");
     }
@@ -105,15 +107,16 @@ final class ProgramRun implements Controller {
   public <S> S loop(Codec<S> codec, S initial, Predicate<S> condition, UnaryOperator<S> step) {
     checkThread();
     History before = history;
-    S state = replay.isEmpty() ? initial : codec.decode(skipFinishedSteps());
+    byte[] encoded = replay.isEmpty() ? codec.encode(initial) : skipFinishedSteps();
     while (true) {
-      history =
-          before.then(new Looped(codec.encode(state), round, new TreeMap<>(shared), products));
+      history = before.then(new Looped(encoded, round, new TreeMap<>(shared), products));
+      // Always decoded, as after a recovery: a codec need not keep a map's order, say.
+      S state = codec.decode(encoded);
       last = nothing;
       if (!condition.test(state)) {
         return state;
       }
-      state = step.apply(state);
+      encoded = codec.encode(step.apply(state));
       if (!replay.isEmpty()) {
         throw diverged("ended a step of a loop");
       }
@@ -186,12 +189,37 @@ final class ProgramRun implements Controller {
           "the program used its controller from the thread \"%s\"; only the program's own thread may, until the program returns"
               .formatted(Thread.currentThread().getName()));
     }
+    checkSound();
+  }
+
+  private void checkSound() {
+    if (failed) {
+      throw new Aborted();
+    }
     illegalCall.check();
+  }
+
+  /**
+   * Ends the epoch, and returns what unwinds the program. A program that caught the cause would go
+   * on from tables that are wrong, or that its history does not lead to.
+   */
+  private Aborted fail(Throwable cause) {
+    failed = true;
+    epoch.leader.scope.fail(cause);
+    return new Aborted();
   }
 
   /** Runs a round or a pass, unless the history already says what came of it. */
   private void step(String name, int kernel, byte[] argument, boolean numbered) {
     checkThread();
+    try {
+      runOrReplay(name, kernel, argument, numbered);
+    } catch (RuntimeException | Error e) {
+      throw fail(e);
+    }
+  }
+
+  private void runOrReplay(String name, int kernel, byte[] argument, boolean numbered) {
     round += numbered ? 1 : 0;
     long fingerprint = fingerprint(kernel, argument);
     if (replay.isEmpty()) {
@@ -267,13 +295,14 @@ final class ProgramRun implements Controller {
     return (long) bytes.length << 32 | Integer.toUnsignedLong(Bytes.checksum(bytes, bytes.length));
   }
 
-  private IllegalStateException diverged(String did) {
-    return new IllegalStateException(
-        "the program is not deterministic: replayed after a fault, it "
-            + did
-            + " at round "
-            + round
-            + ", unlike the first time. Decide only from options and from what the controller returns."
-            + " If an upgrade has changed the program, cancel the job and run it again");
+  private Aborted diverged(String did) {
+    return fail(
+        new IllegalStateException(
+            "the program is not deterministic: replayed after a fault, it "
+                + did
+                + " at round "
+                + round
+                + ", unlike the first time. Decide only from options and from what the controller returns."
+                + " If an upgrade has changed the program, cancel the job and run it again"));
   }
 }

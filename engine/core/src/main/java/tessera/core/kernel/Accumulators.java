@@ -9,10 +9,12 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import tessera.api.Aggregate;
+import tessera.api.Codec;
 import tessera.api.DoubleAggregate;
 import tessera.api.LongAggregate;
 import tessera.core.job.Declarations;
 import tessera.core.job.RoundReport;
+import tessera.core.table.NumberTable;
 import tessera.core.table.OwnedTable;
 import tessera.core.table.primitive.Merger;
 import tessera.protocol.Reply;
@@ -79,8 +81,18 @@ final class Accumulators {
     }
   }
 
+  /**
+   * A merge may change its first argument. So, as in a table, that is never the kernel's own value,
+   * which may be immutable or in use elsewhere.
+   */
+  <T> void update(Aggregate<T> aggregate, T value) {
+    Codec<T> codec = aggregate.codec();
+    boolean first = value != null && !objects.containsKey(aggregate.index());
+    merge(aggregate.index(), first ? codec.decode(codec.encode(value)) : value);
+  }
+
   /** Merges a value into the aggregate of objects that has this index. */
-  void update(int index, Object value) {
+  private void merge(int index, Object value) {
     Aggregate<Object> aggregate = aggregateAt(index);
     Object before = objects.get(index);
     Object after = before == null ? value : aggregate.merge().apply(before, value);
@@ -99,6 +111,9 @@ final class Accumulators {
   }
 
   void addTable(OwnedTable<?> table) {
+    if (table instanceof NumberTable numbers) {
+      numbers.merger().checkNoneRefused();
+    }
     addMagnitude(doubleMergers.length + table.index(), table.takeMagnitude());
     if (table.hasManySingleReads()) {
       advice.add(
@@ -117,7 +132,7 @@ final class Accumulators {
   void add(Accumulators other) {
     addNumbers(other.longs, other.doubles, other.magnitudes);
     other.updatedIndexes().forEach(index -> updated[index] = true);
-    other.objects.forEach(this::update);
+    other.objects.forEach(this::merge);
   }
 
   void add(RoundReport report) {
@@ -131,7 +146,7 @@ final class Accumulators {
     Arrays.stream(report.updated()).forEach(index -> updated[index] = true);
     outcome
         .objects()
-        .forEach((index, bytes) -> update(index, aggregateAt(index).codec().decode(bytes)));
+        .forEach((index, bytes) -> merge(index, aggregateAt(index).codec().decode(bytes)));
     Arrays.stream(outcome.parts()).forEach(parts::add);
     keptParts.putAll(outcome.keptParts());
     replies.putAll(report.replies());

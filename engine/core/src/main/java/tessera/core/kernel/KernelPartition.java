@@ -90,7 +90,7 @@ record KernelPartition(
   @Override
   @SuppressWarnings("unchecked") // An input table makes views of the type that its handle names.
   public <V> V of(Input<V> input) {
-    run.checkRunning();
+    run.beginEffect();
     int at = views.length - runner.inputs.size() + input.index();
     Object view = views[at];
     return (V) (view != null ? view : keep(at, runner.inputs.get(input.index()).view(run)));
@@ -115,26 +115,38 @@ record KernelPartition(
 
   @Override
   public <T> T get(Derived<T> derived) {
-    run.checkRunning();
+    run.beginEffect();
     return runner.get(derived, this);
   }
 
   @Override
   public void update(LongAggregate aggregate, long value) {
-    run.checkRunning();
-    accumulators.update(aggregate, value);
+    run.beginEffect();
+    try {
+      accumulators.update(aggregate, value);
+    } catch (RuntimeException e) {
+      throw run.fail(e);
+    }
   }
 
   @Override
   public void update(DoubleAggregate aggregate, double value) {
-    run.checkRunning();
-    accumulators.update(aggregate, value);
+    run.beginEffect();
+    try {
+      accumulators.update(aggregate, value);
+    } catch (RuntimeException e) {
+      throw run.fail(e);
+    }
   }
 
   @Override
   public <T> void update(Aggregate<T> aggregate, T value) {
-    run.checkRunning();
-    accumulators.update(aggregate.index(), value);
+    run.beginEffect();
+    try {
+      accumulators.update(aggregate, value);
+    } catch (RuntimeException e) {
+      throw run.fail(e);
+    }
   }
 
   @Override

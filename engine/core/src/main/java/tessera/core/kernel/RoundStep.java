@@ -99,10 +99,9 @@ final class RoundStep implements Step {
     }
   }
 
-  /** The kernels of a worker share one decoded argument. */
+  /** Each partition decodes its own argument, since its kernel may change it. */
   private <A> Consumer<Partition> bodyOf(Kernel<A> kernel) {
-    A argument = kernel.argument().decode(command.argument());
-    return partition -> kernel.body().run(partition, argument);
+    return partition -> kernel.body().run(partition, kernel.argument().decode(command.argument()));
   }
 
   private void serve(Partition partition) {

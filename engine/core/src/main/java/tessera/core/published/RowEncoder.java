@@ -93,6 +93,11 @@ public final class RowEncoder extends TypedLines {
     }
   }
 
+  @Override
+  protected RuntimeException refused(RuntimeException cause) {
+    return remember(cause);
+  }
+
   /** Called once the kernel has returned. Returns how many rows it wrote. */
   public long finish() {
     if (failure != null) {

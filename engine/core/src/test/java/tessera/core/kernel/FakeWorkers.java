@@ -17,6 +17,7 @@ import java.util.stream.LongStream;
 import tessera.api.FileInput;
 import tessera.api.Kernel;
 import tessera.api.Keys;
+import tessera.api.Output;
 import tessera.api.Partition;
 import tessera.api.Points;
 import tessera.api.Tables;
@@ -57,6 +58,7 @@ final class FakeWorkers {
 
   String partSuffix = ".txt";
   int writingRound;
+  List<Output> outputs;
 
   private final long heapBytes;
   private final WrittenParts written = new WrittenParts();
@@ -81,6 +83,7 @@ final class FakeWorkers {
               return _ -> {};
             },
             new Arguments(List.of(), "/"));
+    outputs = job.allOutputs();
     startEpoch(workers);
   }
 
@@ -105,7 +108,7 @@ final class FakeWorkers {
               new PartFactory(
                   new Environment(null, null, files, files.disk, files, null),
                   written,
-                  job.allOutputs(),
+                  outputs,
                   PARTITIONS),
               Optional.empty()));
     }

@@ -3,14 +3,19 @@ package tessera.core.kernel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.LongTable;
+import tessera.api.Merge;
 import tessera.api.Output;
+import tessera.api.Partitioner;
 
 class KeptPartsTest {
   private static final Output OUTPUT = new Output("/out", false, Output.Format.TEXT);
@@ -34,6 +39,54 @@ class KeptPartsTest {
     write("-a", lines -> pairs(lines, 1, 2, 3, 4));
     assertThat(write("-b", lines -> pairs(lines, 3, 4, 1, 2))).isNotEmpty();
     assertThat(write("-c", lines -> pairs(lines, 1, 4, 3, 2))).isEmpty();
+  }
+
+  @Test
+  void linesKeepTheirOrderIfTheKernelAlsoSendsUpdates() {
+    LongTable[] rows = new LongTable[1];
+    FakeWorkers numbering =
+        new FakeWorkers(
+            2, tables -> rows[0] = tables.longs("rows", Partitioner.hash(), Merge.max()));
+    Function<List<Long>, Map<Integer, String>> keptAfter =
+        keys ->
+            numbering
+                .round(
+                    partition -> {
+                      for (long key : keys) {
+                        partition.of(OUTPUT).add(key).endLine();
+                        partition.of(rows[0]).put(key, keys.indexOf(key));
+                      }
+                    })
+                .outcome()
+                .keptParts();
+
+    assertThat(keptAfter.apply(List.of(1L, 2L))).isEmpty();
+    numbering.partSuffix = "-b";
+    assertThat(keptAfter.apply(List.of(1L, 2L))).isNotEmpty();
+    assertThat(keptAfter.apply(List.of(2L, 1L))).isEmpty();
+  }
+
+  @Test
+  void linesKeepTheirOrderIfTheJobHasAnotherOutput() {
+    List<Output> outputs = List.of(OUTPUT, OUTPUT);
+    assertThat(keptAfterSwappingLines(outputs, OUTPUT)).isEmpty();
+  }
+
+  @Test
+  void binaryRecordsKeepTheirOrder() {
+    Output binary = new Output("/out", false, Output.Format.BINARY);
+    assertThat(keptAfterSwappingLines(List.of(binary), binary)).isEmpty();
+  }
+
+  private Map<Integer, String> keptAfterSwappingLines(List<Output> declared, Output output) {
+    workers.outputs = declared;
+    workers.startEpoch(2);
+    workers.round(partition -> pairs(partition.of(output), 1, 2, 3, 4));
+    workers.partSuffix = "-b";
+    return workers
+        .round(partition -> pairs(partition.of(output), 3, 4, 1, 2))
+        .outcome()
+        .keptParts();
   }
 
   @Test

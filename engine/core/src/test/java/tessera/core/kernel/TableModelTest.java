@@ -202,8 +202,8 @@ class TableModelTest {
 
   private void advanceModel(
       Map<Long, Long> updates, Set<Long> removals, Map<Long, Long> puts, boolean kept) {
-    Map<Long, Long> before = table.lifetime() == Lifetime.JOB ? model.values : emptyTable();
-    Map<Long, Long> after = new HashMap<>(kept ? model.values : before);
+    Map<Long, Long> before = table.lifetime() == Lifetime.JOB || kept ? model.values : emptyTable();
+    Map<Long, Long> after = new HashMap<>(before);
     removals.forEach(key -> after.compute(key, (_, _) -> dense() ? Long.valueOf(0) : null));
     after.putAll(puts);
     updates.forEach((key, value) -> after.merge(key, value, Long::sum));

@@ -2,8 +2,10 @@ package tessera.protocol.rows;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
+import tessera.api.BadInputException;
 import tessera.api.Output;
 import tessera.api.Row;
+import tessera.internal.Wtf8;
 import tessera.protocol.encoding.Decimal;
 
 /**
@@ -49,14 +51,35 @@ public abstract class TypedLines implements Output.Lines {
 
   @Override
   public final Output.Lines add(String text) {
+    try {
+      if (!Wtf8.isWellFormed(text)) {
+        throw new BadInputException(
+            "a field holds half of a surrogate pair, which UTF-8 cannot show; cut text only between code points");
+      }
+    } catch (RuntimeException e) {
+      throw refused(e);
+    }
     byte[] utf8 = text.getBytes(StandardCharsets.UTF_8);
     return add(utf8, 0, utf8.length);
   }
 
   @Override
   public final Output.Lines add(byte[] utf8, int offset, int length) {
-    addText(utf8, Objects.checkFromIndexSize(offset, length, utf8.length), length);
+    try {
+      Objects.checkFromIndexSize(offset, length, utf8.length);
+    } catch (RuntimeException e) {
+      throw refused(e);
+    }
+    addText(utf8, offset, length);
     return this;
+  }
+
+  /**
+   * Called when a field is left out of its line, which must then never be written. Returns the
+   * cause.
+   */
+  protected RuntimeException refused(RuntimeException cause) {
+    return cause;
   }
 
   /** Spells a number as a text file does, and returns where it ends. See {@link Decimal}. */

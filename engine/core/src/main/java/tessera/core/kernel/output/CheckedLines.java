@@ -48,6 +48,11 @@ final class CheckedLines extends TypedLines {
     lines.endLine();
   }
 
+  @Override
+  protected RuntimeException refused(RuntimeException cause) {
+    return run.fail(cause);
+  }
+
   /** Checks a last line that the kernel did not end. */
   void finish() {
     if (fields > 0) {

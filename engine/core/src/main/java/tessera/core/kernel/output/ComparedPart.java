@@ -17,8 +17,11 @@ import tessera.protocol.rows.TypedLines;
 /**
  * A part that is written only if an earlier epoch has not written the same. The kernel always runs,
  * and its fields are held back unformatted until they prove the same or not. So nothing rests on
- * kernels being deterministic, or on the tables being bit for bit what they were. The order of
- * lines does not count, because a restored table visits its keys in another.
+ * kernels being deterministic, or on the tables being bit for bit what they were.
+ *
+ * <p>A restored table visits its keys in another order. That does not count if a job's only output
+ * is lines, and the kernel did nothing but write them. Otherwise another file, or a line's number
+ * that the kernel sent, may depend on the order, and the lines must come as they did.
  */
 public final class ComparedPart extends TypedLines implements Closeable {
   private static final int LINES_BETWEEN_CHECKS = 4096;
@@ -30,22 +33,30 @@ public final class ComparedPart extends TypedLines implements Closeable {
 
   final PartFile file;
   private final KernelRun run;
+  private final boolean onlyLines;
   private final Optional<WrittenParts.Written> earlier;
   private @Nullable HeldFields held;
-  private long endedLinesHash;
+  private long inOrderHash;
+  private long anyOrderHash;
   private long lineHash;
   private long lines;
 
+  /** {@code onlyLines} says whether this is the job's only output, and is not binary. */
   ComparedPart(
-      PartFile file, KernelRun run, Optional<WrittenParts.Written> earlier, LocalDisk disk) {
+      PartFile file,
+      KernelRun run,
+      boolean onlyLines,
+      Optional<WrittenParts.Written> earlier,
+      LocalDisk disk) {
     this.file = file;
     this.run = run;
+    this.onlyLines = onlyLines;
     this.earlier = earlier;
     held = earlier.isPresent() ? new HeldFields(disk) : null;
   }
 
   Fingerprint fingerprint() {
-    return new Fingerprint(endedLinesHash + lineHash, lines);
+    return new Fingerprint(inOrderHash + lineHash, anyOrderHash + lineHash, lines);
   }
 
   /**
@@ -58,40 +69,59 @@ public final class ComparedPart extends TypedLines implements Closeable {
   @Override
   public void addNumber(Row.Type type, long bits) {
     ByteBuffer room = begin(type.ordinal(), bits, Long.BYTES);
-    if (room == null) {
-      file.addNumber(type, bits);
-    } else {
-      room.putLong(bits);
+    try {
+      if (room == null) {
+        file.addNumber(type, bits);
+      } else {
+        room.putLong(bits);
+      }
+    } catch (RuntimeException e) {
+      throw refused(e);
     }
   }
 
   @Override
   public void addText(byte[] text, int offset, int length) {
-    file.checkField(text, offset, length);
-    ByteBuffer room = begin(TEXT, hash(text, offset, length), Integer.BYTES + length);
-    if (room == null) {
-      file.addText(text, offset, length);
-    } else {
-      room.putInt(length).put(text, offset, length);
+    try {
+      file.checkField(text, offset, length);
+      ByteBuffer room = begin(TEXT, hash(text, offset, length), Integer.BYTES + length);
+      if (room == null) {
+        file.addText(text, offset, length);
+      } else {
+        room.putInt(length).put(text, offset, length);
+      }
+    } catch (RuntimeException e) {
+      throw refused(e);
     }
   }
 
   @Override
   public void endLine() {
     ByteBuffer room = begin(END, 0, 0);
-    endedLinesHash += lineHash;
+    inOrderHash = Partitioner.mix(inOrderHash + lineHash);
+    anyOrderHash += lineHash;
     lineHash = 0;
-    if (room == null) {
-      file.endLine();
+    try {
+      if (room == null) {
+        file.endLine();
+      }
+    } catch (RuntimeException e) {
+      throw refused(e);
     }
     if (++lines % LINES_BETWEEN_CHECKS == 0) {
       run.thread().checkAborted();
     }
   }
 
+  @Override
+  protected RuntimeException refused(RuntimeException cause) {
+    return run.fail(cause);
+  }
+
   /** Writes what is left, unless the earlier file stands in for this one. */
   void endWriting() {
-    if (held == null || !earlier.orElseThrow().fingerprint().equals(fingerprint())) {
+    boolean anyOrder = onlyLines && !run.hasOtherEffects();
+    if (held == null || !earlier.orElseThrow().fingerprint().matches(fingerprint(), anyOrder)) {
       release();
       file.endWriting();
     }
@@ -148,6 +178,8 @@ public final class ComparedPart extends TypedLines implements Closeable {
       }
     } catch (LocalFile.DiskException e) {
       throw file.fail(new IOException(e.getMessage(), e));
+    } catch (RuntimeException e) {
+      throw refused(e);
     }
   }
 

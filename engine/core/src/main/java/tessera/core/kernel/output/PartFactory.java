@@ -17,6 +17,8 @@ public record PartFactory(
   public ComparedPart of(RoundCommand command, KernelRun run, int number, Output output) {
     String location = command.partPrefix() + RoundCommand.digitsOf(number) + command.partSuffix();
     PartFile file = PartFile.of(environment.files(), location, output, environment.output());
-    return new ComparedPart(file, run, written.earlier(command, number), environment.disk());
+    boolean onlyLines = outputs.size() <= 1 && output.format() != Output.Format.BINARY;
+    return new ComparedPart(
+        file, run, onlyLines, written.earlier(command, number), environment.disk());
   }
 }

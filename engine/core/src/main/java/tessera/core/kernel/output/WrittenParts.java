@@ -14,7 +14,11 @@ public final class WrittenParts {
   private final Map<Integer, Written> byNumber = new ConcurrentHashMap<>();
 
   /** What tells one file's fields from another's. */
-  record Fingerprint(long hash, long lines) {}
+  record Fingerprint(long inOrderHash, long anyOrderHash, long lines) {
+    boolean matches(Fingerprint other, boolean anyOrder) {
+      return anyOrder ? anyOrderHash == other.anyOrderHash && lines == other.lines : equals(other);
+    }
+  }
 
   record Written(String prefix, int writingRound, String suffix, Fingerprint fingerprint) {}
 

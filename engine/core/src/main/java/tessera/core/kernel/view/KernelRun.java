@@ -14,7 +14,9 @@ public final class KernelRun {
   final ThreadContext threadContext;
   private final IllegalCall illegalCall;
   private int unfinishedFlushes;
+  private boolean otherEffects;
   private @Nullable RuntimeException inputFailure;
+  private @Nullable RuntimeException failure;
 
   /**
    * The kernel's thread, until the kernel returns. It need not be volatile: any other thread is
@@ -76,11 +78,38 @@ public final class KernelRun {
     return Optional.ofNullable(inputFailure);
   }
 
+  /**
+   * Remembers that a call left an output or an aggregate without part of what it was given, and
+   * returns the cause to throw. It fails the job, whatever the kernel does about it.
+   */
+  public RuntimeException fail(RuntimeException cause) {
+    if (failure == null) {
+      failure = cause;
+    }
+    return cause;
+  }
+
+  /**
+   * As {@link #checkRunning}, for a call through which the kernel may change more than its files.
+   */
+  public void beginEffect() {
+    checkRunning();
+    otherEffects = true;
+  }
+
+  /** Whether the kernel may have changed anything but its files. */
+  public boolean hasOtherEffects() {
+    return otherEffects;
+  }
+
   /** Called once the kernel has returned. */
   public void checkHandedOver() {
     illegalCall.check();
     if (inputFailure != null) {
       throw inputFailure;
+    }
+    if (failure != null) {
+      throw failure;
     }
     if (unfinishedFlushes > 0) {
       throw new IllegalStateException(

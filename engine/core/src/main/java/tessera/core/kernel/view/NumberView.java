@@ -30,7 +30,7 @@ abstract class NumberView implements LongKeyed {
   }
 
   final NumberUpdates updates() {
-    run.checkRunning();
+    run.beginEffect();
     return updates;
   }
 

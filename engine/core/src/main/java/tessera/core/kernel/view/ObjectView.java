@@ -39,13 +39,13 @@ public final class ObjectView<K, V> implements ObjectTable.View<K, V> {
 
   @Override
   public void update(K key, V value) {
-    run.checkRunning();
+    run.beginEffect();
     updates.add(WriteBuffer.UPDATE, key, value);
   }
 
   @Override
   public void put(K key, V value) {
-    run.checkRunning();
+    run.beginEffect();
     updates.add(WriteBuffer.PUT, key, value);
   }
 
@@ -62,6 +62,7 @@ public final class ObjectView<K, V> implements ObjectTable.View<K, V> {
   @Override
   public void remove(K key) {
     checkRunning();
+    run.beginEffect();
     updates.add(WriteBuffer.REMOVE, key, null);
   }
 

@@ -5,7 +5,6 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import tessera.api.Lifetime;
 import tessera.core.table.partition.Segment;
 import tessera.protocol.WireException;
 
@@ -19,7 +18,6 @@ import tessera.protocol.WireException;
  */
 final class DenseChain {
   private static final int MAX_SEGMENTS = 128;
-  private static final long[] NOTHING = {};
 
   private final long identity;
   private final long[] unsaved;
@@ -74,10 +72,13 @@ final class DenseChain {
     return segmentOf(values, whole, pinnedChanges);
   }
 
-  /** The only segment of a table of one round. */
-  Segment replaceWith(long[] values, long[] elements) {
+  /**
+   * The only segment of a table of one round. The exceptions take the place of the changes, and
+   * must not change.
+   */
+  Segment replaceWith(long[] values, long[] elements, long[] exceptions) {
     System.arraycopy(elements, 0, pinnedElements, 0, elements.length);
-    return segmentOf(values, true, NOTHING);
+    return segmentOf(values, true, exceptions);
   }
 
   private Segment segmentOf(long[] values, boolean whole, long[] changes) {
@@ -150,8 +151,8 @@ final class DenseChain {
     }
   }
 
-  /** Applies a segment to a partition's values and its bitmap of changes. */
-  static void read(InputStream segment, long[] values, long[] changed, Lifetime lifetime)
+  /** Applies a segment to a partition's values and sets a bitmap from each of its two lists. */
+  static void read(InputStream segment, long[] values, long[] saved, long[] changed)
       throws IOException {
     BitInput in = new BitInput(segment);
     in.refill();
@@ -159,6 +160,7 @@ final class DenseChain {
     if (length != values.length) {
       throw new WireException("a segment holds " + length + " values, not " + values.length);
     }
+    Arrays.fill(saved, 0);
     Arrays.fill(changed, 0);
     long[] block = new long[Long.SIZE];
     readBlocks(
@@ -170,7 +172,7 @@ final class DenseChain {
           for (long rest = elements; rest != 0; rest &= rest - 1) {
             values[word * Long.SIZE + Long.numberOfTrailingZeros(rest)] = block[next++];
           }
-          changed[word] = lifetime == Lifetime.ROUND ? elements : 0;
+          saved[word] = elements;
         });
     readBlocks(in, values.length, (word, elements) -> changed[word] = elements);
     in.refill();

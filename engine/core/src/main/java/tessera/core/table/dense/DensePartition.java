@@ -16,6 +16,7 @@ import tessera.core.table.primitive.Merger;
  */
 public final class DensePartition implements NumberPartition {
   private static final int BATCH = 256;
+  private static final long[] NONE = {};
   private static final int MAX_ELEMENTS = Integer.MAX_VALUE - Long.SIZE;
 
   private final String name;
@@ -45,6 +46,12 @@ public final class DensePartition implements NumberPartition {
 
   /** What the last commit changed; in a table of one round, all that may not be the identity. */
   private long[] changed;
+
+  /**
+   * In a table of one round, the last round changed exactly what is not the identity, unless it
+   * kept the table. These are then the exceptions to that rule. Empty if there are none.
+   */
+  private long[] exceptions = NONE;
 
   public DensePartition(
       String name, DenseKeys ownKeys, Merger merger, int width, Lifetime lifetime) {
@@ -163,13 +170,23 @@ public final class DensePartition implements NumberPartition {
   @Override
   public void forEachChanged(Visitor visitor) {
     for (int word = 0; word < changed.length; word++) {
-      for (long rest = changed[word]; rest != 0; rest &= rest - 1) {
+      long keys = lifetime == Lifetime.JOB ? changed[word] : present(word);
+      keys ^= exceptions.length == 0 ? 0 : exceptions[word];
+      for (long rest = keys; rest != 0; rest &= rest - 1) {
         int index = word * Long.SIZE + Long.numberOfTrailingZeros(rest);
-        if (lifetime == Lifetime.JOB || frozen[index] != merger.identity()) {
-          visitor.visit(ownKeys.id(index), frozen, index);
-        }
+        visitor.visit(ownKeys.id(index), frozen, index);
       }
     }
+  }
+
+  /** Which of 64 elements of a table of one round are not the identity. */
+  private long present(int word) {
+    long present = 0;
+    for (long rest = changed[word]; rest != 0; rest &= rest - 1) {
+      int element = word * Long.SIZE + Long.numberOfTrailingZeros(rest);
+      present |= (frozen[element] == merger.identity() ? 0L : 1L) << element;
+    }
+    return present;
   }
 
   @Override
@@ -226,6 +243,10 @@ public final class DensePartition implements NumberPartition {
    * those. An entry is a key followed by the elements of its value.
    */
   public synchronized int mergeOwnKeys(long[] entries, int count) {
+    if (ownKeys.count() == 0) {
+      // It has no range, though its fields describe one that holds the key 0.
+      return count;
+    }
     int stride = 1 + width;
     int left = 0;
     for (int done = 0; done < count; done += BATCH) {
@@ -294,6 +315,8 @@ public final class DensePartition implements NumberPartition {
     }
     allTouched = false;
     chain.detach();
+    exceptions =
+        lifetime == Lifetime.ROUND && keeping && width == 1 ? new long[touched.length] : NONE;
     boolean withinBound = true;
     if (lifetime == Lifetime.JOB || keeping) {
       withinBound = foldPending();
@@ -327,6 +350,9 @@ public final class DensePartition implements NumberPartition {
         withinBound &= !merger.exceeds(after);
       }
       changed[word] = lifetime == Lifetime.JOB ? differing : changed[word] | differing;
+      if (exceptions.length > 0) {
+        exceptions[word] = differing ^ present(word);
+      }
       touched[word] = 0;
       chain.noteChanges(word, changed[word]);
     }
@@ -354,12 +380,17 @@ public final class DensePartition implements NumberPartition {
     if (lifetime == Lifetime.JOB) {
       return chain.next(frozen, changed).asSnapshot(table, partition);
     }
-    return chain.replaceWith(frozen, changed).asSnapshot(table, partition);
+    return chain.replaceWith(frozen, changed, exceptions).asSnapshot(table, partition);
   }
 
   @Override
   public synchronized void restore(InputStream segment) throws IOException {
-    DenseChain.read(segment, frozen, changed, lifetime);
+    if (lifetime == Lifetime.JOB) {
+      DenseChain.read(segment, frozen, new long[changed.length], changed);
+    } else {
+      exceptions = new long[changed.length];
+      DenseChain.read(segment, frozen, changed, exceptions);
+    }
   }
 
   @Override

@@ -24,6 +24,11 @@ public final class HashedPartition implements NumberPartition {
 
   private final LongMap updates;
   private final LongMap removals = new LongMap(LongMap.Use.PENDING, 0);
+
+  /**
+   * The keys that the last round changed. In a table of one round that is all of them, and this is
+   * empty, unless that round kept the table: then they follow one placeholder, which says so.
+   */
   private final LongList changed = new LongList();
 
   /** A key and its value, on their way into the log. */
@@ -92,12 +97,12 @@ public final class HashedPartition implements NumberPartition {
 
   @Override
   public void forEachChanged(Visitor visitor) {
-    if (lifetime == Lifetime.ROUND) {
+    if (lifetime == Lifetime.ROUND && changed.size() == 0) {
       forEach(visitor);
       return;
     }
     long[] value = new long[width];
-    for (int i = 0; i < changed.size(); i++) {
+    for (int i = lifetime == Lifetime.ROUND ? 1 : 0; i < changed.size(); i++) {
       read(changed.get(i), value, 0);
       visitor.visit(changed.get(i), value, 0);
     }
@@ -152,8 +157,9 @@ public final class HashedPartition implements NumberPartition {
     changed.clear();
     if (lifetime == Lifetime.ROUND && !keeping) {
       frozen.clear();
+    } else if (lifetime == Lifetime.ROUND && width == 1) {
+      changed.add(0);
     }
-    keeping = false;
     for (int at = removals.firstFrom(0); at >= 0; at = removals.after(at)) {
       long key = removals.slots()[at];
       if (updates.find(key) < 0) {
@@ -162,6 +168,7 @@ public final class HashedPartition implements NumberPartition {
       }
     }
     boolean withinBound = updates.size() == 0 || commitUpdates();
+    keeping = false;
     updates.endRound();
     removals.endRound();
     frozen.clean(chain.wantedTail());
@@ -202,7 +209,7 @@ public final class HashedPartition implements NumberPartition {
     if (differs) {
       Bytes.putLong(entry, 0, key);
       frozen.put(found, entry, 0, Long.BYTES, entry, Long.BYTES, width * Long.BYTES);
-      if (lifetime == Lifetime.JOB && width == 1) {
+      if ((lifetime == Lifetime.JOB || keeping) && width == 1) {
         changed.add(key);
       }
     }

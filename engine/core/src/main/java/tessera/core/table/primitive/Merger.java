@@ -1,6 +1,7 @@
 package tessera.core.table.primitive;
 
 import java.util.function.LongBinaryOperator;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Merge;
 
 /**
@@ -32,6 +33,8 @@ public final class Merger {
 
   /** Whether values are the raw bits of doubles, which are not ordered as longs are. */
   private final boolean rawDoubles;
+
+  private volatile @Nullable ArithmeticException refusal;
 
   private Merger(String name, Kind kind, long identity, LongBinaryOperator operator, Object merge) {
     rawDoubles = kind == Kind.ADD_DOUBLES || merge instanceof Merge.CustomDoubles;
@@ -105,7 +108,7 @@ public final class Merger {
     if (isExact()) {
       double units = Math.rint(value * scale);
       if (!(Math.abs(units) <= limit)) {
-        throw pastBound("was sent " + value);
+        throw refuse(value);
       }
       return (long) units;
     }
@@ -148,6 +151,20 @@ public final class Merger {
   public static long addMagnitudes(long magnitude, long other) {
     long sum = magnitude + other;
     return sum < 0 ? Long.MAX_VALUE : sum;
+  }
+
+  /** Throws if {@link #toBits} ever has, since a kernel may have caught that. */
+  public void checkNoneRefused() {
+    ArithmeticException thrown = refusal;
+    if (thrown != null) {
+      throw thrown;
+    }
+  }
+
+  private ArithmeticException refuse(double value) {
+    ArithmeticException thrown = pastBound("was sent " + value);
+    refusal = thrown;
+    return thrown;
   }
 
   private ArithmeticException pastBound(String what) {

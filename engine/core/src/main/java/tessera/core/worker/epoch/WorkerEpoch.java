@@ -21,6 +21,7 @@ import tessera.core.checkpoint.RestoreStep;
 import tessera.core.input.LocalFile;
 import tessera.core.input.MemoryCheck;
 import tessera.core.job.Declarations;
+import tessera.core.job.Outline;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.RoundRunner;
 import tessera.core.kernel.output.PartFactory;
@@ -202,7 +203,8 @@ public final class WorkerEpoch {
   private void begin() throws IOException {
     environment.files().preferHosts(StorageNeighbours.of(context.plan(), context.self()));
     tables.takeOver();
-    report(new Report(0, new byte[0], 0, 0, context.self(), 0, 0), List::getFirst);
+    byte[] outline = Outline.of(Objects.requireNonNull(tables.cached).job()).report();
+    report(new Report(0, outline, 0, 0, context.self(), 0, 0), Outline::combine);
   }
 
   /** One step, such as a round: send, wait for every message, finish, and report. */
