@@ -100,9 +100,11 @@ public final class JobChoice {
 
   /** The jar's bytes; none for a bundled job. */
   public byte[] readJar() throws IOException {
-    if (jar == null) {
-      return new byte[0];
-    }
+    return jar == null ? new byte[0] : readJar(jar);
+  }
+
+  /** The bytes of the file that {@code --jar} names. */
+  public static byte[] readJar(Path jar) throws IOException {
     if (!Files.isRegularFile(jar) || Files.size(jar) == 0) {
       throw new BadInputException("--jar: " + jar + " is missing, empty or not a file");
     }

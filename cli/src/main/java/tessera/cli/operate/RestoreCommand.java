@@ -1,16 +1,19 @@
 package tessera.cli.operate;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tessera.api.BadInputException;
+import tessera.cli.bundled.JobChoice;
 import tessera.cli.command.Action;
 import tessera.cli.command.ClusterOption;
 import tessera.client.ProtocolClient;
@@ -78,6 +81,13 @@ public final class RestoreCommand implements Action {
       description = "For a job: its budget on each worker. By default, what it had.")
   String memory = "";
 
+  @Option(
+      names = "--jar",
+      paramLabel = "FILE",
+      description =
+          "For a job: its code, built again for this release. It must declare the same tables.")
+  @Nullable Path jar;
+
   @Mixin TransferOptions transfer = new TransferOptions();
 
   /** Whatever {@code restore} does not know may be an option of a frontier. */
@@ -95,6 +105,9 @@ public final class RestoreCommand implements Action {
       if (stored.backup().subject() instanceof BackupContents.Job job) {
         JobSpec spec = job.spec();
         boolean frontier = spec.jar().length == 0 && spec.code().equals(Frontier.CODE);
+        if (jar != null && spec.jar().length == 0) {
+          throw new BadInputException(from + " holds a bundled job, which takes no --jar");
+        }
         BackupClient.JobSettings settings = jobSettings(frontier);
         Optional<Endpoint> endpoint = Optional.empty();
         if (frontier && FrontierPort.hasControllerHere(cluster.open())) {
@@ -110,7 +123,10 @@ public final class RestoreCommand implements Action {
         if (endpoint.isPresent()) {
           FrontierPort.awaitOpen(endpoint.get());
         }
-      } else if (minWorkers > 0 || !(checkpoints + memory).isEmpty() || !arguments.isEmpty()) {
+      } else if (minWorkers > 0
+          || !(checkpoints + memory).isEmpty()
+          || !arguments.isEmpty()
+          || jar != null) {
         throw new BadInputException(from + " holds a table, which takes none of a job's options");
       } else {
         backups.restoreTable(id, name, stored, overwrite);
@@ -119,7 +135,7 @@ public final class RestoreCommand implements Action {
     System.err.printf("Restored %s as %s.%n", stored.backup().describe(), name);
   }
 
-  private BackupClient.JobSettings jobSettings(boolean frontier) {
+  private BackupClient.JobSettings jobSettings(boolean frontier) throws IOException {
     if (overwrite) {
       throw new BadInputException("--overwrite is for tables; to replace a job, cancel it first");
     }
@@ -136,6 +152,7 @@ public final class RestoreCommand implements Action {
             ? Optional.empty()
             : Optional.of(WorkerMemory.parseSize("--memory", memory)),
         arguments.isEmpty() ? Optional.empty() : Optional.of(arguments),
-        TransferOptions.resolve("."));
+        TransferOptions.resolve("."),
+        jar == null ? Optional.empty() : Optional.of(JobChoice.readJar(jar)));
   }
 }

@@ -31,7 +31,11 @@ public sealed interface EpochMessage {
     /** Finds the column types of the rows that are to be published. */
     FIND_SCHEMA,
     /** Writes those rows as a table's files. */
-    WRITE_TABLE;
+    WRITE_TABLE,
+    /** Sets one shared value, which is too large to go with its round's command. */
+    SHARE,
+    /** Digests input files, or says which have a new version and the same content. */
+    CHECK_INPUT;
 
     public boolean isRound() {
       return this == ROUND || this == QUIET_ROUND;

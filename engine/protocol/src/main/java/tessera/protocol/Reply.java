@@ -74,8 +74,11 @@ public sealed interface Reply {
   /** A backup or restore is under way. The problem is what holds it up, or empty. */
   record Transferring(long copiedBytes, long totalBytes, String problem) implements Reply {}
 
-  /** The data files of a backup are durable, and this describes them. */
-  record BackedUp(byte[] backup) implements Reply {}
+  /**
+   * The data files of a backup are durable. This is one part of what describes them, with the size
+   * and checksum of all.
+   */
+  record BackedUp(byte[] backup, int totalBytes, int checksum) implements Reply {}
 
   /** This leader has no such backup or restore: start it again. */
   record UnknownTransfer() implements Reply {}

@@ -161,6 +161,9 @@ public sealed interface Request {
    * id is chosen at random by the client.
    */
   sealed interface OfBackups extends Request {
+    /** An encoded backup holds its job's history, so it travels in parts of this size. */
+    int PART_BYTES = 512 << 10;
+
     long id();
   }
 
@@ -178,10 +181,26 @@ public sealed interface Request {
    * Starts to restore an encoded backup. Ends with {@link Reply.Accepted} once that is recorded.
    *
    * @param location the directory of its data files
+   * @param offset how much of the backup was sent ahead, by {@link PutBackup}
+   * @param backup the rest of it
    * @param overwrite whether it may replace a published table
    */
-  record Restore(long id, String name, String location, byte[] backup, boolean overwrite)
-      implements OfBackups {}
+  record Restore(
+      long id, String name, String location, int offset, byte[] backup, boolean overwrite)
+      implements OfBackups {
+    public Restore(long id, String name, String location, byte[] backup, boolean overwrite) {
+      this(id, name, location, 0, backup, overwrite);
+    }
+  }
+
+  /**
+   * Sends a part of a large backup ahead of its {@link Restore}. Either is answered by {@link
+   * Reply.UnknownTransfer} if an earlier part is missing.
+   */
+  record PutBackup(long id, int offset, byte[] part) implements OfBackups {}
+
+  /** Asks for a later part of what {@link Reply.BackedUp} began. */
+  record ReadBackup(long id, int offset) implements OfBackups {}
 
   /**
    * Asks how far a backup or restore has come. May be answered by {@link Reply.UnknownTransfer}.

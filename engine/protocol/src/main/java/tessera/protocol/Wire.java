@@ -61,7 +61,12 @@ public final class Wire {
   private Wire() {}
 
   public static <T> byte[] encode(Class<T> type, T value) {
-    ByteSink out = new ByteSink(64);
+    return encode(type, value, 64);
+  }
+
+  /** The same for a large value, which then takes less memory on the way. */
+  public static <T> byte[] encode(Class<T> type, T value, int expectedBytes) {
+    ByteSink out = new ByteSink(expectedBytes);
     write(type, value, out);
     return out.toArray();
   }

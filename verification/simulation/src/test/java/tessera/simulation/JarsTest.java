@@ -157,6 +157,16 @@ class JarsTest {
   }
 
   @Test
+  void aFailedJobsJarIsCopiedFromTheCheckpointsToo() {
+    checkpoints = Cluster.CHECKPOINTS;
+    failing = true;
+    Submission job = submit(3);
+    await(() -> job.state() == JobState.FAILED);
+    cluster.controllers().forEach(this::restartWithEmptyDisk);
+    await(() -> holders().size() == 3);
+  }
+
+  @Test
   void aJobWhoseJarIsLostIsNotResumed() {
     failing = true;
     Submission job = submit(3);

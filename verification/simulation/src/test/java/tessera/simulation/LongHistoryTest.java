@@ -82,6 +82,30 @@ class LongHistoryTest {
                     && Long.parseLong(event.get("from_round").orElseThrow()) > 1);
   }
 
+  @Test
+  void recoveryWritesNoPageAgain() {
+    AtomicBoolean killed = new AtomicBoolean();
+    run(
+        stage ->
+            stage
+                .submission()
+                .onEvent(
+                    event -> {
+                      boolean due =
+                          event.kind().equals("checkpoint")
+                              && Long.parseLong(event.get("round").orElseThrow()) > ROUNDS / 2;
+                      if (due && !killed.getAndSet(true)) {
+                        cluster.controllers().getFirst().kill();
+                        cluster.start(cluster.controllers().getFirst());
+                      }
+                    }));
+
+    assertThat(killed).isTrue();
+    // Only rounds that are run again may be written twice.
+    assertThat(writtenBytes.stream().mapToLong(bytes -> bytes).sum())
+        .isLessThan((ROUNDS + ROUNDS / 2L) * AGGREGATE_BYTES);
+  }
+
   private SingleJobRun.Ending run(Consumer<SingleJobRun.Stage> prepare) {
     Observer sizes =
         new Observer() {

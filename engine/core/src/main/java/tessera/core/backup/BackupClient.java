@@ -1,9 +1,14 @@
 package tessera.core.backup;
 
+import static tessera.protocol.Request.OfBackups.PART_BYTES;
+
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import tessera.api.PublishedInput;
 import tessera.core.jar.PartialJar;
 import tessera.core.store.DatasetDirectory;
@@ -41,6 +46,7 @@ public record BackupClient(BackupDirectory directory, Session session, Duration 
    *
    * @param checkpoints where its checkpoints go; empty for the workers' disks
    * @param memoryBytes replaces its memory budget
+   * @param jar replaces its jar, and must declare the same tables
    * @param arguments replace its options, which must declare the same tables and no input files
    * @param directory what relative paths among new arguments start from
    */
@@ -49,15 +55,29 @@ public record BackupClient(BackupDirectory directory, Session session, Duration 
       String checkpoints,
       Optional<Long> memoryBytes,
       Optional<List<String>> arguments,
-      String directory) {}
+      String directory,
+      Optional<byte[]> jar) {
+    public JobSettings(
+        int minWorkers,
+        String checkpoints,
+        Optional<Long> memoryBytes,
+        Optional<List<String>> arguments,
+        String directory) {
+      this(minWorkers, checkpoints, memoryBytes, arguments, directory, Optional.empty());
+    }
+  }
 
   /** Returns once the backup is complete and durable. */
   public BackupContents backUp(long id, String name, Request.BackUp.Kind kind) throws IOException {
     directory.claim(id);
     BackupContents backup;
     try {
-      Reply reply = await(new Request.BackUp(id, name, kind, directory.dataLocation(id)), () -> {});
-      backup = withJar(Wire.decode(BackupContents.class, ((Reply.BackedUp) reply).backup()));
+      var request = new Request.BackUp(id, name, kind, directory.dataLocation(id));
+      Optional<byte[]> encoded = Optional.empty();
+      while (encoded.isEmpty()) {
+        encoded = download(id, (Reply.BackedUp) await(id, () -> session.ask(request), () -> {}));
+      }
+      backup = withJar(Wire.decode(BackupContents.class, encoded.get()));
     } catch (RuntimeException e) {
       try {
         directory.discard(id);
@@ -77,6 +97,21 @@ public record BackupClient(BackupDirectory directory, Session session, Duration 
         session.sleep(POLL_INTERVAL);
       }
     }
+  }
+
+  /** Fetches the other parts. Empty if the leader has changed meanwhile. */
+  private Optional<byte[]> download(long id, Reply.BackedUp first) {
+    ByteBuffer whole = ByteBuffer.allocate(first.totalBytes()).put(first.backup());
+    while (whole.hasRemaining()) {
+      if (!(session.ask(new Request.ReadBackup(id, whole.position()))
+              instanceof Reply.BackedUp next)
+          || next.totalBytes() != first.totalBytes()
+          || next.checksum() != first.checksum()) {
+        return Optional.empty();
+      }
+      whole.put(next.backup());
+    }
+    return Optional.of(whole.array());
   }
 
   /** A backup holds its job's jar, so that it needs nothing from the cluster. */
@@ -100,7 +135,7 @@ public record BackupClient(BackupDirectory directory, Session session, Duration 
   /** Returns once the table is published under the name. */
   public void restoreTable(long id, String name, BackupDirectory.Stored stored, boolean overwrite) {
     PublishedInput.requireValidName(name);
-    await(restore(id, name, stored, overwrite), () -> {});
+    await(id, restore(id, name, stored, overwrite), () -> {});
   }
 
   /** Returns once the job is recorded with its checkpoint. It then outlives this client. */
@@ -113,7 +148,7 @@ public record BackupClient(BackupDirectory directory, Session session, Duration 
             name,
             id,
             old.code(),
-            old.jar(),
+            settings.jar.orElse(old.jar()),
             settings.arguments.orElse(old.arguments()),
             settings.arguments.isPresent() ? settings.directory : old.directory(),
             settings.minWorkers,
@@ -131,26 +166,39 @@ public record BackupClient(BackupDirectory directory, Session session, Duration 
     var changed =
         new BackupDirectory.Stored(
             stored.id(), new BackupContents(subject, stored.backup().data()));
-    await(restore(id, name, changed, false), () -> JarPart.upload(spec, session::ask));
+    await(id, restore(id, name, changed, false), () -> JarPart.upload(spec, session::ask));
   }
 
-  private Request.Restore restore(
+  /** Returns what sends the restore's requests. */
+  private Supplier<Reply> restore(
       long id, String name, BackupDirectory.Stored stored, boolean overwrite) {
     byte[] backup = Wire.encode(BackupContents.class, stored.backup());
-    return new Request.Restore(id, name, directory.dataLocation(stored.id()), backup, overwrite);
+    String location = directory.dataLocation(stored.id());
+    return () -> {
+      int offset = 0;
+      for (; backup.length - offset > PART_BYTES; offset += PART_BYTES) {
+        byte[] part = Arrays.copyOfRange(backup, offset, offset + PART_BYTES);
+        Reply reply = session.ask(new Request.PutBackup(id, offset, part));
+        if (!(reply instanceof Reply.Accepted)) {
+          return reply;
+        }
+      }
+      byte[] rest = Arrays.copyOfRange(backup, offset, backup.length);
+      return session.ask(new Request.Restore(id, name, location, offset, rest, overwrite));
+    };
   }
 
   /** A new leader knows nothing of a transfer, so the request that starts it is sent again. */
-  private Reply await(Request.OfBackups start, Runnable uploadJar) {
+  private Reply await(long id, Supplier<Reply> start, Runnable uploadJar) {
     long copiedBytes = 0;
     long stalledPolls = 0;
-    Reply reply = session.ask(start);
+    Reply reply = start.get();
     while (true) {
       if (reply instanceof Reply.UnknownTransfer) {
-        reply = session.ask(start);
+        reply = start.get();
       } else if (reply instanceof Reply.JarMissing) {
         uploadJar.run();
-        reply = session.ask(new Request.PollTransfer(start.id()));
+        reply = session.ask(new Request.PollTransfer(id));
       } else if (reply instanceof Reply.Transferring progress) {
         session.progress(progress);
         boolean stalled = !progress.problem().isEmpty() && progress.copiedBytes() <= copiedBytes;
@@ -162,7 +210,7 @@ public record BackupClient(BackupDirectory directory, Session session, Duration 
                   .formatted(timeout.toSeconds(), progress.problem()));
         }
         session.sleep(POLL_INTERVAL);
-        reply = session.ask(new Request.PollTransfer(start.id()));
+        reply = session.ask(new Request.PollTransfer(id));
       } else {
         return reply;
       }

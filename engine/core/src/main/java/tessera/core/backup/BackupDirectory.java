@@ -26,7 +26,9 @@ public record BackupDirectory(FileStore files, String location) {
   private static final String MANIFEST = "_MANIFEST";
   private static final String STARTED = "/_STARTED";
   private static final String SIGNATURE = "Tessera backup\n";
-  private static final int MAX_MANIFEST_BYTES = 256 << 20;
+
+  /** Room for the longest history, the largest jar and the list of segments. */
+  public static final int MAX_MANIFEST_BYTES = 1 << 30;
 
   /** A backup, and the id that names its data directory. */
   public record Stored(long id, BackupContents backup) {}

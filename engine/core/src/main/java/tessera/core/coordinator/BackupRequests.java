@@ -1,5 +1,8 @@
 package tessera.core.coordinator;
 
+import static tessera.protocol.Request.OfBackups.PART_BYTES;
+
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,6 +36,7 @@ import tessera.protocol.Request;
 import tessera.protocol.TableInfo;
 import tessera.protocol.Wire;
 import tessera.protocol.WireException;
+import tessera.protocol.encoding.Bytes;
 
 /**
  * The leader's side of backups and restores, each of which drives one {@link Transfer}. Runs on the
@@ -68,6 +72,7 @@ final class BackupRequests {
   private final Jobs jobs;
   private final JarRetention jars;
   private final Submissions submissions;
+  private final BackupUploads uploads;
   private final Map<Long, Operation> transfers = new LinkedHashMap<>();
 
   BackupRequests(
@@ -88,9 +93,20 @@ final class BackupRequests {
     this.jobs = jobs;
     this.jars = jars;
     this.submissions = submissions;
+    uploads = new BackupUploads(clock);
   }
 
   void answer(Request.OfBackups request, Consumer<Reply> client) {
+    if (request instanceof Request.PutBackup put) {
+      client.accept(transfers.containsKey(put.id()) ? new Reply.Accepted() : uploads.put(put));
+      return;
+    } else if (request instanceof Request.ReadBackup read) {
+      client.accept(
+          transfers.get(read.id()) instanceof Export export
+              ? export.read(read.offset())
+              : new Reply.UnknownTransfer());
+      return;
+    }
     boolean starts =
         !transfers.containsKey(request.id()) && !(request instanceof Request.PollTransfer);
     long open = transfers.values().stream().filter(each -> each.outcome.isEmpty()).count();
@@ -104,7 +120,9 @@ final class BackupRequests {
       term.confirm(export::takeLatestState);
     } else if (starts && request instanceof Request.Restore restore) {
       try {
-        transfers.put(request.id(), new Import(restore));
+        uploads
+            .take(restore)
+            .ifPresent(backup -> transfers.put(request.id(), new Import(restore, backup)));
       } catch (WireException e) {
         client.accept(Reply.badInput("the backup's manifest is malformed: " + e.getMessage()));
         return;
@@ -134,6 +152,7 @@ final class BackupRequests {
   }
 
   void tick() {
+    uploads.tick();
     for (Operation transfer : List.copyOf(transfers.values())) {
       if (!transfer.writing && clock.now() - transfer.polledTick > IDLE_TICKS) {
         transfer.release();
@@ -146,10 +165,7 @@ final class BackupRequests {
 
   /** Roughly, for the transfers that are open or have lately ended. */
   private long keptBytes() {
-    return transfers.values().stream()
-        .mapToLong(each -> each instanceof Import restore ? restore.request.backup().length : 0)
-        .map(manifestBytes -> manifestBytes + (64 << 10))
-        .sum();
+    return transfers.values().stream().mapToLong(each -> each.heldBytes() + (64 << 10)).sum();
   }
 
   private abstract class Operation {
@@ -163,6 +179,8 @@ final class BackupRequests {
 
     /** Finishes the transfer if it can be finished. */
     abstract void advance();
+
+    abstract long heldBytes();
 
     /** Lets workers remove the files that were kept for it. May be repeated. */
     void release() {
@@ -192,7 +210,13 @@ final class BackupRequests {
 
   private final class Export extends Operation {
     private final Request.BackUp request;
+
+    /** What is being copied. Its history is kept apart, and only until the client has it. */
     private Optional<BackupContents> state = Optional.empty();
+
+    private History history = History.EMPTY;
+    private byte[] encoded = {};
+    private int checksum;
 
     Export(Request.BackUp request) {
       this.request = request;
@@ -231,12 +255,12 @@ final class BackupRequests {
 
     private void takeJob(JobRun job) {
       JobMetadata metadata = job.metadata();
-      Optional<Manifest> checkpoint =
-          job.dataset().recorded().map(saved -> SavedHistory.inlined(metadata, saved));
-      if (checkpoint.filter(each -> History.decode(each.history()).hasParts()).isPresent()) {
+      Optional<Manifest> checkpoint = job.dataset().recorded();
+      if (checkpoint.filter(each -> SavedHistory.hasParts(metadata, each)).isPresent()) {
         finish(Reply.badInput(job.name() + " has begun its output, which a backup cannot hold"));
         return;
       }
+      history = checkpoint.map(each -> SavedHistory.read(metadata, each)).orElse(History.EMPTY);
       JobSpec spec = metadata.spec();
       int partitions =
           metadata.owners.get().map(owners -> owners.owners().length).orElse(spec.partitions());
@@ -263,13 +287,46 @@ final class BackupRequests {
       Optional<Manifest> copied = copies.result(0);
       if (copied.isPresent()) {
         LOG.info("copied {} to {}", source.describe(), request.location());
-        BackupContents backup =
-            new BackupContents(source.subject(), copied.filter(_ -> source.data().isPresent()));
-        finish(new Reply.BackedUp(Wire.encode(BackupContents.class, backup)));
+        boolean job = source.subject() instanceof BackupContents.Job;
+        Optional<Manifest> data =
+            copied
+                .filter(_ -> source.data().isPresent())
+                .map(each -> job ? each.withHistory(history.encode()) : each);
+        int expectedBytes = Math.toIntExact(history.bytes() + PART_BYTES);
+        history = History.EMPTY;
+        encoded =
+            Wire.encode(
+                BackupContents.class, new BackupContents(source.subject(), data), expectedBytes);
+        checksum = Bytes.checksum(encoded, encoded.length);
+        finish(read(0));
       } else if (copies.unreadableSource().isPresent()) {
         // Its holders have gone or been replaced. The latest state has been repaired since.
         takeLatestState();
       }
+    }
+
+    /**
+     * A large backup is dropped with its last part. If that is lost on its way, it starts again.
+     */
+    Reply read(int offset) {
+      if (offset < 0 || offset >= encoded.length) {
+        if (outcome.isPresent()) {
+          transfers.remove(request.id());
+        }
+        return new Reply.UnknownTransfer();
+      }
+      int end = Math.min(encoded.length, offset + PART_BYTES);
+      var part =
+          new Reply.BackedUp(Arrays.copyOfRange(encoded, offset, end), encoded.length, checksum);
+      if (end == encoded.length && encoded.length > MAX_KEPT_BYTES / 2) {
+        encoded = new byte[0];
+      }
+      return part;
+    }
+
+    @Override
+    long heldBytes() {
+      return encoded.length + history.bytes();
     }
   }
 
@@ -277,12 +334,26 @@ final class BackupRequests {
     private final Request.Restore request;
     private final BackupContents backup;
 
+    /** Taken out of a job's manifest, and kept only until the restore has ended. */
+    private History history = History.EMPTY;
+
+    private final int otherBytes;
+
     /** Its id becomes that of a restored job. */
     private final Dataset dataset;
 
-    Import(Request.Restore request) {
+    Import(Request.Restore request, byte[] encoded) {
       this.request = request;
-      backup = Wire.decode(BackupContents.class, request.backup());
+      BackupContents whole = Wire.decode(BackupContents.class, encoded);
+      if (whole.subject() instanceof BackupContents.Job && whole.data().isPresent()) {
+        history = History.decode(whole.manifest().history());
+        backup =
+            new BackupContents(
+                whole.subject(), whole.data().map(each -> each.withHistory(new byte[0])));
+      } else {
+        backup = whole;
+      }
+      otherBytes = encoded.length - (int) history.bytes();
       dataset = store.create();
       Place destination =
           backup.subject() instanceof BackupContents.Job job
@@ -368,11 +439,13 @@ final class BackupRequests {
       writing = true;
       // Drains must wait from now, although the job is not yet listed.
       unpin = dataset.pin(checkpoint);
+      History saved = history;
       BiConsumer<JobMetadata, Term.Changes> state =
           (metadata, changes) -> {
             if (backup.data().isPresent()) {
               metadata.owners.set(owners, changes);
-              metadata.checkpoint.set(checkpoint, changes);
+              byte[] paged = SavedHistory.restore(metadata, saved, changes);
+              metadata.checkpoint.set(checkpoint.withHistory(paged), changes);
               restoreInputs(job, metadata, changes);
             }
           };
@@ -410,6 +483,12 @@ final class BackupRequests {
     void release() {
       super.release();
       dataset.abandon();
+      history = History.EMPTY;
+    }
+
+    @Override
+    long heldBytes() {
+      return otherBytes + history.bytes();
     }
   }
 }

@@ -55,7 +55,11 @@ final class JarRetention {
   /** Keeps the jars of these jobs, and forgets those that nobody has used for a while. */
   void tick(Stream<JobSpec> jobs) {
     tick++;
-    jobs.flatMap(job -> job.jarDigest().stream()).forEach(this::use);
+    jobs.forEach(
+        job -> {
+          job.jarDigest().ifPresent(this::use);
+          store.recover(job);
+        });
     if (byDigest.values().removeIf(jar -> tick - jar.usedTick > IDLE_TICKS)) {
       stamp = term.nextStamp();
     }

@@ -70,7 +70,11 @@ final class OpenRequests {
         switch (request) {
           case Request.Call _ -> callBytes;
           case Request.Lookup _ -> lookupBytes;
-          case Request.ReadSegment _, Request.ReadTableFiles _, Request.ReadJar _ -> scans;
+          case Request.ReadSegment _,
+              Request.ReadTableFiles _,
+              Request.ReadJar _,
+              Request.ReadBackup _ ->
+              scans;
           case Request.Submit _, Request.Restore _ -> submissions;
           case Request.Watch _ -> watchers;
           case Request.Log _ -> logs;

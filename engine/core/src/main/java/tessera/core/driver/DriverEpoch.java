@@ -15,6 +15,7 @@ import tessera.core.driver.program.Dispatch;
 import tessera.core.driver.program.History;
 import tessera.core.input.LocalFiles;
 import tessera.core.job.Declarations;
+import tessera.core.job.InputVersions;
 import tessera.core.job.Outline;
 import tessera.core.job.RoundCommand;
 import tessera.core.job.RoundReport;
@@ -52,11 +53,13 @@ public final class DriverEpoch {
   /**
    * What the epoch starts from, copied on the event loop.
    *
+   * @param checkpoint without its history, which the driver reads as it replays
    * @param addresses of all live workers by name, since any of them may hold a checkpoint file
    */
   public record Start(
       Optional<JobMetadata.Inputs> inputs,
       Optional<Manifest> checkpoint,
+      int historyEntries,
       Map<String, String> addresses) {}
 
   /**
@@ -82,7 +85,6 @@ public final class DriverEpoch {
 
   private final Set<String> shownAdvice = new HashSet<>();
   private Results latest = new Results(List.of(), List.of(), false, false);
-  private History sent = History.EMPTY;
 
   /** On the task. Each epoch declares the job afresh, so no state leaks from an aborted run. */
   DriverEpoch(Environment environment, LeaderProxy leader, long number, EpochPlan plan) {
@@ -103,12 +105,7 @@ public final class DriverEpoch {
     var joined = (DriverMessage.StepDone) leader.ask(new DriverMessage.Begin());
     Outline.of(job).requireSameOnWorkers(joined.report().report());
 
-    tables.addAll(InputProvider.openAll(job, environment, new LocalFiles(environment.disk())));
-    for (InputTable table : tables) {
-      int index = inputs.size();
-      inputs.add(table.load(stepsOf(index), start.inputs.map(all -> all.loaded().get(index))));
-    }
-    leader.tell(new DriverMessage.Loaded(inputs));
+    leader.tell(new DriverMessage.Loaded(load(start.inputs.map(JobMetadata.Inputs::loaded))));
 
     RestorePlan.Result result = restore(start);
     leader.tell(new DriverMessage.Restored(result));
@@ -116,14 +113,35 @@ public final class DriverEpoch {
       return;
     }
 
-    History recorded =
-        start.checkpoint.map(saved -> History.decode(saved.history())).orElse(History.EMPTY);
+    HistoryProxy recorded = new HistoryProxy(leader, start.historyEntries);
     History.Products products = new ProgramRun(this, recorded).run();
     job.published().ifPresent(table -> writeTable(table.name(), products));
 
     Optional<Publication> publication =
         output.isEmpty() ? Optional.empty() : Optional.of(prepare(output.get(), products));
     leader.tell(new DriverMessage.Finished(publication));
+  }
+
+  /** Has workers read the input that they lack, and returns what is to be recorded. */
+  private List<InputTable.Loaded> load(Optional<List<InputTable.Loaded>> recorded)
+      throws IOException {
+    Outline outline = Outline.of(job);
+    Optional<Origin> origin = recorded.flatMap(Origin::in);
+    origin.ifPresent(earlier -> outline.requireFits(earlier.outline()));
+
+    InputVersions versions = new InputVersions(environment.files());
+    Steps checking = stepsOf(StepKind.CHECK_INPUT, 0);
+    List<InputVersions.Digested> known = origin.map(Origin::files).orElse(List.of());
+    versions.recognise(known, checking);
+
+    LocalFiles localFiles = new LocalFiles(environment.disk());
+    tables.addAll(InputProvider.openAll(job, versions.applyTo(environment, job), localFiles));
+    for (InputTable table : tables) {
+      int index = inputs.size();
+      inputs.add(table.load(stepsOf(index), recorded.map(all -> all.get(index))));
+    }
+    return new Origin(outline, known.isEmpty() ? versions.digestInputs(job, checking) : known)
+        .after(inputs);
   }
 
   /** Runs a round, with waiting outside requests if it is one of serving. */
@@ -160,23 +178,40 @@ public final class DriverEpoch {
   }
 
   /** The round has reached its barrier, and this is where a checkpoint of it would stand. */
-  void reached(long round, boolean numbered, History history) {
-    leader.tell(new DriverMessage.Reached(round, numbered, history.since(sent), latest));
-    sent = history;
+  void reached(long round, boolean numbered, History.Delta history) {
+    leader.tell(new DriverMessage.Reached(round, numbered, history, latest));
   }
 
   private Report runOnWorkers(RoundCommand command, Map<Integer, byte[]> own) {
     StepKind kind = quietKernels.remove(command.kernel()) ? StepKind.QUIET_ROUND : StepKind.ROUND;
     boolean serving = command.kernel() == RoundCommand.SERVE;
     String work = serving ? "serving" : "kernel " + job.allKernels().get(command.kernel()).name();
-    byte[] common = Wire.encode(RoundCommand.class, command);
-    Report step = leader.run(new Step(command.label() + ", " + work, kind, 0, common, own));
+    String place = command.label() + ", " + work;
+    long ownBytes = own.values().stream().mapToLong(each -> each.length).sum();
+    byte[] common = Wire.encode(RoundCommand.class, makeRoom(command, ownBytes, place));
+    Report step = leader.run(new Step(place, kind, 0, common, own));
     // Whether a vote through the tree is cheaper than sending a count to every neighbour.
     boolean votingIsCheaper = 2 * (Math.sqrt(plan.members().size()) - 1) > plan.fanOut();
     if (votingIsCheaper && step.bytesSent() == 0) {
       quietKernels.add(command.kernel());
     }
     return step;
+  }
+
+  /**
+   * Sends shared values ahead, one at a time, if they might not fit in the round's command. After a
+   * recovery that has all of them, however many rounds first brought them.
+   */
+  private RoundCommand makeRoom(RoundCommand command, long ownBytes, String place) {
+    long sharedBytes = command.shared().values().stream().mapToLong(each -> each.length).sum();
+    if (sharedBytes + command.argument().length + ownBytes <= Frames.MAX_VALUE_BYTES / 2) {
+      return command;
+    }
+    command
+        .shared()
+        .forEach(
+            (index, value) -> leader.run(new Step(place, StepKind.SHARE, index, value, Map.of())));
+    return command.withoutShared();
   }
 
   private List<Request.Call> takeCalls() {
@@ -210,6 +245,10 @@ public final class DriverEpoch {
   }
 
   private Steps stepsOf(int input) {
+    return stepsOf(StepKind.LOAD, input);
+  }
+
+  private Steps stepsOf(StepKind kind, int input) {
     return new Steps() {
       @Override
       public Optional<TableInfo> openTable(String name, boolean latest) {
@@ -230,7 +269,7 @@ public final class DriverEpoch {
 
       @Override
       public byte[] run(byte[] common, Map<Integer, byte[]> own) {
-        return leader.run(new Step("loading", StepKind.LOAD, input, common, own)).report();
+        return leader.run(new Step("loading", kind, input, common, own)).report();
       }
     };
   }

@@ -31,8 +31,8 @@ import tessera.protocol.TableInfo;
  *
  * <p>The driver waits for a {@link StepDone} after Begin and each Step, and for {@link CallsTaken}
  * after TakeCalls, and for {@link ClaimRecorded} after Claiming. OpenTable, while loading, is
- * answered by {@link TableOpened}, and WriteTable, before Finished, by StepDone. It may send a Note
- * or Failed at any time.
+ * answered by {@link TableOpened}, ReadHistory, during the replay, by {@link HistoryRead}, and
+ * WriteTable, before Finished, by StepDone. It may send a Note or Failed at any time.
  */
 public final class DriverMessage {
   /** How every driver is started. */
@@ -85,6 +85,9 @@ public final class DriverMessage {
   /** The version of a published table that the job is to read, if there is one. */
   public record TableOpened(Optional<TableInfo> table) implements ToDriver {}
 
+  /** The next entries of the recorded history, encoded; at least one. */
+  public record HistoryRead(List<byte[]> entries) implements ToDriver {}
+
   /** The driver may make the staging directory that it announced. */
   public record ClaimRecorded() implements ToDriver {}
 
@@ -106,6 +109,7 @@ public final class DriverMessage {
       String place, EpochMessage.StepKind kind, int input, byte[] common, Map<Integer, byte[]> own)
       implements ToLeader {}
 
+  /** What is to be recorded: an entry for each input table, and then the job's {@link Origin}. */
   public record Loaded(List<InputTable.Loaded> inputs) implements ToLeader {}
 
   public record Restored(RestorePlan.Result result) implements ToLeader {}
@@ -115,6 +119,8 @@ public final class DriverMessage {
   /** Have the executors write the rows that are to be published when the job has finished. */
   public record WriteTable(String name, List<Row.Type> columns, Map<String, byte[]> files)
       implements ToLeader {}
+
+  public record ReadHistory() implements ToLeader {}
 
   public record TakeCalls() implements ToLeader {}
 

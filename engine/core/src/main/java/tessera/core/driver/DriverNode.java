@@ -12,7 +12,6 @@ import tessera.core.spi.ParentChannel;
 import tessera.core.task.Scope;
 import tessera.core.task.Ticks;
 import tessera.protocol.Failure;
-import tessera.protocol.JobSpec;
 import tessera.protocol.Wire;
 
 /**
@@ -63,7 +62,7 @@ public final class DriverNode implements ChildEndpoint.Role {
   }
 
   private void run(DriverMessage.RunEpoch run, LeaderProxy proxy) throws IOException {
-    Environment withJars = withJars(run.plan().spec(), proxy.scope, proxy::note);
+    Environment withJars = withJars(proxy.scope, proxy::note);
     new DriverEpoch(withJars, proxy, run.epoch(), run.plan()).run(run.start());
   }
 
@@ -73,24 +72,21 @@ public final class DriverNode implements ChildEndpoint.Role {
           throw new Failure.Expected("gave up " + why);
         };
     DriverMessage.Admitted admitted =
-        new Admission(withJars(admit.spec(), proxy.scope, giveUp)).admit(admit, proxy);
+        new Admission(withJars(proxy.scope, giveUp)).admit(admit, proxy);
     if (admit.resumed().isEmpty()) {
       jars.copyToCheckpoints(admit.spec(), admit.stamp());
     }
     proxy.tell(admitted);
   }
 
-  /** A controller that lacks a jar downloads it, so its driver waits for the file. */
-  private Environment withJars(JobSpec spec, Scope tasks, Consumer<String> note) {
+  /** A controller that lacks a jar fetches it, so its driver waits for the file. */
+  private Environment withJars(Scope tasks, Consumer<String> note) {
     return environment.withJars(
         digest -> {
           for (int ticks = 0; ; ticks++) {
             Optional<byte[]> jar = jars.read(digest);
             if (jar.isPresent()) {
               return jar.get();
-            }
-            if (ticks % Ticks.PER_SECOND == 0) {
-              jars.copyFromCheckpoints(spec, digest);
             }
             if (ticks == 5 * Ticks.PER_SECOND) {
               note.accept(WAITING_FOR_JAR);

@@ -45,7 +45,7 @@ final class LeaderProxy {
   /** Runs a step, and waits until all executors have done their part. */
   EpochMessage.Report run(DriverMessage.Step step) {
     long ownBytes = step.own().values().stream().mapToLong(each -> each.length).sum();
-    Frames.checkSize("a round's argument and shared values", step.common().length + ownBytes);
+    Frames.checkSize("a round's argument, or a shared value,", step.common().length + ownBytes);
     return ((DriverMessage.StepDone) ask(step)).report();
   }
 

@@ -1,6 +1,5 @@
 package tessera.core.driver;
 
-import java.util.Deque;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -19,7 +18,6 @@ import tessera.api.LongAggregate;
 import tessera.api.Output;
 import tessera.api.Partitioner;
 import tessera.api.Shared;
-import tessera.core.driver.program.History;
 import tessera.core.driver.program.History.Looped;
 import tessera.core.driver.program.History.Products;
 import tessera.core.driver.program.History.Ran;
@@ -41,8 +39,7 @@ final class ProgramRun implements Controller {
   private final Declarations job;
   private final DriverEpoch epoch;
 
-  /** What is left of the recorded history. Once it is empty, rounds are real. */
-  private final Deque<History.Entry> replay;
+  private final HistoryProxy history;
 
   private final Map<Integer, byte[]> shared = new TreeMap<>();
 
@@ -53,7 +50,6 @@ final class ProgramRun implements Controller {
   private final RoundReport.Outcome nothing;
   private final IllegalCall illegalCall = new IllegalCall();
   private @Nullable Thread thread;
-  private History history = History.EMPTY;
   private Products products = Products.NONE;
   private RoundReport.Outcome last;
   private long round;
@@ -61,10 +57,10 @@ final class ProgramRun implements Controller {
   private long commands;
   private boolean failed;
 
-  ProgramRun(DriverEpoch epoch, History recorded) {
+  ProgramRun(DriverEpoch epoch, HistoryProxy history) {
     this.epoch = epoch;
     job = epoch.job;
-    replay = recorded.entries();
+    this.history = history;
     sharedChecksums = new long[job.allShared().size()];
     nothing = RoundResults.empty(job);
     last = nothing;
@@ -79,7 +75,7 @@ final class ProgramRun implements Controller {
       thread = null;
     }
     checkSound();
-    if (!replay.isEmpty()) {
+    if (history.isReplaying()) {
       throw diverged("ended");
     }
     return products;
@@ -106,10 +102,9 @@ final class ProgramRun implements Controller {
   @Override
   public <S> S loop(Codec<S> codec, S initial, Predicate<S> condition, UnaryOperator<S> step) {
     checkThread();
-    History before = history;
-    byte[] encoded = replay.isEmpty() ? codec.encode(initial) : skipFinishedSteps();
+    int before = history.size();
+    byte[] encoded = history.isReplaying() ? skipFinishedSteps() : beginStep(codec.encode(initial));
     while (true) {
-      history = before.then(new Looped(encoded, round, new TreeMap<>(shared), products));
       // Always decoded, as after a recovery: a codec need not keep a map's order, say.
       S state = codec.decode(encoded);
       last = nothing;
@@ -117,9 +112,11 @@ final class ProgramRun implements Controller {
         return state;
       }
       encoded = codec.encode(step.apply(state));
-      if (!replay.isEmpty()) {
+      if (history.isReplaying()) {
         throw diverged("ended a step of a loop");
       }
+      history.truncate(before);
+      beginStep(encoded);
     }
   }
 
@@ -171,7 +168,7 @@ final class ProgramRun implements Controller {
   @Override
   public void note(String message) {
     checkThread();
-    if (replay.isEmpty()) {
+    if (!history.isReplaying()) {
       epoch.leader.note(message);
     }
   }
@@ -222,14 +219,16 @@ final class ProgramRun implements Controller {
   private void runOrReplay(String name, int kernel, byte[] argument, boolean numbered) {
     round += numbered ? 1 : 0;
     long fingerprint = fingerprint(kernel, argument);
-    if (replay.isEmpty()) {
+    if (!history.isReplaying()) {
       RoundCommand command = command(kernel, argument, numbered);
       RoundReport.Outcome outcome = epoch.runRound(command, expectedRounds);
       unsent.clear();
-      observe(
-          new Ran(fingerprint, outcome, outcome.parts().length == 0 ? "" : command.partSuffix()));
-      epoch.reached(round, numbered, history);
-    } else if (replay.remove() instanceof Ran ran && ran.fingerprint() == fingerprint) {
+      Ran ran =
+          new Ran(fingerprint, outcome, outcome.parts().length == 0 ? "" : command.partSuffix());
+      history.add(ran);
+      observe(ran);
+      epoch.reached(round, numbered, history.takeDelta());
+    } else if (history.replay() instanceof Ran ran && ran.fingerprint() == fingerprint) {
       observe(ran);
     } else {
       throw diverged("ran " + name + " with another argument, or in place of something else,");
@@ -253,7 +252,6 @@ final class ProgramRun implements Controller {
   }
 
   private void observe(Ran ran) {
-    history = history.then(ran);
     last = ran.outcome();
     if (last.parts().length > 0) {
       products = products.withRound(partsOf(ran));
@@ -274,9 +272,15 @@ final class ProgramRun implements Controller {
     return parts;
   }
 
+  /** Records the start of a loop's step, and returns its encoded state. */
+  private byte[] beginStep(byte[] state) {
+    history.add(new Looped(state, round, new TreeMap<>(shared), products));
+    return state;
+  }
+
   /** Takes up the recorded start of a loop's latest step, and returns its encoded state. */
   private byte[] skipFinishedSteps() {
-    if (!(replay.remove() instanceof Looped looped)) {
+    if (!(history.replay() instanceof Looped looped)) {
       throw diverged("began a loop");
     }
     round = looped.round();

@@ -89,14 +89,14 @@ public record JarDirectory(FileStore files, String stateDirectory) {
   }
 
   /** Copies a job's jar back from there, if an intact copy can be read. */
-  public void copyFromCheckpoints(JobSpec spec, String digest) {
+  void copyFromCheckpoints(JobSpec spec, String digest) {
     Optional<DatasetDirectory> shared = DatasetDirectory.shared(files, spec);
     try {
       for (var copy : shared.isPresent() ? shared.get().jars() : List.<FileStore.Entry>of()) {
         int size = (int) Math.min(copy.bytes(), Frames.MAX_VALUE_BYTES);
         byte[] jar = files.read(copy.location(), 0, size);
         if (Bytes.sha256(jar).equals(digest)) {
-          write(digest, 0, jar, "restoring-" + digest);
+          write(digest, 0, jar, "restoring-" + spec.name());
           return;
         }
       }

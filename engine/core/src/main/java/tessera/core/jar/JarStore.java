@@ -21,6 +21,7 @@ import tessera.core.task.Scope;
 import tessera.core.task.TaskQueue;
 import tessera.core.task.Ticks;
 import tessera.protocol.JarPart;
+import tessera.protocol.JobSpec;
 import tessera.protocol.Message.JarsInUse;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
@@ -44,6 +45,9 @@ public final class JarStore {
 
   /** The digests that this process has checked. Only {@link #changes} uses it. */
   private final Set<String> verified = new HashSet<>();
+
+  /** The jobs whose jars are being copied from their checkpoints. */
+  private final Set<String> recovering = new HashSet<>();
 
   private JarsInUse inUse = new JarsInUse(0, Map.of());
   private Map<String, Long> held = Map.of();
@@ -101,6 +105,23 @@ public final class JarStore {
     if (!downloading && !updating && !missing.isEmpty()) {
       // Not always the first, which might never be read.
       download(missing.get((int) (tick % missing.size())));
+    }
+  }
+
+  /** On the leader, at every tick: copies a job's jar from its checkpoints, if it is not here. */
+  public void recover(JobSpec job) {
+    String digest = job.jarDigest().orElse("");
+    boolean lacking =
+        !digest.isEmpty() && !held.containsKey(digest) && !job.checkpoints().isEmpty();
+    if (lacking && tick % Ticks.PER_SECOND == 0 && recovering.add(job.name())) {
+      scope.start(
+          "recover-jar",
+          () -> {
+            if (directory.read(digest).isEmpty()) {
+              directory.copyFromCheckpoints(job, digest);
+            }
+          },
+          () -> recovering.remove(job.name()));
     }
   }
 

@@ -7,8 +7,8 @@
  *   <li>The leader's heartbeats list the jars in use. Each controller's {@link
  *       tessera.core.jar.JarStore} downloads those that it lacks, and reports those that it has.
  *   <li>The job is recorded only once a majority of controllers have its jar on disk.
- *   <li>A job with {@code --checkpoints} must have a copy there too before it is recorded. A driver
- *       whose controller lacks the jar copies it back.
+ *   <li>A job with {@code --checkpoints} must have a copy there too before it is recorded. A leader
+ *       that lacks the jar copies it back, whether the job runs or has failed.
  *   <li>Drivers read the jar from their controller's disk. Each executor downloads it once, from
  *       another executor where it can ({@link tessera.core.jar.ExecutorJar}).
  *   <li>It is removed when no job that is running or may be resumed uses it.

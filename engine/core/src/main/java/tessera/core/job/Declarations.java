@@ -17,6 +17,7 @@ import tessera.api.Shared;
 import tessera.api.Table;
 import tessera.api.VectorTable;
 import tessera.core.spi.JobLoader;
+import tessera.protocol.Failure;
 import tessera.protocol.JobSpec;
 
 /**
@@ -48,8 +49,14 @@ public record Declarations(
 
   /** Loads a submitted job and runs its declarations. May block. */
   public static Declarations of(JobSpec spec, JobLoader loader) {
-    return of(
-        loader.load(spec.code(), spec.jar()), new Arguments(spec.arguments(), spec.directory()));
+    try {
+      return of(
+          loader.load(spec.code(), spec.jar()), new Arguments(spec.arguments(), spec.directory()));
+    } catch (IncompatibleClassChangeError e) {
+      throw new Failure.Expected(
+          "the job's jar was built for another release of Tessera or of a library (%s); build it again. To keep a serving job's updates, back it up, and restore it with --jar"
+              .formatted(e));
+    }
   }
 
   /** How the names of the job's part files end. */

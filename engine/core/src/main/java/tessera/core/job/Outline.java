@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import tessera.api.Aggregate;
@@ -30,6 +31,7 @@ import tessera.protocol.Wire;
  */
 public record Outline(Map<String, List<String>> handles) {
   private static final String TABLE = "table";
+  private static final String INPUT = "input";
 
   /** The outlines that workers have: one, or two that differ. */
   private record Found(List<Outline> outlines) {}
@@ -37,7 +39,7 @@ public record Outline(Map<String, List<String>> handles) {
   public static Outline of(Declarations job) {
     Map<String, List<String>> handles = new TreeMap<>();
     handles.put(TABLE, each(job.allTables(), Outline::describe));
-    handles.put("input", each(job.allInputs(), Input::name));
+    handles.put(INPUT, each(job.allInputs(), Input::name));
     handles.put(
         "aggregate of longs",
         each(job.allLongAggregates(), it -> it.name() + " (" + describeMerge(it.merge()) + ")"));
@@ -77,6 +79,29 @@ public record Outline(Map<String, List<String>> handles) {
     }
   }
 
+  /**
+   * Fails the job unless it can go on from what was saved under an earlier outline. Another release
+   * or jar may have added tables at the end, and changed the other handles. But if those have only
+   * changed places, the recorded results would be taken for each other's.
+   */
+  public void requireFits(Outline saved) {
+    for (String kind : handles.keySet()) {
+      List<String> now = of(kind);
+      List<String> then = saved.of(kind);
+      boolean fits =
+          switch (kind) {
+            case TABLE -> now.size() >= then.size() && now.subList(0, then.size()).equals(then);
+            case INPUT -> now.equals(then);
+            default -> now.equals(then) || !Set.copyOf(now).equals(Set.copyOf(then));
+          };
+      if (!fits) {
+        throw new Failure.Expected(
+            "the job's declarations differ between its saved state and its code: %s. declare() must do the same every time"
+                .formatted(saved.firstDifference(kind, this).orElseThrow()));
+      }
+    }
+  }
+
   private Optional<String> firstDifference(String kind, Outline other) {
     for (int index = 0; index < Math.max(of(kind).size(), other.of(kind).size()); index++) {
       if (!at(kind, index).equals(other.at(kind, index))) {
@@ -100,6 +125,7 @@ public record Outline(Map<String, List<String>> handles) {
     return handles.stream().map(describe).toList();
   }
 
+  /** Saved jobs have recorded this, so its words must not change. */
   private static String describe(Table table) {
     String values =
         switch (table) {

@@ -33,6 +33,11 @@ public record RoundCommand(
     return (numbered ? "round " : "pass after round ") + round;
   }
 
+  public RoundCommand withoutShared() {
+    return new RoundCommand(
+        round, numbered, kernel, argument, Map.of(), partPrefix, partSuffix, writingRound);
+  }
+
   /** Formats a number for the name of an output file. */
   public static String digitsOf(int partition) {
     String digits = Integer.toString(partition);

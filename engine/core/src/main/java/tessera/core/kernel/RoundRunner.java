@@ -2,6 +2,7 @@ package tessera.core.kernel;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -111,6 +112,19 @@ public final class RoundRunner {
 
     rounds.incrementAndGet();
     return new RoundStep(this, common, own);
+  }
+
+  /**
+   * This worker's part in setting a shared value ahead of its round. Called as {@link #round} is.
+   */
+  public Step share(int index, byte[] encoded) {
+    try {
+      setShared(index, encoded);
+    } catch (UncheckedIOException e) {
+      // It is a bug in the job's codec, and no fault to recover from.
+      throw new IllegalStateException(e);
+    }
+    return Step.reporting(Boolean.class, true, Boolean::logicalAnd);
   }
 
   /**

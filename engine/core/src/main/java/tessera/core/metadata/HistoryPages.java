@@ -5,17 +5,23 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /** The entries of the metadata store that hold a program's long history, in pages. */
 public final class HistoryPages {
   private final Term term;
   private final String prefix;
-  private final Map<String, byte[]> pages;
+
+  /** The term holds the pages that it inherited, so those are not copied here. */
+  private final Map<String, Supplier<byte[]>> pages = new TreeMap<>();
 
   HistoryPages(Term term, String prefix) {
     this.term = term;
     this.prefix = prefix;
-    pages = term.inheritedUnder(prefix, byte[].class);
+    for (String key : term.inheritedUnder(prefix, byte[].class).keySet()) {
+      pages.put(key, () -> term.inherited(key, byte[].class).orElseThrow());
+    }
   }
 
   public String newKey() {
@@ -23,14 +29,14 @@ public final class HistoryPages {
   }
 
   public void put(String key, byte[] page, Term.Changes changes) {
-    pages.put(key, page);
+    pages.put(key, () -> page);
     changes.put(key, byte[].class, page);
   }
 
   /** The pages, end to end. */
   public byte[] read(List<String> keys) {
     ByteArrayOutputStream value = new ByteArrayOutputStream();
-    keys.forEach(key -> value.writeBytes(Objects.requireNonNull(pages.get(key), key)));
+    keys.forEach(key -> value.writeBytes(Objects.requireNonNull(pages.get(key), key).get()));
     return value.toByteArray();
   }
 

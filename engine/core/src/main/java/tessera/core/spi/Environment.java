@@ -15,6 +15,10 @@ public record Environment(
     LocalDisk disk,
     OutputServices output,
     JobLoader jobs) {
+  public Environment withFiles(FileStore other) {
+    return new Environment(scheduler, network, other, disk, output, jobs);
+  }
+
   /** The same, for jobs that name their jars by digest. The function may block. */
   public Environment withJars(Function<String, byte[]> byDigest) {
     UnaryOperator<byte[]> resolve = jar -> JobSpec.digestIn(jar).map(byDigest).orElse(jar);

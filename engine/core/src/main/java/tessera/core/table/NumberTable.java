@@ -14,6 +14,9 @@ import tessera.protocol.Placement;
 
 /** A table of longs, doubles or vectors: each value is stored as a fixed number of longs. */
 public final class NumberTable extends OwnedTable<NumberPartition> {
+  /** The most elements of one value in an answer, which must fit in a frame. */
+  public static final int SLICE_LONGS = 1 << 17;
+
   /** How much of a message is unpacked at a time. */
   private static final int BATCH_LONGS = 1 << 10;
 
@@ -153,10 +156,14 @@ public final class NumberTable extends OwnedTable<NumberPartition> {
 
   /**
    * The request is a list of keys. The answer is their values, and then a byte for each one's
-   * presence.
+   * presence. Values of more than {@link #SLICE_LONGS} elements are asked for a slice at a time: a
+   * key, and the slice's first element.
    */
   @Override
   public byte[] answer(ByteBuffer question) {
+    if (width > SLICE_LONGS) {
+      return answerSlice(question.getLong(), ShuffleMessages.readBelow(question, width));
+    }
     long[] keys = new long[question.remaining() / Long.BYTES];
     question.asLongBuffer().get(keys);
     byte[] answer = new byte[Math.multiplyExact(keys.length, answerBytesEach())];
@@ -168,6 +175,14 @@ public final class NumberTable extends OwnedTable<NumberPartition> {
       answer[values.length * Long.BYTES + key] = (byte) (present[key] ? 1 : 0);
     }
     return answer;
+  }
+
+  private byte[] answerSlice(long key, int firstElement) {
+    long[] slice = new long[Math.min(SLICE_LONGS, width - firstElement)];
+    boolean present = partition(partitionOf(key)).readSlice(key, firstElement, slice);
+    ByteBuffer answer = ByteBuffer.allocate(slice.length * Long.BYTES + 1);
+    answer.order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().put(slice);
+    return answer.put(answer.limit() - 1, (byte) (present ? 1 : 0)).array();
   }
 
   public int answerBytesEach() {

@@ -3,15 +3,20 @@ package tessera.core.kernel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tessera.api.Codec;
+import tessera.api.Lifetime;
+import tessera.api.Merge;
 import tessera.api.ObjectTable;
 import tessera.api.Partition;
+import tessera.api.Partitioner;
 import tessera.api.Tables;
+import tessera.api.VectorTable;
 import tessera.protocol.Frames;
 
 /** Keys and values of tables of objects that are larger than a frame. */
@@ -49,6 +54,35 @@ class LargeValuesTest {
     }
 
     assertThat(workers.longestAnswer).isLessThan(Frames.MAX_VALUE_BYTES);
+  }
+
+  @Test
+  void aVectorLargerThanAFrameIsReadFromAnyWorker() {
+    int length = Frames.MAX_VALUE_BYTES / Double.BYTES + 12_345;
+    VectorTable[] model = new VectorTable[1];
+    FakeWorkers two =
+        new FakeWorkers(
+            2,
+            tables ->
+                model[0] =
+                    tables.vectors("model", Partitioner.hash(), length, Merge.sum(), Lifetime.JOB));
+    double[] sent = IntStream.range(0, length).asDoubleStream().toArray();
+    two.round(
+        p ->
+            IntStream.of(p.index())
+                .filter(i -> i == 0)
+                .forEach(_ -> p.of(model[0]).update(1, sent)));
+
+    two.round(
+        p -> {
+          if (p.index() < 2) {
+            assertThat(Arrays.equals(p.of(model[0]).fetch(1).await()[0], sent)).isTrue();
+            assertThat(p.of(model[0]).contains(1)).isTrue();
+            assertThat(p.of(model[0]).contains(2)).isFalse();
+          }
+        });
+
+    assertThat(two.longestAnswer).isBetween(1, Frames.MAX_VALUE_BYTES);
   }
 
   private static byte[] valueOf(String key, byte[] large) {

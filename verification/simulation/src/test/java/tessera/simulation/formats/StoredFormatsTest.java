@@ -50,6 +50,7 @@ class StoredFormatsTest {
           "core.coordinator.catalog.Catalog$Names",
           "core.coordinator.catalog.TableVersion$Contents",
           "core.driver.program.History$Entries",
+          "core.driver.Origin",
           "graph.load.LoadLayout",
           "formats.vectors.PointTable$OldLayout",
           "formats.parsed.RecordTable$OldLayout",

@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import tessera.core.driver.program.History;
 import tessera.core.metadata.JobMetadata;
@@ -26,6 +28,8 @@ import tessera.protocol.Wire;
 public final class SavedHistory {
   /** A page has at least this many bytes, and fewer than twice as many. */
   public static final int PAGE_BYTES = 512 << 10;
+
+  private static final int PAGES_PER_BATCH = 16;
 
   /** The first byte of a {@link Paged}. A whole history starts with an even one. */
   private static final byte PAGED = 1;
@@ -63,9 +67,40 @@ public final class SavedHistory {
     return history.followedBy(paged.latestEntries);
   }
 
-  /** The job's checkpoint with all of its history in the manifest, for a driver or a backup. */
-  public static Manifest inlined(JobMetadata metadata, Manifest checkpoint) {
-    return checkpoint.withHistory(read(metadata, checkpoint).encode());
+  /** Whether that history counts on files that kernels have staged. It reads a batch at a time. */
+  public static boolean hasParts(JobMetadata metadata, Manifest checkpoint) {
+    Paged paged = decode(checkpoint.history());
+    return Stream.concat(
+            paged.batches.stream().map(batch -> metadata.historyPages.read(batch.pages)),
+            Stream.of(paged.latestEntries))
+        .anyMatch(entries -> History.decode(entries).hasParts());
+  }
+
+  /**
+   * Adds the pages of a restored job's history to a write. Returns what the manifest is to hold.
+   */
+  public static byte[] restore(JobMetadata metadata, History history, Term.Changes changes) {
+    return paginate(
+        history,
+        new ArrayList<>(),
+        PAGE_BYTES,
+        page -> {
+          String key = metadata.historyPages.newKey();
+          metadata.historyPages.put(key, page, changes);
+          return key;
+        });
+  }
+
+  /** Goes on from the checkpoint that an epoch starts from, whose pages are not written again. */
+  public void resume(Optional<Manifest> checkpoint) {
+    last = checkpoint.map(saved -> read(metadata, saved)).orElse(History.EMPTY);
+    batches.clear();
+    checkpoint.ifPresent(saved -> batches.addAll(decode(saved.history()).batches));
+  }
+
+  /** The history that this epoch resumed from, or last began to save. */
+  public History last() {
+    return last;
   }
 
   /** Begins to write a history's new pages. Returns what the manifest is to hold. */
@@ -73,24 +108,50 @@ public final class SavedHistory {
     int shared = history.entriesSharedWith(last);
     batches.removeIf(batch -> batch.end > shared);
     last = history;
-    byte[] latest = history.encodeFrom(batches.isEmpty() ? 0 : batches.getLast().end);
-    int count = latest.length / pageBytes;
-    if (count > 0) {
+    byte[] saved =
+        paginate(
+            history,
+            batches,
+            pageBytes,
+            page -> {
+              String key = metadata.historyPages.newKey();
+              unwritten.add(Map.entry(key, page));
+              return key;
+            });
+    writeNextPage();
+    return saved;
+  }
+
+  /**
+   * Adds batches for the entries that none holds yet, as far as they fill pages. A batch is read
+   * whole, so it is kept small. Returns what the manifest is to hold.
+   */
+  private static byte[] paginate(
+      History history, List<Batch> batches, int pageBytes, Function<byte[], String> keyOfNewPage) {
+    byte[] latest = History.EMPTY.encode();
+    for (History run : history.cut(endOf(batches), (long) PAGES_PER_BATCH * pageBytes)) {
+      byte[] entries = run.encodeFrom(endOf(batches));
+      int count = entries.length / pageBytes;
       List<String> keys = new ArrayList<>();
       for (int page = 0; page < count; page++) {
-        int to = page == count - 1 ? latest.length : (page + 1) * pageBytes;
-        keys.add(metadata.historyPages.newKey());
-        unwritten.add(Map.entry(keys.getLast(), Arrays.copyOfRange(latest, page * pageBytes, to)));
+        int to = page == count - 1 ? entries.length : (page + 1) * pageBytes;
+        keys.add(keyOfNewPage.apply(Arrays.copyOfRange(entries, page * pageBytes, to)));
       }
-      batches.add(new Batch(history.size(), keys));
-      latest = History.EMPTY.encode();
-      writeNextPage();
+      if (keys.isEmpty()) {
+        latest = entries;
+      } else {
+        batches.add(new Batch(run.size(), keys));
+      }
     }
     if (batches.isEmpty()) {
       return latest;
     }
     byte[] paged = Wire.encode(Paged.class, new Paged(batches, latest));
     return ByteBuffer.allocate(1 + paged.length).put(PAGED).put(paged).array();
+  }
+
+  private static int endOf(List<Batch> batches) {
+    return batches.isEmpty() ? 0 : batches.getLast().end;
   }
 
   /**
@@ -108,6 +169,7 @@ public final class SavedHistory {
   public void epochEnded() {
     unwritten.clear();
     batches.clear();
+    last = History.EMPTY;
     afterLastPage = () -> {};
   }
 

@@ -13,6 +13,7 @@ import tessera.core.coordinator.checkpoint.CheckpointState;
 import tessera.core.coordinator.checkpoint.SavedHistory;
 import tessera.core.driver.ConsistentCut;
 import tessera.core.driver.EventFields;
+import tessera.core.driver.program.History;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.spi.Environment;
@@ -96,6 +97,12 @@ final class CheckpointCoordinator implements Dataset.Owner {
     var compaction = new ChainCompaction(barrier.plan, barrier.epoch, metadata.job().serves());
     participants = Optional.of(new Participants(barrier, compaction));
     state.beginRestore();
+    history.resume(metadata.checkpoint.get());
+  }
+
+  /** The history of the checkpoint that the epoch starts from, until it begins another. */
+  History restoredHistory() {
+    return history.last();
   }
 
   /**
@@ -106,7 +113,7 @@ final class CheckpointCoordinator implements Dataset.Owner {
     Optional<Manifest> from = metadata.checkpoint.get();
     state.resumed(from, now());
     currentCut =
-        from.map(saved -> new ConsistentCut(saved.round(), SavedHistory.read(metadata, saved)))
+        from.map(saved -> new ConsistentCut(saved.round(), restoredHistory()))
             .orElse(ConsistentCut.START);
     unsaved = false;
     wanted = false;

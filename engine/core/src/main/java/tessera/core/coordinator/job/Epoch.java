@@ -1,10 +1,13 @@
 package tessera.core.coordinator.job;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -15,6 +18,7 @@ import tessera.core.driver.ConsistentCut;
 import tessera.core.driver.DriverEpoch;
 import tessera.core.driver.DriverMessage;
 import tessera.core.driver.EventFields;
+import tessera.core.driver.Origin;
 import tessera.core.driver.program.History;
 import tessera.core.health.BrokenPaths;
 import tessera.core.metadata.JobMetadata;
@@ -86,6 +90,9 @@ final class Epoch {
   private boolean nextIsPass;
   private History history = History.EMPTY;
 
+  /** The entries of the recorded history that the driver has yet to ask for. */
+  private final Queue<byte[]> unreplayed = new ArrayDeque<>();
+
   /** The round that waits until the barrier before it is saved, and the epoch has moved. */
   private DriverMessage.@Nullable Step heldRound;
 
@@ -124,8 +131,11 @@ final class Epoch {
 
   void start() {
     checkpoints.epochBegan(barrier);
-    var saved = metadata.checkpoint.get().map(each -> SavedHistory.inlined(metadata, each));
-    var start = new DriverEpoch.Start(metadata.inputs.get(), saved, executors.addresses());
+    history = checkpoints.restoredHistory();
+    unreplayed.addAll(history.entries());
+    var saved = metadata.checkpoint.get().map(each -> each.withHistory(new byte[0]));
+    var start =
+        new DriverEpoch.Start(metadata.inputs.get(), saved, history.size(), executors.addresses());
     send(new DriverMessage.RunEpoch(barrier.epoch, plan, start));
   }
 
@@ -179,6 +189,7 @@ final class Epoch {
         }
         return Optional.of(new Restored(result, barrier.takeSlowest()));
       }
+      case DriverMessage.ReadHistory _ -> send(new DriverMessage.HistoryRead(nextEntries()));
       case DriverMessage.TakeCalls _ -> {
         awaitsCalls = true;
         checkpoints.calls.take(
@@ -203,6 +214,15 @@ final class Epoch {
           throw new IllegalStateException("an epoch admits no job");
     }
     return Optional.empty();
+  }
+
+  private List<byte[]> nextEntries() {
+    List<byte[]> entries = new ArrayList<>();
+    for (long bytes = 0; bytes < SavedHistory.PAGE_BYTES && !unreplayed.isEmpty(); ) {
+      entries.add(unreplayed.remove());
+      bytes += entries.getLast().length;
+    }
+    return entries;
   }
 
   private void requested(DriverMessage.Step step) {
@@ -262,21 +282,28 @@ final class Epoch {
     driver.send(Wire.encode(DriverMessage.ToDriver.class, message));
   }
 
-  private void loaded(List<InputTable.Loaded> inputs) {
-    if (metadata.inputs.get().isPresent()) {
+  private void loaded(List<InputTable.Loaded> all) {
+    Optional<JobMetadata.Inputs> recorded = metadata.inputs.get();
+    if (recorded.isPresent()) {
+      // An earlier release recorded no origin, and a later one may declare more tables.
+      if (!Origin.in(recorded.get().loaded()).equals(Origin.in(all))) {
+        metadata.term.write(
+            metadata.inputs.changeTo(new JobMetadata.Inputs(recorded.get().epoch(), all)));
+      }
       return;
     }
+    List<InputTable.Loaded> inputs = all.subList(0, all.size() - 1);
     if (!inputs.isEmpty()) {
       List<Field> fields = EventFields.ofLoading(now() - begunNanos, inputs);
       metadata.events.add("loaded", EventFields.withSlowest(fields, barrier.takeSlowest()));
     }
-    Term.Changes changes = metadata.inputs.changeTo(new JobMetadata.Inputs(barrier.epoch, inputs));
+    Term.Changes changes = metadata.inputs.changeTo(new JobMetadata.Inputs(barrier.epoch, all));
     metadata.term.write(metadata.events.flush(changes));
   }
 
   private Optional<Outcome> reached(DriverMessage.Reached reached) {
     history = history.apply(reached.history());
-    if (history.appliedBytes() > MAX_HISTORY_BYTES) {
+    if (history.bytes() > MAX_HISTORY_BYTES) {
       String message =
           "%s: the aggregates and files that it has seen take over %d MiB, and must be kept for a recovery; run its rounds in Controller.loop, which keeps only the last step's"
               .formatted(driverPlace, MAX_HISTORY_BYTES >> 20);

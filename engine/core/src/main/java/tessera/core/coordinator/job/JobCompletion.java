@@ -176,7 +176,7 @@ final class JobCompletion {
         || metadata
             .checkpoint
             .get()
-            .filter(manifest -> SavedHistory.read(metadata, manifest).hasParts())
+            .filter(manifest -> SavedHistory.hasParts(metadata, manifest))
             .isPresent();
   }
 

@@ -1,6 +1,8 @@
 package tessera.core.driver.program;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -10,9 +12,12 @@ import org.jspecify.annotations.Nullable;
 import tessera.core.job.RoundReport;
 import tessera.protocol.Wire;
 
-/** What a program has observed so far. Immutable, so a checkpoint can hold one at no cost. */
+/**
+ * What a program has observed so far, as the leader holds it: encoded. Immutable, so a checkpoint
+ * can hold one at no cost.
+ */
 public final class History {
-  public static final History EMPTY = new History(null, null, 0);
+  public static final History EMPTY = new History(null, new byte[0]);
 
   public sealed interface Entry {}
 
@@ -52,13 +57,13 @@ public final class History {
   public record Delta(int kept, List<byte[]> added) {}
 
   private final @Nullable History before;
-  private final @Nullable Entry last;
+  private final byte[] last;
   private final int size;
-  private final long appliedBytes;
+  private final long bytes;
 
-  private History(@Nullable History before, @Nullable Entry last, long bytes) {
+  private History(@Nullable History before, byte[] last) {
     size = before == null ? 0 : before.size + 1;
-    appliedBytes = (before == null ? 0 : before.appliedBytes) + bytes;
+    bytes = (before == null ? 0 : before.bytes) + last.length;
     this.before = before;
     this.last = last;
   }
@@ -71,7 +76,7 @@ public final class History {
   public History followedBy(byte[] entries) {
     History history = this;
     for (Entry entry : Wire.decode(Entries.class, entries).entries) {
-      history = history.then(entry);
+      history = new History(history, Wire.encode(Entry.class, entry));
     }
     return history;
   }
@@ -80,12 +85,43 @@ public final class History {
     return encodeFrom(0);
   }
 
+  /** The bytes of {@link Entries}: a count, and the entries end to end. */
   public byte[] encodeFrom(int firstEntry) {
-    return Wire.encode(Entries.class, new Entries(List.copyOf(entriesFrom(firstEntry))));
+    Deque<byte[]> entries = entriesFrom(firstEntry);
+    byte[] count = Wire.encode(Integer.class, entries.size());
+    int length = Math.toIntExact(count.length + bytes - first(firstEntry).bytes);
+    ByteBuffer encoded = ByteBuffer.allocate(length).put(count);
+    entries.forEach(encoded::put);
+    return encoded.array();
   }
 
   public int size() {
     return size;
+  }
+
+  /** The size of the encoded entries. */
+  public long bytes() {
+    return bytes;
+  }
+
+  /**
+   * Cuts the entries after the first few into runs of at least so many bytes, but for the last.
+   * Returns the history that ends with each run, oldest first.
+   */
+  public List<History> cut(int firstEntry, long bytesEach) {
+    Deque<History> prefixes = new ArrayDeque<>();
+    for (History at = this; at.size > firstEntry; at = at.first(at.size - 1)) {
+      prefixes.addFirst(at);
+    }
+    List<History> ends = new ArrayList<>();
+    long start = first(firstEntry).bytes;
+    for (History prefix : prefixes) {
+      if (prefix.bytes - start >= bytesEach || prefix.size == size) {
+        ends.add(prefix);
+        start = prefix.bytes;
+      }
+    }
+    return ends;
   }
 
   /** How many entries, from the oldest, this history has taken over from an earlier one. */
@@ -98,24 +134,12 @@ public final class History {
     return at.size;
   }
 
-  /** What {@link #apply} needs to make this history from a copy of an earlier one. */
-  public Delta since(History earlier) {
-    int kept = entriesSharedWith(earlier);
-    return new Delta(
-        kept, entriesFrom(kept).stream().map(entry -> Wire.encode(Entry.class, entry)).toList());
-  }
-
   public History apply(Delta delta) {
     History history = first(delta.kept);
     for (byte[] entry : delta.added) {
-      history = new History(history, Wire.decode(Entry.class, entry), entry.length);
+      history = new History(history, entry);
     }
     return history;
-  }
-
-  /** The encoded size of the entries that {@link #apply} added. */
-  public long appliedBytes() {
-    return appliedBytes;
   }
 
   /** At most so many entries, from the oldest. */
@@ -132,23 +156,20 @@ public final class History {
     return entries().stream()
         .anyMatch(
             entry ->
-                switch (entry) {
+                switch (Wire.decode(Entry.class, entry)) {
                   case Ran ran -> ran.outcome.parts().length > 0;
                   case Looped looped -> !looped.products.parts.isEmpty();
                 });
   }
 
-  public History then(Entry entry) {
-    return new History(this, entry, 0);
-  }
-
-  public Deque<Entry> entries() {
+  /** Encoded, and oldest first. */
+  public Deque<byte[]> entries() {
     return entriesFrom(0);
   }
 
-  private Deque<Entry> entriesFrom(int first) {
-    Deque<Entry> entries = new ArrayDeque<>();
-    for (History at = this; at != null && at.last != null && at.size > first; at = at.before) {
+  private Deque<byte[]> entriesFrom(int first) {
+    Deque<byte[]> entries = new ArrayDeque<>();
+    for (History at = this; at.size > first; at = at.first(at.size - 1)) {
       entries.addFirst(at.last);
     }
     return entries;

@@ -2,6 +2,7 @@ package tessera.core.table.access;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import tessera.api.Partitioner;
 import tessera.core.table.NumberTable;
 import tessera.core.table.partition.NumberPartition;
@@ -188,6 +189,10 @@ public final class NumberReads implements TableAccess {
     }
 
     private void ask(int owner, int from, int to) {
+      if (width > NumberTable.SLICE_LONGS) {
+        IntStream.range(from, to).forEach(place -> askInSlices(owner, place));
+        return;
+      }
       ByteBuffer question = PendingReads.about(table, (to - from) * Long.BYTES);
       question.asLongBuffer().put(keys, from, to - from);
       unanswered++;
@@ -196,6 +201,25 @@ public final class NumberReads implements TableAccess {
           question,
           (long) (to - from) * table.answerBytesEach(),
           answer -> readAnswer(answer, from, to));
+    }
+
+    private void askInSlices(int owner, int place) {
+      for (int element = 0; element < width; element += NumberTable.SLICE_LONGS) {
+        int start = place * width + element;
+        int length = Math.min(NumberTable.SLICE_LONGS, width - element);
+        unanswered++;
+        pendingReads.ask(
+            owner,
+            PendingReads.about(table, Long.BYTES + Integer.BYTES)
+                .putLong(keys[place])
+                .putInt(element),
+            (long) length * Long.BYTES,
+            answer -> {
+              answer.asLongBuffer().get(values, start, length);
+              present[place] = answer.get(length * Long.BYTES) != 0;
+              unanswered--;
+            });
+      }
     }
 
     private void readAnswer(ByteBuffer answer, int from, int to) {

@@ -127,6 +127,14 @@ public final class DensePartition implements NumberPartition {
   }
 
   @Override
+  public boolean readSlice(long key, int firstElement, long[] into) {
+    int index = ownKeys.indexOf(key);
+    Arrays.setAll(
+        into, i -> index < 0 ? merger.identity() : frozen[index * width + firstElement + i]);
+    return index >= 0;
+  }
+
+  @Override
   public void readAll(long[] keys, int from, int to, long[] values, boolean[] present) {
     int[] indexes = new int[Math.min(BATCH, to - from)];
     for (int first = from; first < to; first += BATCH) {

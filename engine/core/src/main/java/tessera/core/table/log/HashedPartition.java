@@ -60,6 +60,14 @@ public final class HashedPartition implements NumberPartition {
     return readRecord(frozen.find(key), into, at);
   }
 
+  @Override
+  public boolean readSlice(long key, int firstElement, long[] into) {
+    long address = frozen.find(key);
+    boolean present = address != LogIndex.ABSENT;
+    Arrays.setAll(into, i -> present ? element(address, firstElement + i) : merger.identity());
+    return present;
+  }
+
   private boolean readRecord(long address, long[] into, int at) {
     if (address == LogIndex.ABSENT) {
       Arrays.fill(into, at, at + width, merger.identity());

@@ -17,6 +17,9 @@ public interface NumberPartition extends TablePartition {
   /** Visits what the last commit added or changed. Only for values of one element. */
   void forEachChanged(Visitor visitor);
 
+  /** As {@link #read}, but fills the array with only the elements from this one on. */
+  boolean readSlice(long key, int firstElement, long[] into);
+
   /** Reads some of an array's keys, as {@link #read} would, into the same places of the others. */
   void readAll(long[] keys, int from, int to, long[] values, boolean[] present);
 

@@ -9,6 +9,7 @@ import tessera.api.BadInputException;
 import tessera.api.Output;
 import tessera.core.input.LocalFiles;
 import tessera.core.job.Declarations;
+import tessera.core.job.InputVersions;
 import tessera.core.kernel.InputProvider;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.output.WrittenParts;
@@ -28,6 +29,7 @@ public record CachedInputs(
     long loadEpoch,
     List<KernelInput> inputs,
     LocalFiles localFiles,
+    InputVersions versions,
     WrittenParts written) {
   /** Keeps what the plan can use of what an earlier epoch cached. On a task. */
   static CachedInputs carriedInto(
@@ -39,16 +41,20 @@ public record CachedInputs(
         && plan.loadEpoch() == epoch
         && earlier.get().holdsOnlySplits()) {
       CachedInputs kept = earlier.get();
-      return new CachedInputs(kept.job, epoch, kept.inputs, kept.localFiles, kept.written);
+      return new CachedInputs(
+          kept.job, epoch, kept.inputs, kept.localFiles, kept.versions, kept.written);
     }
     Declarations job =
         earlier.isPresent() ? earlier.get().job : Declarations.of(plan.spec(), environment.jobs());
     checkSameDirectories(job, plan, environment);
     LocalFiles localFiles = new LocalFiles(environment.disk());
+    InputVersions versions = new InputVersions(environment.files());
     List<KernelInput> inputs =
-        new CopyOnWriteArrayList<>(InputProvider.openAll(job, environment, localFiles));
+        new CopyOnWriteArrayList<>(
+            InputProvider.openAll(job, versions.applyTo(environment, job), localFiles));
     earlier.ifPresent(CachedInputs::release);
-    return new CachedInputs(job, plan.loadEpoch(), inputs, localFiles, new WrittenParts());
+    return new CachedInputs(
+        job, plan.loadEpoch(), inputs, localFiles, versions, new WrittenParts());
   }
 
   boolean canBeKeptFor(EpochPlan plan) {

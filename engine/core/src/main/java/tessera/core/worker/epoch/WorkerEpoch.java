@@ -312,6 +312,8 @@ public final class WorkerEpoch {
         }
         case RESTORE -> new RestoreStep(context, store, newRunner()::restore, own);
         case ROUND, QUIET_ROUND -> runner().round(command.common(), own);
+        case SHARE -> runner().share(command.input(), command.common());
+        case CHECK_INPUT -> Objects.requireNonNull(cached).versions().step(command.common(), own);
         case FIND_SCHEMA -> published.orElseThrow().schemaStep();
         case WRITE_TABLE -> new WriteStep(published.orElseThrow(), checkpoints, command.common());
       };
@@ -328,7 +330,8 @@ public final class WorkerEpoch {
           switch (command.kind()) {
             case LOAD -> "loading " + inputs().get(command.input()).name();
             case RESTORE -> "restoring";
-            case ROUND, QUIET_ROUND -> "starting";
+            case ROUND, QUIET_ROUND, SHARE -> "starting";
+            case CHECK_INPUT -> "checking input";
             case FIND_SCHEMA, WRITE_TABLE -> "publishing";
           });
     }

@@ -1,0 +1,42 @@
+package tessera.core.driver;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tessera.core.job.InputVersions;
+import tessera.core.job.Outline;
+import tessera.core.step.InputTable.Loaded;
+import tessera.internal.ByteSink;
+import tessera.protocol.Wire;
+
+/**
+ * What a job's checkpoints were made from: its declarations, and the content of a serving job's
+ * input files. It is recorded after the layouts of the input tables, as one more of them, so that
+ * it goes wherever they go. Earlier releases recorded none.
+ */
+public record Origin(Outline outline, List<InputVersions.Digested> files) {
+  /** No table's layout starts with this. */
+  private static final byte[] SIGNATURE = "Tessera origin\n".getBytes(StandardCharsets.US_ASCII);
+
+  /** The origin in what a load recorded, if there is one. */
+  public static Optional<Origin> in(List<Loaded> recorded) {
+    byte[] last = recorded.isEmpty() ? new byte[0] : recorded.getLast().layout();
+    return Arrays.equals(Arrays.copyOf(last, SIGNATURE.length), SIGNATURE)
+        ? Optional.of(
+            Wire.decode(Origin.class, Arrays.copyOfRange(last, SIGNATURE.length, last.length)))
+        : Optional.empty();
+  }
+
+  /** What a load is to record. */
+  List<Loaded> after(List<Loaded> inputs) {
+    ByteSink layout = new ByteSink(256);
+    layout.write(SIGNATURE);
+    layout.write(Wire.encode(Origin.class, this));
+    List<Loaded> all = new ArrayList<>(inputs);
+    all.add(new Loaded(Map.of(), layout.toArray()));
+    return all;
+  }
+}

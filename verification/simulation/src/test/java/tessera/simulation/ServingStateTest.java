@@ -1,0 +1,338 @@
+package tessera.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.testkit.world.EventQueue.SECOND;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import tessera.api.Codec;
+import tessera.api.Controller;
+import tessera.api.FileInput;
+import tessera.api.Job;
+import tessera.api.LongTable;
+import tessera.api.Merge;
+import tessera.api.Options;
+import tessera.api.Partitioner;
+import tessera.api.Program;
+import tessera.api.Records;
+import tessera.api.ServedTable;
+import tessera.api.TableReply;
+import tessera.api.TableRequest;
+import tessera.api.Tables;
+import tessera.core.backup.BackupClient;
+import tessera.core.backup.BackupDirectory;
+import tessera.core.task.Scope;
+import tessera.graph.Graph;
+import tessera.graph.GraphInput;
+import tessera.protocol.Failure;
+import tessera.protocol.Frames;
+import tessera.protocol.JobSpec;
+import tessera.protocol.JobState;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.ClusterShape;
+import tessera.testkit.cluster.SimulatedClient;
+import tessera.testkit.cluster.Submission;
+import tessera.testkit.world.Latencies;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.Observer;
+import tessera.testkit.world.SeededRandom;
+import tessera.testkit.world.SimulatedProcess;
+import tessera.testkit.world.World;
+
+/** What a serving job has acknowledged can be had again, after a restart or from a backup. */
+class ServingStateTest {
+  private static final String INPUT = World.SHARED + "/input/part-0";
+  private static final String LINKS = "1 2\n2 3\n";
+
+  private final World world = new World(new SeededRandom(1), Latencies.USUAL);
+  private final Cluster cluster = new Cluster(world, ClusterShape.plain(3));
+  private final SimulatedClient client = new SimulatedClient(cluster, "client", 10 * SECOND);
+  private final Terminal terminal = new Terminal();
+  private List<String> tableNames = List.of("counts", "others");
+
+  @AfterEach
+  void close() {
+    world.close();
+  }
+
+  @Test
+  void graphThatIsWrittenAgainWithTheSameBytesStrandsNoUpdate() {
+    serveWithInput(ServingStateTest::onGraph);
+    terminal.backUp();
+    world.shared().put(INPUT, LINKS.getBytes(UTF_8));
+    restart();
+    terminal.restore(Optional.empty());
+
+    assertThat(get("job")).isEqualTo(100);
+    assertThat(get("copy")).isEqualTo(100);
+  }
+
+  @Test
+  void recordsThatAreWrittenAgainWithTheSameBytesAreReadAgain() {
+    serveWithInput(
+        (tables, options) -> {
+          var lines =
+              Records.declare(
+                  tables,
+                  "lines",
+                  Records.lines(FileInput.from(options), line -> line.getString(0)));
+          var all = tables.broadcast("all", lines, Collectors.toList());
+          serveCounts(tables);
+          var read =
+              tables.kernel(
+                  "read",
+                  partition ->
+                      partition
+                          .of(lines)
+                          .forEach(line -> assertThat(partition.get(all)).contains(line)));
+          return controller -> {
+            while (true) {
+              controller.round(read);
+              controller.serve();
+            }
+          };
+        });
+    world.shared().put(INPUT, LINKS.getBytes(UTF_8));
+    restart();
+
+    assertThat(get("job")).isEqualTo(100);
+    assertThat(get("job")).isEqualTo(100);
+  }
+
+  @Test
+  void inputWithOtherBytesFailsTheJobUntilItIsPutBack() {
+    Submission job = serveWithInput(ServingStateTest::onGraph);
+    world.shared().put(INPUT, "1 3\n2 3\n".getBytes(UTF_8));
+    restart();
+    await(() -> job.state() == JobState.FAILED);
+    assertThat(job.failure().orElseThrow().message()).contains("the input changed");
+
+    world.shared().put(INPUT, LINKS.getBytes(UTF_8));
+    job.resume();
+    await(() -> job.state() == JobState.RUNNING);
+    assertThat(get("job")).isEqualTo(100);
+  }
+
+  @Test
+  void sharedValuesThatFillMoreThanAFrameAreRecovered() {
+    int bytes = Frames.MAX_VALUE_BYTES / 2 + 1;
+    serve(
+        (tables, _) -> {
+          serveCounts(tables);
+          var one = tables.shared("one", Codec.BYTES);
+          var other = tables.shared("other", Codec.BYTES);
+          var idle = tables.kernel("idle", _ -> {});
+          var check =
+              tables.kernel(
+                  "check",
+                  partition -> assertThat(partition.get(one)).hasSameSizeAs(partition.get(other)));
+          return controller -> {
+            controller.set(one, new byte[bytes]);
+            controller.round(idle);
+            controller.set(other, new byte[bytes]);
+            while (true) {
+              controller.round(check);
+              controller.serve();
+            }
+          };
+        },
+        List.of());
+    restart();
+
+    assertThat(get("job")).isEqualTo(100);
+  }
+
+  @Test
+  void longHistoryIsBackedUpAndRestoredInSmallMessages() {
+    int rounds = 40;
+    serve(
+        (tables, _) -> {
+          serveCounts(tables);
+          var model = tables.aggregate("model", Codec.BYTES, (one, _) -> one);
+          var train =
+              tables.kernel(
+                  "train",
+                  partition ->
+                      partition.update(model, new byte[300_000 + (int) partition.round()]));
+          return controller -> {
+            for (int round = 1; round <= rounds; round++) {
+              controller.round(train);
+              assertThat(controller.get(model).orElseThrow()).hasSize(300_000 + round);
+            }
+            controller.serveForever();
+          };
+        },
+        List.of());
+    List<Integer> frames = new ArrayList<>();
+    world.addObserver(
+        new Observer() {
+          @Override
+          public void sent(Machine from, Machine to, ByteBuffer frame) {
+            if (from.name().equals("client") || to.name().equals("client")) {
+              frames.add(frame.remaining());
+            }
+          }
+        });
+    // A new leader has none of the parts, in either direction.
+    terminal.restartAtRequests = List.of(Request.ReadBackup.class, Request.PutBackup.class);
+    terminal.backUp();
+    terminal.restore(Optional.empty());
+
+    assertThat(get("copy")).isEqualTo(100);
+    assertThat(terminal.restartAtRequests).isEmpty();
+    assertThat(frames).allMatch(bytes -> bytes < 1 << 20);
+  }
+
+  @Test
+  void tablesInAnotherOrderAreNotRestoredIntoEachOther() {
+    Submission job = serve(this::withNamedTables, List.of());
+    tableNames = tableNames.reversed();
+    restart();
+
+    await(() -> job.state() == JobState.FAILED);
+    assertThat(job.failure().orElseThrow().message())
+        .containsSubsequence("differ between its saved state and its code", "counts", "others");
+  }
+
+  @Test
+  void backupIsRestoredWithAnotherJarThatAddsATable() {
+    serve(this::withNamedTables, List.of());
+    terminal.backUp();
+    tableNames = List.of("counts", "others", "more");
+    JobSpec rebuilt = spec(List.of()).withJar(new byte[] {1, 2, 3});
+    terminal.restore(Optional.of(rebuilt.jar()));
+
+    assertThat(get("copy")).isEqualTo(100);
+    assertThat(cluster.controllers().getFirst().disk().filesUnder(Cluster.STATE + "/jars"))
+        .anyMatch(file -> file.contains(rebuilt.withJarDigest().jarDigest().orElseThrow()));
+  }
+
+  private Program withNamedTables(Tables tables, Options options) {
+    for (String name : tableNames) {
+      ServedTable.declare(tables, tables.longs(name, Partitioner.hash(), Merge.sum()));
+    }
+    return Controller::serveForever;
+  }
+
+  private static Program onGraph(Tables tables, Options options) {
+    Graph links = Graph.declare(tables, "links", GraphInput.from(options, GraphInput.Use.FOLLOW));
+    ServedTable.declare(tables, tables.longs("counts", links.vertices(), Merge.sum()));
+    return Controller::serveForever;
+  }
+
+  private static void serveCounts(Tables tables) {
+    LongTable counts = tables.longs("counts", Partitioner.hash(), Merge.sum());
+    ServedTable.declare(tables, counts);
+  }
+
+  private Submission serveWithInput(Job job) {
+    world.shared().put(INPUT, LINKS.getBytes(UTF_8));
+    return serve(job, List.of("--input", "input"));
+  }
+
+  /** Returns once the job has acknowledged that key 1 is 100. */
+  private Submission serve(Job job, List<String> options) {
+    cluster.offer("job", () -> job);
+    Submission submission = new Submission(cluster, spec(options));
+    submission.submit();
+    await(submission::accepted);
+    call("job", new TableRequest.Update(1, 100, new TableRequest.NamedId("id")));
+    return submission;
+  }
+
+  private static JobSpec spec(List<String> options) {
+    return new JobSpec("job", 1, "job", new byte[0], options, World.SHARED, 3, 1, "", 3, 0);
+  }
+
+  private long get(String job) {
+    return ((TableReply.Value) call(job, new TableRequest.Get(1))).value();
+  }
+
+  private TableReply call(String job, TableRequest request) {
+    List<byte[]> encoded = List.of(TableRequest.CODEC.encode(request));
+    List<Reply> replies = new ArrayList<>();
+    client.ask(new Request.Call(job, ServedTable.serviceName("counts"), encoded), replies::add);
+    await(() -> !replies.isEmpty());
+    assertThat(replies.getFirst()).isInstanceOf(Reply.Served.class);
+    return TableReply.CODEC.decode(((Reply.Served) replies.getFirst()).replies().getFirst());
+  }
+
+  private void restart() {
+    cluster.machines().forEach(Machine::kill);
+    cluster.machines().forEach(cluster::start);
+  }
+
+  private void await(BooleanSupplier condition) {
+    assertThat(world.eventQueue().runUntil(condition, 300 * SECOND)).isTrue();
+  }
+
+  /** Runs the commands, each as a task that may block. */
+  private final class Terminal implements BackupClient.Session {
+    private final SimulatedProcess process = world.addMachine("terminal").boot();
+    private final List<Optional<Failure>> endings = new ArrayList<>();
+    private final Scope scope = new Scope(process, failure -> endings.add(Optional.of(failure)));
+    private final BackupDirectory directory =
+        new BackupDirectory(process.files(), World.SHARED + "/backup");
+    private final BackupClient backups = new BackupClient(directory, this, Duration.ofMinutes(1));
+
+    /** The cluster restarts after the first answer to each of these in turn. */
+    List<Class<?>> restartAtRequests = List.of();
+
+    void backUp() {
+      run(() -> backups.backUp(11, "job", Request.BackUp.Kind.JOB));
+    }
+
+    void restore(Optional<byte[]> jar) {
+      var settings =
+          new BackupClient.JobSettings(1, "", Optional.empty(), Optional.empty(), "", jar);
+      run(() -> backups.restoreJob(12, "copy", directory.verify(), settings));
+    }
+
+    private void run(Scope.Body command) {
+      endings.clear();
+      scope.start(
+          "command",
+          () -> {
+            command.run();
+            endings.add(Optional.empty());
+          });
+      await(() -> !endings.isEmpty());
+      assertThat(endings.getFirst()).isEmpty();
+    }
+
+    @Override
+    public Reply ask(Request request) {
+      CompletableFuture<Reply> answer = new CompletableFuture<>();
+      world
+          .eventQueue()
+          .after(0, () -> client.ask(request, reply -> answered(request, reply, answer)));
+      Reply reply = scope.await(answer);
+      assertThat(reply).isNotInstanceOf(Reply.Refused.class);
+      return reply;
+    }
+
+    private void answered(Request request, Reply reply, CompletableFuture<Reply> answer) {
+      if (!restartAtRequests.isEmpty() && restartAtRequests.getFirst().isInstance(request)) {
+        restartAtRequests = restartAtRequests.subList(1, restartAtRequests.size());
+        world.eventQueue().after(0, ServingStateTest.this::restart);
+      }
+      process.post(() -> answer.complete(reply));
+    }
+
+    @Override
+    public void sleep(Duration delay) {
+      scope.sleep(delay);
+    }
+  }
+}
