@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.testkit.world.EventQueue.SECOND;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import tessera.api.Codec;
@@ -53,6 +57,7 @@ import tessera.testkit.world.World;
 /** What a serving job has acknowledged can be had again, after a restart or from a backup. */
 class ServingStateTest {
   private static final String INPUT = World.SHARED + "/input/part-0";
+  private static final String BACKUP = World.SHARED + "/backup";
   private static final String LINKS = "1 2\n2 3\n";
 
   private final World world = new World(new SeededRandom(1), Latencies.USUAL);
@@ -218,6 +223,23 @@ class ServingStateTest {
         .anyMatch(file -> file.contains(rebuilt.withJarDigest().jarDigest().orElseThrow()));
   }
 
+  /** The job is {@link #onGraph}, with {@code --ids text} and a generated input. */
+  @Test
+  void firstReleasesBackupOfAJobOnTextIdsIsRestored() throws IOException {
+    Path backup = Path.of("src/test/backups/text-ids-0.1.0");
+    try (Stream<Path> files = Files.walk(backup)) {
+      for (Path file : files.filter(Files::isRegularFile).sorted().toList()) {
+        world.shared().put(BACKUP + "/" + backup.relativize(file), Files.readAllBytes(file));
+      }
+    }
+    cluster.offer("Visits", () -> ServingStateTest::onGraph);
+    terminal.restore(Optional.empty());
+    assertThat(get("copy")).isEqualTo(100);
+
+    restart();
+    assertThat(get("copy")).isEqualTo(100);
+  }
+
   private Program withNamedTables(Tables tables, Options options) {
     for (String name : tableNames) {
       ServedTable.declare(tables, tables.longs(name, Partitioner.hash(), Merge.sum()));
@@ -282,8 +304,7 @@ class ServingStateTest {
     private final SimulatedProcess process = world.addMachine("terminal").boot();
     private final List<Optional<Failure>> endings = new ArrayList<>();
     private final Scope scope = new Scope(process, failure -> endings.add(Optional.of(failure)));
-    private final BackupDirectory directory =
-        new BackupDirectory(process.files(), World.SHARED + "/backup");
+    private final BackupDirectory directory = new BackupDirectory(process.files(), BACKUP);
     private final BackupClient backups = new BackupClient(directory, this, Duration.ofMinutes(1));
 
     /** The cluster restarts after the first answer to each of these in turn. */

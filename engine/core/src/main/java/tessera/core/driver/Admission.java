@@ -169,7 +169,7 @@ public record Admission(Environment environment) {
     if (spec.memoryBytes() != JobSpec.DEFAULT_MEMORY && spec.memoryBytes() < MIN_MEMORY_BYTES) {
       throw new BadInputException("--memory takes at least " + (MIN_MEMORY_BYTES >> 20) + "m");
     }
-    Declarations job = Declarations.of(environment.jobs().load(spec.code(), spec.jar()), arguments);
+    Declarations job = Declarations.of(spec, environment.jobs(), arguments);
     FileStore files = environment.files();
     for (Input<?> input : job.allInputs()) {
       for (String location : input.locations()) {

@@ -49,9 +49,13 @@ public record Declarations(
 
   /** Loads a submitted job and runs its declarations. May block. */
   public static Declarations of(JobSpec spec, JobLoader loader) {
+    return of(spec, loader, new Arguments(spec.arguments(), spec.directory()));
+  }
+
+  /** The same, for a caller that then asks the arguments what was read. */
+  public static Declarations of(JobSpec spec, JobLoader loader, Arguments arguments) {
     try {
-      return of(
-          loader.load(spec.code(), spec.jar()), new Arguments(spec.arguments(), spec.directory()));
+      return of(loader.load(spec.code(), spec.jar()), arguments);
     } catch (IncompatibleClassChangeError e) {
       throw new Failure.Expected(
           "the job's jar was built for another release of Tessera or of a library (%s); build it again. To keep a serving job's updates, back it up, and restore it with --jar"

@@ -82,6 +82,16 @@ public final class AnyIdGraphTable implements KernelInput {
     }
   }
 
+  /** What release 0.1.0 recorded for text ids. A serving job may still have one. */
+  private record OldTextLayout(
+      long splitBytes,
+      long fingerprint,
+      long vertices,
+      int edgeSplits,
+      long[] records,
+      int[] checksums,
+      byte[] edges) {}
+
   private final Graph graph;
   private final GraphInput input;
   private final EdgeReader reader;
@@ -138,21 +148,49 @@ public final class AnyIdGraphTable implements KernelInput {
 
   @Override
   public Loaded load(Steps steps, Optional<Loaded> before) throws IOException {
-    return new Load(steps, before.isEmpty() ? before : Optional.of(upgrade(before.get()))).run();
+    return new Load(steps, before.isEmpty() ? before : Optional.of(upgrade(before.get(), steps)))
+        .run();
   }
 
   /** The previous release's record began with a size, which is no {@link Kind}. */
-  private Loaded upgrade(Loaded loaded) throws IOException {
+  private Loaded upgrade(Loaded loaded, Steps steps) throws IOException {
     if (loaded.layout()[0] >= 0) {
       return loaded;
-    } else if (input.ids() == GraphInput.Ids.TEXT || loaded.counts().containsKey("names")) {
-      throw new BadInputException(
-          input.location() + ": an earlier release numbered these names; run the job again");
     }
-    byte[] layout =
-        Wire.decode(LoadLayout.class, loaded.layout()).upgrade(GraphFiles.of(input, reader, store));
-    Recorded all = new Recorded(Kind.NUMBERS, Optional.empty(), Optional.empty(), layout);
+    GraphFiles files = GraphFiles.of(input, reader, store);
+    Recorded all;
+    if (loaded.counts().containsKey("names")) {
+      NamedVertexFiles.Layout parts =
+          namedVertices
+              .detect(input.files(), input.vertices())
+              .orElseThrow(() -> Scan.changed(input.location()));
+      files =
+          new GraphFiles(
+              parts.edges(), Optional.of(parts.vertices()), input.changes(), reader, store);
+      LoadLayout old = Wire.decode(LoadLayout.class, loaded.layout());
+      Scan.Source list = bytes -> List.of(reader.split(parts.vertices(), bytes));
+      all = upgrade(loaded, Kind.NUMBERED_NAMES, old.fingerprint(files, list), old.upgrade(files));
+    } else if (input.ids() == GraphInput.Ids.TEXT) {
+      // It numbered names as this release does, so only the ranges need be kept.
+      byte[] edges = Wire.decode(OldTextLayout.class, loaded.layout()).edges;
+      LoadLayout old = Wire.decode(LoadLayout.class, edges);
+      Scan.Source text = new Load(steps, Optional.empty())::splitText;
+      all = upgrade(loaded, Kind.TEXT, old.fingerprint(files, text), old.upgrade(new byte[0]));
+    } else {
+      byte[] layout = Wire.decode(LoadLayout.class, loaded.layout()).upgrade(files);
+      all = new Recorded(Kind.NUMBERS, Optional.empty(), Optional.empty(), layout);
+    }
     return new Loaded(loaded.counts(), Wire.encode(Recorded.class, all), loaded.sizes());
+  }
+
+  private static Recorded upgrade(Loaded loaded, Kind kind, Scan.Fingerprint splits, byte[] edges) {
+    var names =
+        new DictionaryLoader.Recorded(
+            splits,
+            splits.files() + SavedNames.NONE.fingerprint(),
+            loaded.counts().getOrDefault("vertices", 0L),
+            loaded.counts().getOrDefault("bad_records", 0L));
+    return new Recorded(kind, Optional.of(names), Optional.empty(), edges);
   }
 
   @Override

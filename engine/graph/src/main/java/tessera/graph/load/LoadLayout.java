@@ -24,6 +24,22 @@ public record LoadLayout(
     int[] checksums) {
   /** What {@link Loader} would have recorded, except that any split may feed any partition. */
   public byte[] upgrade(GraphFiles files) throws IOException {
+    Scan.Fingerprint fingerprint = fingerprint(files, files);
+    var extents = Collections.nCopies(fingerprint.checksums().length, new RowStore.Extent(0, -1));
+    return upgrade(
+        Wire.encode(FileRows.Recorded.class, new FileRows.Recorded(fingerprint, extents)));
+  }
+
+  /** The same, for rows whose source records this. */
+  public byte[] upgrade(byte[] source) {
+    return Wire.encode(Loader.Layout.class, new Loader.Layout(partitioning, hasWeights, source));
+  }
+
+  /**
+   * Checks that the graph's files are unchanged, and returns what a scan of some would have
+   * recorded.
+   */
+  public Scan.Fingerprint fingerprint(GraphFiles files, Scan.Source scanned) throws IOException {
     List<Split> splits = files.split(splitBytes).stream().flatMap(List::stream).toList();
     long listing = 0;
     for (Split split : splits) {
@@ -35,12 +51,8 @@ public record LoadLayout(
     if (listing != partitioning.input()) {
       throw Scan.changed(files.edges().name());
     }
-    long[] unknown = splits.stream().mapToLong(_ -> ScanStep.UNKNOWN_CHECKSUM).toArray();
-    FileRows.Recorded read =
-        new FileRows.Recorded(
-            new Scan.Fingerprint(splitBytes, Scan.hashOfFiles(splits), unknown),
-            Collections.nCopies(splits.size(), new RowStore.Extent(0, -1)));
-    byte[] source = Wire.encode(FileRows.Recorded.class, read);
-    return Wire.encode(Loader.Layout.class, new Loader.Layout(partitioning, hasWeights, source));
+    List<Split> read = scanned.split(splitBytes).stream().flatMap(List::stream).toList();
+    long[] unknown = read.stream().mapToLong(_ -> ScanStep.UNKNOWN_CHECKSUM).toArray();
+    return new Scan.Fingerprint(splitBytes, Scan.hashOfFiles(read), unknown);
   }
 }
