@@ -190,6 +190,21 @@ class ArchitectureTest {
         .check(PRODUCT);
   }
 
+  /** JDK 25.0.3 at times compiles these wrongly for under 64 bytes. */
+  @Test
+  void nothingUsesBulkOperationsOfMemorySegments() {
+    Set<String> bulk = Set.of("copy", "copyFrom", "fill", "mismatch", "toArray");
+    noClasses()
+        .should()
+        .accessTargetWhere(
+            describe(
+                "it is a bulk operation of a memory segment",
+                (JavaAccess<?> access) ->
+                    access.getTargetOwner().getName().equals("java.lang.foreign.MemorySegment")
+                        && bulk.contains(access.getName())))
+        .check(PRODUCT);
+  }
+
   @Test
   void nothingUsesJavaSerialisation() {
     noClasses()

@@ -2,7 +2,6 @@ package tessera.core.input;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.MemorySegment;
 import java.lang.reflect.Array;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -68,7 +67,7 @@ public final class LocalFile implements AutoCloseable {
 
   /** Appends a copy of {@code array[from, from + length)}, where the array is a primitive one. */
   public <A> Block<A> append(A array, int from, int length) {
-    MemorySegment source = bytesOf(array, from, length);
+    ArraySlice source = new ArraySlice(array, from, length);
     Block<A> block = new Block<>(length);
     if (reserveHeap(block, source.byteSize())) {
       A copy = newArray(array, length);
@@ -76,12 +75,13 @@ public final class LocalFile implements AutoCloseable {
       block.onHeap = copy;
       return block;
     }
-    CRC32C checksum = new CRC32C();
-    block.pages = poolLimitBytes == 0 ? null : owner.pool.store(source, poolLimitBytes, checksum);
-    block.checksum = (int) checksum.getValue();
+    long ofElements = source.checksum();
+    CRC32C stored = new CRC32C();
+    block.pages = poolLimitBytes == 0 ? null : owner.pool.store(source, poolLimitBytes, stored);
     if (block.pages == null) {
-      write(block, source);
+      write(block, source, ofElements);
     } else {
+      block.checksum = checksum(ofElements, stored);
       synchronized (this) {
         pooledBlocks.add(block);
       }
@@ -97,27 +97,27 @@ public final class LocalFile implements AutoCloseable {
     heapLimitBytes = Math.min(bytes, owner.disk.maxHeapBytes());
     while (heapBytes > bytes) {
       Block<?> block = heapBlocks.removeLast();
-      MemorySegment source = bytesOf(Objects.requireNonNull(block.onHeap), 0, block.length);
-      write(block, source);
+      ArraySlice source = new ArraySlice(Objects.requireNonNull(block.onHeap), 0, block.length);
+      write(block, source, source.checksum());
       block.onHeap = null;
       heapBytes -= source.byteSize();
     }
   }
 
-  private void write(Block<?> block, MemorySegment source) {
+  private void write(Block<?> block, ArraySlice source, long ofElements) {
     owner.willWrite(source.byteSize());
     ByteBuffer buffer = takeBuffer();
     try {
       long position = reserveDisk(source.byteSize());
-      CRC32C checksum = new CRC32C();
+      CRC32C stored = new CRC32C();
       for (long done = 0; done < source.byteSize(); done += TRANSFER_BYTES) {
         int bytes = (int) Math.min(TRANSFER_BYTES, source.byteSize() - done);
-        MemorySegment.copy(source, done, MemorySegment.ofBuffer(buffer.clear()), 0, bytes);
-        checksum.update(buffer.limit(bytes));
+        source.copyTo(done, buffer.clear().limit(bytes));
+        stored.update(buffer);
         file().write(position + done, buffer.rewind());
       }
       block.position = position;
-      block.checksum = (int) checksum.getValue();
+      block.checksum = checksum(ofElements, stored);
     } catch (IOException e) {
       throw owner.failed("write", e);
     } finally {
@@ -129,7 +129,7 @@ public final class LocalFile implements AutoCloseable {
   public <A> Block<A> adopt(A array) {
     int length = Array.getLength(array);
     Block<A> block = new Block<>(length);
-    if (!reserveHeap(block, bytesOf(array, 0, length).byteSize())) {
+    if (!reserveHeap(block, new ArraySlice(array, 0, length).byteSize())) {
       return append(array, 0, length);
     }
     block.onHeap = array;
@@ -217,12 +217,12 @@ public final class LocalFile implements AutoCloseable {
         System.arraycopy(onHeap, 0, into, at, length);
         return;
       }
-      MemorySegment target = bytesOf(into, at, length);
+      ArraySlice target = new ArraySlice(into, at, length);
       if (position < 0) {
         CRC32C found = new CRC32C();
         owner.pool.copy(
             Objects.requireNonNull(pages, "the block has been freed"), target, false, found);
-        if ((int) found.getValue() != checksum) {
+        if (checksum(target.checksum(), found) != checksum) {
           throw owner.failed(
               "read", new IOException("a block in memory does not match its checksum"));
         }
@@ -237,10 +237,10 @@ public final class LocalFile implements AutoCloseable {
           if (buffer.hasRemaining()) {
             throw new IOException("it has been cut short; check that disk");
           }
-          MemorySegment.copy(MemorySegment.ofBuffer(buffer.rewind()), 0, target, done, bytes);
+          target.copyFrom(done, buffer.rewind());
           found.update(buffer);
         }
-        if ((int) found.getValue() != checksum) {
+        if (checksum(target.checksum(), found) != checksum) {
           throw new IOException("a block does not match its checksum; check that disk");
         }
       } catch (IOException e) {
@@ -286,15 +286,11 @@ public final class LocalFile implements AutoCloseable {
     return (A) Array.newInstance(example.getClass().getComponentType(), length);
   }
 
-  private static MemorySegment bytesOf(Object array, long from, long length) {
-    return switch (array) {
-      case byte[] bytes -> MemorySegment.ofArray(bytes).asSlice(from, length);
-      case char[] chars -> MemorySegment.ofArray(chars).asSlice(2 * from, 2 * length);
-      case int[] ints -> MemorySegment.ofArray(ints).asSlice(4 * from, 4 * length);
-      case float[] floats -> MemorySegment.ofArray(floats).asSlice(4 * from, 4 * length);
-      case long[] longs -> MemorySegment.ofArray(longs).asSlice(8 * from, 8 * length);
-      case double[] doubles -> MemorySegment.ofArray(doubles).asSlice(8 * from, 8 * length);
-      default -> throw new IllegalArgumentException("a block cannot hold a " + array.getClass());
-    };
+  /**
+   * A block's checksum. That of the elements is taken from the caller's array, before the first
+   * copy and after the last. The CRC of the stored bytes is the stronger against a failing disk.
+   */
+  private static int checksum(long ofElements, CRC32C ofStoredBytes) {
+    return (int) (ofElements >>> 32 ^ ofStoredBytes.getValue());
   }
 }

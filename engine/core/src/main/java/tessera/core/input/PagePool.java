@@ -1,6 +1,6 @@
 package tessera.core.input;
 
-import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.Semaphore;
 import java.util.zip.CRC32C;
@@ -24,7 +24,7 @@ final class PagePool {
   /** Threads run out together. If dozens each added a slab, a small input would fill the heap. */
   private final Semaphore growing = new Semaphore(4);
 
-  private volatile MemorySegment[] slabs = {};
+  private volatile byte[][] slabs = {};
   private int[] free = {};
   private int freeCount;
   private long usedPages;
@@ -33,7 +33,7 @@ final class PagePool {
   private long slabBytes;
 
   /** Copies the bytes into pages, and returns those; or null if the pool would exceed the limit. */
-  int @Nullable [] store(MemorySegment source, long limitBytes, CRC32C checksum) {
+  int @Nullable [] store(ArraySlice source, long limitBytes, CRC32C checksum) {
     int[] pages = new int[(int) Math.ceilDiv(source.byteSize(), PAGE_BYTES)];
     while (!take(pages)) {
       if (!grow(pages.length, limitBytes)) {
@@ -47,23 +47,23 @@ final class PagePool {
   /**
    * Copies between the pages and an array, in either direction, and adds up what the pages hold.
    */
-  void copy(int[] pages, MemorySegment array, boolean intoPages, CRC32C checksum) {
-    MemorySegment[] all = slabs;
+  void copy(int[] pages, ArraySlice array, boolean intoPages, CRC32C checksum) {
+    byte[][] all = slabs;
     for (int page = 0, end = 1; page < pages.length; page = end++) {
       // Adjacent pages are copied together. No slab is large enough to use its last number.
       while (end < pages.length && pages[end] == pages[end - 1] + 1) {
         end++;
       }
-      MemorySegment slab = all[pages[page] / SLAB_PAGES];
-      long inSlab = (long) (pages[page] % SLAB_PAGES) * PAGE_BYTES;
+      byte[] slab = all[pages[page] / SLAB_PAGES];
+      int inSlab = pages[page] % SLAB_PAGES * PAGE_BYTES;
       long inArray = (long) page * PAGE_BYTES;
-      long bytes = Math.min((long) end * PAGE_BYTES, array.byteSize()) - inArray;
+      int bytes = (int) (Math.min((long) end * PAGE_BYTES, array.byteSize()) - inArray);
       if (intoPages) {
-        MemorySegment.copy(array, inArray, slab, inSlab, bytes);
+        array.copyTo(inArray, ByteBuffer.wrap(slab, inSlab, bytes));
       } else {
-        MemorySegment.copy(slab, inSlab, array, inArray, bytes);
+        array.copyFrom(inArray, ByteBuffer.wrap(slab, inSlab, bytes));
       }
-      checksum.update((byte[]) slab.heapBase().orElseThrow(), (int) inSlab, (int) bytes);
+      checksum.update(slab, inSlab, bytes);
     }
   }
 
@@ -73,8 +73,8 @@ final class PagePool {
     freeCount += pages.length;
     usedPages -= pages.length;
     if (usedPages == 0) {
-      slabBytes -= Arrays.stream(slabs).mapToLong(MemorySegment::byteSize).sum();
-      slabs = new MemorySegment[0];
+      slabBytes -= Arrays.stream(slabs).mapToLong(slab -> slab.length).sum();
+      slabs = new byte[0][];
       free = new int[0];
       freeCount = 0;
     }
@@ -115,8 +115,8 @@ final class PagePool {
   }
 
   private synchronized void add(byte[] slab) {
-    MemorySegment[] more = Arrays.copyOf(slabs, slabs.length + 1);
-    more[slabs.length] = MemorySegment.ofArray(slab);
+    byte[][] more = Arrays.copyOf(slabs, slabs.length + 1);
+    more[slabs.length] = slab;
     if (free.length < slabBytes / PAGE_BYTES) {
       free = Arrays.copyOf(free, Math.toIntExact(2 * slabBytes / PAGE_BYTES));
     }
