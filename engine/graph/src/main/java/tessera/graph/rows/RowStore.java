@@ -317,11 +317,6 @@ public final class RowStore implements AutoCloseable {
       }
     }
 
-    /** Has the rows that come next fill the whole buffer, even if the first of them ascend. */
-    void expectDisorder() {
-      ascending = false;
-    }
-
     /** Passes on all that the buffer holds. */
     void flush(Consumer<RowBatch> blocks) {
       int maxSize = 2 * SORTED_INPUT_BLOCKS * limits.blockSize();

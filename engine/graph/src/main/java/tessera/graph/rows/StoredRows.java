@@ -16,7 +16,6 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import tessera.core.input.LocalFile;
 import tessera.core.step.TaskThread;
-import tessera.graph.rows.RowStore.RunWriter;
 
 /**
  * A partition's rows, as the blocks that the shuffle left with its owner: what the layout is built
@@ -53,8 +52,8 @@ public final class StoredRows {
                 Collectors.groupingBy(StoredBlock::precedence, TreeMap::new, Collectors.toList()));
     for (var level : levels.entrySet()) {
       List<StoredBlock> own = level.getValue();
-      while (RowMerge.overlap(own) > limits.mergeSize()) {
-        own = mergeInGroups(own, store.spillFile(), thread);
+      if (RowMerge.overlap(own) > limits.mergeSize()) {
+        own = mergeUntilOverlapFits(own, thread);
       }
       long rows = own.stream().mapToLong(StoredBlock::rows).sum();
       long edges = own.stream().mapToLong(StoredBlock::edges).sum();
@@ -128,42 +127,66 @@ public final class StoredRows {
     return levels.values().stream().flatMap(List::stream).toList();
   }
 
-  /** Sorts as many blocks together as the buffer holds, which divides their overlap by so many. */
-  private List<StoredBlock> mergeInGroups(
-      List<StoredBlock> blocks, LocalFile file, TaskThread thread) {
-    List<StoredBlock> merged = new ArrayList<>();
-    Consumer<RowBatch> output = output(blocks, file, merged);
-    RowBlocks codec = new RowBlocks();
-    RowBatch batch = new RowBatch(weighted);
-    RunWriter runs = new RunWriter(limits, weighted);
-    for (StoredBlock block : blocks) {
-      thread.checkAborted();
-      block.read(codec, batch);
-      block.bytes().free();
-      runs.expectDisorder();
-      runs.add(batch, 0, batch.rows, output);
+  /**
+   * The passes of a multiway merge sort. A run is a list of blocks that do not overlap. Each pass
+   * merges at least two runs into one, so after log2(runs) passes at most, one run is left.
+   */
+  private List<StoredBlock> mergeUntilOverlapFits(List<StoredBlock> blocks, TaskThread thread) {
+    List<List<StoredBlock>> runs = splitIntoRuns(blocks);
+    while (runs.size() > 1 && RowMerge.overlap(inOrder(runs)) > limits.mergeSize()) {
+      List<List<StoredBlock>> merged = new ArrayList<>();
+      for (int from = 0, to; from < runs.size(); from = to) {
+        to = endOfGroup(runs, from);
+        List<StoredBlock> group = inOrder(runs.subList(from, to));
+        merged.add(to == from + 1 ? group : mergeAll(group, store.spillFile(), thread));
+      }
+      runs = merged;
     }
-    runs.flush(output);
-    merged.sort(RowMerge.ORDER);
-    return merged;
+    return inOrder(runs);
+  }
+
+  /** Takes two runs if there are two, and more while a merge can hold a block of each. */
+  private int endOfGroup(List<List<StoredBlock>> runs, int from) {
+    long size = 0;
+    for (int run = from; run < runs.size(); run++) {
+      size += runs.get(run).stream().mapToInt(StoredBlock::size).max().orElse(0);
+      if (run >= from + 2 && size > limits.mergeSize()) {
+        return run;
+      }
+    }
+    return runs.size();
+  }
+
+  /** Interval partitioning: each block continues the run that ends first, or begins a new one. */
+  private static List<List<StoredBlock>> splitIntoRuns(List<StoredBlock> blocks) {
+    Queue<List<StoredBlock>> runs =
+        new PriorityQueue<>(
+            Comparator.comparing(run -> run.getLast().last(), Long::compareUnsigned));
+    for (StoredBlock block : blocks) {
+      boolean continues =
+          !runs.isEmpty() && Long.compareUnsigned(runs.peek().getLast().last(), block.first()) <= 0;
+      List<StoredBlock> run = continues ? runs.remove() : new ArrayList<>();
+      run.add(block);
+      runs.add(run);
+    }
+    return List.copyOf(runs);
+  }
+
+  private static List<StoredBlock> inOrder(List<List<StoredBlock>> runs) {
+    return runs.stream().flatMap(List::stream).sorted(RowMerge.ORDER).toList();
   }
 
   private List<StoredBlock> mergeAll(List<StoredBlock> blocks, LocalFile file, TaskThread thread) {
     List<StoredBlock> merged = new ArrayList<>();
-    Consumer<RowBatch> output = output(blocks, file, merged);
+    RowBlocks codec = new RowBlocks();
+    int precedence = blocks.getFirst().precedence();
+    Consumer<RowBatch> output =
+        rows -> merged.add(StoredBlock.write(rows, precedence, codec, file));
     RowBatch block = new RowBatch(weighted);
     for (RowMerge rows = new RowMerge(blocks, store, Reading.LAST_TIME, thread); rows.next(); ) {
       rows.batch().cut(0, rows.batch().rows, 4 * limits.blockSize(), block, output);
     }
     return merged;
-  }
-
-  /** Writes batches as blocks that replace some others. */
-  private static Consumer<RowBatch> output(
-      List<StoredBlock> replaced, LocalFile file, List<StoredBlock> written) {
-    RowBlocks codec = new RowBlocks();
-    int precedence = replaced.getFirst().precedence();
-    return rows -> written.add(StoredBlock.write(rows, precedence, codec, file));
   }
 
   /**

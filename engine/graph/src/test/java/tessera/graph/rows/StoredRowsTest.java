@@ -6,11 +6,14 @@ import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -73,6 +76,43 @@ class StoredRowsTest {
         each.values().forEach(edges -> edges.sort((a, b) -> Long.compare(a.target, b.target)));
       }
       assertThat(found).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void sortedRowsWithSomeThatComeTooEarlyAreMergedInAFewPasses(@TempDir Path directory)
+      throws IOException {
+    int pages = 400_000;
+    Random random = new Random(1);
+    try (LocalFiles files = new LocalFiles(Storage.localDisk(directory))) {
+      RowStore store = new RowStore(files, new RowLimits(256, 0, 1), false, false, null);
+      RowStore.Writer writer = store.writer(0, THREAD);
+      for (long page = 0; page < pages; page++) {
+        long source = page % 100 == 0 ? random.nextInt(pages) : page;
+        writer.addEdges(new long[] {source}, new long[] {page}, new double[0], 1);
+      }
+      writer.finish();
+      long inputBytes = store.blocks().stream().mapToLong(block -> block.bytes().length()).sum();
+      TaskThread watched =
+          (TaskThread)
+              Proxy.newProxyInstance(
+                  TaskThread.class.getClassLoader(),
+                  new Class<?>[] {TaskThread.class},
+                  (_, _, _) -> assertThat(store.spillFile().bytes()).isLessThan(3 * inputBytes));
+
+      StoredRows sorted = new StoredRows(0, store.blocks(), store, watched);
+
+      assertThat(StoredRows.RowMerge.overlap(sorted.blocks()))
+          .isLessThanOrEqualTo(store.limits().mergeSize());
+      BitSet targets = new BitSet();
+      long previous = 0;
+      for (RowCursor rows = sorted.open(THREAD); rows.next(); ) {
+        RowBatch batch = rows.batch();
+        assertThat(batch.sources[0]).isGreaterThanOrEqualTo(previous);
+        previous = batch.sources[batch.rows - 1];
+        Arrays.stream(batch.targets, 0, batch.edges()).forEach(page -> targets.flip((int) page));
+      }
+      assertThat(targets.cardinality()).isEqualTo(pages);
     }
   }
 
