@@ -255,6 +255,7 @@ final class FramedConnection extends ChannelInboundHandlerAdapter
       end();
       return;
     }
+    all.addHttp(context.channel(), identity);
     http.accept(context.channel(), identity, all.clients);
     closed = true;
     outgoing.close();

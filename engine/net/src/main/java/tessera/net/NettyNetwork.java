@@ -59,6 +59,14 @@ public final class NettyNetwork implements Network, AutoCloseable {
             connections.clients::enforce, period, period, TimeUnit.MILLISECONDS);
   }
 
+  /**
+   * Called before {@link #listen}, by a process with few peers and little memory to spare. Each
+   * unfinished handshake can hold about 100 KB.
+   */
+  public void limitHandshakes(int count) {
+    connections.handshakes = OpenConnections.handshakesUpTo(count);
+  }
+
   /** Until this is called, connections that select HTTP are closed. */
   public void acceptHttp(HttpAcceptor http) {
     connections.http = http;
@@ -158,7 +166,9 @@ public final class NettyNetwork implements Network, AutoCloseable {
         channel -> {
           Transport.configure(channel);
           SslHandler encryption = Tls.handler(context, channel.alloc());
-          channel.pipeline().addLast(encryption, connection.apply(channel));
+          channel
+              .pipeline()
+              .addLast(new HandshakeLimit(encryption), encryption, connection.apply(channel));
         });
   }
 

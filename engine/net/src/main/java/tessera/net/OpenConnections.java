@@ -1,8 +1,10 @@
 package tessera.net;
 
+import io.netty.channel.Channel;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -41,8 +43,10 @@ final class OpenConnections {
   final Set<FramedConnection> authenticated = ConcurrentHashMap.newKeySet();
 
   /** Accepted connections whose peer has yet to show a certificate. */
-  final ConnectionLimiter handshakes =
-      new ConnectionLimiter(MAX_CONNECTIONS, Long.MAX_VALUE, System::nanoTime);
+  volatile ConnectionLimiter handshakes = handshakesUpTo(MAX_CONNECTIONS);
+
+  /** The connections that were handed to the HTTP API with credentials that were still good. */
+  private final Map<Channel, Identity> httpClients = new ConcurrentHashMap<>();
 
   final ConnectionLimiter clients =
       new ConnectionLimiter(MAX_CONNECTIONS, MAX_CLIENT_BYTES, System::nanoTime);
@@ -70,6 +74,19 @@ final class OpenConnections {
     scheduler.schedule(CHECK_PERIOD, this::check);
   }
 
+  /** Their number is limited here, and the bytes of each by its {@link HandshakeLimit}. */
+  static ConnectionLimiter handshakesUpTo(int count) {
+    return new ConnectionLimiter(count, Long.MAX_VALUE, System::nanoTime);
+  }
+
+  /** A client whose credentials have lapsed already stays until it has been told so in words. */
+  void addHttp(Channel channel, Identity client) {
+    if (!credentials.hasLapsed(client)) {
+      httpClients.put(channel, client);
+      var unused = channel.closeFuture().addListener(closing -> httpClients.remove(channel));
+    }
+  }
+
   void remove(FramedConnection connection) {
     authenticated.remove(connection);
     handshakes.remove(connection);
@@ -94,17 +111,27 @@ final class OpenConnections {
 
   private void spread(List<Long> serials) {
     authenticated.forEach(connection -> connection.announceRevoked(serials));
-    authenticated.forEach(FramedConnection::closeIfLapsed);
+    closeLapsed();
     if (serials.contains(credentials.identity().serial())) {
       startReload();
     }
+  }
+
+  private void closeLapsed() {
+    authenticated.forEach(FramedConnection::closeIfLapsed);
+    httpClients.forEach(
+        (channel, client) -> {
+          if (credentials.hasLapsed(client)) {
+            var unused = channel.close();
+          }
+        });
   }
 
   private void check() {
     if (closed) {
       return;
     }
-    authenticated.forEach(FramedConnection::closeIfLapsed);
+    closeLapsed();
     startReload();
     scheduler.schedule(CHECK_PERIOD, this::check);
   }

@@ -4,8 +4,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.netty.channel.Channel;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
@@ -19,6 +21,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -260,6 +264,64 @@ class NettyNetworkTest {
       socket.getOutputStream().write(ByteBuffer.allocate(5).putInt(60 << 20).array());
     }
     server.closed.get();
+  }
+
+  @Test
+  void strangerIsDisconnectedAfterTooManyBytesOfHandshake() throws Exception {
+    Address address = Address.parse(listening(credentials, 0, new Echo()).address());
+    try (Socket stranger = new Socket(address.host(), address.port())) {
+      // Two whole records, which begin a ClientHello of 100,000 bytes.
+      ByteBuffer records = ByteBuffer.allocate(2 * (5 + 16_384));
+      records.put(new byte[] {22, 3, 1, 64, 0}).putInt(1 << 24 | 100_000);
+      records.put(5 + 16_384, new byte[] {22, 3, 1, 64, 0});
+      stranger.getOutputStream().write(records.array());
+
+      awaitClosedBeforeTheHandshakesDeadline(stranger);
+    }
+  }
+
+  @Test
+  void silentStrangersAreBoundedAndHoldUpNoNode() throws Exception {
+    NettyNetwork server = network(credentials, 0);
+    server.limitHandshakes(4);
+    Address address = Address.parse(listening(server, new Echo()).address());
+    List<Socket> strangers = new ArrayList<>();
+    for (int i = 0; i < 5; i++) {
+      strangers.add(new Socket(address.host(), address.port()));
+    }
+    opened.addAll(strangers);
+
+    awaitClosedBeforeTheHandshakesDeadline(strangers.get(0));
+    echoed(network(credentials, 0), server);
+  }
+
+  private static void awaitClosedBeforeTheHandshakesDeadline(Socket socket) throws IOException {
+    socket.setSoTimeout(12_000);
+    try {
+      socket.getInputStream().readAllBytes();
+    } catch (SocketException reset) {
+      // As good as an orderly close.
+    }
+  }
+
+  @Test
+  void revocationClosesAnIdleHttpConnection() throws Exception {
+    NettyNetwork server = admittingClients(credentials, new Echo());
+    CompletableFuture<Channel> accepted = new CompletableFuture<>();
+    server.acceptHttp((channel, peer, limiter) -> accepted.complete(channel));
+    Credentials client = grant("client", Role.READ);
+    try (SSLSocket socket =
+        (SSLSocket) dial(Address.parse(server.address()), new ClusterKey(client))) {
+      SSLParameters parameters = socket.getSSLParameters();
+      parameters.setApplicationProtocols(new String[] {"http/1.1"});
+      socket.setSSLParameters(parameters);
+      socket.startHandshake();
+      Channel channel = accepted.get();
+
+      server.revoke(List.of(client.identity().serial()));
+
+      assertThat(channel.closeFuture().await(30, SECONDS)).isTrue();
+    }
   }
 
   private Credentials grant(String name, Role role) throws IOException {

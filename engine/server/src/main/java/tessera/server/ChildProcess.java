@@ -29,6 +29,9 @@ import tessera.server.child.ParentPipe;
 public record ChildProcess(ParentPipe parent, LoopScheduler scheduler, Settings settings) {
   private static final int MOST_NETWORK_THREADS = 8;
 
+  /** They count as the job's memory. At most 128 workers send to an executor directly. */
+  private static final int MOST_EXECUTOR_HANDSHAKES = 256;
+
   /**
    * The loop alone can move what so many kernel threads send. Threads for the network would add two
    * hand-offs to every message; see journal/hand-offs.md.
@@ -113,6 +116,7 @@ public record ChildProcess(ParentPipe parent, LoopScheduler scheduler, Settings 
             ? 0
             : Math.min(settings.threads / 2, MOST_NETWORK_THREADS);
     NettyNetwork network = new NettyNetwork(scheduler, new Tls(cluster.credentials()), threads);
+    network.limitHandshakes(MOST_EXECUTOR_HANDSHAKES);
     listen(network);
     Environment environment = environment(scheduler, network, settings.state, jobs);
     ExecutorNode.Settings own =
