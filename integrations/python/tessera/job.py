@@ -15,7 +15,10 @@ _LEAST_REQUEST_SECONDS = 1
 
 
 class Job:
-    """A job on a cluster. It runs whether or not this process does."""
+    """A job on a cluster. It runs whether or not this process does.
+
+    One that ``Cluster.run`` returned never stands for a later job that has taken its name.
+    """
 
     def __init__(self, transport: Transport, name: str, submission: str | None = None):
         self.name = name
@@ -41,17 +44,19 @@ class Job:
         after = "0"
         while True:
             progress = self._read_until(deadline, path_of("jobs", self.name, "events", after=after))
+            self._require_same_job(deadline)
             yield from progress["events"]
             after = progress["after"]
             if progress["state"] in _STOPPED:
-                self._require_same_job(deadline)
                 self._require_success(progress)
                 return
             self._check_deadline(deadline)
 
     def status(self) -> dict:
         """``state``, ``round``, ``saved_round`` and the rest, as in ``tessera status --json``."""
-        return self._transport.read(path_of("jobs", self.name))
+        status = self._transport.read(path_of("jobs", self.name))
+        self._refuse_if_replaced()
+        return status
 
     def cancel(self) -> None:
         """Returns once the job has stopped. A later job that has taken its name is left alone."""
@@ -66,14 +71,13 @@ class Job:
 
     def resume(self) -> Job:
         """Continues the job from its checkpoint if it has failed."""
-        if self._has_successor(self._transport.read):
-            raise errors.Refused(f"a later job took the name {self.name}, so this one is gone")
+        self._refuse_if_replaced()
         self._transport.change("POST", path_of("jobs", self.name, "resume"))
         return self
 
     def table(self, name: str) -> ServedTable:
         """A table that the job serves while it runs. This sends no request."""
-        return ServedTable(self._transport, self.name, name)
+        return ServedTable(self._transport, self.name, name, self._submission)
 
     def _read_until(self, deadline: float, path: str) -> dict:
         while True:
@@ -93,6 +97,10 @@ class Job:
             self._submission is not None
             and read(path_of("jobs", self.name, "submission"))["submission"] != self._submission
         )
+
+    def _refuse_if_replaced(self) -> None:
+        if self._has_successor(self._transport.read):
+            raise errors.Refused(f"a later job took the name {self.name}, so this one is gone")
 
     def _require_same_job(self, deadline: float) -> None:
         if self._has_successor(lambda path: self._read_until(deadline, path)):

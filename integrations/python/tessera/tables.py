@@ -89,10 +89,11 @@ def _value(columns: list[str], row: list | None) -> Any:
 class ServedTable:
     """A table of 64-bit integers in a running job. A read is never stale and never undone."""
 
-    def __init__(self, transport: Transport, job: str, name: str):
+    def __init__(self, transport: Transport, job: str, name: str, submission: str | None = None):
         self.name = name
         self._transport = transport
         self._path = ("jobs", job, "tables", name)
+        self._query = {} if submission is None else {"submission": submission}
         self._stamp = ("", -float("inf"))
 
     def __repr__(self) -> str:
@@ -100,7 +101,7 @@ class ServedTable:
 
     def get(self, key: int) -> int | None:
         """The key's latest saved value, or None."""
-        return self._transport.read(path_of(*self._path, "keys", operator.index(key)))["value"]
+        return self._transport.read(self._path_to("keys", operator.index(key)))["value"]
 
     def update(self, key: int, value: int, id: str | None = None) -> None:
         """Merges a value into a key, exactly once, and returns when that is saved.
@@ -119,12 +120,15 @@ class ServedTable:
         if entries:
             self._send(entries, needs_stamp=True)
 
+    def _path_to(self, *segments: Any) -> str:
+        return path_of(*self._path, *segments, **self._query)
+
     def _send(self, updates: list[dict], needs_stamp: bool) -> None:
         request: dict[str, Any] = {"updates": updates}
         if needs_stamp:
             # These identify the updates, so that the transport's repeats count once.
             request.update(stamp=self._recent_stamp(), nonce=str(secrets.randbits(62)))
-        answer = self._transport.change("POST", path_of(*self._path, "updates"), request)
+        answer = self._transport.change("POST", self._path_to("updates"), request)
         if answer["expired"]:
             raise errors.OutcomeUnknown(
                 "too many other updates came meanwhile to tell whether this one counted;"
@@ -141,6 +145,6 @@ class ServedTable:
     def _recent_stamp(self) -> str:
         stamp, fetched = self._stamp
         if time.monotonic() - fetched > _STAMP_LIFETIME_SECONDS:
-            stamp = self._transport.read(path_of(*self._path, "stamp"))["stamp"]
+            stamp = self._transport.read(self._path_to("stamp"))["stamp"]
             self._stamp = (stamp, time.monotonic())
         return stamp

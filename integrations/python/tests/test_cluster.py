@@ -111,6 +111,20 @@ class ClusterTest(unittest.TestCase):
         self.assertEqual(second.table("counts").get(1), 7)
         self.assertRaises(tessera.Refused, first.resume)
 
+    def test_stopped_job_neither_reads_nor_updates_its_successor(self):
+        first = self.cluster.run("counters", name="replaced")
+        old = first.table("counts")
+        old.update(1, 1)
+        first.cancel()
+        second = self.cluster.run("counters", name="replaced")
+        self.addCleanup(second.cancel)
+
+        self.assertRaises(tessera.Refused, first.status)
+        self.assertRaises(tessera.Refused, old.get, 1)
+        self.assertRaises(tessera.Refused, old.update, 1, 7, id="late")
+        self.assertRaises(tessera.OutcomeUnknown, next, first.events())
+        self.assertIsNone(second.table("counts").get(1))
+
     def test_job_from_a_jar(self):
         jar = os.environ.get("TESSERA_TEST_JAR")
         if not jar:

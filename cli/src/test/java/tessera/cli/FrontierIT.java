@@ -41,6 +41,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tessera.client.JobHandle;
 import tessera.net.cluster.FreePorts;
 import tessera.protocol.Status;
 
@@ -93,6 +94,19 @@ class FrontierIT {
       all.addAll(completed);
       all.addAll(held);
       assertThat(all.stream().sorted().toList()).isEqualTo(urls.stream().sorted().toList());
+    }
+  }
+
+  @Test
+  void secondFrontierIsRefusedThePortUntilTheFirstHasStopped() throws Exception {
+    try (TestCluster cluster = new TestCluster(work, 1, 1)) {
+      JobHandle first = cluster.client().run("frontier", "--port", String.valueOf(port));
+
+      assertThatThrownBy(() -> cluster.client().run("frontier", "--port=" + port))
+          .hasMessageContaining(first.name() + " serves port " + port);
+
+      first.cancel();
+      cluster.client().run("frontier", "--port=" + port).cancel();
     }
   }
 

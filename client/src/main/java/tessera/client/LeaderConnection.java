@@ -240,6 +240,8 @@ final class LeaderConnection {
     void settle(Reply answer) {
       if (answer instanceof Reply.Refused refused) {
         refuse(refused.failure());
+      } else if (answer instanceof Reply.OutcomeUnknown unknown) {
+        fail(Reason.OUTCOME_UNKNOWN, unknown.why());
       } else if (answer instanceof Reply.Oversized) {
         fail(
             Reason.OUTCOME_UNKNOWN,

@@ -107,15 +107,31 @@ public final class ProtocolClient extends Client {
   @Override
   public <Q, R> ServiceClient<Q, R> service(
       String job, String service, Codec<Q> requestCodec, Codec<R> replyCodec) {
-    return service(job, service, requestCodec, replyCodec, callbacks);
+    return service(job, Optional.empty(), service, requestCodec, replyCodec);
+  }
+
+  /** The same, but its calls are refused by a job with another {@link JobSpec#submission}. */
+  public <Q, R> ServiceClient<Q, R> service(
+      String job,
+      Optional<Long> submission,
+      String service,
+      Codec<Q> requestCodec,
+      Codec<R> replyCodec) {
+    return service(job, submission, service, requestCodec, replyCodec, callbacks);
   }
 
   private <Q, R> ServiceClient<Q, R> service(
-      String job, String service, Codec<Q> requestCodec, Codec<R> replyCodec, Executor completer) {
+      String job,
+      Optional<Long> submission,
+      String service,
+      Codec<Q> requestCodec,
+      Codec<R> replyCodec,
+      Executor completer) {
     return new ServiceClient<>(
         requestCodec,
         replyCodec,
-        requests -> leader.ask(new Request.Call(job, service, requests), timeout, onBehalfOf),
+        requests ->
+            leader.ask(new Request.Call(job, submission, service, requests), timeout, onBehalfOf),
         CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS, Runnable::run),
         completer);
   }
@@ -123,7 +139,8 @@ public final class ProtocolClient extends Client {
   @Override
   public TableClient table(String job, String table) {
     String name = ServedTable.serviceName(table);
-    var direct = service(job, name, TableRequest.CODEC, TableReply.CODEC, Runnable::run);
+    var direct =
+        service(job, Optional.empty(), name, TableRequest.CODEC, TableReply.CODEC, Runnable::run);
     return new TableClient(
         service(job, name, TableRequest.CODEC, TableReply.CODEC),
         new Stamps(() -> direct.call(new TableRequest.GetStamp()), System::nanoTime, callbacks),

@@ -2,6 +2,7 @@ package tessera.client;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.OptionalLong;
@@ -57,8 +58,16 @@ public final class TableClient {
     return stamp.thenCompose(ready -> withinTimeout(merge(key, value, idOf(ready)), askedNanos));
   }
 
-  /** Merges a value unless an update with this id was ever merged, so it can safely be repeated. */
+  /**
+   * Merges a value unless an update with this id was ever merged, so it can safely be repeated. An
+   * id that is empty or has half a surrogate pair is refused: it is seldom the id that was meant.
+   */
   public CompletableFuture<Void> update(long key, long value, String id) {
+    if (id.isEmpty() || !StandardCharsets.UTF_8.newEncoder().canEncode(id)) {
+      return CompletableFuture.failedFuture(
+          new RequestException(
+              Reason.BAD_REQUEST, "an id must not be empty, or have half a surrogate pair"));
+    }
     return merge(key, value, new TableRequest.NamedId(id));
   }
 

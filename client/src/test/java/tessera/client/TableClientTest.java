@@ -35,15 +35,27 @@ class TableClientTest {
     assertFailsAs(update, Reason.REFUSED);
   }
 
+  @Test
+  void idThatWouldBeTakenForAnotherIsRefused() {
+    reply.complete(new Reply.Served(List.of(TableReply.CODEC.encode(new TableReply.Saved()))));
+    TableClient table = table(Duration.ofDays(1));
+    assertFailsAs(table.update(1, 1, "post-\ud83d"), Reason.BAD_REQUEST);
+    assertFailsAs(table.update(1, 1, ""), Reason.BAD_REQUEST);
+    assertThat(table.update(1, 1, "post-\ud83d\ude00")).isNotCompletedExceptionally();
+  }
+
   private CompletableFuture<Void> updateAfterWaiting(Duration timeout) {
+    CompletableFuture<Void> update = table(timeout).update(1, 1);
+    stamp.complete(new TableReply.Stamp(7));
+    return update;
+  }
+
+  private TableClient table(Duration timeout) {
     var service =
         new ServiceClient<>(
             TableRequest.CODEC, TableReply.CODEC, _ -> reply, Runnable::run, Runnable::run);
     Stamps stamps = new Stamps(() -> stamp, () -> 0, Runnable::run);
-    CompletableFuture<Void> update =
-        new TableClient(service, stamps, timeout, Runnable::run).update(1, 1);
-    stamp.complete(new TableReply.Stamp(7));
-    return update;
+    return new TableClient(service, stamps, timeout, Runnable::run);
   }
 
   private static void assertFailsAs(CompletableFuture<Void> update, Reason reason) {

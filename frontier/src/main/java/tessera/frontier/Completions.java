@@ -21,7 +21,9 @@ record Completions(long[] marks, long forgottenUpTo) {
   boolean includes(Completion completion) {
     long sent = mark(completion.date(), completion.stamp());
     long earlierTry = mark(completion.date(), completion.content());
-    return Arrays.stream(marks).anyMatch(mark -> mark == sent || mark == earlierTry);
+    long formerTry = mark(completion.date(), completion.formerContent());
+    return Arrays.stream(marks)
+        .anyMatch(mark -> mark == sent || mark == earlierTry || mark == formerTry);
   }
 
   boolean mayHaveForgotten(Completion completion) {

@@ -4,6 +4,7 @@ import java.net.URL;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -64,12 +65,7 @@ final class FrontierPartition {
 
   List<Answer> handle(Partition partition, List<Envelope> envelopes) {
     RoundWrites round = tables.apply(partition);
-    leases.expire(
-        round,
-        (held, date) -> {
-          held.queue().scheduled.add(round, held.slot(), date);
-          queueScheduler.file(held.queue());
-        });
+    leases.expire(round, (held, date) -> reschedule(round, held, date));
     order.beginRound(partition);
     answeredBytes = 0;
     listedThisRound = false;
@@ -87,6 +83,11 @@ final class FrontierPartition {
     queues.save(round);
     round.flush();
     return answers;
+  }
+
+  private void reschedule(RoundWrites round, Leases.Held ended, long date) {
+    ended.queue().scheduled.add(round, ended.slot(), date);
+    queueScheduler.file(ended.queue());
   }
 
   private boolean hasNumbersFor(Command command) {
@@ -112,6 +113,7 @@ final class FrontierPartition {
               : new Answer.Leased(List.of(), 0, false, 0);
       case Command.Delivered(long token, long termMillis) ->
           new Answer.Done(leases.shorten(round, token, termMillis));
+      case Command.Extend extend -> new Answer.Done(extend(round, extend));
       case Command.Once(long token, Change change) ->
           new Answer.Done(deduplicationLog.once(round, token, () -> make(round, change)));
       case Command.Total total -> QueueQueries.total(queues, total);
@@ -122,6 +124,20 @@ final class FrontierPartition {
       case Command.ListCrawls list -> ifRoom(() -> QueueQueries.crawls(queues, list, shareBytes));
       case Command.IsActive _ -> new Answer.Activity(settings.active());
     };
+  }
+
+  private int extend(RoundWrites round, Command.Extend asked) {
+    long millis = asked.termMillis() + asked.graceMillis();
+    List<Leases.Held> renewed = leases.renew(round, new Leases.Saved(asked.token(), millis, 0));
+    renewed.forEach(held -> rest(round, held.queue(), asked.graceMillis()));
+    return renewed.size();
+  }
+
+  /** Starts a queue's delay from the latest time at which an answer can leave the gateway. */
+  private void rest(RoundWrites round, Queue queue, long graceMillis) {
+    long delivered = round.nanos() + TimeUnit.MILLISECONDS.toNanos(graceMillis);
+    queue.restingSinceNanos = Math.max(queue.restingSinceNanos, delivered);
+    queueScheduler.file(queue);
   }
 
   private Answer ifRoom(Supplier<Answer> bulky) {
@@ -159,7 +175,7 @@ final class FrontierPartition {
       RoundWrites round, Queue queue, int slot, Command.Item item, long today) {
     Completion completion = item.completion().orElseThrow();
     StoredUrl before = queue.stored(round, slot);
-    if (before.endangeredBy(completion, today)) {
+    if (before.hasApplied(completion) || before.endangeredBy(completion, today)) {
       return false;
     }
     StoredUrl after = before.completed(completion, item.url().metadata(), today);
@@ -264,6 +280,7 @@ final class FrontierPartition {
 
     Answer.Leased make() {
       queueScheduler.advance(round.nanos(), asked.today());
+      takeBackWhatWouldBreakADelay();
       List<Leases.Held> renewed = leases.renew(round, lease);
       boolean more = false;
       if (!renewed.isEmpty()) {
@@ -287,6 +304,24 @@ final class FrontierPartition {
       return new Answer.Leased(urls, servedQueues, more, urls.isEmpty() ? leftOutBytes : 0);
     }
 
+    /**
+     * While an answer was late, its queues may have rested and given URLs to another. A renewal
+     * would then reach its crawler within that other answer's delay. After a recovery it is not
+     * known which came last.
+     */
+    private void takeBackWhatWouldBreakADelay() {
+      OptionalLong own = OptionalLong.of(asked.token());
+      for (Leases.Held held : leases.undelivered(round, lease)) {
+        Queue queue = held.queue();
+        if (queue.lastToken.equals(own) || !queueScheduler.isResting(queue)) {
+          queue.lastToken = own;
+        } else {
+          queue.contested = queue.lastToken.isPresent();
+          leases.takeBack(round, held, (ended, date) -> reschedule(round, ended, date));
+        }
+      }
+    }
+
     /** Returns whether a queue that could give was left out for the number asked for. */
     private boolean takeInTurns() {
       for (SequencedSet<Queue> ready : queueScheduler.ready(wanted.crawl())) {
@@ -307,7 +342,11 @@ final class FrontierPartition {
     }
 
     private boolean canGive(Queue queue) {
-      return queueScheduler.file(queue) && queue.leased < wanted.perQueue() && !queue.isAtLimit();
+      queue.contested &= queue.leased > 0;
+      return queueScheduler.file(queue)
+          && !queue.contested
+          && queue.leased < wanted.perQueue()
+          && !queue.isAtLimit();
     }
 
     /** Returns how many URLs it leased. */
@@ -322,6 +361,7 @@ final class FrontierPartition {
         leases.grant(round, queue, next.get().slot(), lease);
       }
       if (taken > 0) {
+        queue.lastToken = OptionalLong.of(asked.token());
         served(queue);
       }
       return taken;
@@ -341,9 +381,8 @@ final class FrontierPartition {
     private void served(Queue queue) {
       servedQueues++;
       queue.everLeased = true;
-      long delivered = round.nanos() + TimeUnit.MILLISECONDS.toNanos(asked.graceMillis());
-      queue.restingSinceNanos = Math.max(queue.restingSinceNanos, delivered);
-      changed(queue);
+      rest(round, queue, asked.graceMillis());
+      queues.changed(queue);
     }
 
     private boolean full() {

@@ -47,6 +47,17 @@ final class Leases {
     hold(round, queue, slot, lease);
   }
 
+  /**
+   * The token's leases that were granted with a shorter grace. A gateway asks with a longer one
+   * only after it has dropped the earlier answer, so no crawler has these. A mere copy of a
+   * command, which may arrive after its answer was delivered, finds none.
+   */
+  List<Held> undelivered(RoundWrites round, Saved lease) {
+    return grantedTo(lease.token).stream()
+        .filter(held -> saved(round, held.key()).millis < lease.millis)
+        .toList();
+  }
+
   /** Starts the terms of a token's leases again, never shortening one, and returns those leases. */
   List<Held> renew(RoundWrites round, Saved lease) {
     List<Held> renewed = grantedTo(lease.token);
@@ -107,11 +118,15 @@ final class Leases {
   /** Ends the leases whose term is over, and gives the date on which each URL is due. */
   void expire(RoundWrites round, ObjLongConsumer<Held> expired) {
     while (!byEnd.isEmpty() && byEnd.first().endNanos <= round.nanos()) {
-      Held held = byEnd.first();
-      long date = saved(round, held.key()).date;
-      end(round, held.queue, held.slot);
-      expired.accept(held, date);
+      takeBack(round, byEnd.first(), expired);
     }
+  }
+
+  /** Ends a lease that was not completed, and gives the date on which its URL is due. */
+  void takeBack(RoundWrites round, Held held, ObjLongConsumer<Held> due) {
+    long date = saved(round, held.key()).date;
+    end(round, held.queue, held.slot);
+    due.accept(held, date);
   }
 
   private List<Held> grantedTo(long token) {

@@ -2,6 +2,7 @@ package tessera.frontier;
 
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import tessera.frontier.protocol.Answer;
@@ -70,6 +71,16 @@ final class Queue {
   // Not saved: a recovery counts leases again and starts politeness delays again.
   int leased;
   long restingSinceNanos;
+
+  /** The token of the latest answer with URLs of this queue that may reach a crawler. */
+  OptionalLong lastToken = OptionalLong.empty();
+
+  /**
+   * Whether one late answer has lost its URLs to a later one. No further answer gets any until the
+   * present leases have ended, or on a slow cluster each would displace the one before it.
+   */
+  boolean contested;
+
   private boolean freshGoesFirst = true;
   @Nullable RankHeap ranked;
 

@@ -61,18 +61,29 @@ final class QueueScheduler {
   /** Puts a queue where it now belongs, and says whether that is among the ready. */
   boolean file(Queue queue) {
     long date = queue.firstDate();
-    long delay = queue.delaySeconds >= 0 ? queue.delaySeconds : defaultDelaySeconds;
-    long rested = queue.restingSinceNanos + TimeUnit.SECONDS.toNanos(delay);
     if (date == Long.MAX_VALUE) {
       move(queue, Place.NONE, 0);
     } else if (date > today) {
       move(queue, Place.WAITING, date);
-    } else if (queue.everLeased && delay > 0 && rested > nanos) {
-      move(queue, Place.RESTING, rested);
+    } else if (isResting(queue)) {
+      move(queue, Place.RESTING, restedNanos(queue));
     } else {
       move(queue, Place.READY, 0);
     }
     return queue.place == Place.READY;
+  }
+
+  /** Whether a queue is within its politeness delay. */
+  boolean isResting(Queue queue) {
+    return queue.everLeased && delaySeconds(queue) > 0 && restedNanos(queue) > nanos;
+  }
+
+  private long restedNanos(Queue queue) {
+    return queue.restingSinceNanos + TimeUnit.SECONDS.toNanos(delaySeconds(queue));
+  }
+
+  private long delaySeconds(Queue queue) {
+    return queue.delaySeconds >= 0 ? queue.delaySeconds : defaultDelaySeconds;
   }
 
   /** Files a queue behind all the others. */

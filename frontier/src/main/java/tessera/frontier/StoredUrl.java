@@ -52,6 +52,14 @@ record StoredUrl(int scheme, String rest, byte[] metadata, long date, Completion
   }
 
   /**
+   * Whether a completion is surely a repeat, which must change nothing. Without an id of its own, a
+   * crawler may mean the same words twice.
+   */
+  boolean hasApplied(Completion completion) {
+    return completion.hasOwnId() && completions.includes(completion);
+  }
+
+  /**
    * Whether a completion may have been applied before, and applying it again could free the URL:
    * from a later date, or from the lease of whoever has taken it since. One that is only in doubt
    * may end a lease, or a crawler that always gives the same past date would never be heard.

@@ -130,7 +130,22 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
     hold(body.size());
     if (chunk instanceof LastHttpContent) {
       byte[] complete = takeBody();
-      Thread.startVirtualThread(() -> answer(headers, complete));
+      // The loop reads its sockets between two scheduled tasks, and so sees the end of this one.
+      afterThisTurn(() -> afterThisTurn(() -> answerUnlessGone(headers, complete)));
+    }
+  }
+
+  private void afterThisTurn(Runnable action) {
+    channel.eventLoop().schedule(action, 0, TimeUnit.NANOSECONDS);
+  }
+
+  /**
+   * Runs once all that the socket held has been read. After a pause of this process, that may be a
+   * request whose client has hung up and had it done elsewhere long ago.
+   */
+  private void answerUnlessGone(HttpRequest headers, byte[] content) {
+    if (channel.isActive()) {
+      Thread.startVirtualThread(() -> answer(headers, content));
     }
   }
 

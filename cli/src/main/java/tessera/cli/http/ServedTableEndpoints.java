@@ -67,8 +67,12 @@ final class ServedTableEndpoints {
 
   private static List<TableReply> call(ApiRequest request, List<TableRequest> requests) {
     String service = ServedTable.serviceName(request.path().get(1));
+    Optional<Long> submission =
+        request.parameter("submission").map(text -> ApiRequest.parseLong("submission", text));
     var table =
-        request.leader().service(request.name(), service, TableRequest.CODEC, TableReply.CODEC);
+        request
+            .leader()
+            .service(request.name(), submission, service, TableRequest.CODEC, TableReply.CODEC);
     return Client.await(table.callAll(requests));
   }
 

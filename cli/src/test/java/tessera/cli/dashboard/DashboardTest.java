@@ -146,6 +146,19 @@ class DashboardTest {
     await().until(() -> statusLine("GET /api/events", "localhost").contains("200"));
   }
 
+  @Test
+  void strangerHasADeadlineAndABoundOnBytesAndHoldsUpNobody() throws IOException {
+    serve(Optional.of("secret"));
+    try (Socket slow = new Socket(Address.LOOPBACK, port)) {
+      slow.getOutputStream().write("GET / HT".getBytes(StandardCharsets.UTF_8));
+
+      assertThat(statusLine("GET /", "x".repeat(33 << 10))).contains("400");
+
+      slow.setSoTimeout(60_000);
+      assertThat(slow.getInputStream().readAllBytes()).isEmpty();
+    }
+  }
+
   private String serve(Optional<String> token) throws IOException {
     return serve(new ThousandWorkers(), token);
   }

@@ -47,6 +47,9 @@ public sealed interface Reply {
   /** The call was handled and saved, but its replies alone are over {@link Served#MOST_BYTES}. */
   record Oversized() implements Reply {}
 
+  /** The request may or may not have taken effect, and this controller cannot tell which. */
+  record OutcomeUnknown(String why) implements Reply {}
+
   /** The jobs, without their events or what they wait for. */
   record Listed(List<Status.Job> jobs) implements Reply {}
 

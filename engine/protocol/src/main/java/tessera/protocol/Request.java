@@ -51,13 +51,20 @@ public sealed interface Request {
    * Encoded requests to one of a job's services. Answered by {@link Reply.Served} or {@link
    * Reply.Oversized} once all are saved, or by {@link Reply.Busy}, which does not say whether they
    * were handled. A refusal means that this copy of the call changed nothing.
+   *
+   * @param submission if present, a job of that name with another one refuses the call
    */
-  record Call(String job, String service, List<byte[]> requests) implements Request {
+  record Call(String job, Optional<Long> submission, String service, List<byte[]> requests)
+      implements Request {
     /** The leader refuses a call of more {@link #bytes}. */
     public static final int MOST_BYTES = 8 << 20;
 
     /** Counted for the call and for each request, so that empty ones are bounded too. */
     public static final int OVERHEAD_BYTES = 48;
+
+    public Call(String job, String service, List<byte[]> requests) {
+      this(job, Optional.empty(), service, requests);
+    }
 
     public long bytes() {
       return OVERHEAD_BYTES + requests.stream().mapToLong(Call::bytesOf).sum();

@@ -2,12 +2,14 @@ package tessera.frontier.grpc;
 
 import io.grpc.Status;
 import java.util.List;
+import java.util.Optional;
 import tessera.client.Client;
 import tessera.client.ProtocolClient;
 import tessera.client.RequestException;
 import tessera.frontier.Frontier;
 import tessera.frontier.protocol.Answer;
 import tessera.frontier.protocol.Envelope;
+import tessera.protocol.JobSpec;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
 
@@ -20,12 +22,14 @@ interface FrontierJob {
    */
   List<Answer> call(List<Envelope> envelopes);
 
-  /** The job of this name in the client's cluster. */
-  static FrontierJob named(String name, ProtocolClient client) {
+  /** This job in the client's cluster, and never a later one that has taken its name. */
+  static FrontierJob of(JobSpec job, ProtocolClient client) {
     return envelopes -> {
       List<byte[]> requests = envelopes.stream().map(Envelope.CODEC::encode).toList();
       try {
-        Reply reply = Client.await(client.send(new Request.Call(name, Frontier.SERVICE, requests)));
+        Request call =
+            new Request.Call(job.name(), Optional.of(job.submission()), Frontier.SERVICE, requests);
+        Reply reply = Client.await(client.send(call));
         return ((Reply.Served) reply).replies().stream().map(Answer.CODEC::decode).toList();
       } catch (RequestException e) {
         throw Status.UNAVAILABLE.withDescription(e.getMessage()).asRuntimeException();

@@ -39,6 +39,7 @@ final class FrontierServer implements AutoCloseable {
   /** Far above what is stored, so that an oversized URL is skipped and does not end its stream. */
   private static final int MAX_MESSAGE_BYTES = 16 << 20;
 
+  private static final int HANDSHAKE_SECONDS = 15;
   private static final int MAX_CALLS_PER_CONNECTION = 256;
   private static final int MAX_UNANSWERED_BYTES = 64 << 20;
 
@@ -76,6 +77,7 @@ final class FrontierServer implements AutoCloseable {
             .maxInboundMessageSize(MAX_MESSAGE_BYTES)
             .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
             .flowControlWindow(WINDOW_BYTES)
+            .handshakeTimeout(HANDSHAKE_SECONDS, TimeUnit.SECONDS)
             .keepAliveTime(1, TimeUnit.MINUTES)
             .permitKeepAliveTime(1, TimeUnit.SECONDS)
             .permitKeepAliveWithoutCalls(true)

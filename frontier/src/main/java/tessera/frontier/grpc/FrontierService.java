@@ -31,10 +31,12 @@ import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.security.SecureRandom;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.logging.Level;
@@ -43,6 +45,7 @@ import tessera.frontier.protocol.Answer;
 import tessera.frontier.protocol.Change;
 import tessera.frontier.protocol.Command;
 import tessera.frontier.protocol.QueueName;
+import tessera.frontier.protocol.Url;
 
 /**
  * The calls of the URLFrontier API. Every gateway speaks for the whole frontier, so the API's
@@ -98,29 +101,36 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
     Command.Wanted wanted = wanted(asked);
     OpenCall call = OpenCall.current();
     LeaseWindow window = call.joinLeaseWindow();
-    AtomicInteger left = new AtomicInteger(unsigned(asked.getMaxQueues(), Integer.MAX_VALUE));
+    int left = unsigned(asked.getMaxQueues(), Integer.MAX_VALUE);
     AtomicLong bytes = new AtomicLong();
-    Runnable step =
-        () -> {
-          int queues = (int) Math.min(left.get(), Math.max(partitions.count(), window.queues()));
-          long bytesBefore = bytes.get();
-          int served =
-              leasing.lease(
-                  wanted,
-                  queues,
-                  Context.current()::isCancelled,
-                  url -> {
-                    URLInfo info = Items.info(url);
-                    bytes.addAndGet(info.getSerializedSize());
-                    out.onNext(info);
-                  });
-          window.sent(served, bytes.get() - bytesBefore);
-          left.set(served < queues || wanted.key().isPresent() ? 0 : left.get() - served);
+    Consumer<Url> crawler =
+        url -> {
+          URLInfo info = Items.info(url);
+          bytes.addAndGet(info.getSerializedSize());
+          out.onNext(info);
         };
-    while (left.get() > 0 && bytes.get() < ENOUGH_LEASED_BYTES && window.awaitRead()) {
-      call.askCluster(ASSUMED_PARTITIONS * asked.getSerializedSize(), step);
+    while (left > 0 && bytes.get() < ENOUGH_LEASED_BYTES && window.awaitRead()) {
+      int most = left;
+      long bytesBefore = bytes.get();
+      AtomicReference<Step> done = new AtomicReference<>();
+      call.askCluster(
+          ASSUMED_PARTITIONS * asked.getSerializedSize(),
+          () -> {
+            int queues = (int) Math.min(most, Math.max(partitions.count(), window.queues()));
+            Leasing.Handout handout =
+                leasing.lease(wanted, queues, Context.current()::isCancelled, crawler);
+            done.set(new Step(handout, handout.queues < queues || wanted.key().isPresent()));
+          });
+      Step step = Objects.requireNonNull(done.get());
+      window.sent(step.handout.queues, bytes.get() - bytesBefore);
+      long queuedNanos = System.nanoTime();
+      step.handout.awaitDelivery(call);
+      boolean slow = System.nanoTime() - queuedNanos > LeaseWindow.MAX_UNREAD_NANOS;
+      left = step.last || slow ? 0 : left - step.handout.queues;
     }
   }
+
+  private record Step(Leasing.Handout handout, boolean last) {}
 
   private static Command.Wanted wanted(GetParams asked) {
     boolean oneCrawl = asked.hasCrawlID() || !asked.getKey().isEmpty();

@@ -42,24 +42,24 @@ public final class FrontierSidecar implements Sidecar {
     Endpoint endpoint = Endpoint.from(new Arguments(job.arguments(), job.directory()));
     List<InetSocketAddress> wanted = new ArrayList<>(FrontierPort.addresses(endpoint, host));
     while (true) {
-      wanted.removeIf(address -> tryToOpen(cluster, job.name(), address, endpoint));
+      wanted.removeIf(address -> tryToOpen(cluster, job, address, endpoint));
       Thread.sleep(PAUSE);
     }
   }
 
   private boolean tryToOpen(
-      ClusterDirectory cluster, String job, InetSocketAddress address, Endpoint endpoint) {
+      ClusterDirectory cluster, JobSpec job, InetSocketAddress address, Endpoint endpoint) {
     try {
       FrontierPort.checkFree(address);
       open.add(listen(cluster, job, address, endpoint.tls().map(FrontierSidecar::credentials)));
-      LOG.info("{}: serving at {}", job, address);
+      LOG.info("{}: serving at {}", job.name(), address);
       return true;
     } catch (IOException | RuntimeException e) {
       if (complaints.add(e.toString())) {
         LOG.warn(
             "{}: cannot serve beside this controller, and will keep trying: {}."
                 + " That is expected only if another controller on this host has the port.",
-            job,
+            job.name(),
             e.getMessage());
       }
       return false;
@@ -67,12 +67,12 @@ public final class FrontierSidecar implements Sidecar {
   }
 
   private static FrontierServer listen(
-      ClusterDirectory cluster, String job, InetSocketAddress address, Optional<SslContext> tls)
+      ClusterDirectory cluster, JobSpec job, InetSocketAddress address, Optional<SslContext> tls)
       throws IOException {
     ProtocolClient client = ProtocolClient.connect(cluster);
     try {
       return new FrontierServer(
-          FrontierJob.named(job, client), address, tls, FrontierServer.Limits.DEFAULT);
+          FrontierJob.of(job, client), address, tls, FrontierServer.Limits.DEFAULT);
     } catch (IOException | RuntimeException e) {
       client.close();
       throw e;

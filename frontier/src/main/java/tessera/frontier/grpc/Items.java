@@ -6,10 +6,12 @@ import crawlercommons.urlfrontier.Urlfrontier.KnownURLItem;
 import crawlercommons.urlfrontier.Urlfrontier.URLInfo;
 import crawlercommons.urlfrontier.Urlfrontier.URLItem;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import tessera.api.KeyHash;
 import tessera.api.Partitioner;
 import tessera.frontier.protocol.Answer;
 import tessera.frontier.protocol.Command.Completion;
@@ -98,12 +100,35 @@ final class Items {
    */
   private static Completion completion(URLItem item, Url url) {
     long date = Dates.fromApi(item.getKnown().getRefetchableFromDate());
-    long words = (long) id(item).hashCode() << 32 ^ Arrays.hashCode(url.metadata());
-    int content = (int) Partitioner.mix(Partitioner.mix(date) + words);
-    boolean distinct =
-        date == Completion.NEVER || date > Dates.today() || !id(item).equals(url.text());
-    return new Completion(
-        date, distinct ? content : ThreadLocalRandom.current().nextInt(), content);
+    boolean hasOwnId = !id(item).equals(url.text());
+    int content = stamp(date, hashOfContent(item));
+    int formerContent =
+        stamp(date, (long) id(item).hashCode() << 32 ^ Arrays.hashCode(url.metadata()));
+    boolean distinct = date == Completion.NEVER || date > Dates.today() || hasOwnId;
+    int stamp = distinct ? content : ThreadLocalRandom.current().nextInt();
+    return new Completion(date, stamp, content, formerContent, hasOwnId);
+  }
+
+  private static int stamp(long date, long hash) {
+    return (int) Partitioner.mix(Partitioner.mix(date) + hash);
+  }
+
+  /** Protobuf fixes no order for a map's entries, so their hashes are added. Saved URLs keep it. */
+  private static long hashOfContent(URLItem item) {
+    long sum = hash(0, id(item));
+    for (var entry : info(item).getMetadataMap().entrySet()) {
+      long hash = hash(1, entry.getKey());
+      for (String value : entry.getValue().getValuesList()) {
+        hash = hash(hash, value);
+      }
+      sum += hash;
+    }
+    return sum;
+  }
+
+  private static long hash(long before, String text) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    return Partitioner.mix(Partitioner.mix(before) + KeyHash.of(bytes, 0, bytes.length));
   }
 
   /** Where the colon after the scheme is, or 0 if there is no scheme or nothing follows it. */

@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
  * connection has taken so far, and waits until the earlier ones have left the gateway.
  */
 final class LeaseWindow {
-  private static final long MAX_UNREAD_NANOS = TimeUnit.SECONDS.toNanos(1);
+  static final long MAX_UNREAD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** HTTP/2 clients take about this much of an answer whether or not anyone reads it. */
   private static final long INITIAL_BYTES = 1 << 20;

@@ -1,5 +1,6 @@
 package tessera.frontier.grpc;
 
+import io.grpc.StatusRuntimeException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -11,11 +12,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import tessera.frontier.protocol.Answer.Done;
 import tessera.frontier.protocol.Answer.Leased;
+import tessera.frontier.protocol.Command;
 import tessera.frontier.protocol.Command.Delivered;
+import tessera.frontier.protocol.Command.Extend;
 import tessera.frontier.protocol.Command.Lease;
 import tessera.frontier.protocol.Command.Wanted;
 import tessera.frontier.protocol.QueueName;
@@ -29,6 +33,9 @@ import tessera.frontier.protocol.Url;
  * only if it came within that grace. Otherwise the leases are renewed first. Either way the crawler
  * has its whole term, counted from when the URL leaves here.
  *
+ * <p>URLs can also wait here for a crawler that reads slowly. Their leases are extended meanwhile,
+ * and if that fails or goes on for too long they are dropped. See {@link Handout}.
+ *
  * <p>A grace would lengthen a short term noticeably, so the owner of such a lease is told once it
  * has been delivered.
  */
@@ -36,6 +43,9 @@ final class Leasing {
   static final long FIRST_GRACE_MILLIS = 500;
 
   private static final long SHORT_TERM_MILLIS = 10 * FIRST_GRACE_MILLIS;
+
+  /** URLs wait for a crawler for one term, and at least so long. */
+  private static final long LEAST_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   /** How much one call may take in URLs that are each larger than their partition's share. */
   private static final int LARGE_URL_BYTES = 12 << 20;
@@ -52,28 +62,28 @@ final class Leasing {
 
   /**
    * Shares the number of queues among the partitions, and then what they left unused among those
-   * that have more, or that need more room for their next URL. Returns how many queues gave URLs.
+   * that have more, or that need more room for their next URL.
    */
-  int lease(Wanted wanted, int queues, BooleanSupplier cancelled, Consumer<Url> crawler) {
+  Handout lease(Wanted wanted, int queues, BooleanSupplier cancelled, Consumer<Url> crawler) {
     List<Integer> candidates = candidates(wanted);
     Map<Integer, Integer> rooms = new HashMap<>();
     int spareBytes = LARGE_URL_BYTES;
-    int left = queues;
-    while (left > 0 && !candidates.isEmpty()) {
+    Handout handout = new Handout(wanted.termMillis());
+    while (handout.queues < queues && !candidates.isEmpty()) {
       long token = tokens.nextLong();
-      Map<Integer, Delivered> delivered = new HashMap<>();
-      Map<Integer, Leased> answers = leaseInTime(token, wanted, left, candidates, rooms, cancelled);
+      InTime inTime =
+          leaseInTime(token, wanted, queues - handout.queues, candidates, rooms, cancelled);
       List<Integer> again = new ArrayList<>();
       for (int partition : candidates) {
-        Leased answer = answers.get(partition);
+        Leased answer = inTime.answers.get(partition);
         if (answer == null) {
-          return queues - left;
+          return handout;
         }
         answer.urls().forEach(crawler);
-        left -= answer.queues();
+        handout.queues += answer.queues();
         if (!answer.urls().isEmpty()) {
           rooms.remove(partition);
-          delivered.put(partition, new Delivered(token, wanted.termMillis()));
+          handout.add(token, partition, inTime.graceEndNanos);
         }
         if (answer.neededBytes() > 0 && answer.neededBytes() <= spareBytes) {
           spareBytes -= answer.neededBytes();
@@ -83,13 +93,89 @@ final class Leasing {
           again.add(partition);
         }
       }
-      if (wanted.termMillis() < SHORT_TERM_MILLIS) {
-        var _ = partitions.ask(delivered, Done.class);
-      }
       candidates = again;
     }
-    return queues - left;
+    return handout;
   }
+
+  /** The URLs of one call that the gateway has queued for its crawler. */
+  interface Outbox {
+    /**
+     * Waits at most so long for all to leave, or for the call to end, and says whether they did.
+     */
+    boolean awaitSent(long nanos) throws InterruptedException;
+
+    /** Drops those that have not left, and throws to end the call. */
+    void drop();
+
+    /** Runs a request to the cluster, once there is room for it. */
+    void askCluster(Runnable request);
+  }
+
+  /** The leases whose URLs one step has given to the outbox. */
+  final class Handout {
+    private final long termMillis;
+    private final Map<Long, List<Integer>> partitionsByToken = new LinkedHashMap<>();
+
+    /** A URL that leaves until then has its whole term. */
+    private long graceEndNanos;
+
+    /** How many queues gave URLs. */
+    int queues;
+
+    private Handout(long termMillis) {
+      this.termMillis = termMillis;
+    }
+
+    private void add(long token, int partition, long ownGraceEndNanos) {
+      if (partitionsByToken.isEmpty() || ownGraceEndNanos - graceEndNanos < 0) {
+        graceEndNanos = ownGraceEndNanos;
+      }
+      partitionsByToken.computeIfAbsent(token, _ -> new ArrayList<>()).add(partition);
+    }
+
+    /** Keeps the leases alive until their URLs have left. */
+    void awaitDelivery(Outbox outbox) throws InterruptedException {
+      long termNanos = TimeUnit.MILLISECONDS.toNanos(termMillis);
+      long patienceNanos = Math.max(termNanos, LEAST_PATIENCE_NANOS);
+      long beganNanos = nanoTime.getAsLong();
+      while (!partitionsByToken.isEmpty()
+          && !outbox.awaitSent(graceEndNanos - nanoTime.getAsLong())) {
+        long askedNanos = nanoTime.getAsLong();
+        boolean extended = askedNanos - beganNanos < patienceNanos && extend(outbox);
+        // An extension that took longer than the term may have found the leases ended.
+        boolean alive = extended && nanoTime.getAsLong() - graceEndNanos < termNanos;
+        if (!alive && !outbox.awaitSent(0)) {
+          outbox.drop();
+        }
+        graceEndNanos = askedNanos + TimeUnit.MILLISECONDS.toNanos(FIRST_GRACE_MILLIS);
+      }
+      if (termMillis < SHORT_TERM_MILLIS) {
+        tell(outbox, token -> new Delivered(token, termMillis));
+      }
+    }
+
+    private boolean extend(Outbox outbox) {
+      try {
+        tell(outbox, token -> new Extend(token, termMillis, FIRST_GRACE_MILLIS));
+        return true;
+      } catch (StatusRuntimeException _) {
+        return false;
+      }
+    }
+
+    private void tell(Outbox outbox, LongFunction<Command> command) {
+      partitionsByToken.forEach(
+          (token, owners) -> {
+            Map<Integer, Command> commands = new LinkedHashMap<>();
+            owners.forEach(partition -> commands.put(partition, command.apply(token)));
+            outbox.askCluster(() -> partitions.ask(commands, Done.class));
+          });
+    }
+  }
+
+  /** Answers that came before their grace ended; none if the call was cancelled. */
+  private record InTime(Map<Integer, Leased> answers, long graceEndNanos) {}
 
   private List<Integer> candidates(Wanted wanted) {
     if (wanted.key().isPresent()) {
@@ -101,7 +187,7 @@ final class Leasing {
     return all;
   }
 
-  private Map<Integer, Leased> leaseInTime(
+  private InTime leaseInTime(
       long token,
       Wanted wanted,
       int queues,
@@ -126,13 +212,13 @@ final class Leasing {
       answers.putAll(partitions.ask(leases, Leased.class));
       long tookNanos = nanoTime.getAsLong() - start;
       if (tookNanos <= TimeUnit.MILLISECONDS.toNanos(grace)) {
-        return answers;
+        return new InTime(answers, start + TimeUnit.MILLISECONDS.toNanos(grace));
       }
       // One late answer may have waited out a fault. Two show how slow the cluster is.
       long usualMillis = TimeUnit.NANOSECONDS.toMillis(Math.min(tookNanos, tookBeforeNanos));
       grace = 2 * Math.max(grace, usualMillis);
       tookBeforeNanos = tookNanos;
     }
-    return Map.of();
+    return new InTime(Map.of(), 0);
   }
 }

@@ -1,18 +1,23 @@
 package tessera.frontier.grpc;
 
 import com.google.protobuf.Message;
+import crawlercommons.urlfrontier.URLFrontierGrpc;
+import crawlercommons.urlfrontier.Urlfrontier.URLInfo;
 import io.grpc.Context;
 import io.grpc.Contexts;
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
+import java.io.InputStream;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * counts the objects that the call holds towards its connection's memory, and makes the call's
  * requests to the cluster wait their turn.
  */
-final class OpenCall {
+final class OpenCall implements Leasing.Outbox {
   private static final Logger LOG = LoggerFactory.getLogger(OpenCall.class);
   private static final Context.Key<OpenCall> CURRENT = Context.key("call");
 
@@ -36,6 +41,10 @@ final class OpenCall {
 
   private static final int MAX_REQUEST_BYTES = 4 << 20;
 
+  /** Sending this very object resets the stream; see {@link #resetting}. */
+  private static final URLInfo RESET = URLInfo.newBuilder().setUrl("reset").build();
+
+  private final ServerCall<?, ?> call;
   private final CrawlerConnection connection;
   private final Semaphore clusterBytes;
 
@@ -48,9 +57,10 @@ final class OpenCall {
   private long queuedBytes;
   private boolean ended;
 
-  private OpenCall(CrawlerConnection connection, Semaphore clusterBytes, String authority) {
+  private OpenCall(CrawlerConnection connection, Semaphore clusterBytes, ServerCall<?, ?> call) {
     this.connection = connection;
-    this.authority = authority;
+    this.call = call;
+    authority = Objects.requireNonNullElse(call.getAuthority(), "");
     this.clusterBytes = clusterBytes;
     hold(CALL_BYTES);
   }
@@ -80,15 +90,20 @@ final class OpenCall {
       Metadata headers,
       ServerCallHandler<Q, A> handler) {
     LOG.debug("{} calls {}", connection.client(), call.getMethodDescriptor().getBareMethodName());
-    OpenCall open =
-        new OpenCall(connection, clusterBytes, Objects.requireNonNullElse(call.getAuthority(), ""));
+    OpenCall open = new OpenCall(connection, clusterBytes, call);
+    if (call.getMethodDescriptor()
+        .getFullMethodName()
+        .equals(URLFrontierGrpc.getGetURLsMethod().getFullMethodName())) {
+      // So that it is ready only when no URL at all is queued.
+      call.setOnReadyThreshold(1);
+    }
     Context.current().addListener(_ -> open.end(), Runnable::run);
     ServerCall<Q, A> counted =
         new SimpleForwardingServerCall<>(call) {
           @Override
           public void sendMessage(A message) {
             super.sendMessage(message);
-            open.sending(call);
+            open.sending();
           }
         };
     Context context = Context.current().withValue(CURRENT, open);
@@ -106,7 +121,7 @@ final class OpenCall {
       @Override
       public void onReady() {
         // The notice may be an old one, which waited for the handler to return.
-        open.sending(call);
+        open.sending();
         super.onReady();
       }
     };
@@ -128,18 +143,67 @@ final class OpenCall {
     }
   }
 
-  private synchronized void sending(ServerCall<?, ?> call) {
+  private synchronized void sending() {
     boolean queueIsShort = call.isReady();
     long change = queueIsShort ? -queuedBytes : QUEUED_MESSAGE_BYTES;
     queuedBytes += change;
     hold(change);
     connection.leaseWindow.setBlocked(this, leases && !queueIsShort && !ended);
+    notifyAll();
+  }
+
+  @Override
+  public synchronized boolean awaitSent(long nanos) throws InterruptedException {
+    long deadline = System.nanoTime() + nanos;
+    for (long left = nanos;
+        left > 0 && !ended && !call.isReady();
+        left = deadline - System.nanoTime()) {
+      TimeUnit.NANOSECONDS.timedWait(this, left);
+    }
+    return ended || call.isReady();
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // Only GetURLs leases.
+  public void drop() {
+    ((ServerCall<?, URLInfo>) call).sendMessage(RESET);
+    throw Status.CANCELLED.asRuntimeException();
+  }
+
+  /**
+   * Closing a call would still send all that it has queued. gRPC gives a server one way to reset a
+   * stream instead: an answer whose marshaller throws.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  static <A> MethodDescriptor.Marshaller<A> resetting(MethodDescriptor.Marshaller<A> usual) {
+    return new MethodDescriptor.Marshaller<>() {
+      @Override
+      public InputStream stream(A answer) {
+        if (answer == RESET) {
+          throw Status.CANCELLED
+              .withDescription("the crawler left its URLs unread")
+              .asRuntimeException();
+        }
+        return usual.stream(answer);
+      }
+
+      @Override
+      public A parse(InputStream in) {
+        return usual.parse(in);
+      }
+    };
+  }
+
+  @Override
+  public void askCluster(Runnable request) {
+    askCluster(0, request);
   }
 
   private synchronized void end() {
     hold(-heldBytes);
     ended = true;
     connection.leaseWindow.setBlocked(this, false);
+    notifyAll();
   }
 
   /**

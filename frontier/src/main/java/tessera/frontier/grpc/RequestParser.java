@@ -2,6 +2,7 @@ package tessera.frontier.grpc;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import com.google.protobuf.WireFormat;
@@ -61,17 +62,24 @@ final class RequestParser {
           }
         };
     return ServerMethodDefinition.create(
-        descriptor.toBuilder(bounded, descriptor.getResponseMarshaller()).build(),
+        descriptor.toBuilder(bounded, OpenCall.resetting(descriptor.getResponseMarshaller()))
+            .build(),
         method.getServerCallHandler());
   }
 
-  /** An item that is too large comes back with an id and no URL, and so is skipped. */
+  /**
+   * An item that is too large, or not UTF-8, comes back with an id and no URL, and so is skipped.
+   */
   private static Message readItem(Parser<? extends Message> parser, InputStream in)
       throws IOException {
     int length = in instanceof KnownLength ? in.available() : Integer.MAX_VALUE;
     byte[] start = in.readNBytes(Math.min(length, MAX_ITEM_BYTES + 1));
     if (start.length <= MAX_ITEM_BYTES) {
-      return parser.parseFrom(start);
+      try {
+        return parser.parseFrom(start);
+      } catch (InvalidProtocolBufferException _) {
+        // Text that is not UTF-8, most likely. Broken framing fails again below.
+      }
     }
     CodedInputStream item =
         CodedInputStream.newInstance(new SequenceInputStream(new ByteArrayInputStream(start), in));

@@ -23,9 +23,17 @@ public sealed interface Command {
    * @param date when to fetch the URL again, or {@link #NEVER}
    * @param stamp what the URL remembers this completion by
    * @param content the stamp under which an earlier try by the crawler would be remembered
+   * @param formerContent the same, for a try that stored format 5 or earlier remembers
+   * @param hasOwnId whether the crawler named this fetch, so that the same words are surely a
+   *     repeat
    */
-  record Completion(long date, int stamp, int content) {
+  record Completion(long date, int stamp, int content, int formerContent, boolean hasOwnId) {
     public static final long NEVER = 0;
+
+    /** One without an id of its own. */
+    public Completion(long date, int stamp, int content) {
+      this(date, stamp, content, content, false);
+    }
   }
 
   /**
@@ -102,4 +110,10 @@ public sealed interface Command {
    * at the latest, without the rest of their grace. Answered by {@link Answer.Done}.
    */
   record Delivered(long token, long termMillis) implements Command {}
+
+  /**
+   * Says that a token's URLs may leave the gateway for a further grace, so their terms and their
+   * queues' delays start again after that. Answered by {@link Answer.Done}.
+   */
+  record Extend(long token, long termMillis, long graceMillis) implements Command {}
 }

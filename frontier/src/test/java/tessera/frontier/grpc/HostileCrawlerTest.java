@@ -1,9 +1,12 @@
 package tessera.frontier.grpc;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static tessera.frontier.grpc.Stubs.discovered;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import crawlercommons.urlfrontier.URLFrontierGrpc;
 import crawlercommons.urlfrontier.Urlfrontier.AckMessage;
 import crawlercommons.urlfrontier.Urlfrontier.GetParams;
@@ -207,6 +210,35 @@ class HostileCrawlerTest {
     for (Socket socket : idle) {
       socket.close();
     }
+  }
+
+  @Test
+  void peerThatNeverEndsItsHandshakeIsDisconnectedAndHoldsUpNobody() throws Exception {
+    try (Socket silent = new Socket(InetAddress.getLoopbackAddress(), stubs.server.port())) {
+      crawlOnePage();
+      silent.setSoTimeout(60_000);
+      silent.getInputStream().readAllBytes();
+    }
+  }
+
+  @Test
+  void itemThatIsNotUtf8IsSkippedAndTheStreamGoesOn() throws Exception {
+    URLInfo latin1 =
+        URLInfo.newBuilder()
+            .setUnknownFields(
+                UnknownFieldSet.newBuilder()
+                    .addField(
+                        URLInfo.URL_FIELD_NUMBER,
+                        UnknownFieldSet.Field.newBuilder()
+                            .addLengthDelimited(
+                                ByteString.copyFrom("http://a/caf\u00e9", ISO_8859_1))
+                            .build())
+                    .build())
+            .build();
+
+    assertThat(stubs.put(Stubs.discovered(latin1), Stubs.discovered("http://a/")))
+        .extracting(AckMessage::getStatus)
+        .containsExactly(AckMessage.Status.SKIPPED, AckMessage.Status.OK);
   }
 
   @Test

@@ -2,6 +2,10 @@ package tessera.frontier.grpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import crawlercommons.urlfrontier.Urlfrontier.KnownURLItem;
+import crawlercommons.urlfrontier.Urlfrontier.StringList;
+import crawlercommons.urlfrontier.Urlfrontier.URLInfo;
+import crawlercommons.urlfrontier.Urlfrontier.URLItem;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.Partitioner;
 import tessera.frontier.protocol.Answer;
 import tessera.frontier.protocol.Change;
 import tessera.frontier.protocol.Command;
@@ -116,6 +121,70 @@ class RepeatedCompletionTest {
     assertThat(leased()).as("its date holds too").isFalse();
     today += 4;
     assertThat(leased()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {Completion.NEVER, 4_000_000_000L})
+  void repeatWithItsOwnIdDoesNotUndoALaterCompletion(long firstDate) {
+    put(fetch("first", firstDate));
+    put(fetch("second", 1));
+    put(fetch("first", firstDate));
+
+    assertThat(leased()).isTrue();
+  }
+
+  @Test
+  void repeatIsRecognisedWhateverTheOrderOfItsMetadata() {
+    put(fetch("first", 1, "depth", "status"));
+    assertThat(leased()).isTrue();
+
+    put(fetch("first", 1, "status", "depth"));
+
+    assertThat(leased()).as("its lease holds").isFalse();
+  }
+
+  @Test
+  void idsWithOneHashCodeAreDifferentFetches() {
+    put(fetch("Aa", 1));
+    assertThat(leased()).isTrue();
+
+    put(fetch("BB", 1));
+
+    assertThat(leased()).isTrue();
+  }
+
+  @Test
+  void repeatOfWhatAnEarlierBuildRemembersIsRecognised() {
+    long words = (long) "first".hashCode() << 32 ^ 1;
+    int stamp = (int) Partitioner.mix(Partitioner.mix(1) + words);
+    send(new Completion(1, stamp, stamp));
+    assertThat(leased()).isTrue();
+
+    put(fetch("first", 1));
+
+    assertThat(leased()).as("its lease holds").isFalse();
+  }
+
+  @Test
+  void withoutAnIdAUrlCanBeFinishedTwice() {
+    put(fetch("", Completion.NEVER));
+    put(fetch("", 1));
+    put(fetch("", Completion.NEVER));
+
+    assertThat(leased()).isFalse();
+  }
+
+  private static URLItem fetch(String id, long date, String... metadata) {
+    URLInfo.Builder info = URLInfo.newBuilder().setUrl(URL.text()).setCrawlID("crawl");
+    for (String name : metadata) {
+      info.putMetadata(name, StringList.newBuilder().addValues(name).build());
+    }
+    KnownURLItem.Builder known = KnownURLItem.newBuilder().setRefetchableFromDate(date);
+    return URLItem.newBuilder().setID(id).setKnown(known.setInfo(info)).build();
+  }
+
+  private void put(URLItem item) {
+    run(new Command.Put(List.of(Items.parse(item).orElseThrow()), today));
   }
 
   private Completion complete(long date) {

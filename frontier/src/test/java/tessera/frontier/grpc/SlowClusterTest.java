@@ -1,6 +1,7 @@
 package tessera.frontier.grpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tessera.frontier.grpc.Stubs.discovered;
 
 import crawlercommons.urlfrontier.URLFrontierGrpc;
@@ -22,7 +23,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.frontier.protocol.Answer;
 import tessera.frontier.protocol.Change;
 import tessera.frontier.protocol.Command;
@@ -84,6 +88,120 @@ class SlowClusterTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lateAnswerIsNotRenewedWithinAnotherAnswersDelay(boolean recovers) {
+    discover("x:1", "x:2");
+    assertThat(lease(1, 500, 1)).containsExactly("x:1");
+    frontier.advance(Duration.ofSeconds(2));
+    assertThat(lease(2, 500, 2)).containsExactly("x:2");
+    if (recovers) {
+      frontier.recover();
+    }
+
+    assertThat(lease(1, 1000, 1)).isEmpty();
+
+    frontier.advance(Duration.ofSeconds(12));
+    assertThat(lease(3, 500, 9)).containsExactlyInAnyOrder("x:1", "x:2");
+  }
+
+  @Test
+  void copyOfALeaseThatWasDeliveredFreesNoUrl() {
+    discover("x:1", "x:2");
+    lease(1, 500, 1);
+    assertThat(lease(1, 1000, 1)).containsExactly("x:1");
+    frontier.advance(Duration.ofSeconds(3));
+    lease(2, 500, 2);
+
+    lease(1, 500, 1);
+    lease(1, 1000, 1);
+
+    frontier.advance(Duration.ofSeconds(3));
+    assertThat(lease(3, 500, 9)).isEmpty();
+  }
+
+  @Test
+  void lateAnswersDoNotDisplaceEachOtherForEver() {
+    discover("x:1", "x:2");
+    lease(1, 500, 1);
+    frontier.advance(Duration.ofSeconds(2));
+    lease(2, 500, 2);
+    lease(1, 1000, 1);
+    frontier.advance(Duration.ofSeconds(2));
+
+    assertThat(lease(3, 500, 9)).isEmpty();
+    assertThat(lease(2, 1000, 2)).containsExactly("x:2");
+  }
+
+  @Test
+  void urlThatWaitedForItsCrawlerStillHasItsWholeTerm() throws InterruptedException {
+    leaseOne().awaitDelivery(new ReadAfter(Duration.ofSeconds(25)));
+
+    frontier.advance(Duration.ofSeconds(10).minusNanos(1));
+    assertThat(lease(1, 500, 9)).isEmpty();
+    frontier.advance(Duration.ofSeconds(1));
+    assertThat(lease(2, 500, 9)).containsExactly("x:1");
+  }
+
+  @Test
+  void urlThatItsCrawlerNeverReadsIsDroppedAndLeasedAgain() {
+    assertThatThrownBy(() -> leaseOne().awaitDelivery(new ReadAfter(Duration.ofDays(1))))
+        .hasMessage("dropped");
+
+    frontier.advance(Duration.ofSeconds(11));
+    assertThat(lease(1, 500, 9)).containsExactly("x:1");
+  }
+
+  private Leasing.Handout leaseOne() {
+    discover("x:1");
+    var wanted = new Command.Wanted(Optional.empty(), Optional.empty(), 9, 10_000);
+    return new Leasing(new Partitions(frontier), frontier::nanoTime)
+        .lease(wanted, 1, () -> false, _ -> {});
+  }
+
+  /** The outbox of a crawler that reads everything after some time. */
+  private final class ReadAfter implements Leasing.Outbox {
+    private final long readNanos;
+
+    ReadAfter(Duration time) {
+      readNanos = frontier.nanoTime() + time.toNanos();
+    }
+
+    @Override
+    public boolean awaitSent(long nanos) {
+      long waited = Math.max(0, Math.min(nanos, readNanos - frontier.nanoTime()));
+      frontier.advance(Duration.ofNanos(waited));
+      return frontier.nanoTime() >= readNanos;
+    }
+
+    @Override
+    public void drop() {
+      throw new IllegalStateException("dropped");
+    }
+
+    @Override
+    public void askCluster(Runnable request) {
+      request.run();
+    }
+  }
+
+  private void discover(String... urls) {
+    QueueName queue = new QueueName("crawl", "host");
+    List<Command.Item> items =
+        Stream.of(urls)
+            .map(url -> new Command.Item(new Url(queue, url, new byte[0]), Optional.empty()))
+            .toList();
+    frontier.call(List.of(Envelope.of(0, 1, new Command.Put(items, 0))));
+  }
+
+  /** Asks for a term of 10 s. A queue's delay is 1 s. */
+  private List<String> lease(long token, long graceMillis, int perQueue) {
+    var wanted = new Command.Wanted(Optional.empty(), Optional.empty(), perQueue, 10_000);
+    Command lease = new Command.Lease(token, wanted, 1, graceMillis, 100, 0);
+    Answer answer = frontier.call(List.of(Envelope.of(0, 1, lease))).getFirst();
+    return ((Answer.Leased) answer).urls().stream().map(Url::text).toList();
+  }
+
   @Test
   void aShortLeaseEndsOneTermAfterItsDelivery() throws Exception {
     try (Stubs stubs = new Stubs(frontier)) {
@@ -98,7 +216,8 @@ class SlowClusterTest {
       AtomicLong deliveredNanos = new AtomicLong();
       Command.Wanted wanted = new Command.Wanted(Optional.empty(), Optional.empty(), 9, 2_000);
       new Leasing(partitions, frontier::nanoTime)
-          .lease(wanted, 1, () -> false, _ -> deliveredNanos.set(frontier.nanoTime()));
+          .lease(wanted, 1, () -> false, _ -> deliveredNanos.set(frontier.nanoTime()))
+          .awaitDelivery(new ReadAfter(Duration.ZERO));
 
       frontier.advance(
           Duration.ofMillis(1_999).minusNanos(frontier.nanoTime() - deliveredNanos.get()));

@@ -40,6 +40,7 @@ import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
+import tessera.protocol.Status;
 import tessera.protocol.TableInfo;
 import tessera.protocol.rows.KeyList;
 import tessera.testkit.cluster.Cluster;
@@ -189,6 +190,23 @@ class PublishedTablesTest {
 
     assertThat(ask(KeyList.split(first, KEYS).getFirst().request(true)))
         .isEqualTo(new Reply.VersionGone());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deposedLeaderDoesNotPassOffAnEarlierJobAsTheLatest(boolean wholeStatus) {
+    publish(linesWith(1));
+    List<Status.Job> earlier = ((Reply.Listed) ask(new Request.ListJobs())).jobs();
+    cluster.ensemble().depose(10 * PATIENCE);
+    await(() -> cluster.ensemble().leader() != null);
+
+    publish(linesWith(2));
+
+    List<Status.Job> jobs =
+        wholeStatus
+            ? ((Reply.Described) ask(new Request.Describe())).status().jobs()
+            : ((Reply.Listed) ask(new Request.ListJobs())).jobs();
+    assertThat(jobs.getLast().id()).isNotEqualTo(earlier.getLast().id());
   }
 
   @Test

@@ -1,5 +1,6 @@
 package tessera.core.coordinator;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,12 +25,14 @@ import tessera.core.spi.Launcher;
 import tessera.core.spi.MetadataStore;
 import tessera.core.task.TickClock;
 import tessera.core.task.Ticks;
+import tessera.protocol.Frames;
 import tessera.protocol.Identity;
 import tessera.protocol.Member;
 import tessera.protocol.Message;
 import tessera.protocol.Payload;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
+import tessera.protocol.spi.Network;
 import tessera.protocol.spi.Network.Connection;
 
 /**
@@ -174,7 +177,7 @@ public final class ControllerNode {
   private void asked(Connection from, Identity asker, Message.ClientRequest ask) {
     Request request = ask.request();
     long id = ask.id();
-    Consumer<Reply> client = reply -> Peers.reply(from, new Message.ClientReply(id, reply));
+    Consumer<Reply> client = reply -> answer(from, id, reply);
     Optional<Reply> refusal = Permissions.refusal(asker.role(), request);
     if (refusal.isPresent()) {
       client.accept(refusal.get());
@@ -190,6 +193,17 @@ public final class ControllerNode {
       Leader leading = leader;
       open.admit(from, asker, request, client, admitted -> leading.answer(request, admitted));
     }
+  }
+
+  /** The network would throw at a frame that is too long, and so end this process. */
+  static void answer(Connection to, long id, Reply reply) {
+    ByteBuffer frame = Frames.head(new Message.ClientReply(id, reply));
+    if (frame.remaining() > Network.MAX_FRAME_BYTES) {
+      String why =
+          "the answer takes %d MiB, which is too much to send".formatted(frame.remaining() >> 20);
+      frame = Frames.head(new Message.ClientReply(id, new Reply.OutcomeUnknown(why)));
+    }
+    to.send(frame, ByteBuffer.allocate(0));
   }
 
   private static Reply replyToRevoked(Connection from, Identity asker) {

@@ -2,9 +2,11 @@ package tessera.core.coordinator;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -188,9 +190,11 @@ final class Leader {
 
   /** Nothing while it is halted, since it then knows no jobs. */
   Optional<Message.SidecarJobs> sidecarJobs() {
+    // An earlier build may have accepted two jobs for one port. The older keeps it.
+    Set<Long> ports = new HashSet<>();
     List<JobSpec> specs =
         jobs.underWay()
-            .filter(job -> job.metadata().job().needs().sidecar())
+            .filter(job -> Sidecars.portOf(job.metadata().job()).filter(ports::add).isPresent())
             .map(job -> job.metadata().spec())
             .toList();
     return Optional.of(new Message.SidecarJobs(term.version().term(), specs))
@@ -277,6 +281,15 @@ final class Leader {
           halt.get().deposed() ? new Reply.NotLeader() : Reply.error(halt.get().reason()));
       return;
     }
+    try {
+      dispatch(request, client);
+    } catch (RuntimeException bug) {
+      LOG.error("could not answer a {}", request.getClass().getSimpleName(), bug);
+      client.accept(new Reply.OutcomeUnknown("the leader could not answer; its log says why"));
+    }
+  }
+
+  private void dispatch(Request request, Consumer<Reply> client) {
     switch (request) {
       case Request.Describe _ -> client.accept(new Reply.Described(reporter.status()));
       case Request.Submit(JobSpec spec) -> submissions.submit(spec, Optional.empty(), client);

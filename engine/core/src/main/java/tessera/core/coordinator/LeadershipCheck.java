@@ -45,12 +45,13 @@ final class LeadershipCheck {
   }
 
   /**
-   * "Done" and the first events may belong to an earlier job of the same name. Replies to service
-   * calls need no check, because they already wait for a checkpoint's write.
+   * "Done", a job's state and the first events may belong to an earlier job of the same name.
+   * Replies to service calls need no check, because they already wait for a checkpoint's write.
    */
   private static boolean mayBeStale(Request request, Reply reply) {
     return switch (reply) {
       case Reply.Refused _, Reply.Tables _, Reply.VersionGone _ -> true;
+      case Reply.Listed _, Reply.Described _, Reply.Specified _, Reply.Revoked _ -> true;
       case Reply.Accepted _ -> !(request instanceof Request.Submit);
       case Reply.Progress progress ->
           progress.state().stopped()

@@ -3,8 +3,10 @@ package tessera.core.coordinator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import tessera.core.task.FairQuota;
 import tessera.protocol.Identity;
+import tessera.protocol.JobSpec;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.protocol.spi.Network.Connection;
@@ -15,8 +17,13 @@ import tessera.protocol.spi.Network.Connection;
  * event loop.
  */
 final class OpenRequests {
-  /** Counted for each call, so that their number is bounded too. */
+  /** Counted for each call, so that their number is bounded too. It covers the call's names. */
   private static final int CALL_BYTES = 4 << 10;
+
+  /** A job's name has at most 100 characters, and a path 4,096. */
+  private static final int MAX_NAME_CHARACTERS = 512;
+
+  private static final int MAX_LOCATION_CHARACTERS = 8 << 10;
 
   /** A job takes calls in order, so one client's share is about what one round can handle. */
   private final FairQuota callBytes = new FairQuota(16 << 20);
@@ -48,6 +55,13 @@ final class OpenRequests {
       Request request,
       Consumer<Reply> client,
       Consumer<Consumer<Reply>> handler) {
+    if (hasLongText(request)) {
+      client.accept(
+          Reply.badInput(
+              "a name may have at most %d characters, and a location %d"
+                  .formatted(MAX_NAME_CHARACTERS, MAX_LOCATION_CHARACTERS)));
+      return;
+    }
     if (asker.isNode() && request instanceof Request.Call) {
       // A sidecar bounds its own calls, and the job bounds those of all sidecars.
       handler.accept(client);
@@ -89,5 +103,47 @@ final class OpenRequests {
           quota.release(owner, amount);
           client.accept(reply);
         });
+  }
+
+  /**
+   * Text is kept while a request is open, passed on, and repeated in refusals. There is no default
+   * case, so that a new kind of request must be looked at.
+   */
+  private static boolean hasLongText(Request request) {
+    return switch (request) {
+      case Request.Call call -> isLong(call.job(), call.service());
+      case Request.Submit(JobSpec spec) -> isLong(spec.name());
+      case Request.Watch watch -> isLong(watch.job());
+      case Request.Cancel cancel -> isLong(cancel.job());
+      case Request.Resume resume -> isLong(resume.job());
+      case Request.Specify specify -> isLong(specify.job());
+      case Request.Drain drain -> isLong(drain.worker());
+      case Request.Log log -> isLong(log.node(), log.job());
+      case Request.PutJar put -> isLong(put.part().digest());
+      case Request.ReadJar read -> isLong(read.digest());
+      case Request.DescribeTable table -> isLong(table.name());
+      case Request.DropTable table -> isLong(table.name());
+      case Request.BackUp backUp ->
+          isLong(backUp.name()) || backUp.location().length() > MAX_LOCATION_CHARACTERS;
+      case Request.Restore restore ->
+          isLong(restore.name()) || restore.location().length() > MAX_LOCATION_CHARACTERS;
+      case Request.Describe _,
+          Request.ListJobs _,
+          Request.Revoke _,
+          Request.ListRevoked _,
+          Request.ListTables _,
+          Request.Lookup _,
+          Request.ReadSegment _,
+          Request.ReadTableFiles _,
+          Request.LocateShard _,
+          Request.ReadShard _,
+          Request.ReadRange _,
+          Request.PollTransfer _ ->
+          false;
+    };
+  }
+
+  private static boolean isLong(String... names) {
+    return Stream.of(names).anyMatch(name -> name.length() > MAX_NAME_CHARACTERS);
   }
 }

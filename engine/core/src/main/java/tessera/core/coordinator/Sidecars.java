@@ -8,6 +8,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.core.job.Arguments;
+import tessera.core.metadata.JobMetadata;
 import tessera.core.process.ProcessPool;
 import tessera.core.spi.Launcher;
 import tessera.core.task.Ticks;
@@ -35,6 +37,15 @@ final class Sidecars {
 
   Sidecars(Launcher launcher) {
     pool = new ProcessPool(launcher, Optional.empty(), 0);
+  }
+
+  /** Where a job's sidecars listen, if it has any. Every such job says that with --port. */
+  static Optional<Long> portOf(JobMetadata.Submitted job) {
+    JobSpec spec = job.spec();
+    return job.needs().sidecar()
+        ? Optional.of(
+            new Arguments(spec.arguments(), spec.directory()).integer("--port", 1, 65_535))
+        : Optional.empty();
   }
 
   void follow(Message.SidecarJobs wanted) {

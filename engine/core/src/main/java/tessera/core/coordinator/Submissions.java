@@ -93,6 +93,9 @@ final class Submissions {
   private final Map<String, Submitter> submitters = new TreeMap<>();
   private final Set<String> reserved = new HashSet<>();
 
+  /** The jobs that have been admitted, and are not listed yet. */
+  private final Map<String, JobMetadata.Submitted> recording = new TreeMap<>();
+
   /**
    * The jobs that were erased last. A copy of a request can be delayed until another job has taken
    * its job's place, and must not run that job again.
@@ -292,7 +295,30 @@ final class Submissions {
             new DriverMessage.Admit(
                 spec, term.nextStamp(), knownClaims(), hasRun, resumed, context);
     Consumer<Failure> refuse = why -> answer(spec, new Reply.Refused(why), client);
-    admissions.admit(spec, new Admissions.Applicant(request, then, refuse));
+    BiConsumer<DriverMessage.Admitted, Term.Changes> record =
+        (admitted, changes) -> {
+          Optional<Reply> taken = checkPort(admitted.job());
+          if (taken.isPresent()) {
+            answer(spec, taken.get(), client);
+          } else {
+            recording.put(spec.name(), admitted.job());
+            then.accept(admitted, changes);
+          }
+        };
+    admissions.admit(spec, new Admissions.Applicant(request, record, refuse));
+  }
+
+  /**
+   * Sidecars keep trying for their port, so a second job would one day take the first's clients.
+   */
+  private Optional<Reply> checkPort(JobMetadata.Submitted job) {
+    Optional<Long> port = Sidecars.portOf(job);
+    String taken = "the job %s serves port %d already; cancel it, or give another --port";
+    return Stream.concat(
+            jobs.underWay().map(other -> other.metadata().job()), recording.values().stream())
+        .filter(other -> port.isPresent() && Sidecars.portOf(other).equals(port))
+        .findFirst()
+        .map(other -> Reply.badInput(taken.formatted(other.spec().name(), port.orElseThrow())));
   }
 
   private Claims.Known knownClaims() {
@@ -362,6 +388,7 @@ final class Submissions {
 
   private void start(JobMetadata metadata, String cause, Consumer<Reply> client) {
     JobRun job = jobs.add(metadata, cause);
+    recording.remove(job.name());
     reserved.remove(job.name());
     client.accept(new Reply.Accepted());
     job.tick();

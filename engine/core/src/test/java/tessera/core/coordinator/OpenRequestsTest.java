@@ -50,6 +50,19 @@ class OpenRequestsTest {
   }
 
   @Test
+  void requestsWithLongNamesAreNotTaken() {
+    String name = "x".repeat(1 << 20);
+    for (Request request :
+        List.of(
+            new Request.Call("job", name, List.of()),
+            new Request.Watch(name, 0),
+            new Request.Log("worker", name, 1),
+            new Request.DescribeTable(name))) {
+      assertThat(admitted(HOSTILE, request, 1)).as(request.getClass().getName()).isZero();
+    }
+  }
+
+  @Test
   void answeringMakesRoom() {
     admitted(HOSTILE, WATCH, 1000);
     unanswered.forEach(client -> client.accept(new Reply.Accepted()));

@@ -102,10 +102,14 @@ public final class KeyList {
     }
     if (table.hasTextKeys()) {
       byte[] text = key instanceof byte[] bytes ? bytes : key.toString().getBytes(UTF_8);
-      if (text.length <= EncodedRow.MAX_BYTES) {
+      // Half a surrogate pair is encoded as "?", and would find another key's row.
+      boolean possible =
+          text.length <= EncodedRow.MAX_BYTES
+              && (key instanceof byte[] || new String(text, UTF_8).equals(key.toString()));
+      if (possible) {
         encoded.writeWithLength(text, 0, text.length);
       }
-      return text.length <= EncodedRow.MAX_BYTES;
+      return possible;
     }
     OptionalLong number =
         key instanceof Long bits

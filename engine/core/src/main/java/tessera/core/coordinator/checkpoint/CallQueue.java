@@ -3,6 +3,7 @@ package tessera.core.coordinator.checkpoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
@@ -18,6 +19,9 @@ import tessera.protocol.Request;
  *
  * <p>Reads go this way too. The write that records the checkpoint proves that the leader still led,
  * and so that the answer was current.
+ *
+ * <p>When the program returns, the calls that were handled since the last checkpoint are in its
+ * output. They are answered once that is committed, and are never refused.
  */
 public final class CallQueue {
   private static final long MAX_OPEN_BYTES = 96 << 20;
@@ -48,6 +52,7 @@ public final class CallQueue {
   private int taken;
   private int handled;
   private int covered;
+  private int inOutput;
 
   private @Nullable Consumer<List<Request.Call>> nextRound;
 
@@ -112,12 +117,37 @@ public final class CallQueue {
     nextRound = null;
   }
 
-  /** Answers every open call, none of which has had any effect. */
-  public void refuseAll(Reply reply) {
+  /** The program has returned, so its output depends on all that has been handled. */
+  public void programReturned() {
+    inOutput = handled;
+  }
+
+  /** Whether replies are waiting for the job's output to be committed. */
+  public boolean awaitsOutput() {
+    return inOutput > 0;
+  }
+
+  /** The job is recorded as done. Calls that are not in its output get the refusal. */
+  public void outputCommitted(Reply refusal) {
+    answerAll(call -> call.reply, refusal);
+  }
+
+  /** Answers every open call. Those in an output that may yet be committed are not refused. */
+  public void refuseAll(Reply refusal) {
+    answerAll(
+        _ -> new Reply.OutcomeUnknown("the call counts only if the job's output is committed"),
+        refusal);
+  }
+
+  private void answerAll(Function<Call, Reply> ifInOutput, Reply otherwise) {
     rewind();
-    open.forEach(call -> call.client.accept(reply));
+    for (int i = 0; i < open.size(); i++) {
+      Call call = open.get(i);
+      call.client.accept(i < inOutput ? ifInOutput.apply(call) : otherwise);
+    }
     open.clear();
     openBytes = 0;
+    inOutput = 0;
   }
 
   private static long bytesOf(Reply reply) {

@@ -149,6 +149,10 @@ public final class JobRun implements Launcher.Listener {
   public void tick() {
     if (!over) {
       health.takeFindings().forEach(this::announce);
+    } else if (state() == JobState.DONE) {
+      checkpoints.calls.outputCommitted(notRunning());
+    } else if (state().stopped()) {
+      checkpoints.calls.refuseAll(notRunning());
     }
     if (epoch != null) {
       epoch.tick().ifPresent(this::handle);
@@ -285,7 +289,11 @@ public final class JobRun implements Launcher.Listener {
   private void finished(Optional<Publication> publication) {
     Optional<Catalog.StagedVersion> table =
         epoch().flatMap(each -> each.tables.takeStagedVersion());
-    end(notRunning());
+    checkpoints.calls.programReturned();
+    end();
+    if (!checkpoints.calls.awaitsOutput()) {
+      checkpoints.calls.refuseAll(notRunning());
+    }
     completion.finish(publication, table);
   }
 
@@ -386,10 +394,14 @@ public final class JobRun implements Launcher.Listener {
 
   /** Ends the epoch, begins no other, and gives every open call this answer. */
   private void end(Reply refusal) {
+    end();
+    checkpoints.calls.refuseAll(refusal);
+  }
+
+  private void end() {
     over = true;
     endEpoch();
     waitingFor = "";
-    checkpoints.calls.refuseAll(refusal);
   }
 
   private Reply notRunning() {
@@ -532,7 +544,9 @@ public final class JobRun implements Launcher.Listener {
   }
 
   public void call(Request.Call call, Consumer<Reply> client) {
-    if (over) {
+    if (call.submission().filter(meant -> meant != metadata.spec().submission()).isPresent()) {
+      client.accept(Reply.error("a later job took the name " + name() + ", so this one is gone"));
+    } else if (over && !checkpoints.calls.awaitsOutput()) {
       client.accept(notRunning());
     } else if (!metadata.job().serves()) {
       client.accept(Reply.badInput(call.job() + " takes no outside reads or updates"));

@@ -1,0 +1,58 @@
+package tessera.cli.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.EventLoopGroup;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.channels.ServerSocketChannel;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import tessera.net.ConnectionLimiter;
+import tessera.net.Transport;
+
+class HttpConnectionTest {
+  private final List<String> handled = new CopyOnWriteArrayList<>();
+
+  /**
+   * As after a pause of the process, the request and the end of its connection are both waiting.
+   */
+  @Test
+  void requestWhoseClientHasHungUpIsNotRun() throws Exception {
+    InetAddress host = InetAddress.getLoopbackAddress();
+    ServerSocketChannel port = ServerSocketChannel.open().bind(new InetSocketAddress(host, 0));
+    int number = port.socket().getLocalPort();
+    try (Socket gone = new Socket(host, number)) {
+      gone.getOutputStream().write("POST /stale HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+    }
+
+    EventLoopGroup server = serve(port);
+    try {
+      for (int i = 0; i < 20; i++) {
+        try (Socket waiting = new Socket(host, number)) {
+          waiting.getOutputStream().write("POST /new HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+          assertThat(waiting.getInputStream().readNBytes(12)).asString().endsWith("200");
+        }
+      }
+    } finally {
+      server.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+    assertThat(handled).containsOnly("/new");
+  }
+
+  private EventLoopGroup serve(ServerSocketChannel port) {
+    var limiter = new ConnectionLimiter(100, 1 << 20, System::nanoTime);
+    var limits = new HttpConnection.Limits("client", 100, 60, 60);
+    HttpConnection.Handler handler =
+        (head, _) -> {
+          handled.add(head.uri());
+          return HttpReply.text(200, "done");
+        };
+    return Transport.serve(
+        "test", port, channel -> HttpConnection.install(channel, limits, limiter, handler));
+  }
+}
