@@ -138,6 +138,8 @@ final class OpenRequests {
           Request.LocateShard _,
           Request.ReadShard _,
           Request.ReadRange _,
+          Request.PutBackup _,
+          Request.ReadBackup _,
           Request.PollTransfer _ ->
           false;
     };
