@@ -6,7 +6,7 @@ Date: 2027-01-06. Status: fixed.
 
 **Cause.** The parser read `-hello` as a cluster of short options.
 
-**Fix.** Short options are no longer clustered, and `-h` right after a job's option is that option's value.
+**Fix.** Short options are no longer clustered, and a word that starts with `-h` right after a job's option is that option's value.
 
 **Test.** `BadInputIT.isRefused`.
 

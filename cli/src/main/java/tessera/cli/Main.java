@@ -71,7 +71,7 @@ public final class Main {
         : status;
   }
 
-  /** Joins {@code -h} to a job's option before it. It may be that option's value, such as an id. */
+  /** Joins a word that starts with -h to a job's option before it, whose value it is. */
   static String[] keepingValues(CommandLine parser, String[] arguments) {
     CommandLine command = parser.getSubcommands().get(arguments[0]);
     if (command == null || !command.isUnmatchedOptionsArePositionalParams()) {
@@ -79,7 +79,7 @@ public final class Main {
     }
     List<String> words = new ArrayList<>();
     for (String word : arguments) {
-      if (word.matches("(?s)-h(=.*)?")
+      if (word.startsWith("-h")
           && words.getLast().matches("--[^=]+")
           && command.getCommandSpec().findOption(words.getLast()) == null) {
         words.add(words.removeLast() + "=" + word);

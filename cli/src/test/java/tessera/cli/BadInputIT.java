@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.net.cluster.ClusterDirectory;
 
 /** Each mistake gets exit status 2 and one line that names it, and leaves nothing behind. */
@@ -58,6 +59,27 @@ class BadInputIT {
     assertThat(work.resolve("data/part-00000")).hasSameTextualContentAs(work.resolve("good"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"crawl", "crawl/day", "crawl/day/part-00000"})
+  void anInputThatIsTheOutputThroughAMountTableIsRefused(String input) throws IOException {
+    Path part = Files.createDirectories(work.resolve("crawl/day")).resolve("part-00000");
+    Files.copy(work.resolve("good"), part);
+    Files.createFile(part.resolveSibling("_SUCCESS"));
+    Files.writeString(
+        work.resolve("hollow/core-site.xml"),
+        "<configuration><property><name>fs.viewfs.mounttable.site.linkFallback</name><value>file://%s</value></property></configuration>"
+            .formatted(work));
+    String run =
+        "HADOOP_CONF_DIR=$PWD/hollow bash \"$0\"/tessera run pagerank --input viewfs://site/$1"
+            + " --output crawl/day --overwrite --workers 1";
+
+    Command refused =
+        Command.startProgram(work, List.of("bash", "-c", run, Command.HOME.toString(), input));
+
+    assertThat(refused.exitsWith(2).err()).contains("would be replaced");
+    assertThat(part).hasSameTextualContentAs(work.resolve("good"));
+  }
+
   /** A worker's JVM says a few things of its own first. */
   @Test
   void aWorkerDoesNotJoinWithAnAddressThatNobodyCanDial() {
@@ -100,7 +122,7 @@ class BadInputIT {
           cluster down hollow                                        | not a cluster directory
           cluster init out --controllers a:1 --zookeeper z:1/root/   | z:1/root/
           cluster init occupied --controllers a:1                    | holds mine
-          run pagerank --input -hello --output out --workers 1       | -hello
+          run pagerank --input -hello --output out --workers 1       | -hello: no such file
           run pagerank --input -h --output out --workers 1           | -h: no such file
           controller --cluster one --state out --id 60000            | ids 0 to 0
           controller --cluster one --state out --id 0 --listen a:1   | --listen

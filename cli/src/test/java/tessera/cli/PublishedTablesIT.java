@@ -117,6 +117,22 @@ class PublishedTablesIT {
         .hasMessageContaining("no published table named urls");
   }
 
+  @Test
+  void exportHasTheColumnNamesThatTheJobDeclared() throws IOException {
+    Files.writeString(work.resolve("text"), "a b a\n");
+    cluster.start("run", "wordcount", "--input=text", "--publish=words").succeeds();
+
+    cluster
+        .start("table", "export", "words", "--output=words", "--output-format=parquet")
+        .succeeds();
+
+    cluster
+        .start("run", "wordcount", "--input=words", "--columns=word", "--output=again")
+        .succeeds();
+    assertThat(Results.lines(work.resolve("again"))).containsExactlyInAnyOrder("a 1", "b 1");
+    assertThat(cluster.client().published("words").snapshot().files()).isEmpty();
+  }
+
   private static Command rankUrls(String input) {
     List<String> table = List.of("--start-table", "urls", "--publish", "urls");
     return cluster.start("run", "pagerank", "--ids", "text", "--input", input, table).succeeds();

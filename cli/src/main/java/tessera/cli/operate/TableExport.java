@@ -23,6 +23,7 @@ import tessera.core.output.Publication;
 import tessera.core.spi.FileStore;
 import tessera.formats.Storage;
 import tessera.net.LoopScheduler;
+import tessera.protocol.TableColumns;
 
 /**
  * Writes one version of a published table to a directory, by the protocol that a job's output
@@ -107,15 +108,25 @@ final class TableExport {
     attempts++;
     String extension = output.format().extension() + output.compression().extension();
     Map<String, String> winners = new TreeMap<>();
+    Map<String, byte[]> stored = ProtocolClient.storedFilesOf(version);
+    Output declared =
+        new Output(
+            output.location(),
+            output.overwrite(),
+            output.format(),
+            output.compression(),
+            0,
+            "",
+            TableColumns.among(stored));
     try {
-      for (Map.Entry<String, byte[]> file : version.files().entrySet()) {
+      for (Map.Entry<String, byte[]> file : TableColumns.removeFrom(stored).entrySet()) {
         winners.put(file.getKey(), directory.stage(file.getKey(), file.getValue(), attempts));
       }
       for (int shard = 0; shard < version.shards(); shard++) {
         String part = "part-" + RoundCommand.digitsOf(shard);
         String staged = part + "-" + attempts;
         String path = directory.staging() + "/" + staged;
-        try (PartFile lines = PartFile.of(files, path, output, Storage.output())) {
+        try (PartFile lines = PartFile.of(files, path, declared, Storage.output())) {
           Output.Lines checked = lines.checked();
           version.scanShard(shard, row -> row.writeTo(checked));
           if (lines.commit()) {

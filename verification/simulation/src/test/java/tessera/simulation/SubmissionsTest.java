@@ -112,6 +112,31 @@ class SubmissionsTest {
         .isLessThan(24 << 20);
   }
 
+  @Test
+  void jobsAreForgottenInTheOrderInWhichTheyStopped() {
+    cluster.offer("count", () -> SubmissionsTest::count);
+    Submission longest = submitWaiting(List.of());
+    Submission early = stopped(submitWaiting(List.of()));
+    for (int job = 0; job < 49; job++) {
+      stopped(submitWaiting(List.of()));
+    }
+    stopped(longest);
+    submitWaiting(List.of());
+
+    longest.resume();
+    early.resume();
+    world.eventQueue().runFor(10 * SECOND);
+
+    assertThat(longest.state()).isEqualTo(JobState.CANCELLED);
+    assertThat(early.failure().orElseThrow().message()).contains("no job named");
+  }
+
+  private Submission stopped(Submission job) {
+    job.cancel();
+    assertThat(world.eventQueue().runUntil(() -> job.state().stopped(), 60 * SECOND)).isTrue();
+    return job;
+  }
+
   private Submission submitWaiting(List<String> arguments) {
     Submission job = submit("count", arguments, 4);
     world.eventQueue().runUntil(() -> job.accepted() || job.state().stopped(), 60 * SECOND);

@@ -2,6 +2,7 @@ package tessera.core.coordinator;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,6 +29,7 @@ import tessera.core.process.ProcessPool;
 import tessera.core.spi.Environment;
 import tessera.core.store.Store;
 import tessera.core.task.Scope;
+import tessera.protocol.Event;
 import tessera.protocol.Failure;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
@@ -42,8 +44,8 @@ import tessera.protocol.Wire;
  *                              `--> refused
  * </pre>
  *
- * <p>The write that records a new job also erases any earlier job of the same name, and the oldest
- * stopped jobs.
+ * <p>The write that records a new job also erases any earlier job of the same name, and the jobs
+ * that stopped longest ago.
  */
 final class Submissions {
   private static final int MAX_STOPPED = 50;
@@ -398,12 +400,20 @@ final class Submissions {
   /** The stopped jobs that are too many, and the one that had the name. */
   private List<JobRun> displacedBy(String name) {
     List<JobRun> disposable =
-        jobs.all().stream().filter(job -> isDisposable(job) && !isReserved(job.name())).toList();
+        jobs.all().stream()
+            .filter(job -> isDisposable(job) && !isReserved(job.name()))
+            .sorted(Comparator.comparingLong(Submissions::stopStamp))
+            .toList();
     return Stream.concat(
             disposable.stream()
                 .limit(Math.clamp(disposable.size() - MAX_STOPPED, 0, MAX_FORGOTTEN_AT_ONCE)),
             jobs.named(name).stream())
         .toList();
+  }
+
+  /** A stopped job's last event is its end, and serials are stamps. */
+  private static long stopStamp(JobRun job) {
+    return job.metadata().events.last(_ -> true).map(Event::serial).orElse(0L);
   }
 
   /** A failed job that holds outside updates is kept until somebody cancels it. */

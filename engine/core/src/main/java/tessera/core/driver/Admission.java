@@ -9,8 +9,12 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tessera.api.BadInputException;
 import tessera.api.Input;
@@ -90,6 +94,9 @@ public record Admission(Environment environment) {
           claims.acquire(location, overwrite, spec.name(), seed + ((attempt - 1L) << 32), announce);
       // Under the claim, so that no other job can commit after this.
       replaced = overwrite ? OutputFiles.identify(environment.files(), location) : "";
+      if (!replaced.isEmpty()) {
+        refuseAliasedInput(job, new OutputDirectory(environment.files(), location, claim));
+      }
     }
     String atFirst = request.context().map(JobMetadata.Context::replacedOutput).orElse(replaced);
     if (!replaced.isEmpty() && !replaced.equals(atFirst)) {
@@ -196,10 +203,80 @@ public record Admission(Environment environment) {
     }
     for (FileStore.Entry match : Glob.expand(files, input)) {
       if (output.isPresent() && files.liesIn(match.location(), output.get().location())) {
-        throw new BadInputException(
-            match.location()
-                + " lies in the output directory or holds it, so input would be replaced; choose another --output");
+        throw wouldBeReplaced(match);
       }
     }
+  }
+
+  /**
+   * One directory can have names that no store connects, through two connectors or a mount table.
+   * The job's claim has a unique name, so if that is seen among the input, they are one.
+   */
+  private static void refuseAliasedInput(Declarations job, OutputDirectory output)
+      throws IOException {
+    FileStore files = output.files();
+    Set<String> probed = new HashSet<>();
+    List<String> inputs =
+        job.allInputs().stream()
+            .filter(input -> !input.mayBeOutput())
+            .flatMap(input -> input.locations().stream())
+            .filter(
+                input -> !input.startsWith("generated:") && !haveOneName(input, output.location()))
+            .toList();
+    for (String input : inputs) {
+      for (FileStore.Entry match : Glob.expand(files, input)) {
+        for (String place : placesOfClaim(match, output.staging())) {
+          if (probed.add(place) && exists(files, place)) {
+            files.delete(output.staging());
+            throw wouldBeReplaced(match);
+          }
+        }
+      }
+    }
+  }
+
+  /**
+   * Whether both are in one bucket or HDFS, named alike, where {@link FileStore#liesIn} is exact.
+   */
+  private static boolean haveOneName(String input, String output) {
+    Matcher store = Pattern.compile("(s3a?|hdfs)://[^/]*/").matcher(output);
+    return store.lookingAt() && input.startsWith(store.group());
+  }
+
+  /** Where the staging directory would be if the output held this input, or lay below it. */
+  private static List<String> placesOfClaim(FileStore.Entry input, String staging) {
+    List<String> names = List.of(staging.split("/+", -1)).reversed();
+    String below = "/" + names.getFirst();
+    if (!input.directory()) {
+      return List.of(input.location().replaceFirst("/[^/]*$", "") + below);
+    }
+    String directory = input.location().replaceFirst("/$", "");
+    List<String> places = new ArrayList<>(List.of(directory + below));
+    for (String name : names.subList(1, names.size() - 1)) {
+      // Hadoop takes no path with the colon of a host and port in it.
+      if (Glob.isHidden(name) || name.contains(":")) {
+        break;
+      }
+      below = "/" + name + below;
+      places.add(directory + below);
+    }
+    return places;
+  }
+
+  private static boolean exists(FileStore files, String location) throws IOException {
+    try {
+      return files.describe(location).isPresent();
+    } catch (IOException e) {
+      if (isWrongLocation(e)) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  private static BadInputException wouldBeReplaced(FileStore.Entry input) {
+    return new BadInputException(
+        input.location()
+            + " lies in the output directory or holds it, so input would be replaced; choose another --output");
   }
 }

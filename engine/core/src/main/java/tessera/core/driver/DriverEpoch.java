@@ -40,6 +40,7 @@ import tessera.protocol.Frames;
 import tessera.protocol.Placement;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
+import tessera.protocol.TableColumns;
 import tessera.protocol.TableInfo;
 import tessera.protocol.Wire;
 
@@ -241,7 +242,8 @@ public final class DriverEpoch {
     Report step =
         leader.run(new Step("publishing", StepKind.FIND_SCHEMA, 0, new byte[0], Map.of()));
     RowCollector.Schema schema = Wire.decode(RowCollector.Schema.class, step.report());
-    leader.ask(new DriverMessage.WriteTable(name, schema.columns(), products.files()));
+    var files = TableColumns.addTo(products.files(), job.allOutputs().getFirst().columns());
+    leader.ask(new DriverMessage.WriteTable(name, schema.columns(), files));
   }
 
   private Steps stepsOf(int input) {

@@ -154,7 +154,11 @@ public final class Arguments implements Options {
   }
 
   private static String withoutScheme(String location) {
-    return location.replaceFirst("^file:(//|(?=/))", "");
+    String path = location.replaceFirst("^file:(//(?i:localhost)(?=/)|//|(?=/))", "");
+    if (location.startsWith("file://") && !path.startsWith("/")) {
+      throw new BadInputException(location + " names a host; write file:///PATH, or only the path");
+    }
+    return path;
   }
 
   /**

@@ -18,6 +18,7 @@ class LocationsTest {
     "links/, /home/links",
     "../a:b, /a:b",
     "file:///data/links, /data/links",
+    "file://localhost/data/links, /data/links",
     "file:/data/links, /data/links",
     "hdfs://host:8020/links//, hdfs://host:8020/links",
     "hdfs:/links/, hdfs:/links",
@@ -41,6 +42,12 @@ class LocationsTest {
     assertThat(Arguments.resolve(home, "latest/./../../ranks")).isEqualTo(home + "/ranks");
     assertThat(Arguments.resolve(home, "store/../latest")).isEqualTo(home + "/latest");
     assertThatThrownBy(() -> Arguments.resolve(home, "broken/../ranks"))
+        .isInstanceOf(BadInputException.class);
+  }
+
+  @Test
+  void aFileUriWithAnotherHostIsRefused() {
+    assertThatThrownBy(() -> Arguments.resolve("/home", "file://data/links"))
         .isInstanceOf(BadInputException.class);
   }
 }
