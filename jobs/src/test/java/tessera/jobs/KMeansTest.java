@@ -110,6 +110,18 @@ class KMeansTest {
                     .hasMessageContaining(message));
   }
 
+  @Test
+  void sumsOfWidelySpreadValuesMayExceedAMessage(JobTester tester) {
+    Random random = new Random(1);
+    double[][] points = new double[64][];
+    Arrays.setAll(points, _ -> random.doubles(1 << 14).toArray());
+    points[5][0] = 3e38;
+    points[6][0] = 1e-44;
+    tester.file("vectors", fvecs(points)).workers(1).partitions(1).crashRuns(0);
+    JobResult result = run(tester, "--input vectors --centroids vectors --iterations 1");
+    assertThat(Arrays.mismatch(result.file("centroids.fvecs"), fvecs(points))).isEqualTo(-1);
+  }
+
   private static JobResult run(JobTester tester, String options) {
     return tester.run(KMeans::new, options.split(" ", -1));
   }

@@ -9,6 +9,11 @@ import java.util.List;
  * another and then its count. They are integers, so they merge to the same bits in any order.
  */
 final class ClusterSums {
+  /**
+   * 32 MiB, which a message holds. Only data that needs four limbs or more can have more totals.
+   */
+  static final int SLICE_LENGTH = 1 << 22;
+
   private final int dimensions;
   private final int stride;
   private final long[] totals;
@@ -33,6 +38,16 @@ final class ClusterSums {
 
   long[] totals() {
     return totals.clone();
+  }
+
+  /** The totals from an index on, as many as one aggregate takes. */
+  long[] slice(int from) {
+    return Arrays.copyOfRange(totals, from, Math.min(totals.length, from + SLICE_LENGTH));
+  }
+
+  /** How many totals there are. */
+  static int length(Scale scale, int clusters) {
+    return clusters * (scale.limbs() * scale.dimensions() + 1);
   }
 
   static long[] merge(long[] totals, long[] others) {

@@ -58,7 +58,7 @@ public final class KMeans implements Job {
             partition -> {
               Assignments own = partition.get(assignments);
               partition.update(cost, own.renew(partition.of(points), partition.get(centroids)));
-              partition.update(sums, own.sums.totals());
+              partition.update(sums, own.sums.slice(0));
             });
     Kernel<Codec.Nothing> write =
         tables.kernel(
@@ -71,6 +71,16 @@ public final class KMeans implements Job {
               for (int i = 0; i < own.size(); i++) {
                 own.writeId(lines, own.first() + i).add(clusters.clusterOf(i)).endLine();
               }
+            });
+    Kernel<Integer> sendSums =
+        tables.kernel(
+            "send-sums",
+            Codec.INT,
+            (partition, from) -> {
+              Assignments own = partition.get(assignments);
+              // This changes nothing, unless a recovery has emptied them since the round.
+              own.renew(partition.of(points), partition.get(centroids));
+              partition.update(sums, own.sums.slice(from));
             });
 
     return controller -> {
@@ -87,7 +97,14 @@ public final class KMeans implements Job {
               progress -> {
                 controller.set(centroids, progress.centroids);
                 controller.round(assign);
-                long[] totals = controller.get(sums).orElseThrow();
+                long[] totals = new long[ClusterSums.length(found, progress.centroids.count())];
+                for (int from = 0; from < totals.length; from += ClusterSums.SLICE_LENGTH) {
+                  if (from > 0) {
+                    controller.pass(sendSums, from);
+                  }
+                  long[] slice = controller.get(sums).orElseThrow();
+                  System.arraycopy(slice, 0, totals, from, slice.length);
+                }
                 return progress.next(ClusterSums.means(found, totals, progress.centroids));
               });
       if (last.moved <= tolerance) {

@@ -11,7 +11,7 @@ import tessera.api.Tables;
 
 /** A way to choose the first centroids. It uses passes, so that rounds are Lloyd's iterations. */
 interface Start {
-  /** The most numbers in all the centroids together. Their sums must fit in one aggregate. */
+  /** The most numbers in all the centroids together. They travel as one value. */
   long MAX_ELEMENTS = 1 << 20;
 
   Centroids choose(Controller controller);
