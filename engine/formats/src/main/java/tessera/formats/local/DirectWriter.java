@@ -6,6 +6,7 @@ import com.sun.nio.file.ExtendedOpenOption;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -21,11 +22,23 @@ import tessera.core.spi.FileStore;
 final class DirectWriter extends FileStore.Writer {
   static final int BLOCK_BYTES = 512 << 10;
 
-  /** A multiple of the block size of every common file system. */
+  /** A multiple of the block size of every common local file system. NFS reports larger ones. */
   private static final int ALIGNMENT_BYTES = 64 << 10;
 
   private static final Queue<ByteBuffer> FREE = new ArrayBlockingQueue<>(64);
 
+  /** What direct writes need of a file system. */
+  interface FileSystem {
+    default long blockBytes(Path file) throws IOException {
+      return Files.getFileStore(file).getBlockSize();
+    }
+
+    default FileChannel openDirect(Path file) throws IOException {
+      return FileChannel.open(file, WRITE, ExtendedOpenOption.DIRECT);
+    }
+  }
+
+  private final FileSystem fileSystem;
   private final Path path;
   private final FileChannel cached;
   private @Nullable FileChannel direct;
@@ -34,6 +47,11 @@ final class DirectWriter extends FileStore.Writer {
 
   /** Takes over the channel of an empty file. */
   DirectWriter(Path path, FileChannel cached) {
+    this(path, cached, new FileSystem() {});
+  }
+
+  DirectWriter(Path path, FileChannel cached, FileSystem fileSystem) {
+    this.fileSystem = fileSystem;
     this.path = path;
     this.cached = cached;
   }
@@ -93,7 +111,10 @@ final class DirectWriter extends FileStore.Writer {
 
   private FileChannel openDirect() {
     try {
-      return FileChannel.open(path, WRITE, ExtendedOpenOption.DIRECT);
+      // The JDK refuses a direct write that is not aligned to the file system's blocks.
+      long blockBytes = fileSystem.blockBytes(path);
+      boolean aligned = blockBytes > 0 && ALIGNMENT_BYTES % blockBytes == 0;
+      return aligned ? fileSystem.openDirect(path) : cached;
     } catch (IOException | UnsupportedOperationException _) {
       return cached;
     }
