@@ -19,6 +19,6 @@ On real processes:
 - [One load of 40B links failed](main-job-on-vms.md#a-load-that-failed) on ids that could not be decoded.
 - [The independent check](../verification/faults/results/e0dbc5b0.md) fails on progress, in `nights_under_load` and on real machines. Jobs on text ids [recover slowly](recovery-after-power-loss.md) when starved.
 - Under bursts of faults on 38 saturated one-core VMs, a serving job saved nothing for 116 s, and in a second run for 169 s. Its recoveries took 11 to 30 s, and the bursts left it about 15.
-- With six jobs at once on 100 VMs and no fault, a6a222aa left out healthy workers 16 times because "the NameNode does not answer". That is [mended](silent-datanode.md#a-starved-client) and held on 38 VMs, but was not run again on 100, and has no test.
+- With six jobs at once on 100 VMs and no fault, a6a222aa left out healthy workers 16 times because "the NameNode does not answer". That is [mended](silent-datanode.md#a-starved-client) and held on 38 VMs, but was not run again on 100. `PatienceTest` holds its rule.
   The six jobs also took over two minutes to start.
 - A graph with hashed ids in one partition, with `--memory 320m`, ran out of heap in `IdIndex` while loading, instead of being refused.

@@ -24,6 +24,8 @@ public final class HadoopSettings {
           entry("dfs.client.block.write.locateFollowingBlock.initial.delay.ms", "2"),
           entry("dfs.client.block.write.locateFollowingBlock.max.delay.ms", "250"),
           entry("dfs.client.block.write.locateFollowingBlock.retries", "240"),
+          // Hadoop would go on with two of three DataNodes even where another could stand in.
+          entry("dfs.client.block.write.replace-datanode-on-failure.policy", "ALWAYS"),
           // A cluster with no DataNode to spare may finish a block with two copies.
           entry("dfs.client.block.write.replace-datanode-on-failure.min-replication", "2"),
           // Each packet costs every DataNode an acknowledgement. As many bytes are in flight as
@@ -39,6 +41,14 @@ public final class HadoopSettings {
           entry("dfs.client.max.block.acquire.failures", "6"),
           // Finding a user's groups would start a shell, and only servers use them.
           entry("hadoop.security.group.mapping", "org.apache.hadoop.security.NullGroupsMapping"));
+
+  private static final String PROXY_PROVIDER = "dfs.client.failover.proxy.provider.";
+  private static final String PROVIDERS = "org.apache.hadoop.hdfs.server.namenode.ha.";
+  private static final Map<String, String> WITHOUT_OBSERVERS =
+      Map.of(
+          PROVIDERS + "ObserverReadProxyProvider", PROVIDERS + "ConfiguredFailoverProxyProvider",
+          PROVIDERS + "ObserverReadProxyProviderWithIPFailover",
+              PROVIDERS + "IPFailoverProxyProvider");
 
   /** It warns that Hadoop's native library is missing, which a client does not need. */
   private static final Logger NATIVE_CODE =
@@ -73,6 +83,7 @@ public final class HadoopSettings {
     }
     try {
       UserGroupInformation.setConfiguration(settings);
+      avoidStaleReads(settings);
     } catch (RuntimeException e) {
       // Hadoop reads the files only now, when a setting is first asked for.
       throw new IOException(
@@ -81,6 +92,28 @@ public final class HadoopSettings {
           e);
     }
     return settings;
+  }
+
+  /**
+   * One process must see at once what another has written, and an Observer NameNode may lag by
+   * seconds. So reads go to the active NameNode, or behind a router, wait for the observer.
+   */
+  static void avoidStaleReads(Configuration settings) {
+    settings
+        .getPropsWithPrefix(PROXY_PROVIDER)
+        .forEach(
+            (service, provider) -> {
+              settings.set(
+                  PROXY_PROVIDER + service,
+                  WITHOUT_OBSERVERS.getOrDefault(provider.strip(), provider));
+              settings.set("dfs.client.failover.observer.auto-msync-period." + service, "0ms");
+            });
+  }
+
+  /** Whether the site says how many copies a file has, and does not leave that to Hadoop. */
+  static boolean statesCopies(Configuration settings) {
+    String[] sources = settings.getPropertySources("dfs.replication");
+    return sources != null && !List.of(sources).equals(List.of("hdfs-default.xml"));
   }
 
   /** The directory with the site's own files, if there is one. */

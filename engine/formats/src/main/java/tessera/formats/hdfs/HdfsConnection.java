@@ -6,6 +6,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.net.URI;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -14,14 +15,17 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.HdfsKMSUtil;
 import org.apache.hadoop.hdfs.NameNodeProxiesClient;
 import org.apache.hadoop.hdfs.protocol.ClientProtocol;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.protocol.ErasureCodingPolicy;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
+import org.apache.hadoop.hdfs.protocol.LocatedStripedBlock;
 import org.apache.hadoop.security.UserGroupInformation;
 import org.jspecify.annotations.Nullable;
 import tessera.core.spi.PeerHosts;
@@ -39,9 +43,13 @@ final class HdfsConnection implements InvocationHandler {
     static final Pipeline NONE = new Pipeline(List.of(), Set.of(), List.of());
   }
 
+  /** Long enough for DataNodes to restart. */
+  private static final Duration WAIT_FOR_COPIES = Duration.ofMinutes(1);
+
   final DFSClient client;
   final SuspectDataNodes suspects;
   final BlockPlacer placer;
+  final SavedCopies copies;
 
   /** The pipeline of the latest block of each file that a writer has put here. */
   final Map<Long, Pipeline> pipelinesByFile = new ConcurrentHashMap<>();
@@ -59,6 +67,7 @@ final class HdfsConnection implements InvocationHandler {
             .getProxy();
     suspects = new SuspectDataNodes(settings);
     placer = new BlockPlacer(nameNode);
+    copies = new SavedCopies(nameNode, HadoopSettings.statesCopies(settings), WAIT_FOR_COPIES);
     Object steered =
         Proxy.newProxyInstance(
             ClientProtocol.class.getClassLoader(), new Class<?>[] {ClientProtocol.class}, this);
@@ -95,11 +104,59 @@ final class HdfsConnection implements InvocationHandler {
       Object result = method.invoke(nameNode, arguments);
       if (result instanceof LocatedBlocks blocks) {
         putNearestFirst(blocks);
+        Set<DatanodeInfo> known = suspects.current();
+        if (!known.isEmpty() && blocks.getErasureCodingPolicy() != null) {
+          blocks
+              .getLocatedBlocks()
+              .replaceAll(block -> without(known, block, blocks.getErasureCodingPolicy()));
+        }
       }
       return result;
     } catch (InvocationTargetException e) {
       throw e.getTargetException();
     }
+  }
+
+  /** All the holders of a range, also those that are kept from Hadoop's client. */
+  BlockHolders holdersOf(String path, long position, int length) throws IOException {
+    return BlockHolders.of(nameNode.getBlockLocations(path, position, length));
+  }
+
+  /**
+   * An erasure-coded block without its parts on suspects, if the others suffice. Hadoop's client
+   * computes a part that is missing, but waits a minute for one that is on a silent DataNode.
+   */
+  static LocatedBlock without(
+      Set<DatanodeInfo> suspects, LocatedBlock block, ErasureCodingPolicy coding) {
+    if (!(block instanceof LocatedStripedBlock whole)) {
+      return block;
+    }
+    DatanodeInfo[] nodes = whole.getLocations();
+    int[] kept =
+        IntStream.range(0, nodes.length).filter(at -> !suspects.contains(nodes[at])).toArray();
+    byte[] parts = new byte[kept.length];
+    for (int i = 0; i < kept.length; i++) {
+      parts[i] = whole.getBlockIndices()[kept[i]];
+    }
+    var rest =
+        new LocatedStripedBlock(
+            whole.getBlock(),
+            pick(nodes, kept),
+            pick(whole.getStorageIDs(), kept),
+            pick(whole.getStorageTypes(), kept),
+            parts,
+            whole.getStartOffset(),
+            whole.isCorrupt(),
+            whole.getCachedLocations());
+    rest.setBlockToken(whole.getBlockToken());
+    rest.setBlockTokens(pick(whole.getBlockTokens(), kept));
+    return SavedCopies.spare(rest, coding) < 0 ? whole : rest;
+  }
+
+  private static <T> T[] pick(T[] all, int[] indexes) {
+    T[] picked = Arrays.copyOf(all, indexes.length);
+    Arrays.setAll(picked, i -> all[indexes[i]]);
+    return picked;
   }
 
   private LocatedBlock addBlock(BlockRequest request) throws IOException {

@@ -110,9 +110,7 @@ final class HdfsReader extends ReadAhead {
   private void checkHolders(long position, int length, long startNanos) throws IOException {
     checkForSlowMachine();
     if (holders.all().isEmpty()) {
-      var blocks =
-          InterruptibleCall.await(() -> hdfs.client.getLocatedBlocks(path, position, length));
-      holders = BlockHolders.of(blocks);
+      holders = InterruptibleCall.await(() -> hdfs.holdersOf(path, position, length));
     }
     SuspectDataNodes suspects = hdfs.suspects;
     PreferredDataNodes near = hdfs.preferred;

@@ -80,6 +80,11 @@ final class HdfsWriter extends FileStore.Writer {
   public void commit() throws IOException {
     send(true);
     close();
+    InterruptibleCall.await(
+        () -> {
+          hdfs.copies.awaitSpare(path, hdfs.client.getConf().getDefaultReplication());
+          return true;
+        });
   }
 
   @Override

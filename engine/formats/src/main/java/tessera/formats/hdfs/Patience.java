@@ -24,7 +24,12 @@ final class Patience {
       return false;
     }
     var system = ManagementFactory.getOperatingSystemMXBean();
-    double tasksPerCore = system.getSystemLoadAverage() / system.getAvailableProcessors();
+    return hasRunOut(
+        waitedNanos, limit, system.getSystemLoadAverage() / system.getAvailableProcessors());
+  }
+
+  /** Whether a wait is too long on a machine with this load, which is negative if unknown. */
+  static boolean hasRunOut(long waitedNanos, Duration limit, double tasksPerCore) {
     return waitedNanos
         > Math.clamp(tasksPerCore / USUAL_TASKS_PER_CORE, 1, MAX_FACTOR) * limit.toNanos();
   }

@@ -4,19 +4,25 @@ import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import org.apache.hadoop.hdfs.protocol.ClientProtocol;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
 import org.apache.hadoop.ipc.RemoteException;
 
 /** Gives each block the first three DataNodes that are not excluded, the favoured first. */
 final class FakeNameNode implements InvocationHandler {
   private final List<DatanodeInfo> dataNodes;
   int abandoned;
+
+  /** Where a file's one block is, each time that is asked. The last stays. */
+  final Deque<LocatedBlock> reports = new ArrayDeque<>();
 
   FakeNameNode(DatanodeInfo... dataNodes) {
     this.dataNodes = List.of(dataNodes);
@@ -43,6 +49,11 @@ final class FakeNameNode implements InvocationHandler {
       case "addBlock" -> addBlock(BlockRequest.of(arguments));
       case "abandonBlock" -> abandoned++;
       case "getFileInfo" -> new HdfsFileStatus.Builder().replication(3).build();
+      case "getDatanodeReport" -> dataNodes.toArray(DatanodeInfo[]::new);
+      case "getBlockLocations" -> {
+        LocatedBlock block = reports.size() > 1 ? reports.removeFirst() : reports.getFirst();
+        yield new LocatedBlocks(1, false, List.of(block), block, true, null, null);
+      }
       default -> throw new UnsupportedOperationException(method.getName());
     };
   }

@@ -1,0 +1,83 @@
+package tessera.formats.hdfs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static tessera.formats.hdfs.FakeNameNode.dataNode;
+
+import java.time.Duration;
+import java.util.Set;
+import org.apache.hadoop.fs.StorageType;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.protocol.ErasureCodingPolicy;
+import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.hdfs.protocol.LocatedStripedBlock;
+import org.apache.hadoop.hdfs.protocol.SystemErasureCodingPolicies;
+import org.junit.jupiter.api.Test;
+
+class SavedCopiesTest {
+  private final DatanodeInfo a = dataNode(1, "/rack");
+  private final DatanodeInfo b = dataNode(2, "/rack");
+  private final DatanodeInfo c = dataNode(3, "/rack");
+
+  @Test
+  void fileWithOneCopyIsNotSavedUnlessItAskedForOne() throws Exception {
+    FakeNameNode nameNode = new FakeNameNode(a, b, c);
+    nameNode.reports.add(on(a));
+    SavedCopies copies = new SavedCopies(nameNode.protocol(), false, Duration.ZERO);
+    assertThatIOException().isThrownBy(() -> copies.awaitSpare("/file", 3));
+    copies.awaitSpare("/file", 1);
+  }
+
+  @Test
+  void secondCopyIsWaitedFor() throws Exception {
+    FakeNameNode nameNode = new FakeNameNode(a, b, c);
+    nameNode.reports.add(on(a));
+    nameNode.reports.add(on(a));
+    nameNode.reports.add(on(a, b));
+    new SavedCopies(nameNode.protocol(), false, Duration.ofDays(1)).awaitSpare("/file", 3);
+    assertThat(nameNode.reports).hasSize(1);
+  }
+
+  @Test
+  void loneDataNodeIsEnoughUnlessTheSiteAsksForMoreOrHasHadMore() throws Exception {
+    FakeNameNode nameNode = new FakeNameNode(a);
+    nameNode.reports.add(on(a));
+    SavedCopies stated = new SavedCopies(nameNode.protocol(), true, Duration.ZERO);
+    assertThatIOException().isThrownBy(() -> stated.awaitSpare("/file", 3));
+
+    SavedCopies trial = new SavedCopies(nameNode.protocol(), false, Duration.ZERO);
+    trial.awaitSpare("/file", 3);
+    nameNode.reports.addFirst(on(a, b));
+    trial.awaitSpare("/file", 3);
+    assertThatIOException().isThrownBy(() -> trial.awaitSpare("/file", 3));
+  }
+
+  @Test
+  void erasureCodedBlockIsReadWithoutSuspectsWhileTheOtherPartsSuffice() {
+    ErasureCodingPolicy twoAndParity = SystemErasureCodingPolicies.getByName("XOR-2-1-1024k");
+    StorageType[] disks = {StorageType.DISK, StorageType.DISK, StorageType.DISK};
+    var block =
+        new LocatedStripedBlock(
+            new ExtendedBlock("pool", 16, 3 << 20, 1),
+            new DatanodeInfo[] {a, b, c},
+            new String[] {"a", "b", "c"},
+            disks,
+            new byte[] {0, 1, 2},
+            0,
+            false,
+            null);
+    assertThat(SavedCopies.spare(block, twoAndParity)).isEqualTo(1);
+
+    var rest = (LocatedStripedBlock) HdfsConnection.without(Set.of(b), block, twoAndParity);
+    assertThat(rest.getLocations())
+        .extracting(DatanodeInfo::getHostName)
+        .containsExactly("host1", "host3");
+    assertThat(rest.getBlockIndices()).containsExactly(0, 2);
+    assertThat(HdfsConnection.without(Set.of(a, b), block, twoAndParity)).isSameAs(block);
+  }
+
+  private static LocatedBlock on(DatanodeInfo... nodes) {
+    return new LocatedBlock(new ExtendedBlock("pool", 1), nodes);
+  }
+}
