@@ -134,6 +134,12 @@ final class FilesByScheme implements FileStore {
   }
 
   @Override
+  public String identityOf(Entry file) throws IOException {
+    String target = unmounted(file.location());
+    return storeOf(target).identityOf(renamed(file, target));
+  }
+
+  @Override
   public void makeDirectory(String directory) throws IOException {
     String target = unmounted(directory);
     storeOf(target).makeDirectory(target);

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.BadInputException;
 import tessera.core.spi.FileStore;
 import tessera.formats.edges.EdgeReader;
@@ -101,6 +102,35 @@ class CompressedInputTest {
         };
     assertThatThrownBy(() -> Read.lines(failing, "file" + format.extension, 100, Columns.LINKS))
         .isInstanceOf(NoSuchFileException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a.gz", "a.GZ", "a.zst", "a.bz2", "a.lz4", "a.snappy", "a.parquet"})
+  void fileOfZerosIsDamagedButPlainTextIsReadUnderAnyName(String name) throws IOException {
+    for (int length : new int[] {12, 1 << 16}) {
+      assertDamaged(name, new byte[length]);
+    }
+    OneFile unpacked = new OneFile("1 2\n3 4\n5 6\n".getBytes(UTF_8));
+    assertThat(Read.lines(unpacked, name, 100, Columns.LINKS)).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void damagedFirstByteOrZeroedEndIsNotABadRecord(Compressors format) throws IOException {
+    byte[] file = format.compress("1 2\n3 4\n5 6\n".getBytes(UTF_8));
+    if (format != Compressors.GZIP) {
+      // Zeros may pad a gzip file.
+      assertDamaged("a" + format.extension, Arrays.copyOf(file, file.length + 512));
+    }
+    file[0] = 'x';
+    assertDamaged("a" + format.extension, file);
+  }
+
+  private static void assertDamaged(String name, byte[] content) {
+    var input = Read.input(name, "--max-bad-records", "9");
+    assertThatThrownBy(() -> Read.numbers(new OneFile(content), input, 1 << 20, Columns.LINKS))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("damaged");
   }
 
   private record FailsAtTheEnd(OneFile file) implements FileStore.Reader {

@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -145,6 +147,74 @@ class ListingTest {
     assertThatThrownBy(() -> read(one, "--input", directory + "/on*"))
         .isInstanceOf(BadInputException.class)
         .hasMessageContaining("twice");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"crawl/day=*/", "crawl/*/part-0", "cr*/day=1", "flat/part-*", "f*/part-*"})
+  void globDoesNotReadOutputThatIsNotCommitted(String glob) throws IOException {
+    write("crawl/day=1/part-0", "1 2\n");
+    write("crawl/_temporary/0/day=2/part-1", "3 4\n");
+    write("flat/part-0", "1 2\n");
+    write("flat/_temporary/0/part-1", "3 4\n");
+    assertThatThrownBy(() -> Read.links(directory + "/" + glob, 100))
+        .hasMessageContaining("no _SUCCESS");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "run[1]/day-* | 1",
+        "run[0-1]/day-* | 2",
+        "links/{_old,new} | 3 4",
+        "links/{_*,.*} | 3 5",
+        "links/[_n]* | 3 4",
+        "links/[!x]* | 4",
+        "links/{*old,new} | 4",
+        "links/??? | 4"
+      })
+  void globTakesWhatIsWrittenLiterally(String glob, String sources) throws IOException {
+    write("run[1]/day-1", "1 0\n");
+    write("run1/day-1", "2 0\n");
+    write("links/_old", "3 0\n");
+    write("links/new", "4 0\n");
+    write("links/.to", "5 0\n");
+    assertThat(Read.links(directory + "/" + glob, 100).stream().map(line -> line.charAt(0) + ""))
+        .containsExactlyInAnyOrder(sources.split(" ", -1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"in/pipe", "in", "in/*", "/dev/stdin", "/dev/zero"})
+  void pipeOrDeviceIsNotTakenForAnEmptyFile(String name) throws Exception {
+    Path file = write("a", "1 2\n");
+    shell("mkdir in && mkfifo in/pipe");
+    assertThatThrownBy(() -> read(file, "--input", directory.resolve(name).toString()))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("a pipe");
+    assertThat(read(file, "--input", "/dev/null")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @EnabledOnOs(OS.LINUX)
+  @CsvSource({"files", "files/*", "directories", "directories/*/a"})
+  void nameThatIsNotUtf8IsNotSkipped(String input) throws Exception {
+    write("files/a", "1 2\n");
+    write("directories/b/a", "1 2\n");
+    shell("name=$(printf 'm\\374'); echo 3 4 >files/$name; cp -r directories/b directories/$name");
+    try {
+      assertThatThrownBy(() -> Read.links(directory + "/" + input, 100))
+          .isInstanceOf(BadInputException.class)
+          .hasMessageContaining("rename it");
+      assertThat(Read.links(directory + "/files/a*", 100)).hasSize(1);
+    } finally {
+      shell("rm -r files directories");
+    }
+  }
+
+  private void shell(String command) throws IOException, InterruptedException {
+    assertThat(
+            new ProcessBuilder("sh", "-c", command).directory(directory.toFile()).start().waitFor())
+        .isZero();
   }
 
   private static List<String> read(Path first, String... options) throws IOException {

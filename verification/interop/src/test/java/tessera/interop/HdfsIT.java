@@ -2,6 +2,7 @@ package tessera.interop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static tessera.interop.HdfsCluster.BLOCK_BYTES;
 import static tessera.interop.Store.FILES;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tessera.api.FileInput;
 import tessera.core.input.Split;
 import tessera.core.spi.FileStore;
 import tessera.formats.Storage;
@@ -44,6 +46,31 @@ class HdfsIT {
     assertThat(FILES.liesIn(output + "/links", output)).isTrue();
     assertThat(FILES.liesIn(sameOutput + "/links", output)).isTrue();
     assertThat(FILES.liesIn(sameOutput + "-links", output)).isFalse();
+  }
+
+  @Test
+  void fileUnderTwoNamesIsRefused() throws IOException {
+    String directory = Store.HDFS.freshDirectory();
+    Store.write(directory + "/links", new byte[1]);
+    for (String other :
+        List.of(directory.replace("127.0.0.1", "localhost"), directory + "//links")) {
+      FileInput both = FileInput.of(directory).withLocations(List.of(directory, other));
+      assertThatThrownBy(() -> Storage.links(FILES).split(both, 100)).hasMessageContaining("twice");
+    }
+  }
+
+  @Test
+  void fileThatIsNotClosedIsRefused() throws IOException {
+    String directory = Store.HDFS.freshDirectory();
+    Store.write(directory + "/closed", new byte[1]);
+    try (FileStore.Writer file = FILES.create(directory + "/open")) {
+      file.write(bytes, 0, 1 << 20);
+      for (String input : List.of(directory, directory + "/open", directory + "/*")) {
+        assertThatThrownBy(() -> Storage.links(FILES).split(input, 100))
+            .hasMessageContaining("has not closed it");
+      }
+      assertThat(Storage.links(FILES).split(directory + "/c*", 100)).hasSize(1);
+    }
   }
 
   @Test

@@ -3,6 +3,8 @@ package tessera.core.job;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import tessera.api.BadInputException;
@@ -11,31 +13,41 @@ import tessera.core.spi.FileStore.Entry;
 
 /**
  * Expands {@code *}, {@code ?}, {@code [a-z]}, {@code [!a-z]} and <code>{one,two}</code>, each
- * within one part of a path, on any store. A location that exists as it is written is not a glob.
+ * within one part of a path, on any store. A location that exists as it is written is not a glob,
+ * nor is a directory at its start, such as the working directory.
  */
 public final class Glob {
   private static final Pattern WILDCARD = Pattern.compile("[*?\\[{]");
   private static final Pattern ROOT = Pattern.compile("^([a-z][a-z0-9]*://[^/]*)?");
 
+  /** No wildcard stands for the first character of a hidden name. */
+  private static final String NOT_HIDDEN = "(?!^[._])";
+
   private Glob() {}
 
   /** What the location names, in name order. Throws {@link BadInputException} if nothing. */
   public static List<Entry> expand(FileStore files, String location) throws IOException {
+    return expand(files, location, (_, _) -> {});
+  }
+
+  /** The same. Also shows each directory that is searched, with all its children. */
+  public static List<Entry> expand(
+      FileStore files, String location, BiConsumer<String, List<Entry>> searched)
+      throws IOException {
     Entry literal = files.describe(location).orElse(null);
     if (literal != null) {
       return List.of(literal);
     }
     // An IPv6 address has brackets too.
     int pathStart = location.length() - ROOT.matcher(location).replaceFirst("").length();
-    var wildcard = WILDCARD.matcher(location);
-    int slash = wildcard.find(pathStart) ? location.lastIndexOf('/', wildcard.start()) : -1;
+    int slash = slashBeforePattern(files, location, pathStart);
     if (slash < 0) {
       throw new BadInputException(location + ": no such file or directory");
     }
     String base = location.substring(0, slash + 1).replaceFirst("(?<=[^:/])/$", "");
     List<Entry> matches = List.of(new Entry(base, true, 0, ""));
     for (String part : location.substring(slash + 1).split("/", -1)) {
-      matches = part.isEmpty() ? matches : children(files, matches, part, location);
+      matches = part.isEmpty() ? matches : children(files, matches, part, location, searched);
     }
     if (matches.isEmpty()) {
       throw new BadInputException(location + ": no file or directory matches");
@@ -48,8 +60,27 @@ public final class Glob {
     return name.startsWith("_") || name.startsWith(".");
   }
 
+  /** Where the directories that exist as they are written end; -1 if no wildcard follows them. */
+  private static int slashBeforePattern(FileStore files, String location, int from)
+      throws IOException {
+    Matcher wildcard = WILDCARD.matcher(location);
+    for (int next = from; wildcard.find(next); ) {
+      next = location.indexOf('/', wildcard.start());
+      if (next < 0
+          || files.describe(location.substring(0, next)).filter(Entry::directory).isEmpty()) {
+        return location.lastIndexOf('/', wildcard.start());
+      }
+    }
+    return -1;
+  }
+
   private static List<Entry> children(
-      FileStore files, List<Entry> parents, String part, String location) throws IOException {
+      FileStore files,
+      List<Entry> parents,
+      String part,
+      String location,
+      BiConsumer<String, List<Entry>> searched)
+      throws IOException {
     Pattern pattern;
     try {
       pattern = Pattern.compile(toRegex(part), Pattern.DOTALL);
@@ -60,12 +91,17 @@ public final class Glob {
     }
     List<Entry> matches = new ArrayList<>();
     for (Entry parent : parents) {
-      for (Entry child : parent.directory() ? files.list(parent.location()) : List.<Entry>of()) {
-        if (pattern.matcher(child.name()).matches()
-            && (isHidden(part) || !isHidden(child.name()))) {
-          matches.add(child);
-        }
+      if (!parent.directory()) {
+        continue;
       }
+      parent.requireReadable();
+      List<Entry> children = files.list(parent.location());
+      List<Entry> found =
+          children.stream().filter(child -> pattern.matcher(child.name()).matches()).toList();
+      if (!found.isEmpty() || WILDCARD.matcher(part).find()) {
+        searched.accept(parent.location(), children);
+      }
+      matches.addAll(found);
     }
     return matches;
   }
@@ -85,9 +121,9 @@ public final class Glob {
       inClass = next == '[';
       regex.append(
           switch (next) {
-            case '*' -> ".*";
-            case '?' -> ".";
-            case '[' -> "[";
+            case '*' -> NOT_HIDDEN + ".*";
+            case '?' -> NOT_HIDDEN + ".";
+            case '[' -> unlessWrittenIn(glob.substring(i + 1).replaceFirst("(?s)].*", "")) + "[";
             case '{' -> "(?:";
             case ',' -> openBraces > 0 ? "|" : ",";
             case '}' -> ")";
@@ -96,6 +132,11 @@ public final class Glob {
       openBraces += next == '{' ? 1 : next == '}' ? -1 : 0;
     }
     return regex.toString();
+  }
+
+  /** Keeps a class from matching the start of a hidden name, unless it lists that character. */
+  private static String unlessWrittenIn(String members) {
+    return (members.contains("_") ? "" : "(?!^_)") + (members.contains(".") ? "" : "(?!^\\.)");
   }
 
   private static String escaped(char literal) {

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.slf4j.LoggerFactory;
+import tessera.api.BadInputException;
 
 /**
  * Files on a local disk, HDFS or S3, named by absolute path or URI with {@code /} between parts.
@@ -51,6 +52,11 @@ public interface FileStore {
   /** The name of an existing file or directory without symbolic links, if the store has those. */
   default String resolveLinks(String location) throws IOException {
     return location;
+  }
+
+  /** The same for all the names that a file has by way of symbolic links, mounts or spelling. */
+  default String identityOf(Entry file) throws IOException {
+    return plainly(resolveLinks(file.location()));
   }
 
   /**
@@ -156,6 +162,20 @@ public interface FileStore {
    * its size and has its time set back. Whoever reads a file twice also compares checksums.
    */
   record Entry(String location, boolean directory, long bytes, String version) {
+    private static final String UNREADABLE = "unreadable: ";
+
+    /** Something that is listed but cannot be an input, such as a pipe. */
+    public static Entry unreadable(String location, boolean directory, String reason) {
+      return new Entry(location, directory, 0, UNREADABLE + reason);
+    }
+
+    /** Throws {@link BadInputException} if it is {@link #unreadable}. */
+    public void requireReadable() {
+      if (version.startsWith(UNREADABLE)) {
+        throw new BadInputException(location + ": " + version.substring(UNREADABLE.length()));
+      }
+    }
+
     /** The last part of the location. */
     public String name() {
       return location.substring(location.lastIndexOf('/') + 1);
@@ -163,7 +183,10 @@ public interface FileStore {
   }
 
   /** Where a block of a file ends, and the names and addresses of the machines that hold it. */
-  record Block(long end, List<String> hosts) {}
+  record Block(long end, List<String> hosts) {
+    /** Stands for all the blocks of a file that its writer has not closed. Its end is unknown. */
+    public static final Block UNCLOSED = new Block(Long.MAX_VALUE, List.of());
+  }
 
   /** A file being written. Closing it without {@link #commit} may leave any part of it behind. */
   abstract class Writer extends OutputStream {

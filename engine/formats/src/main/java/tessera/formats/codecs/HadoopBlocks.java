@@ -18,6 +18,12 @@ final class HadoopBlocks extends BulkInput {
   /** No lz4 or snappy data expands by more. */
   private static final long LARGEST_RATIO = 256;
 
+  /**
+   * An empty file is one empty block, which is four zeros, so joined files may have a few in a row.
+   * A sector of zeros is damage.
+   */
+  private static final int MOST_EMPTY_BLOCKS = 512 / Integer.BYTES - 1;
+
   interface ChunkDecoder {
     /** Decompresses at most {@code room} bytes, and returns how many. */
     int decode(byte[] chunk, int length, byte[] into, int room) throws IOException;
@@ -30,6 +36,10 @@ final class HadoopBlocks extends BulkInput {
   private int position;
   private int limit;
   private int leftInBlock;
+  private boolean hasContent;
+
+  /** How many in a row, up to the current block. */
+  private int emptyBlocks;
 
   /** The stream must support {@link InputStream#mark}. */
   HadoopBlocks(InputStream compressed, ChunkDecoder decoder) {
@@ -44,9 +54,13 @@ final class HadoopBlocks extends BulkInput {
         if (leftInBlock > 0) {
           decodeChunk();
         } else if (atEnd()) {
+          requireNotZeroed(hasContent ? MOST_EMPTY_BLOCKS : 1);
           return -1;
         } else {
           leftInBlock = readLength(Integer.MAX_VALUE);
+          hasContent |= leftInBlock > 0;
+          emptyBlocks = leftInBlock > 0 ? 0 : emptyBlocks + 1;
+          requireNotZeroed(MOST_EMPTY_BLOCKS);
         }
       }
     } catch (EOFException e) {
@@ -56,6 +70,12 @@ final class HadoopBlocks extends BulkInput {
     System.arraycopy(decoded, position, into, offset, count);
     position += count;
     return count;
+  }
+
+  private void requireNotZeroed(int mostEmptyBlocks) throws IOException {
+    if (emptyBlocks > mostEmptyBlocks) {
+      throw new IOException("it has zeros where blocks should be");
+    }
   }
 
   private boolean atEnd() throws IOException {

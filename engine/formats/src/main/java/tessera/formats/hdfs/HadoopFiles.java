@@ -25,6 +25,7 @@ import org.apache.hadoop.fs.StreamCapabilities;
 import org.apache.hadoop.fs.UnsupportedFileSystemException;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.fs.viewfs.ViewFileSystem;
+import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
 import org.apache.hadoop.security.AccessControlException;
 import org.apache.hadoop.util.functional.BiFunctionRaisingIOE;
 import tessera.api.BadInputException;
@@ -81,7 +82,11 @@ public final class HadoopFiles implements FileStore {
       var file = listing.next();
       if (file.isFile()) {
         String name = directory ? StoreUri.child(location, file.getPath().getName()) : location;
-        blocks.put(name, blocksOf(file.getBlockLocations()));
+        boolean unclosed =
+            file instanceof HdfsLocatedFileStatus inHdfs
+                && inHdfs.getLocatedBlocks() != null
+                && inHdfs.getLocatedBlocks().isUnderConstruction();
+        blocks.put(name, unclosed ? List.of(Block.UNCLOSED) : blocksOf(file.getBlockLocations()));
       }
     }
     return blocks;

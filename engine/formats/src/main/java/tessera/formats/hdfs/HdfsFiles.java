@@ -71,7 +71,11 @@ public final class HdfsFiles implements FileStore {
       if (status instanceof HdfsLocatedFileStatus file && file.getLocatedBlocks() != null) {
         blocks.put(
             file.isEmptyLocalName() ? location : StoreUri.child(location, file.getLocalName()),
-            file.getLocatedBlocks().getLocatedBlocks().stream().map(HdfsFiles::block).toList());
+            file.getLocatedBlocks().isUnderConstruction()
+                ? List.of(Block.UNCLOSED)
+                : file.getLocatedBlocks().getLocatedBlocks().stream()
+                    .map(HdfsFiles::block)
+                    .toList());
       }
     }
     return blocks;
@@ -86,6 +90,12 @@ public final class HdfsFiles implements FileStore {
     }
     Optional<Long> own = status(directory, path).map(HdfsFileStatus::getFileId);
     return own.isPresent() && own.equals(status(location, path).map(HdfsFileStatus::getFileId));
+  }
+
+  /** The version has the file's number, which no name of it or of its NameNode changes. */
+  @Override
+  public String identityOf(Entry file) {
+    return "hdfs:" + file.version() + "/" + file.name();
   }
 
   /** Asks the NameNode that a location names about a path. */

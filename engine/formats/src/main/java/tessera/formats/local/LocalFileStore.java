@@ -12,6 +12,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -28,6 +29,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tessera.core.job.Glob;
 import tessera.core.spi.FileStore;
@@ -40,6 +42,10 @@ public final class LocalFileStore implements FileStore {
 
   private static final int DELETE_ATTEMPTS = 8;
   private static final int STICKY = 01000;
+
+  private static final Path NULL_DEVICE = Path.of("/dev/null");
+  private static final Pattern OF_THIS_PROCESS =
+      Pattern.compile("/dev/std(in|out|err)|(/dev|/proc/(thread-)?self)/fd/\\d+");
 
   @Override
   public Optional<Entry> describe(String location) throws IOException {
@@ -55,6 +61,15 @@ public final class LocalFileStore implements FileStore {
       }
       throw e;
     }
+    // Each process has files of its own under such names, whatever they are in this one.
+    if ((attributes.isOther() && !path.equals(NULL_DEVICE))
+        || OF_THIS_PROCESS.matcher(path.toString()).matches()) {
+      return Optional.of(
+          Entry.unreadable(
+              location,
+              attributes.isDirectory(),
+              "this is a pipe, a device or a stream, which workers cannot read again; save it to a file"));
+    }
     // Not the change time, which chmod, chown and a new hard link advance too.
     String version =
         attributes.size() + "-" + attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS);
@@ -68,6 +83,12 @@ public final class LocalFileStore implements FileStore {
     List<Entry> entries = new ArrayList<>();
     for (Path child : children(path(directory))) {
       String location = StoreUri.child(directory, child.getFileName().toString());
+      if (!names(location, child)) {
+        String reason =
+            "the name is not valid %s; rename it".formatted(System.getProperty("native.encoding"));
+        entries.add(Entry.unreadable(location, Files.isDirectory(child), reason));
+        continue;
+      }
       Optional<Entry> entry = describe(location);
       if (entry.isPresent()) {
         entries.add(entry.get());
@@ -78,6 +99,15 @@ public final class LocalFileStore implements FileStore {
     }
     entries.sort(Comparator.comparing(Entry::location));
     return entries;
+  }
+
+  /** A name on disk is any bytes, and not all of those survive the way through a string. */
+  private static boolean names(String location, Path file) {
+    try {
+      return path(location).equals(file);
+    } catch (InvalidPathException _) {
+      return false;
+    }
   }
 
   @Override
@@ -149,6 +179,18 @@ public final class LocalFileStore implements FileStore {
     } catch (NoSuchFileException _) {
       return location;
     }
+  }
+
+  /** A directory is the same under each of its mounts. A hard link is a file of its own. */
+  @Override
+  public String identityOf(Entry file) throws IOException {
+    Path real = Path.of(resolveLinks(path(file.location()).toString()));
+    Object directory = Files.readAttributes(parent(real), BasicFileAttributes.class).fileKey();
+    return Objects.requireNonNullElse(directory, parent(real))
+        + "/"
+        + real.getFileName()
+        + "/"
+        + file.version();
   }
 
   @Override

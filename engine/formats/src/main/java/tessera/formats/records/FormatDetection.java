@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import tessera.api.BadInputException;
 import tessera.formats.compression.Compression;
@@ -18,6 +19,9 @@ final class FormatDetection {
   private static final String CONTROL = "[\\x00-\\x08\\x0e-\\x1f]";
 
   private static final Pattern PARQUET = Pattern.compile("PAR1" + CONTROL);
+
+  private static final Pattern NOT_TEXT = Pattern.compile(CONTROL + "|\\xff{4}");
+  private static final int TEXT_SAMPLE_BYTES = 1 << 12;
 
   private record Unsupported(String description, Pattern magic, Pattern name) {
     Unsupported(String description, String magic, String extensions) {
@@ -75,9 +79,30 @@ final class FormatDetection {
     if (compression != Compression.NONE && innerName.endsWith(".parquet")) {
       throw unsupported(location, "Parquet inside " + compression);
     }
+    Optional<String> named = binaryFormatNamedBy(name);
+    if (compression == Compression.NONE && named.isPresent() && !startsAsText(input)) {
+      throw new BadInputException(
+          "%s: damaged %s file: it does not begin as one".formatted(location, named.get()));
+    }
     boolean csv = !wholeLines && (input.split.settings().csv() || innerName.endsWith(".csv"));
     boolean byteOrderMark = TextWindow.startsWithByteOrderMark(head);
     return new TextFormat(compression, csv, innerName.endsWith(".tsv"), byteOrderMark);
+  }
+
+  /** What a file of this name should be, if that is compressed or Parquet. */
+  static Optional<String> binaryFormatNamedBy(String file) {
+    String name = file.toLowerCase(Locale.ROOT);
+    return name.endsWith(".parquet")
+        ? Optional.of("Parquet")
+        : Optional.of(Compression.ofName(name))
+            .filter(format -> format != Compression.NONE)
+            .map(Compression::toString);
+  }
+
+  /** A download may have been unpacked and kept its name. Damaged binary data is never text. */
+  private static boolean startsAsText(OpenSplit input) throws IOException {
+    byte[] head = input.bytesFrom(0).readNBytes(TEXT_SAMPLE_BYTES);
+    return !NOT_TEXT.matcher(new String(head, StandardCharsets.ISO_8859_1)).find();
   }
 
   private static BadInputException unsupported(String location, String description) {

@@ -31,8 +31,18 @@ public record RecordFiles(FileStore files) {
 
   /** Cuts the input into splits, in the order of its locations and then of names. Never empty. */
   public List<Split> split(FileInput input, long targetBytes) throws IOException {
+    return split(input, targetBytes, /* mayBeEmpty= */ false);
+  }
+
+  /** Refuses all that {@link #split} would, except an input for being empty. */
+  public void checkFiles(FileInput input) throws IOException {
+    split(input, Long.MAX_VALUE, /* mayBeEmpty= */ true);
+  }
+
+  private List<Split> split(FileInput input, long targetBytes, boolean mayBeEmpty)
+      throws IOException {
     try {
-      return new Splitter(files, input, Math.max(1, targetBytes)).split();
+      return new Splitter(files, input, Math.max(1, targetBytes)).split(mayBeEmpty);
     } catch (AccessDeniedException e) {
       throw forbidden(Objects.requireNonNullElse(e.getFile(), input.name()));
     }

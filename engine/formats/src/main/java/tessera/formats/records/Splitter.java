@@ -31,7 +31,7 @@ final class Splitter {
   private final TableFormats tables;
   private final List<Split> splits = new ArrayList<>();
 
-  /** Each file's location in the input, by its location without symbolic links. */
+  /** Each file's location in the input, by its {@linkplain FileStore#identityOf identity}. */
   private final Map<String, String> added = new HashMap<>();
 
   Splitter(FileStore files, FileInput input, long targetBytes) {
@@ -42,13 +42,14 @@ final class Splitter {
     tables = new TableFormats(files);
   }
 
-  List<Split> split() throws IOException {
+  List<Split> split(boolean mayBeEmpty) throws IOException {
     boolean hasDirectory = false;
     for (String location : input.locations()) {
-      List<Entry> matches = Glob.expand(files, location);
+      List<Entry> matches = Glob.expand(files, location, TableFormats::refuseIfUncommitted);
       // A glob may match thousands of files, so their blocks are asked for by directory.
       Map<String, Map<String, List<Block>>> blocksByPlace = new HashMap<>();
       for (Entry match : matches) {
+        match.requireReadable();
         String place =
             match.directory() || matches.size() == 1
                 ? match.location()
@@ -68,7 +69,7 @@ final class Splitter {
         }
       }
     }
-    if (splits.isEmpty()) {
+    if (splits.isEmpty() && !mayBeEmpty) {
       String hint = hasDirectory ? " (names that start with _ or . are skipped)" : "";
       throw new BadInputException(input.name() + ": the input is empty" + hint);
     }
@@ -86,6 +87,7 @@ final class Splitter {
       if (Glob.isHidden(child.name())) {
         continue;
       }
+      child.requireReadable();
       if (child.directory()) {
         addDirectory(child.location(), depth + 1);
       } else {
@@ -96,7 +98,7 @@ final class Splitter {
 
   private void addFile(Entry file, Map<String, List<Block>> blocksByFile) throws IOException {
     String resolved = files.resolveLinks(file.location());
-    String earlier = added.put(resolved, file.location());
+    String earlier = added.put(files.identityOf(file), file.location());
     if (earlier != null) {
       throw new BadInputException(
           earlier.equals(file.location())
@@ -108,9 +110,14 @@ final class Splitter {
       tables.refuseIfInside(resolved);
     }
     List<Block> blocks = blocksByFile.getOrDefault(file.location(), List.of());
+    if (blocks.contains(Block.UNCLOSED)) {
+      throw new BadInputException(
+          file.location()
+              + ": its writer has not closed it, so its length is not known; let the writer finish, or if that has died, run hdfs debug recoverLease");
+    }
     boolean parquet = file.name().endsWith(".parquet");
     boolean compressed = Compression.ofName(file.name()) != Compression.NONE;
-    if (file.bytes() == 0 && (parquet || compressed)) {
+    if (file.bytes() == 0 && FormatDetection.binaryFormatNamedBy(file.name()).isPresent()) {
       throw new BadInputException(
           file.location()
               + ": damaged file: it has no bytes, and even an empty one of its kind has some");

@@ -60,6 +60,12 @@ final class TableFormats {
   void refuseIfRoot(String directory, List<Entry> children) throws IOException {
     for (Entry child : children) {
       refuseIfMarker(directory, child);
+    }
+    refuseIfUncommitted(directory, children);
+  }
+
+  static void refuseIfUncommitted(String directory, List<Entry> children) {
+    for (Entry child : children) {
       if (UNCOMMITTED.matcher(child.name()).matches()
           && children.stream().noneMatch(other -> other.name().equals("_SUCCESS"))) {
         throw new BadInputException(

@@ -12,6 +12,7 @@ import tessera.core.spi.FileStore;
 import tessera.formats.edges.EdgeReader;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.generate.Recipes;
+import tessera.formats.records.RecordFiles;
 import tessera.graph.GraphInput;
 import tessera.graph.rows.StoredBlock;
 import tessera.graph.saved.SavedGraph;
@@ -92,7 +93,12 @@ public record GraphFiles(
             && (entry.get().directory()
                 ? store.list(location).stream().allMatch(GraphFiles::holdsNothing)
                 : entry.get().bytes() == 0);
-    return empty ? List.of() : split(input, splitBytes);
+    if (!empty) {
+      return split(input, splitBytes);
+    }
+    // A file may also have no bytes because it was cut, or is a pipe, or is still being written.
+    new RecordFiles(store).checkFiles(input);
+    return List.of();
   }
 
   private static boolean holdsNothing(FileStore.Entry child) {
