@@ -4,7 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.OutputStream;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.parquet.bytes.BytesInput;
 import org.apache.parquet.compression.CompressionCodecFactory;
@@ -13,12 +19,25 @@ import org.apache.parquet.example.data.simple.SimpleGroup;
 import org.apache.parquet.hadoop.example.ExampleParquetWriter;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.apache.parquet.io.LocalOutputFile;
+import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tessera.api.BadInputException;
+import tessera.api.Fields;
+import tessera.api.Row;
+import tessera.formats.edges.EdgeReader.Columns;
+import tessera.formats.parquet.ParquetResults;
+import tessera.formats.records.BatchFields;
+import tessera.formats.records.Footer;
+import tessera.formats.records.RecordBatch;
+import tessera.formats.records.RecordFiles;
+import tessera.formats.records.RecordSink;
+import tessera.formats.records.Schema;
+import tessera.formats.records.Selection;
 
 /** Files from parquet-java, which is Spark's writer. The interop module checks DuckDB's. */
 class ParquetInputTest {
@@ -50,6 +69,95 @@ class ParquetInputTest {
           .isInstanceOf(BadInputException.class)
           .hasMessageContaining("compressed with " + codec);
     }
+  }
+
+  @Test
+  void noFlippedBitInTheFooterChangesHowManyRowsAreRead() throws IOException {
+    Path file = directory.resolve("edges.parquet");
+    try (var writer = writerOf(file, SCHEMA).withRowGroupRowCountLimit(100).build()) {
+      for (long i = 0; i < 200; i++) {
+        writer.write(new SimpleGroup(SCHEMA).append("src", i).append("dst", i % 7));
+      }
+    }
+    byte[] good = Files.readAllBytes(file);
+    int end = good.length - 8;
+    int start = end - ByteBuffer.wrap(good).order(ByteOrder.LITTLE_ENDIAN).getInt(end);
+    for (int bit = 8 * start; bit < 8 * end; bit++) {
+      byte[] damaged = good.clone();
+      damaged[bit / 8] ^= (byte) (1 << (bit % 8));
+      try {
+        assertThat(Read.lines(new OneFile(damaged), "a", 1 << 20, Columns.LINKS).size())
+            .as("bit %d", bit)
+            .isEqualTo(200);
+      } catch (BadInputException _) {
+        // Refused.
+      }
+    }
+  }
+
+  @Test
+  void decimalsKeepAllTheirDigitsAsText() throws IOException {
+    MessageType schema =
+        MessageTypeParser.parseMessageType(
+            "message m { required binary key (DECIMAL(20,0)); required int32 price (DECIMAL(9,2)); }");
+    Path file = directory.resolve("keys.parquet");
+    try (var writer = writerOf(file, schema).build()) {
+      Binary key =
+          Binary.fromConstantByteArray(new BigInteger("12345678901234567891").toByteArray());
+      writer.write(new SimpleGroup(schema).append("key", key).append("price", 1250));
+    }
+    List<Object> values = new ArrayList<>();
+    RecordFiles records = new RecordFiles(Storage.files());
+    records.read(
+        records.split(Read.input(file), 1 << 20).getFirst(),
+        new RecordSink() {
+          @Override
+          public Selection select(Schema columns) {
+            return new Selection(List.of(0, 1), 0, 2, 2, "");
+          }
+
+          @Override
+          public void accept(RecordBatch batch) {
+            Fields row = new BatchFields("", List.of("key", "price"), batch, new int[] {0, 1});
+            values.addAll(List.of(row.getString(0), row.getString(1), row.getDouble(1)));
+          }
+        });
+    assertThat(values).containsExactly("12345678901234567891", "12.50", 12.5);
+  }
+
+  @Test
+  void vectorsMayBeAFieldOfAStruct() throws IOException {
+    MessageType schema =
+        MessageTypeParser.parseMessageType(
+            "message m { required group item { required int64 id; repeated float embedding; } }");
+    Path file = directory.resolve("vectors.parquet");
+    try (var writer = writerOf(file, schema).build()) {
+      SimpleGroup row = new SimpleGroup(schema);
+      row.addGroup("item").append("id", 7L).append("embedding", 1f).append("embedding", 2f);
+      writer.write(row);
+    }
+    RecordFiles records = new RecordFiles(Storage.files());
+    Footer footer =
+        records.footer(records.split(Read.input(file), 1 << 20).getFirst()).orElseThrow();
+    assertThat(footer.valuesPerRow().get(footer.schema().resolve("--columns", "item.embedding")))
+        .isEqualTo(2);
+  }
+
+  @Test
+  void outputRefusesTextThatIsNotUtf8() throws IOException {
+    var encoder =
+        new ParquetResults()
+            .begin(OutputStream.nullOutputStream(), List.of(Row.Type.TEXT), List.of(), false);
+    encoder.add(new long[1], new byte[][] {{(byte) 0xc3, (byte) 0xa9}}, 1);
+    assertThatThrownBy(() -> encoder.add(new long[1], new byte[][] {{'f', (byte) 0xe9}}, 1))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("UTF-8");
+  }
+
+  private static ExampleParquetWriter.Builder writerOf(Path file, MessageType schema) {
+    return ExampleParquetWriter.builder(new LocalOutputFile(file))
+        .withConf(new PlainParquetConfiguration())
+        .withType(schema);
   }
 
   /** Marks pages with a codec whose library is not here, and leaves them as they are. */

@@ -146,7 +146,13 @@ final class ColumnChunkReader {
     if (!into.missing[index]) {
       switch (into.type) {
         case TEXT -> readText(batch, into, index);
-        case REAL -> into.reals[index] = real();
+        case REAL -> {
+          if (scale < 0) {
+            into.reals[index] = real();
+          } else {
+            into.setDecimal(index, decimal());
+          }
+        }
         case BOOLEAN -> into.integers[index] = reader.getBoolean() ? 1 : 0;
         default -> into.integers[index] = integer();
       }
@@ -190,11 +196,14 @@ final class ColumnChunkReader {
     return switch (physicalType) {
       case DOUBLE -> reader.getDouble();
       case FLOAT -> reader.getFloat();
-      case INT32, INT64 -> BigDecimal.valueOf(integer(), scale).doubleValue();
-      default ->
-          scale < 0
-              ? Float.float16ToFloat(reader.getBinary().get2BytesLittleEndian())
-              : new BigDecimal(new BigInteger(reader.getBinary().getBytes()), scale).doubleValue();
+      default -> Float.float16ToFloat(reader.getBinary().get2BytesLittleEndian());
+    };
+  }
+
+  private BigDecimal decimal() {
+    return switch (physicalType) {
+      case INT32, INT64 -> BigDecimal.valueOf(integer(), scale);
+      default -> new BigDecimal(new BigInteger(reader.getBinary().getBytes()), scale);
     };
   }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.parquet.ParquetReadOptions;
 import org.apache.parquet.column.ColumnDescriptor;
@@ -35,6 +36,10 @@ public final class ParquetRecords implements RecordFormat {
     try (ParquetFileReader reader =
         open(input, options().withRange(input.split.start(), input.split.end()))) {
       ParquetColumns columns = columnsOf(input, reader);
+      // Once for each file is enough, since a job reads all its splits.
+      if (input.split.start() == 0) {
+        checkedRows(input, reader);
+      }
       Selection selection = sink.select(columns.schema());
       List<ParquetColumns.Column> wanted = selection.columns().stream().map(columns::get).toList();
       List<ColumnDescriptor> leaves = wanted.stream().map(columns::leafOf).toList();
@@ -68,16 +73,21 @@ public final class ParquetRecords implements RecordFormat {
   @Override
   public Optional<Footer> footer(OpenSplit input) throws IOException {
     try (ParquetFileReader reader = open(input, options())) {
-      Schema schema = columnsOf(input, reader).schema();
+      ParquetColumns columns = columnsOf(input, reader);
+      Schema schema = columns.schema();
       List<BlockMetaData> first =
           reader.getRowGroups().stream().filter(group -> group.getRowCount() > 0).limit(1).toList();
       double rows = first.isEmpty() ? 1 : first.getFirst().getRowCount();
       List<Double> valuesPerRow =
-          schema.fields().stream()
-              .map(field -> countValues(first, path -> path.getFirst().equals(field.name())) / rows)
+          IntStream.range(0, schema.fields().size() + schema.nested().size())
+              .mapToObj(column -> countValues(first, columns.get(column).path()::equals) / rows)
               .toList();
-      return Optional.of(new Footer(schema, reader.getRecordCount(), valuesPerRow));
+      return Optional.of(new Footer(schema, checkedRows(input, reader), valuesPerRow));
     }
+  }
+
+  private static long checkedRows(OpenSplit input, ParquetFileReader reader) throws IOException {
+    return decode(input, () -> FooterCheck.countRows(input, reader.getFileMetaData().getSchema()));
   }
 
   /** How many values these row groups have in the columns whose paths pass a test. */

@@ -4,6 +4,10 @@ import com.github.luben.zstd.Zstd;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import org.apache.parquet.bytes.BytesInput;
@@ -27,8 +31,10 @@ import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.parquet.schema.Type;
 import org.apache.parquet.schema.Types;
+import tessera.api.BadInputException;
 import tessera.api.Row;
 import tessera.core.spi.ColumnFormat;
+import tessera.formats.records.Printable;
 
 /**
  * Results as Parquet, in the declared columns or else in {@code id}, {@code value}, {@code value2}
@@ -89,6 +95,7 @@ public final class ParquetResults implements ColumnFormat {
             .withPageRowCountLimit(Integer.MAX_VALUE)
             .withSizeStatisticsEnabled(false)
             .build();
+    private final CharsetDecoder utf8 = StandardCharsets.UTF_8.newDecoder();
     private final MessageType schema;
     private final Row.Type[] types;
     private final ColumnWriter[] writers;
@@ -153,7 +160,26 @@ public final class ParquetResults implements ColumnFormat {
         case INT64, UINT64 -> writer.write(number, repetition, definition);
         case INT32, UINT32 -> writer.write((int) number, repetition, definition);
         case DOUBLE -> writer.write(Double.longBitsToDouble(number), repetition, definition);
-        case TEXT -> writer.write(Binary.fromConstantByteArray(text), repetition, definition);
+        case TEXT ->
+            writer.write(Binary.fromConstantByteArray(validUtf8(text)), repetition, definition);
+      }
+    }
+
+    /** Other readers refuse a whole column of strings if one is not UTF-8. */
+    private byte[] validUtf8(byte[] text) {
+      int allBits = 0;
+      for (byte each : text) {
+        allBits |= each;
+      }
+      try {
+        if (allBits < 0) {
+          utf8.decode(ByteBuffer.wrap(text));
+        }
+        return text;
+      } catch (CharacterCodingException _) {
+        throw new BadInputException(
+            "Parquet cannot hold %s, which is not valid UTF-8; write text or tsv"
+                .formatted(Printable.quoted(text, 0, text.length)));
       }
     }
 

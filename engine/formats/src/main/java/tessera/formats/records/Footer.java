@@ -5,6 +5,7 @@ import java.util.List;
 /**
  * What a Parquet file says of itself.
  *
- * @param valuesPerRow for each column, the mean number of values in a row of the first row group
+ * @param valuesPerRow for each column and nested field, the mean number of values in a row of the
+ *     first row group
  */
 public record Footer(Schema schema, long rows, List<Double> valuesPerRow) {}

@@ -1,5 +1,6 @@
 package tessera.formats.records;
 
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -30,6 +31,9 @@ public final class RecordBatch {
 
     public double[] reals = {};
 
+    /** Of a column of decimals, the exact values of {@link #reals}; otherwise empty. */
+    private BigDecimal[] decimals = {};
+
     private @Nullable Column elements;
 
     private Column(ValueType type) {
@@ -56,11 +60,21 @@ public final class RecordBatch {
     /** Of a column of numbers or booleans. */
     String numberAsText(int index) {
       return switch (type) {
-        case REAL -> Double.toString(reals[index]);
+        case REAL ->
+            decimals.length > 0 ? decimals[index].toPlainString() : Double.toString(reals[index]);
         case UINT64 -> Long.toUnsignedString(integers[index]);
         case BOOLEAN -> Boolean.toString(integers[index] != 0);
         default -> Long.toString(integers[index]);
       };
+    }
+
+    /** For formats: sets a value whose text must keep all its digits. */
+    public void setDecimal(int index, BigDecimal value) {
+      if (decimals.length < reals.length) {
+        decimals = Arrays.copyOf(decimals, reals.length);
+      }
+      decimals[index] = value;
+      reals[index] = value.doubleValue();
     }
 
     /** For formats: the column that is to hold the elements of these lists. */
@@ -77,6 +91,9 @@ public final class RecordBatch {
         ends[record] = ends[record - 1];
       } else if (type == ValueType.REAL) {
         reals[record] = reals[record - 1];
+        if (decimals.length > 0) {
+          decimals[record] = decimals[record - 1];
+        }
       } else {
         integers[record] = integers[record - 1];
       }

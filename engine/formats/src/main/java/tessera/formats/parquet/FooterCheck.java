@@ -1,0 +1,82 @@
+package tessera.formats.parquet;
+
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.List;
+import org.apache.parquet.column.ColumnDescriptor;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.Util;
+import org.apache.parquet.schema.MessageType;
+import tessera.formats.records.OpenSplit;
+
+/**
+ * Compares the numbers in a footer with each other. A footer has no checksum, and the library
+ * believes it: it reads as many rows as a row group claims, and gives a group whose middle seems to
+ * lie outside the file to no split.
+ */
+final class FooterCheck {
+  /** The footer's length, and the magic number. */
+  private static final int TAIL_BYTES = 8;
+
+  private FooterCheck() {}
+
+  /** Returns the number of rows, or throws if the footer contradicts itself. */
+  static long countRows(OpenSplit input, MessageType schema) throws IOException {
+    long tail = input.fileBytes - TAIL_BYTES;
+    byte[] length = input.bytesFrom(tail).readNBytes(Integer.BYTES);
+    long start = tail - ByteBuffer.wrap(length).order(ByteOrder.LITTLE_ENDIAN).getInt();
+    FileMetaData footer = Util.readFileMetaData(new BufferedInputStream(input.bytesFrom(start)));
+    List<ColumnDescriptor> columns = schema.getColumns();
+    long rows = 0;
+    for (RowGroup group : footer.getRow_groups()) {
+      checkCounts(group, columns);
+      require(
+          group.getNum_rows() == 0 || liesIn(group, input.fileBytes),
+          "a row group lies outside it");
+      rows += group.getNum_rows();
+    }
+    // Some early writers left the total at 0.
+    require(rows == footer.getNum_rows() || footer.getNum_rows() == 0, "its counts of rows differ");
+    return rows;
+  }
+
+  private static void checkCounts(RowGroup group, List<ColumnDescriptor> columns)
+      throws IOException {
+    long rows = group.getNum_rows();
+    require(rows == 0 || group.getColumnsSize() == columns.size(), "a row group has other columns");
+    for (int i = 0; i < group.getColumnsSize(); i++) {
+      long values = group.getColumns().get(i).getMeta_data().getNum_values();
+      boolean inList = rows > 0 && columns.get(i).getMaxRepetitionLevel() > 0;
+      require(inList ? values >= rows : values == rows, "its counts of rows and values differ");
+    }
+  }
+
+  /** Finds the group's middle as the library does. */
+  private static boolean liesIn(RowGroup group, long fileBytes) {
+    ColumnMetaData first = group.getColumns().getFirst().getMeta_data();
+    long start =
+        first.isSetDictionary_page_offset()
+            ? Math.min(first.getDictionary_page_offset(), first.getData_page_offset())
+            : first.getData_page_offset();
+    long bytes =
+        group.isSetTotal_compressed_size()
+            ? group.getTotal_compressed_size()
+            : group.getColumns().stream()
+                .map(ColumnChunk::getMeta_data)
+                .mapToLong(ColumnMetaData::getTotal_compressed_size)
+                .sum();
+    long middle = start + bytes / 2;
+    return middle >= 0 && middle < fileBytes;
+  }
+
+  private static void require(boolean sound, String otherwise) throws IOException {
+    if (!sound) {
+      throw new IOException(otherwise);
+    }
+  }
+}
