@@ -131,6 +131,15 @@ class ColumnsAndCsvTest {
         .hasSize(notes);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"a,b | 1", "a,b,weight | 0"})
+  void weightThatTheChosenColumnsLeaveOutIsMentioned(String columns, int notes) throws IOException {
+    Read.Result read = numbers("a.csv", "--header --columns " + columns, "a,b,weight~1,2,9", 100);
+    assertThat(read.summary().notes()).hasSize(notes);
+  }
+
   /** Megabytes, so that splits must look back for their first record rather than start over. */
   @ParameterizedTest
   @ValueSource(ints = {3, 300_000})

@@ -95,11 +95,11 @@ record ColumnChoice(
         schema.format() != Schema.Format.PARQUET
             && schema.fields().size() == 3
             && !filtered().contains(2);
-    if (kind != Columns.LINKS || isTextRows() || hasNumber()) {
+    if (!kind.areEdges() || isTextRows() || hasNumber()) {
       return false;
     }
     String list = schema.field(choose().get(1)).list();
-    return (third && requested.isEmpty())
+    return (third && requested.isEmpty() && kind == Columns.LINKS)
         || schema.find(list.isEmpty() ? "weight" : list + ".weight").isPresent();
   }
 

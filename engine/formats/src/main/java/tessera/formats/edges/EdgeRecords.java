@@ -29,10 +29,10 @@ abstract sealed class EdgeRecords implements RecordSink {
   final Columns kind;
   final SeenIds seen = new SeenIds();
   final LineFields fields;
-  private final EdgeOptions options;
+  final EdgeOptions options;
 
   private List<String> names = List.of();
-  private boolean hasNumber;
+  boolean hasNumber;
 
   /** Whether the file is text whose lines hold only the usual columns, in the usual order. */
   boolean usualLayout;
@@ -96,6 +96,13 @@ abstract sealed class EdgeRecords implements RecordSink {
   @Override
   public final TextLayout textLayout() {
     return options.rows() && kind.areEdges() ? TextLayout.ROWS : TextLayout.WORDS;
+  }
+
+  /** A column that is chosen by its name needs the header. */
+  @Override
+  public final boolean mayLackHeader() {
+    return !kind.areEdges()
+        && split.settings().columns().stream().allMatch(name -> name.matches("[0-9]+"));
   }
 
   @Override
@@ -228,10 +235,20 @@ abstract sealed class EdgeRecords implements RecordSink {
     }
 
     @Override
-    public Optional<LineParser> lineParser(BadRecordLog log) {
+    public Optional<LineParser> lineParser(Separators separators, BadRecordLog log) {
       return usualLayout
-          ? Optional.of(new NumericLines(kind, sink, split.bytes(), seen, log))
+          ? Optional.of(
+              new NumericLines(kind, emptyFields(separators), sink, split.bytes(), seen, log))
           : Optional.empty();
+    }
+
+    private NumericLines.EmptyFields emptyFields(Separators separators) {
+      if (separators == Separators.BLANKS) {
+        return NumericLines.EmptyFields.NONE;
+      }
+      return options.relativeWeights() && hasNumber && kind.areEdges()
+          ? NumericLines.EmptyFields.BAD
+          : NumericLines.EmptyFields.BAD_BEFORE_OTHERS;
     }
 
     @Override
@@ -337,6 +354,11 @@ abstract sealed class EdgeRecords implements RecordSink {
     @Override
     void flush(RecordBatch batch) {
       edges.flush(batch.bytes());
+    }
+
+    @Override
+    public boolean keepsSpaces() {
+      return kind == Columns.VALUES;
     }
 
     /** An id that is only looked up does no harm if the line was meant as a comment. */

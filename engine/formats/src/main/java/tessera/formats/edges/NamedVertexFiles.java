@@ -35,15 +35,33 @@ public record NamedVertexFiles(FileStore files) {
    */
   public record Layout(FileInput edges, FileInput vertices) {}
 
+  /** A name may have spaces in it if a tab sets it off. */
+  private interface NamesSink extends RecordSink {
+    @Override
+    default boolean hasNumericIds() {
+      return true;
+    }
+
+    @Override
+    default boolean expectsTabs() {
+      return true;
+    }
+  }
+
   /** Takes a vertex's name, which is valid only during the call. */
   public interface Sink {
     void accept(long vertex, byte[] text, int start, int end);
   }
 
-  /** The layout, if the list of vertices has names, or the input is a directory with both parts. */
-  public Optional<Layout> detect(FileInput input, Optional<String> vertices) throws IOException {
+  /**
+   * The layout, if the list of vertices has names, or the input is a directory with both parts. A
+   * list whose column of ids was chosen is a plain list, whatever its other columns hold.
+   */
+  public Optional<Layout> detect(FileInput input, Optional<FileInput> vertices) throws IOException {
     if (vertices.isPresent()) {
-      return ifNamed(input, vertices.get());
+      return vertices.get().columns().isEmpty()
+          ? ifNamed(input, vertices.get().name())
+          : Optional.empty();
     }
     String location = input.locations().getFirst();
     if (input.locations().size() > 1
@@ -69,7 +87,7 @@ public record NamedVertexFiles(FileStore files) {
   public int readNames(Split split, Sink sink) throws IOException {
     LineFields fields = new LineFields(Columns.LINKS, new SeenIds());
     RecordSink parser =
-        new RecordSink() {
+        new NamesSink() {
           @Override
           public Selection select(Schema schema) {
             return new Selection(List.of(0, 1), 2, 2, Integer.MAX_VALUE, "\"number name\"");
@@ -114,7 +132,7 @@ public record NamedVertexFiles(FileStore files) {
     LineFields fields = new LineFields(Columns.LINKS, new SeenIds());
     int[] lead = {0};
     RecordSink sample =
-        new RecordSink() {
+        new NamesSink() {
           @Override
           public Selection select(Schema schema) {
             if (schema.format() != Schema.Format.TEXT) {

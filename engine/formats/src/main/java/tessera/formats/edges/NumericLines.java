@@ -27,7 +27,18 @@ final class NumericLines implements LineParser {
     }
   }
 
+  /** What a tab with no field before it, or none after it, means. */
+  enum EmptyFields {
+    /** Nothing: the file is not tab-separated. */
+    NONE,
+    /** A bad record, except at the end of the line, where it is a weight that was left out. */
+    BAD_BEFORE_OTHERS,
+    /** A bad record, also in place of the weight. */
+    BAD
+  }
+
   private final Columns columns;
+  private final EmptyFields emptyFields;
   private final Sink sink;
   private final SeenIds seen;
   private final BadRecordLog log;
@@ -40,7 +51,14 @@ final class NumericLines implements LineParser {
   /** Whether the last edge had no weight, as the next one then probably has none. */
   private boolean tryPlainLines;
 
-  NumericLines(Columns columns, Sink sink, long expectedBytes, SeenIds seen, BadRecordLog log) {
+  NumericLines(
+      Columns columns,
+      EmptyFields emptyFields,
+      Sink sink,
+      long expectedBytes,
+      SeenIds seen,
+      BadRecordLog log) {
+    this.emptyFields = emptyFields;
     this.seen = seen;
     this.log = log;
     fields = new LineFields(columns, seen);
@@ -140,7 +158,7 @@ final class NumericLines implements LineParser {
         count < most && position < limit; ) {
       int target = readIdAndBlank(text, position, sources);
       int weight = target < 0 ? target : readIdAndBlank(text, target, targets);
-      if (weight < 0) {
+      if (weight < 0 || (emptyFields != EmptyFields.NONE && text[weight] <= ' ')) {
         break;
       }
       fields.begin(text, weight);
@@ -170,7 +188,14 @@ final class NumericLines implements LineParser {
   private int parseAnyLine(byte[] text, int start, long base) {
     fields.begin(text, start);
     if (fields.hasNext()) {
-      if (readFields() && !fields.hasNext()) {
+      if (emptyFields != EmptyFields.NONE && lacksField(text, start)) {
+        log.addText(
+            base + start,
+            ColumnChoice.layout(columns) + " with no empty field",
+            text,
+            start,
+            fields.nextLine());
+      } else if (readFields() && !fields.hasNext()) {
         fields.noteAccepted(columns.areEdges() ? sources[count] | targets[count] : sources[count]);
         seen.unusedWeights |= columns == Columns.LINKS && !tryPlainLines;
         count++;
@@ -179,6 +204,25 @@ final class NumericLines implements LineParser {
       }
     }
     return fields.nextLine();
+  }
+
+  private boolean lacksField(byte[] text, int start) {
+    int field = 0;
+    int filled = 0;
+    int at = start;
+    for (; text[at] != '\n' && text[at] != '#'; at++) {
+      if (text[at] == '\t') {
+        field++;
+      } else if (text[at] != ' ' && text[at] != '\r') {
+        if (field > filled) {
+          return true;
+        }
+        filled = field + 1;
+      }
+    }
+    // A tab may also stand between a record and its comment.
+    int fieldsStated = text[at] == '#' && filled <= field ? field : field + 1;
+    return emptyFields == EmptyFields.BAD && filled == 2 && fieldsStated > 2;
   }
 
   private boolean readFields() {

@@ -17,7 +17,7 @@ import tessera.core.input.BadRecords;
  * @param textBits the bitwise or of the ids in text and CSV, with negative ones complemented
  * @param negativeIn a file that has a negative id
  * @param largeIn a file that has an id of 2^63 or more
- * @param unusedWeightsIn a file that has weights, although none were asked for
+ * @param unusedWeightsIn a file that has weights, which were not read
  * @param doubtfulCommentsIn a file of text ids with a comment that may have been meant as a record
  */
 public record ReadSummary(
@@ -104,7 +104,7 @@ public record ReadSummary(
   public Stream<String> notes() {
     String weights =
         "This run ignores the weights (the third column, or the one called weight) in %s; pagerank"
-            + " uses them with --weighted";
+            + " uses them with --weighted, and --columns must name them third";
     String comments =
         "This run skips the lines of %s that start with #, as comments; if they start with an id,"
             + " put a space before it, or use CSV or Parquet";

@@ -1,6 +1,7 @@
 package tessera.formats.records;
 
 import java.util.Collections;
+import tessera.formats.records.RecordSink.Separators;
 
 /**
  * Turns lines of fields with spaces or tabs between them into batches, without copying. Blank lines
@@ -9,16 +10,17 @@ import java.util.Collections;
 final class DelimitedLines implements LineParser {
   private final Selection selection;
   private final int[] columns;
-  private final boolean tabSeparated;
+  private final Separators separators;
+  private final boolean trim;
   private final RecordSink sink;
   private final BadRecordLog log;
   private final RecordBatch batch;
   private final FieldRanges fields = new FieldRanges();
 
-  /** If the file is tab-separated, a line with enough tabs is split only at those. */
-  DelimitedLines(Selection selection, boolean tabSeparated, RecordSink sink, BadRecordLog log) {
+  DelimitedLines(Selection selection, Separators separators, RecordSink sink, BadRecordLog log) {
     this.selection = selection;
-    this.tabSeparated = tabSeparated;
+    this.separators = separators;
+    trim = !sink.keepsSpaces();
     this.log = log;
     this.sink = sink;
     columns = selection.columns().stream().mapToInt(Integer::intValue).toArray();
@@ -35,10 +37,7 @@ final class DelimitedLines implements LineParser {
   }
 
   private int parseLine(byte[] text, int start, long base) {
-    int next =
-        tabSeparated && splitsAtTabs(text, start)
-            ? ByteSearch.indexOf(text, fields.ends[fields.count - 1], (byte) '\n') + 1
-            : fields.splitAtBlanks(text, start);
+    int next = split(text, start);
     if (fields.count == 0 || (text[start] == '#' && sink.isComment(text, start, next))) {
       return next;
     }
@@ -60,13 +59,24 @@ final class DelimitedLines implements LineParser {
     return next;
   }
 
-  /** A line that is blank or has no tab is left to be split at blanks. */
-  private boolean splitsAtTabs(byte[] text, int start) {
-    fields.splitAtTabs(text, start);
-    boolean blank = true;
-    for (int i = 0; blank && i < fields.count; i++) {
-      blank = fields.starts[i] == fields.ends[i];
+  /** Finds a line's fields, of which a blank one has none, and returns where the next begins. */
+  private int split(byte[] text, int start) {
+    if (separators == Separators.BLANKS) {
+      return fields.splitAtBlanks(text, start);
     }
-    return !blank && fields.count > 1 && selection.accepts(fields.count);
+    int next = fields.splitAtTabs(text, start, trim);
+    if (isBlank(text, start) || (fields.count == 1 && separators == Separators.TABS_IF_ANY)) {
+      return fields.splitAtBlanks(text, start);
+    }
+    fields.dropEmptyBeyond(selection.mostFields());
+    return next;
+  }
+
+  private static boolean isBlank(byte[] text, int start) {
+    int at = start;
+    while (text[at] == ' ' || text[at] == '\t') {
+      at++;
+    }
+    return text[at] == '\n' || (text[at] == '\r' && text[at + 1] == '\n');
   }
 }

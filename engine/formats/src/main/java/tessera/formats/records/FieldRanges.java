@@ -43,23 +43,30 @@ final class FieldRanges {
   }
 
   /** Splits a line at each tab, so that a field may be empty or have spaces inside it. */
-  int splitAtTabs(byte[] text, int lineStart) {
+  int splitAtTabs(byte[] text, int lineStart, boolean trim) {
     count = 0;
     int newline = ByteSearch.indexOf(text, lineStart, (byte) '\n');
     int lineEnd = newline > lineStart && text[newline - 1] == '\r' ? newline - 1 : newline;
     for (int start = lineStart; start <= lineEnd; ) {
       int tab = Math.min(lineEnd, ByteSearch.indexOf(text, start, lineEnd, (byte) '\t'));
       int end = tab;
-      while (start < end && text[start] == ' ') {
+      while (trim && start < end && text[start] == ' ') {
         start++;
       }
-      while (start < end && text[end - 1] == ' ') {
+      while (trim && start < end && text[end - 1] == ' ') {
         end--;
       }
       add(start, end);
       start = tab + 1;
     }
     return newline + 1;
+  }
+
+  /** Forgets empty fields at the end of a line that has more than so many. */
+  void dropEmptyBeyond(int fields) {
+    while (count > fields && starts[count - 1] == ends[count - 1]) {
+      count--;
+    }
   }
 
   List<String> toStrings(byte[] text) {

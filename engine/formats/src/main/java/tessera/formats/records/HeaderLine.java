@@ -17,7 +17,8 @@ record HeaderLine(List<String> names, boolean tabSeparated) {
   static final HeaderLine NONE = new HeaderLine(List.of(), false);
 
   /** Reads any header at the window's cursor, and leaves the cursor at the first record. */
-  static HeaderLine read(TextWindow window, boolean csv, Split split, RecordSink sink)
+  static HeaderLine read(
+      TextWindow window, boolean csv, boolean namedTsv, Split split, RecordSink sink)
       throws IOException {
     if (sink.textLayout() != RecordSink.TextLayout.LINES && window.lineHasCarriageReturn()) {
       throw new BadInputException(
@@ -26,6 +27,7 @@ record HeaderLine(List<String> names, boolean tabSeparated) {
     if (split.settings().header() == FileInput.Header.ABSENT) {
       return NONE;
     }
+    boolean onlyTabs = namedTsv && sink.textLayout() == RecordSink.TextLayout.PHRASES;
     HeaderLine lastComment = NONE;
     while (!window.atEnd()) {
       boolean wholeLine = window.hasWholeLine();
@@ -37,27 +39,38 @@ record HeaderLine(List<String> names, boolean tabSeparated) {
       } else if (!wholeLine) {
         throw notNames(split);
       } else if (content) {
-        return readFirstLine(window, csv, split, lastComment, sink.hasNumericIds());
+        HeaderLine line =
+            csv
+                ? new HeaderLine(new CsvReader(window, split).peekNames(), false)
+                : ofText(window.buffer, window.cursor, namedTsv, onlyTabs);
+        return chooseHeader(window, csv, split, line, lastComment, sink);
       }
-      lastComment = comment ? ofText(window.buffer, window.cursor + 1) : lastComment;
+      lastComment =
+          comment ? ofText(window.buffer, window.cursor + 1, namedTsv, onlyTabs) : lastComment;
       window.skipLine(Long.MAX_VALUE);
     }
     return NONE;
   }
 
-  private static HeaderLine readFirstLine(
-      TextWindow window, boolean csv, Split split, HeaderLine lastComment, boolean numericIds)
+  /**
+   * The header is the line at the cursor, which is then skipped, or the comment before it, or none.
+   */
+  private static HeaderLine chooseHeader(
+      TextWindow window,
+      boolean csv,
+      Split split,
+      HeaderLine line,
+      HeaderLine lastComment,
+      RecordSink sink)
       throws IOException {
-    HeaderLine line =
-        csv
-            ? new HeaderLine(new CsvReader(window, split).peekNames(), false)
-            : ofText(window.buffer, window.cursor);
-    if (!line.isWords() && split.settings().header() == FileInput.Header.DETECTED) {
+    boolean placed = split.settings().header() == FileInput.Header.AFTER_COMMENTS;
+    boolean optional =
+        split.settings().header() == FileInput.Header.DETECTED || (placed && sink.mayLackHeader());
+    if (!line.isWords() && optional) {
       return NONE;
     }
-    boolean placed = split.settings().header() == FileInput.Header.AFTER_COMMENTS;
     if (!placed && !lastComment.names.isEmpty()) {
-      if (!numericIds) {
+      if (!sink.hasNumericIds()) {
         throw new BadInputException(
             split.location()
                 + ": the file starts with comments, so its header could be either of two lines; add"
@@ -77,11 +90,13 @@ record HeaderLine(List<String> names, boolean tabSeparated) {
     return line;
   }
 
-  private static HeaderLine ofText(byte[] text, int start) {
+  private static HeaderLine ofText(byte[] text, int start, boolean namedTsv, boolean onlyTabs) {
     FieldRanges fields = new FieldRanges();
-    fields.splitAtTabs(text, start);
+    fields.splitAtTabs(text, start, /* trim= */ true);
+    fields.dropEmptyBeyond(0);
     List<String> names = fields.toStrings(text);
-    if (names.size() > 1 && !names.subList(1, names.size()).contains("")) {
+    if (onlyTabs
+        || (names.size() > 1 && (namedTsv || !names.subList(1, names.size()).contains("")))) {
       return new HeaderLine(names, true);
     }
     fields.splitAtBlanks(text, start);

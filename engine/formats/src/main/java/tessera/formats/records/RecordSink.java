@@ -7,14 +7,24 @@ import java.util.Optional;
 public interface RecordSink {
   /** How a line of text is cut into fields. */
   enum TextLayout {
-    /** At spaces and tabs. A tab-separated file's tabs count only if it has unread columns. */
+    /** At spaces and tabs; in a tab-separated file, as {@link Separators} says. */
     WORDS,
-    /** The same, but any field of a tab-separated file may be empty or have spaces in it. */
+    /** The same, but a tab-separated file is never split at spaces. */
     PHRASES,
     /** Not at all, even if the file is named as CSV or JSON. */
     LINES,
     /** At spaces and tabs, into a key and its values, which are read as a list is. */
     ROWS
+  }
+
+  /** What is between the fields of one file of text. */
+  enum Separators {
+    /** Runs of spaces and tabs. */
+    BLANKS,
+    /** Single tabs, so that a field may be empty or have spaces in it. */
+    TABS,
+    /** Single tabs in a line that has any, and otherwise spaces. */
+    TABS_IF_ANY
   }
 
   /** Rows of a file, numbered from 0, up to but not including the end. */
@@ -31,6 +41,21 @@ public interface RecordSink {
 
   /** Whether a line of words cannot be a record, and so may be taken for a header. */
   default boolean hasNumericIds() {
+    return false;
+  }
+
+  /** Whether the file goes with another, whose options it has but whose header it may lack. */
+  default boolean mayLackHeader() {
+    return false;
+  }
+
+  /** Whether a file with tabs is tab-separated even if neither its name nor its header says so. */
+  default boolean expectsTabs() {
+    return false;
+  }
+
+  /** Whether spaces next to a tab belong to the field, as in what a job wrote. */
+  default boolean keepsSpaces() {
     return false;
   }
 
@@ -62,7 +87,7 @@ public interface RecordSink {
   void accept(RecordBatch batch);
 
   /** After {@link #select}, for text: a parser of the sink's own, to use in place of batches. */
-  default Optional<LineParser> lineParser(BadRecordLog log) {
+  default Optional<LineParser> lineParser(Separators separators, BadRecordLog log) {
     return Optional.empty();
   }
 

@@ -2,6 +2,7 @@ package tessera.formats.records;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -9,6 +10,7 @@ import tessera.api.BadInputException;
 import tessera.api.FileInput;
 import tessera.core.input.Split;
 import tessera.formats.compression.Compression;
+import tessera.formats.records.RecordSink.Separators;
 import tessera.formats.records.RecordSink.TextLayout;
 
 /**
@@ -47,7 +49,7 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
     HeaderLine header = HeaderLine.NONE;
     if (split.start() == 0 || split.settings().header() != FileInput.Header.ABSENT) {
       TextWindow head = new TextWindow(input.bytesFrom(first), first, first);
-      header = HeaderLine.read(head, csv, split, sink);
+      header = HeaderLine.read(head, csv, namedTsv, split, sink);
       first = head.position();
     }
     // Starting a byte early tells whether a line begins exactly at the split's start.
@@ -60,7 +62,7 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
     if (inLine) {
       window.skipLine(split.end());
     }
-    readRecords(window, header, split, sink, log);
+    readRecords(window, header, input, sink, log);
   }
 
   private void readCompressed(OpenSplit input, RecordSink sink, BadRecordLog log)
@@ -68,16 +70,17 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
     try (InputStream text = compression.decompress(input.bytesFrom(0))) {
       TextWindow window = new TextWindow(text, 0, Long.MAX_VALUE);
       window.skipByteOrderMark();
-      HeaderLine header = HeaderLine.read(window, csv, input.split, sink);
-      readRecords(window, header, input.split, sink, log);
+      HeaderLine header = HeaderLine.read(window, csv, namedTsv, input.split, sink);
+      readRecords(window, header, input, sink, log);
     } catch (IOException e) {
       throw input.damaged(compression.toString(), e);
     }
   }
 
   private void readRecords(
-      TextWindow window, HeaderLine header, Split split, RecordSink sink, BadRecordLog log)
+      TextWindow window, HeaderLine header, OpenSplit input, RecordSink sink, BadRecordLog log)
       throws IOException {
+    Split split = input.split;
     long end = compression == Compression.NONE ? split.end() : Long.MAX_VALUE;
     if (window.position() >= end || window.atEnd()) {
       return;
@@ -86,21 +89,40 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
         header.names().stream().map(name -> new Schema.Field(name, ValueType.TEXT, "")).toList();
     Schema.Format format = csv ? Schema.Format.CSV : Schema.Format.TEXT;
     Selection selection = sink.select(new Schema(split.location(), format, fields, List.of()));
+    boolean tabs = header.tabSeparated() || namedTsv || sink.expectsTabs();
     if (csv) {
       new CsvReader(window, split).read(split.start(), end, selection, sink, log);
     } else if (sink.textLayout() == TextLayout.LINES) {
       window.parseLines(end, wholeLines(sink, log), log);
     } else if (sink.textLayout() == TextLayout.ROWS) {
-      new TextRows(window, sink, log).read(end);
+      new TextRows(window, tabs, sink, log).read(end);
     } else {
-      // Among words, only unread columns can make the difference, by being empty or having spaces.
-      boolean unread = selection.mostFields() > selection.columns().size();
-      boolean tabs =
-          (header.tabSeparated() || namedTsv)
-              && (sink.textLayout() == TextLayout.PHRASES || unread);
+      Separators separators = tabs ? separatorsWithTabs(input, selection, sink) : Separators.BLANKS;
       LineParser parser =
-          sink.lineParser(log).orElseGet(() -> new DelimitedLines(selection, tabs, sink, log));
+          sink.lineParser(separators, log)
+              .orElseGet(() -> new DelimitedLines(selection, separators, sink, log));
       window.parseLines(end, parser, log);
+    }
+  }
+
+  /**
+   * Edges between spaces are often in a file named {@code .tsv}. Numbers have no spaces in them,
+   * but with text ids that must be told from an id with a space whose line lacks its other fields.
+   */
+  private Separators separatorsWithTabs(OpenSplit input, Selection selection, RecordSink sink)
+      throws IOException {
+    boolean spacesToo =
+        sink.textLayout() == TextLayout.WORDS
+            && (sink.hasNumericIds() || (selection.fewestFields() > 1 && !startsWithTabs(input)));
+    return spacesToo ? Separators.TABS_IF_ANY : Separators.TABS;
+  }
+
+  /** Goes by the start of the file, so that all its splits agree. */
+  private boolean startsWithTabs(OpenSplit input) throws IOException {
+    try (InputStream text = compression.decompress(input.bytesFrom(0))) {
+      return new String(text.readNBytes(PLAIN_SAMPLE_BYTES), StandardCharsets.ISO_8859_1)
+          .lines()
+          .anyMatch(line -> !line.startsWith("#") && line.strip().contains("\t"));
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.List;
  */
 final class TextRows {
   private final TextWindow window;
+  private final boolean tabSeparated;
   private final RecordSink sink;
   private final BadRecordLog log;
   private final RecordBatch batch;
@@ -20,7 +21,8 @@ final class TextRows {
   private int keyStart;
   private int keyEnd;
 
-  TextRows(TextWindow window, RecordSink sink, BadRecordLog log) {
+  TextRows(TextWindow window, boolean tabSeparated, RecordSink sink, BadRecordLog log) {
+    this.tabSeparated = tabSeparated;
     this.window = window;
     this.log = log;
     this.sink = sink;
@@ -47,6 +49,7 @@ final class TextRows {
 
   private void readLine(long position) throws IOException {
     keyStart = keyEnd;
+    boolean keyIsMissing = tabSeparated && window.buffer[window.cursor] == '\t';
     boolean hasValue = false;
     boolean ended = false;
     while (!ended) {
@@ -69,7 +72,11 @@ final class TextRows {
       ended = text[end] == '\n';
       window.cursor = end + 1;
       end -= ended && end > start && text[end - 1] == '\r' ? 1 : 0;
-      if (end > start && keyStart == keyEnd) {
+      if (end > start && keyIsMissing) {
+        batch.flush();
+        log.addText(position, "a page before the first tab", text, start, end);
+        break;
+      } else if (end > start && keyStart == keyEnd) {
         keyStart = start;
         keyEnd = end;
       } else if (end > start) {

@@ -133,7 +133,7 @@ public final class AnyIdGraphTable implements KernelInput {
   /** The input as it is, or only its numbered edges if its files give the vertices names. */
   public static GraphInput edgesOf(GraphInput input, FileStore store) throws IOException {
     return new NamedVertexFiles(store)
-        .detect(input.files(), input.vertices())
+        .detect(input.files(), input.vertexFiles())
         .map(
             layout ->
                 new GraphInput(
@@ -162,7 +162,7 @@ public final class AnyIdGraphTable implements KernelInput {
     if (loaded.counts().containsKey("names")) {
       NamedVertexFiles.Layout parts =
           namedVertices
-              .detect(input.files(), input.vertices())
+              .detect(input.files(), input.vertexFiles())
               .orElseThrow(() -> Scan.changed(input.location()));
       files =
           new GraphFiles(
@@ -298,7 +298,7 @@ public final class AnyIdGraphTable implements KernelInput {
           saved.map(each -> SavedNames.of(each.manifest())).orElse(SavedNames.NONE);
       boolean hasNames = !savedNames.blocks().isEmpty();
       Optional<NamedVertexFiles.Layout> parts =
-          hasNames ? Optional.empty() : namedVertices.detect(input.files(), input.vertices());
+          hasNames ? Optional.empty() : namedVertices.detect(input.files(), input.vertexFiles());
       if (parts.isPresent() || savedNames.numbered()) {
         return loadNumberedNames(parts, savedNames);
       } else if (input.ids() == GraphInput.Ids.NUMBERS && !hasNames) {
