@@ -127,6 +127,15 @@ class TabsTest {
     }
   }
 
+  /** A serving job that an earlier release saved compares these checksums when it recovers. */
+  @ParameterizedTest
+  @CsvSource({"a.tsv", "a.gz"})
+  void lookAtTheStartOfAFileLeavesItsChecksumAlone(String name) throws IOException {
+    OneFile text = file("a>b~c>d~e>f~");
+    assertThat(Read.texts(text, Read.input(name), 100).summary().checksum())
+        .isEqualTo(Read.texts(text, Read.input("a"), 100).summary().checksum());
+  }
+
   private static long badRecords(String text, EdgeOptions options) throws IOException {
     EdgeReader reader = new EdgeFiles(new RecordFiles(file(text)), options);
     Split whole = reader.split(Read.input("a.tsv", "--max-bad-records", "9"), 100).getFirst();

@@ -28,9 +28,9 @@ final class FooterCheck {
   /** Returns the number of rows, or throws if the footer contradicts itself. */
   static long countRows(OpenSplit input, MessageType schema) throws IOException {
     long tail = input.fileBytes - TAIL_BYTES;
-    byte[] length = input.bytesFrom(tail).readNBytes(Integer.BYTES);
+    byte[] length = input.peekFrom(tail).readNBytes(Integer.BYTES);
     long start = tail - ByteBuffer.wrap(length).order(ByteOrder.LITTLE_ENDIAN).getInt();
-    FileMetaData footer = Util.readFileMetaData(new BufferedInputStream(input.bytesFrom(start)));
+    FileMetaData footer = Util.readFileMetaData(new BufferedInputStream(input.peekFrom(start)));
     List<ColumnDescriptor> columns = schema.getColumns();
     long rows = 0;
     for (RowGroup group : footer.getRow_groups()) {

@@ -101,7 +101,7 @@ final class FormatDetection {
 
   /** A download may have been unpacked and kept its name. Damaged binary data is never text. */
   private static boolean startsAsText(OpenSplit input) throws IOException {
-    byte[] head = input.bytesFrom(0).readNBytes(TEXT_SAMPLE_BYTES);
+    byte[] head = input.peekFrom(0).readNBytes(TEXT_SAMPLE_BYTES);
     return !NOT_TEXT.matcher(new String(head, StandardCharsets.ISO_8859_1)).find();
   }
 

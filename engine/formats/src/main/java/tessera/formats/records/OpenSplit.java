@@ -41,12 +41,20 @@ public final class OpenSplit implements Closeable {
 
   /** The file's bytes from a position to its end. */
   public Bytes bytesFrom(long position) {
-    return new Bytes(position, Integer.MAX_VALUE);
+    return new Bytes(position, Integer.MAX_VALUE, summed);
+  }
+
+  /**
+   * The same, for a look that leaves the checksum alone. Checkpoints hold checksums, so the reads
+   * that count must stay those of earlier releases.
+   */
+  public Bytes peekFrom(long position) {
+    return new Bytes(position, Integer.MAX_VALUE, false);
   }
 
   /** From the start, a few at a time, so that the position shows how far a decoder has come. */
   Bytes inSmallReads(int bytesEach) {
-    return new Bytes(0, bytesEach);
+    return new Bytes(0, bytesEach, summed);
   }
 
   /** The error for a decoder's failure. If the store caused that, throws the store's instead. */
@@ -62,9 +70,11 @@ public final class OpenSplit implements Closeable {
   /** A position in the file. Closing it leaves the file open. */
   public final class Bytes extends BulkInput {
     private final int mostBytesARead;
+    private final boolean counts;
     private long position;
 
-    private Bytes(long position, int mostBytesARead) {
+    private Bytes(long position, int mostBytesARead, boolean counts) {
+      this.counts = counts;
       this.position = position;
       this.mostBytesARead = mostBytesARead;
     }
@@ -91,7 +101,7 @@ public final class OpenSplit implements Closeable {
         storeFailure = e;
         throw e;
       }
-      checksum.update(into, offset, summed ? wanted : 0);
+      checksum.update(into, offset, counts ? wanted : 0);
       position += wanted;
       return wanted;
     }

@@ -119,7 +119,7 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
 
   /** Goes by the start of the file, so that all its splits agree. */
   private boolean startsWithTabs(OpenSplit input) throws IOException {
-    try (InputStream text = compression.decompress(input.bytesFrom(0))) {
+    try (InputStream text = compression.decompress(input.peekFrom(0))) {
       return new String(text.readNBytes(PLAIN_SAMPLE_BYTES), StandardCharsets.ISO_8859_1)
           .lines()
           .anyMatch(line -> !line.startsWith("#") && line.strip().contains("\t"));
