@@ -89,7 +89,7 @@ class Transport:
             refusal = _REFUSALS.get(status)
             if rejections > len(self._addresses):
                 refusal = errors.PermissionDenied
-            if refusal and may_have_counted and not _settles(method, status):
+            if refusal and may_have_counted:
                 raise errors.OutcomeUnknown(f"{problem}, but an earlier attempt may have counted")
             if refusal:
                 raise refusal(problem)
@@ -178,14 +178,6 @@ class Transport:
             idle, self._idle = self._idle, []
         for connection in idle:
             connection.close()
-
-
-def _settles(method: str, status: int) -> bool:
-    """Whether a refusal also speaks for earlier attempts.
-
-    The leader recognises a repeated submission, so it calls one bad only if it never accepted it.
-    """
-    return method == "PUT" and status == 400
 
 
 def _seconds_until(deadline: float, most: float) -> float:

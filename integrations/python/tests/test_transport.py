@@ -42,6 +42,9 @@ class TransportTest(unittest.TestCase):
     def test_refusal_after_an_unanswered_attempt_is_an_unknown_outcome(self):
         self.assertRaises(tessera.OutcomeUnknown, ScriptedTransport(504, 409).change, "POST", "/")
 
+    def test_submission_that_is_still_on_its_way_is_not_reported_as_refused(self):
+        self.assertRaises(tessera.OutcomeUnknown, ScriptedTransport(504, 400).change, "PUT", "/")
+
     def test_timeout_is_an_unknown_outcome_only_for_a_change_that_was_sent(self):
         unanswered, unsent = ScriptedTransport(504, timeout=0), ScriptedTransport(503, timeout=0)
         self.assertRaises(tessera.OutcomeUnknown, unanswered.change, "POST", "/")

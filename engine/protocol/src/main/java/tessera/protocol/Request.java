@@ -123,10 +123,11 @@ public sealed interface Request {
   /**
    * Answered by {@link Reply.Rows} with the keys' values.
    *
+   * @param fingerprint that of the {@link TableInfo} which the keys were encoded for
    * @param latestOnly whether a version that has been replaced counts as gone
    * @param replyBytes the most that the reply can take, which is reserved for it
    */
-  record Lookup(long version, boolean latestOnly, long replyBytes, byte[] keys)
+  record Lookup(long version, long fingerprint, boolean latestOnly, long replyBytes, byte[] keys)
       implements OfTables {
     public static final int MOST_KEYS = 1 << 14;
 

@@ -1,5 +1,7 @@
 package tessera.protocol;
 
+import java.nio.charset.StandardCharsets;
+import tessera.api.KeyHash;
 import java.util.List;
 import tessera.api.Row;
 
@@ -39,6 +41,12 @@ public record TableInfo(
 
   public long rows() {
     return shards.stream().mapToLong(Shard::rows).sum();
+  }
+
+  /** Tells apart versions that have one number, as they may after a cluster has been erased. */
+  public long fingerprint() {
+    byte[] text = (name + " " + job + " " + columns + " " + bytes).getBytes(StandardCharsets.UTF_8);
+    return KeyHash.of(text, 0, text.length);
   }
 
   public boolean hasTextKeys() {

@@ -210,6 +210,17 @@ class PublishedTablesTest {
   }
 
   @Test
+  void lookupThatWasMeantForAnotherTableWithThatVersionNumberGetsNoRows() {
+    publish(linesWith(1));
+    TableInfo own = describe();
+    TableInfo other =
+        new TableInfo("other", own.version(), own.job(), own.columns(), own.bytes(), own.maxValueBytes(), own.shards(), own.copies());
+
+    assertThat(ask(KeyList.split(other, KEYS).getFirst().request(true)))
+        .isEqualTo(new Reply.VersionGone());
+  }
+
+  @Test
   void replacedVersionStaysWhileItIsReadAndIsThenRemoved() {
     publish(linesWith(1));
     TableInfo first = describe();
@@ -262,10 +273,10 @@ class PublishedTablesTest {
 
     assertThat(
             Stream.of(
-                    new Request.Lookup(version, false, 99, new byte[] {3, 1, 2, 3}),
-                    new Request.Lookup(version, false, 99, new byte[] {8, 1}),
-                    new Request.Lookup(version, false, 99, new byte[] {-1, -1, -1, -1, -1}),
-                    new Request.Lookup(version, false, 0, new byte[] {8, 1, 0, 0, 0, 0, 0, 0, 0}),
+                    new Request.Lookup(version, describe().fingerprint(), false, 99, new byte[] {3, 1, 2, 3}),
+                    new Request.Lookup(version, describe().fingerprint(), false, 99, new byte[] {8, 1}),
+                    new Request.Lookup(version, describe().fingerprint(), false, 99, new byte[] {-1, -1, -1, -1, -1}),
+                    new Request.Lookup(version, describe().fingerprint(), false, 0, new byte[] {8, 1, 0, 0, 0, 0, 0, 0, 0}),
                     new Request.ReadSegment(version, List.of(), -1, 0, 1),
                     new Request.ReadSegment(version, List.of(), 0, 2, 1))
                 .map(this::ask))

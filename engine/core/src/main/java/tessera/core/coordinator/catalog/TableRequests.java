@@ -71,7 +71,8 @@ public record TableRequests(
 
   private void lookUp(TableVersion version, Request.Lookup lookup, Consumer<Reply> client) {
     TableInfo table = version.info();
-    if (lookup.latestOnly() && !catalog.latestVersion(table.name()).equals(Optional.of(version))) {
+    boolean latest = catalog.latestVersion(table.name()).equals(Optional.of(version));
+    if (lookup.fingerprint() != table.fingerprint() || (lookup.latestOnly() && !latest)) {
       client.accept(new Reply.VersionGone());
       return;
     }
