@@ -49,7 +49,8 @@ def main():
             output=graph,
         )
         run("pagerank", input=graph, publish="ranks")
-        run("harmonic", input=graph, by="host", publish="host-centrality")
+        # A link such as mailto: has no host, and so is a bad record for this step alone.
+        run("harmonic", input=graph, by="host", max_bad_records=2**63 - 1, publish="host-centrality")
         run("components", input=graph, publish="components")
 
         # The new version replaced the old one at once, and the frontier now orders by it.

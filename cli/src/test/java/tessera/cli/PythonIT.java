@@ -108,7 +108,7 @@ class PythonIT {
               .toList());
       assertThat(nextUrl(channel)).isEqualTo("http://h/c");
 
-      Files.writeString(links.resolve("tuesday"), "http://h/c http://h/d\n");
+      Files.writeString(links.resolve("tuesday"), "http://h/c http://h/d mailto:me@h\n");
       String tuesday = night("tuesday", port, "--previous=monday");
       assertThat(nextUrl(channel)).isEqualTo("http://h/d");
       assertThat(night("tuesday", port, "--previous=monday"))

@@ -118,6 +118,18 @@ class PageRankTest {
   }
 
   @Test
+  void pageWhoseEarlierRankIsZeroIsNotTakenForNew(JobTester tester) {
+    tester.file("links", "1 1\n2 2\n").file("seeds", "1\n").file("earlier", "1 1.0\n2 0.0\n");
+    String[] options = "--input links --seeds seeds --start earlier --iterations 1".split(" ");
+
+    assertThat(tester.crashRuns(0).run(PageRank::new, options).byKey()).containsEntry("2", "0.0");
+
+    tester.file("earlier", "1 0.0\n2 0.0\n");
+    assertThatThrownBy(() -> tester.run(PageRank::new, options))
+        .hasMessageContaining("too little to scale");
+  }
+
+  @Test
   void resultsThatAreNotRanksAreRefused(JobTester tester) {
     tester.file("links", "1 2\n").crashRuns(0);
     for (String earlier : List.of("1 Infinity\n", "1 -0.5\n", "1 0.9\n2 0.9\n")) {

@@ -16,6 +16,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -145,6 +146,27 @@ class SavedGraphTest {
         .containsExactly("org.a org.b", "org.b org.b");
     tester.file("more", "5 6\n");
     assertRefused("has no name for the vertex 6", "--input=listed", "--changes=more");
+  }
+
+  @Test
+  void pagesWithoutAHostCostTheSameHostsInASavedGraphAndCountOnce() {
+    String blank =
+        IntStream.range(0, 100_000)
+            .mapToObj(page -> "about:blank http://b/" + page + "\n")
+            .collect(Collectors.joining());
+    tester.file("links", "http://a/1 http://b/1\nhttp://c/1 mailto:someone\n" + blank);
+    save("graph", "--input=links", "--ids=text");
+
+    assertThat(
+            tester
+                .run(Components::new, "--input=graph", "--by=host", "--max-bad-records=2")
+                .lines())
+        .containsExactly("a a", "b a", "c c");
+    assertThat(
+            tester
+                .run(Components::new, "--input=links", "--by=host", "--max-bad-records=100001")
+                .lines())
+        .containsExactly("a a", "b a", "c c");
   }
 
   @Test

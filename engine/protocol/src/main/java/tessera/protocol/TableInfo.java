@@ -1,8 +1,8 @@
 package tessera.protocol;
 
 import java.nio.charset.StandardCharsets;
-import tessera.api.KeyHash;
 import java.util.List;
+import tessera.api.KeyHash;
 import tessera.api.Row;
 
 /**

@@ -27,6 +27,9 @@ import tessera.graph.VertexValues;
 final class EarlierRanks {
   private static final double GREATEST_TOTAL = 1.01;
 
+  /** The sum rounds each rank by up to 2^-61, which above this is under a millionth of it. */
+  private static final double LEAST_MEAN_RANK = 0x1p-40;
+
   private final String location;
 
   // The ranks are in one of these.
@@ -116,6 +119,11 @@ final class EarlierRanks {
     long pages = links.vertexCount(controller);
     controller.pass(match, 1.0 / pages);
     long fresh = controller.get(added);
+    if (controller.get(kept) < pages * LEAST_MEAN_RANK) {
+      throw new BadInputException(
+          "%s: the earlier ranks of tonight's pages sum to %s, which is too little to scale; run without them"
+              .formatted(location, (float) controller.get(kept)));
+    }
     controller.note("Starting from earlier ranks; " + fresh + " of " + pages + " pages are new");
     controller.pass(normalise, 1 / controller.get(kept));
     return Optional.of(new Ranks(0, 1));
@@ -152,8 +160,7 @@ final class EarlierRanks {
     own.forEachVertex(
         page -> {
           double rank = ranks.get(page.id());
-          // No page of a real result has a rank this small, and a sum of them could round to 0.
-          if (rank < even * 1e-6) {
+          if (!ranks.contains(page.id())) {
             rank = even;
             partition.update(added, 1);
           }

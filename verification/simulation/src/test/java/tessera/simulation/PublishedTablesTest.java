@@ -214,7 +214,15 @@ class PublishedTablesTest {
     publish(linesWith(1));
     TableInfo own = describe();
     TableInfo other =
-        new TableInfo("other", own.version(), own.job(), own.columns(), own.bytes(), own.maxValueBytes(), own.shards(), own.copies());
+        new TableInfo(
+            "other",
+            own.version(),
+            own.job(),
+            own.columns(),
+            own.bytes(),
+            own.maxValueBytes(),
+            own.shards(),
+            own.copies());
 
     assertThat(ask(KeyList.split(other, KEYS).getFirst().request(true)))
         .isEqualTo(new Reply.VersionGone());
@@ -273,10 +281,22 @@ class PublishedTablesTest {
 
     assertThat(
             Stream.of(
-                    new Request.Lookup(version, describe().fingerprint(), false, 99, new byte[] {3, 1, 2, 3}),
-                    new Request.Lookup(version, describe().fingerprint(), false, 99, new byte[] {8, 1}),
-                    new Request.Lookup(version, describe().fingerprint(), false, 99, new byte[] {-1, -1, -1, -1, -1}),
-                    new Request.Lookup(version, describe().fingerprint(), false, 0, new byte[] {8, 1, 0, 0, 0, 0, 0, 0, 0}),
+                    new Request.Lookup(
+                        version, describe().fingerprint(), false, 99, new byte[] {3, 1, 2, 3}),
+                    new Request.Lookup(
+                        version, describe().fingerprint(), false, 99, new byte[] {8, 1}),
+                    new Request.Lookup(
+                        version,
+                        describe().fingerprint(),
+                        false,
+                        99,
+                        new byte[] {-1, -1, -1, -1, -1}),
+                    new Request.Lookup(
+                        version,
+                        describe().fingerprint(),
+                        false,
+                        0,
+                        new byte[] {8, 1, 0, 0, 0, 0, 0, 0, 0}),
                     new Request.ReadSegment(version, List.of(), -1, 0, 1),
                     new Request.ReadSegment(version, List.of(), 0, 2, 1))
                 .map(this::ask))

@@ -153,7 +153,8 @@ public final class Scan {
   public static Scan listAgain(Source source, Fingerprint recorded, String location)
       throws IOException {
     Scan scan = new Scan(source, recorded.splitBytes);
-    if (hashOfFiles(scan.splits) != recorded.files
+    if ((hashOfFiles(scan.splits) != recorded.files
+            && hashOfFiles(scan.splits, false) != recorded.files)
         || scan.splits.size() != recorded.checksums.length) {
       throw changed(location);
     }
@@ -169,9 +170,19 @@ public final class Scan {
 
   /** Depends neither on how the files were split, nor on where the store keeps their replicas. */
   public static long hashOfFiles(List<Split> splits) {
+    return hashOfFiles(splits, true);
+  }
+
+  /**
+   * @param everyVersion whether it covers the splits that have a version of their own, as a saved
+   *     graph's have. Stored format 5 and earlier covered only a file's first
+   */
+  private static long hashOfFiles(List<Split> splits, boolean everyVersion) {
     long hash = 0;
+    String version = "";
     for (Split split : splits) {
-      if (split.start() == 0) {
+      if (split.start() == 0 || (everyVersion && !split.version().equals(version))) {
+        version = split.version();
         hash = Partitioner.mix(hash + Codec.STRING.hash(split.location() + '\n' + split.version()));
       }
       hash += split.end() - split.start();

@@ -155,6 +155,28 @@ class ScanTest {
         .hasMessageStartingWith("in: the input changed");
   }
 
+  @Test
+  void aLaterReadRefusesAFileWhoseLaterSplitHasAnotherVersion() throws IOException {
+    Scan.Fingerprint first = scanOf(frames("1", "2")).fingerprint();
+    Scan.listAgain(_ -> List.of(frames("1", "2")), first, "in");
+
+    assertThatThrownBy(() -> Scan.listAgain(_ -> List.of(frames("1", "3")), first, "in"))
+        .hasMessageStartingWith("in: the input changed");
+  }
+
+  @Test
+  void fingerprintOfAnEarlierFormatWhichCoveredOnlyFirstVersionsStillMatches() throws IOException {
+    Scan.Fingerprint earlier = scanOf(frames("1", "1")).fingerprint();
+
+    assertThat(Scan.listAgain(_ -> List.of(frames("1", "2")), earlier, "in").splits()).hasSize(2);
+  }
+
+  private static List<Split> frames(String first, String second) {
+    return List.of(
+        new Split("rows", 0, 10, 10, first, List.of()),
+        new Split("rows", 10, 20, 10, second, List.of()));
+  }
+
   private static Scan scanOf(List<Split> splits) throws IOException {
     return Scan.list(_ -> List.of(splits), placement(1));
   }

@@ -133,8 +133,9 @@ abstract sealed class EdgeRecords implements RecordSink {
         listed |= !batch.isEmptyRow(record) && isKept(views, record) && readEdge(batch, record);
       } catch (BadRecordException e) {
         batch.reject(record, column, String.valueOf(e.getMessage()));
-        // A bad link in a row costs only itself.
-        listed |= badSource || !batch.exploded;
+        // A bad link in a row costs only itself. So does any link to a page without a group,
+        // because a saved graph, which is grouped later, does not know how its input was laid out.
+        listed |= !takeRejectedTarget() && (badSource || !batch.exploded);
       }
       if (!listed) {
         addVertex();
@@ -142,6 +143,11 @@ abstract sealed class EdgeRecords implements RecordSink {
       }
     }
     flush(batch);
+  }
+
+  /** As {@link TextEdgeBuilder#takeRejectedTarget}. */
+  boolean takeRejectedTarget() {
+    return false;
   }
 
   private boolean isKept(List<BatchFields> views, int record) {
@@ -344,6 +350,11 @@ abstract sealed class EdgeRecords implements RecordSink {
       }
       RecordBatch.Column ids = batch.column(1);
       return edges.addEdge(batch.bytes(), ids.starts[record], ids.ends[record], number);
+    }
+
+    @Override
+    boolean takeRejectedTarget() {
+      return edges.takeRejectedTarget();
     }
 
     @Override

@@ -23,6 +23,7 @@ final class TextEdgeBuilder {
   private int count;
   private int sourceStart;
   private int sourceEnd;
+  private boolean targetHasNoGroup;
 
   // The range of the id that was last passed to take.
   private int idStart;
@@ -42,12 +43,22 @@ final class TextEdgeBuilder {
 
   /** Returns false, and adds nothing, if the edge lies within a group. */
   boolean addEdge(byte[] text, int start, int end, double weight) {
+    checkLength(end - start);
+    targetHasNoGroup = true;
     take(text, start, end);
+    targetHasNoGroup = false;
     if (grouping != null && idStart == sourceStart && idEnd == sourceEnd) {
       return false;
     }
     add(idStart, idEnd, weight);
     return true;
+  }
+
+  /** Whether the grouping has rejected an edge's target since the last call. */
+  boolean takeRejectedTarget() {
+    boolean rejected = targetHasNoGroup;
+    targetHasNoGroup = false;
+    return rejected;
   }
 
   /** For records that are not edges. */

@@ -127,7 +127,9 @@ public final class AnyIdGraphTable implements KernelInput {
             .map(_ -> new AnyIdGraphTable(graph, input.asSaved(), store, files, tableOf))
             .map(pages -> new Groups(input, pages, dictionary));
     // That of a worker, whose commands say which rows they are about.
-    edges = tableOf.apply(input, new Rows(0, 0, new double[0], false));
+    edges =
+        tableOf.apply(
+            input, new Rows(GraphFiles.of(input, reader, store), 0, 0, new double[0], false));
   }
 
   /** The input as it is, or only its numbered edges if its files give the vertices names. */
@@ -343,7 +345,8 @@ public final class AnyIdGraphTable implements KernelInput {
       DictionaryLoader loader = loader(input.location(), false, saved);
       DictionaryLoader.Recorded read = number(loader, this::splitText);
       Rows rows =
-          new Rows(read.loadId(), read.badRecords(), loader.speeds(), !saved.blocks().isEmpty());
+          new Rows(
+              files, read.loadId(), read.badRecords(), loader.speeds(), !saved.blocks().isEmpty());
       Loaded loaded = loadEdges(Kind.TEXT, rows);
       loader.finish(false);
       return loaded;
@@ -359,7 +362,8 @@ public final class AnyIdGraphTable implements KernelInput {
           ofPages.loadId(), () -> grouping.lookUp(steps.tagged(GROUPS_STEP)), ofPages.keys());
       Loaded loaded =
           loadEdges(
-              Kind.GROUPS, new Rows(~ofPages.loadId(), ofPages.badRecords(), new double[0], false));
+              Kind.GROUPS,
+              new Rows(files, ~ofPages.loadId(), ofPages.badRecords(), new double[0], false));
       loader.finish(false);
       return loaded;
     }
@@ -417,17 +421,23 @@ public final class AnyIdGraphTable implements KernelInput {
     private final long badRecords;
     private final double[] speeds;
     private final boolean fromSavedGraph;
-    private final FileRows numbered =
-        new FileRows(
-            input,
-            new GraphFiles(input.files(), Optional.empty(), GraphInput.Changes.NONE, reader, store),
-            rows -> {
-              if (kind == Kind.TEXT) {
-                dictionary.function().addTo(rows);
-              }
-            });
+    private final FileRows numbered;
 
-    Rows(long fingerprint, long badRecords, double[] speeds, boolean fromSavedGraph) {
+    Rows(
+        GraphFiles files,
+        long fingerprint,
+        long badRecords,
+        double[] speeds,
+        boolean fromSavedGraph) {
+      numbered =
+          new FileRows(
+              input,
+              files.edgesAlone(),
+              rows -> {
+                if (kind == Kind.TEXT) {
+                  dictionary.function().addTo(rows);
+                }
+              });
       this.speeds = speeds;
       this.fingerprint = fingerprint;
       this.badRecords = badRecords;

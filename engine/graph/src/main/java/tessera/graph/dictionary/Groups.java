@@ -113,8 +113,10 @@ final class Groups {
     RowStore.Writer writer = store.writer(0, thread);
     RowBatch grouped = new RowBatch(store.weighted());
     long skipped = 0;
+    long previous = -1;
     for (RowCursor rows = pages.edges().rowsOf(partition).open(thread); rows.next(); ) {
-      skipped += group(rows.batch(), grouped);
+      skipped += group(rows.batch(), previous, grouped);
+      previous = rows.batch().sources[rows.batch().rows - 1];
       writer.addRows(grouped);
     }
     writer.finish();
@@ -178,8 +180,12 @@ final class Groups {
     }
   }
 
-  /** Replaces {@code grouped}, and returns how many rows and edges had an id without a group. */
-  private long group(RowBatch rows, RowBatch grouped) {
+  /**
+   * Replaces {@code grouped}, and returns how many pages and edges had an id without a group.
+   *
+   * @param previous the last source of the batch before, whose row may go on in this one
+   */
+  private long group(RowBatch rows, long previous, RowBatch grouped) {
     StepFunction groupOf = groups.function();
     long skipped = 0;
     grouped.clear();
@@ -187,7 +193,7 @@ final class Groups {
     for (int row = 0; row < rows.rows; row++) {
       int source = groupOf.at(rows.sources[row]);
       if (source == NO_GROUP) {
-        skipped++;
+        skipped += rows.sources[row] == (row == 0 ? previous : rows.sources[row - 1]) ? 0 : 1;
         continue;
       } else if (grouped.rows == 0 || grouped.sources[grouped.rows - 1] != source) {
         grouped.addVertex(source);

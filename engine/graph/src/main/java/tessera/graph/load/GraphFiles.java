@@ -21,25 +21,44 @@ import tessera.graph.saved.SavedGraph;
  * Lists all the files of a graph for one scan. The scan's inputs are the saved graph, the edges,
  * the listed vertices, the removed ones, and then each path of changes; those that are absent are
  * empty.
+ *
+ * @param manifest that of the saved graph. It is read once, so that names and rows cannot come from
+ *     two graphs if the input is replaced during a load
  */
 public record GraphFiles(
     FileInput edges,
     Optional<FileInput> vertices,
     GraphInput.Changes changes,
     EdgeReader reader,
-    FileStore store)
+    FileStore store,
+    SavedGraph.Once manifest)
     implements Scan.Source {
   private static final int SAVED = 0;
   private static final int VERTICES = 2;
   private static final int REMOVED = 3;
 
+  public GraphFiles(
+      FileInput edges,
+      Optional<FileInput> vertices,
+      GraphInput.Changes changes,
+      EdgeReader reader,
+      FileStore store) {
+    this(edges, vertices, changes, reader, store, new SavedGraph.Once(edges, store));
+  }
+
   public static GraphFiles of(GraphInput input, EdgeReader reader, FileStore store) {
     return new GraphFiles(input.files(), input.vertexFiles(), input.changes(), reader, store);
   }
 
-  /** The saved graph that {@link #edges} names, if it does. Reads its manifest. */
+  /** The saved graph that {@link #edges} names, if it does. */
   public Optional<SavedGraph> saved() throws IOException {
-    return SavedGraph.at(edges, store);
+    return manifest.get();
+  }
+
+  /** The same edges, or the same saved graph, with no vertices or changes. */
+  public GraphFiles edgesAlone() {
+    return new GraphFiles(
+        edges, Optional.empty(), GraphInput.Changes.NONE, reader, store, manifest);
   }
 
   /** Whether an input of the scan is read by {@link SavedGraph#read}. */

@@ -114,6 +114,7 @@ public record GraphManifest(long vertices, long edges, int idTypeCode, List<Part
 
   static BadInputException damaged(String file, String how) {
     return new BadInputException(
-        "%s %s, so the saved graph is damaged or incomplete; import it again".formatted(file, how));
+        "%s %s, so the saved graph is damaged or incomplete; import it again, unless it was replaced while this job ran"
+            .formatted(file, how));
   }
 }

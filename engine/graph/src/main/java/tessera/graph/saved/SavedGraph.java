@@ -33,6 +33,27 @@ public record SavedGraph(String directory, GraphManifest manifest) {
     return GraphManifest.read(files, location).map(manifest -> new SavedGraph(location, manifest));
   }
 
+  /** What {@link #at} finds the first time that it is asked for. */
+  public static final class Once {
+    private final FileInput input;
+    private final FileStore files;
+    private Optional<SavedGraph> found = Optional.empty();
+    private boolean known;
+
+    public Once(FileInput input, FileStore files) {
+      this.input = input;
+      this.files = files;
+    }
+
+    public Optional<SavedGraph> get() throws IOException {
+      if (!known) {
+        found = at(input, files);
+        known = true;
+      }
+      return found;
+    }
+  }
+
   /** Throws if splits that are to be parsed as records come from a saved graph. */
   public static List<Split> refuseAmong(List<Split> splits) {
     for (Split split : splits) {

@@ -62,7 +62,8 @@ public final class KeyList {
   }
 
   public Request.Lookup request(boolean latestOnly) {
-    return new Request.Lookup(table.version(), table.fingerprint(), latestOnly, replyBytes(table, count), keys());
+    return new Request.Lookup(
+        table.version(), table.fingerprint(), latestOnly, replyBytes(table, count), keys());
   }
 
   /** Each key's row, from the reply to its lookup. */
