@@ -35,6 +35,10 @@ final class InitCommand implements Action {
       description = "Where the controllers will listen. Three survive the loss of one.")
   List<String> controllers;
 
+  // Keeps the metadata off the controllers' disks; no gain in speed was measured. Off because the
+  // embedded ensemble needs no setting up, and guards itself against old and empty disks. Turn it
+  // on if you run such an ensemble and those disks do not last. See journal/leadership.md and
+  // journal/old-disks.md.
   @Option(names = "--zookeeper", paramLabel = "HOST:PORT,...", description = ZOOKEEPER)
   String zookeeper = "";
 

@@ -151,6 +151,9 @@ final class PublishedTableCommands {
         description = "Default: text.")
     String format = "text";
 
+    // With zstd a job's ranks take a third of the bytes; an export was not measured. Off because
+    // scripts read the text. Turn it on if the network or space is short. See
+    // journal/output-format.md.
     @Option(names = "--output-compression", paramLabel = "gzip|zstd", description = "For text.")
     String compression = "none";
 

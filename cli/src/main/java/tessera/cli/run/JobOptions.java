@@ -34,6 +34,9 @@ final class JobOptions {
           "Saves every K rounds, skipping a turn if still saving; 0 for never. By default Tessera picks the interval.")
   int checkpointEvery = JobSpec.AUTOMATIC;
 
+  // Makes saved state survive the loss of every worker's disk. Off because it needs a shared store,
+  // and a checkpoint took 1.48 s on HDFS against 0.97 s on the workers. Turn it on if the workers'
+  // disks do not last. See journal/stripes.md.
   @Option(
       names = "--checkpoints",
       paramLabel = "URI",

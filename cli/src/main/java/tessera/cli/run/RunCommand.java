@@ -67,6 +67,9 @@ public final class RunCommand implements Action {
           "With --name: follows that job if it exists with the same arguments, resuming it if it has failed. Otherwise submits it.")
   boolean attach;
 
+  // Lets a debugger stop the job's code. Off because it opens two ports without credentials, and
+  // silent processes are then not killed; nothing was timed. Turn it on to step through a job on
+  // your own machine. See journal/debugging-and-the-client.md.
   @Option(
       names = "--debug",
       description =

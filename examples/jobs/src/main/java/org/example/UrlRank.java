@@ -32,6 +32,9 @@ public final class UrlRank implements Job {
   public Program declare(Tables tables, Options options) {
     long rounds = options.integer("--rounds", 1, 1000, 10);
     List<String> largeSites = List.of(options.optionalText("--large-sites").orElse("").split(","));
+    // --by-site keeps most updates within a partition. Off because on one machine it took 26.7 s
+    // against 25.3 s. Try it where the network is the limit, which was not measured. See
+    // journal/merging-objects.md.
     ToLongFunction<String> placement =
         options.flag("--by-site") ? Hosts.spreading(largeSites) : new KeyHash<>(Codec.STRING);
     Records<Link> input =
