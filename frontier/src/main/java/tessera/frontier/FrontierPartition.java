@@ -352,7 +352,7 @@ final class FrontierPartition {
     /** Returns how many URLs it leased. */
     private int takeFrom(Queue queue) {
       int taken = 0;
-      for (; taken < wanted.perQueue() && !queue.isAtLimit(); taken++) {
+      for (; queue.leased < wanted.perQueue() && !queue.isAtLimit(); taken++) {
         Optional<Queue.Next> next = queue.next(round, asked.today(), order);
         if (next.isEmpty() || !include(next.get().url())) {
           break;

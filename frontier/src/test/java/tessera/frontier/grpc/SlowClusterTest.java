@@ -152,6 +152,15 @@ class SlowClusterTest {
     assertThat(lease(1, 500, 9)).containsExactly("x:1");
   }
 
+  @Test
+  void laterStepTakesOnlyWhatEarlierOnesLeftOfAQueuesLimit() {
+    discover("x:1", "x:2", "x:3", "x:4");
+    lease(1, 500, 2);
+    frontier.advance(Duration.ofSeconds(2));
+
+    assertThat(lease(2, 500, 3)).containsExactly("x:3");
+  }
+
   private Leasing.Handout leaseOne() {
     discover("x:1");
     var wanted = new Command.Wanted(Optional.empty(), Optional.empty(), 9, 10_000);
