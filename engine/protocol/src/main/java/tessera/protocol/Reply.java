@@ -74,8 +74,20 @@ public sealed interface Reply {
   /** That version of a published table has been replaced or dropped. */
   record VersionGone() implements Reply {}
 
-  /** A backup or restore is under way. The problem is what holds it up, or empty. */
-  record Transferring(long copiedBytes, long totalBytes, String problem) implements Reply {}
+  /**
+   * A backup or restore is under way.
+   *
+   * @param durableFiles those that have all their copies
+   * @param problem what holds it up, or empty
+   * @param again starts a backup of this very job or table again, whatever takes its name meanwhile
+   */
+  record Transferring(
+      long copiedBytes,
+      long totalBytes,
+      int durableFiles,
+      String problem,
+      Optional<Request.BackUp> again)
+      implements Reply {}
 
   /**
    * The data files of a backup are durable. This is one part of what describes them, with the size

@@ -175,8 +175,17 @@ public sealed interface Request {
     long id();
   }
 
-  /** Starts to copy saved data into an existing directory. Ends with {@link Reply.BackedUp}. */
-  record BackUp(long id, String name, Kind kind, String location) implements OfBackups {
+  /**
+   * Starts to copy saved data into an existing directory. Ends with {@link Reply.BackedUp}.
+   *
+   * @param submission if present, no job with another one is meant
+   */
+  record BackUp(long id, String name, Kind kind, Optional<Long> submission, String location)
+      implements OfBackups {
+    public BackUp(long id, String name, Kind kind, String location) {
+      this(id, name, kind, Optional.empty(), location);
+    }
+
     /** What the name may be that of. */
     public enum Kind {
       ANY,

@@ -2,6 +2,7 @@ package tessera.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.io.IOException;
@@ -10,11 +11,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -223,6 +227,46 @@ class ServingStateTest {
         .anyMatch(file -> file.contains(rebuilt.withJarDigest().jarDigest().orElseThrow()));
   }
 
+  @Test
+  void backupDoesNotTurnToALaterJobOfTheSameName() {
+    Submission job = serve(this::withNamedTables, List.of());
+    terminal.beforeFirstPoll =
+        done -> {
+          JobSpec later =
+              new JobSpec("job", 2, "job", new byte[0], List.of(), World.SHARED, 3, 1, "", 3, 0);
+          job.onStop(
+              () ->
+                  client.ask(
+                      new Request.Submit(later),
+                      _ -> {
+                        restart();
+                        done.run();
+                      }));
+          job.cancel();
+        };
+
+    assertThatThrownBy(terminal::backUp).hasMessageContaining("cancelled during its backup");
+  }
+
+  @Test
+  void restoreGivesUpIfOnlySomeCopiesAreWrittenAgainAndAgain() {
+    serve(this::withNamedTables, List.of());
+    terminal.backUp();
+    // What the leader says while one disk of three hangs.
+    Iterator<Reply> replies =
+        IntStream.range(0, 3000)
+            .<Reply>mapToObj(
+                poll ->
+                    poll % 100 < 95
+                        ? new Reply.Transferring(2, 3, 0, "", Optional.empty())
+                        : new Reply.Transferring(0, 3, 0, "it took too long", Optional.empty()))
+            .iterator();
+    terminal.leader = Optional.of(replies);
+
+    assertThatThrownBy(() -> terminal.restore(Optional.empty()))
+        .hasMessageContaining("without progress: it took too long");
+  }
+
   /** The job is {@link #onGraph}, with {@code --ids text} and a generated input. */
   @Test
   void firstReleasesBackupOfAJobOnTextIdsIsRestored() throws IOException {
@@ -310,6 +354,12 @@ class ServingStateTest {
     /** The cluster restarts after the first answer to each of these in turn. */
     List<Class<?>> restartAtRequests = List.of();
 
+    /** Is given what to call when the command may go on. */
+    Consumer<Runnable> beforeFirstPoll = Runnable::run;
+
+    /** Replies in place of the cluster's. */
+    Optional<Iterator<Reply>> leader = Optional.empty();
+
     void backUp() {
       run(() -> backups.backUp(11, "job", Request.BackUp.Kind.JOB));
     }
@@ -334,6 +384,9 @@ class ServingStateTest {
 
     @Override
     public Reply ask(Request request) {
+      if (leader.isPresent()) {
+        return leader.get().next();
+      }
       CompletableFuture<Reply> answer = new CompletableFuture<>();
       world
           .eventQueue()
@@ -348,7 +401,9 @@ class ServingStateTest {
         restartAtRequests = restartAtRequests.subList(1, restartAtRequests.size());
         world.eventQueue().after(0, ServingStateTest.this::restart);
       }
-      process.post(() -> answer.complete(reply));
+      Consumer<Runnable> before = beforeFirstPoll;
+      beforeFirstPoll = Runnable::run;
+      before.accept(() -> process.post(() -> answer.complete(reply)));
     }
 
     @Override

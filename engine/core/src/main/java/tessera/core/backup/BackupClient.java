@@ -26,7 +26,7 @@ import tessera.protocol.Wire;
  * <p>The client, not the leader, writes the manifest. So a deposed leader cannot complete or
  * replace a backup, and the client has seen every data file in the store before it reports success.
  *
- * @param timeout how long a problem may last, with no progress, before the command fails
+ * @param timeout how long there may be no progress before a problem makes the command fail
  */
 public record BackupClient(BackupDirectory directory, Session session, Duration timeout) {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
@@ -73,9 +73,10 @@ public record BackupClient(BackupDirectory directory, Session session, Duration 
     BackupContents backup;
     try {
       var request = new Request.BackUp(id, name, kind, directory.dataLocation(id));
+      Poller poller = new Poller(id, () -> session.ask(request), () -> {});
       Optional<byte[]> encoded = Optional.empty();
       while (encoded.isEmpty()) {
-        encoded = download(id, (Reply.BackedUp) await(id, () -> session.ask(request), () -> {}));
+        encoded = download(id, (Reply.BackedUp) poller.await());
       }
       backup = withJar(Wire.decode(BackupContents.class, encoded.get()));
     } catch (RuntimeException e) {
@@ -135,7 +136,7 @@ public record BackupClient(BackupDirectory directory, Session session, Duration 
   /** Returns once the table is published under the name. */
   public void restoreTable(long id, String name, BackupDirectory.Stored stored, boolean overwrite) {
     PublishedInput.requireValidName(name);
-    await(id, restore(id, name, stored, overwrite), () -> {});
+    new Poller(id, restore(id, name, stored, overwrite), () -> {}).await();
   }
 
   /** Returns once the job is recorded with its checkpoint. It then outlives this client. */
@@ -166,7 +167,8 @@ public record BackupClient(BackupDirectory directory, Session session, Duration 
     var changed =
         new BackupDirectory.Stored(
             stored.id(), new BackupContents(subject, stored.backup().data()));
-    await(id, restore(id, name, changed, false), () -> JarPart.upload(spec, session::ask));
+    new Poller(id, restore(id, name, changed, false), () -> JarPart.upload(spec, session::ask))
+        .await();
   }
 
   /** Returns what sends the restore's requests. */
@@ -188,31 +190,59 @@ public record BackupClient(BackupDirectory directory, Session session, Duration 
     };
   }
 
-  /** A new leader knows nothing of a transfer, so the request that starts it is sent again. */
-  private Reply await(long id, Supplier<Reply> start, Runnable uploadJar) {
-    long copiedBytes = 0;
-    long stalledPolls = 0;
-    Reply reply = start.get();
-    while (true) {
-      if (reply instanceof Reply.UnknownTransfer) {
-        reply = start.get();
-      } else if (reply instanceof Reply.JarMissing) {
-        uploadJar.run();
-        reply = session.ask(new Request.PollTransfer(id));
-      } else if (reply instanceof Reply.Transferring progress) {
-        session.progress(progress);
-        boolean stalled = !progress.problem().isEmpty() && progress.copiedBytes() <= copiedBytes;
-        stalledPolls = stalled ? stalledPolls + 1 : 0;
-        copiedBytes = progress.copiedBytes();
-        if (stalledPolls > timeoutPolls()) {
-          throw new Failure.Expected(
-              "gave up after %d s without progress: %s"
-                  .formatted(timeout.toSeconds(), progress.problem()));
+  /** Follows one backup or restore. */
+  private final class Poller {
+    private final long id;
+    private final Runnable uploadJar;
+    private Supplier<Reply> start;
+    private long mostBytes;
+    private int durableFiles;
+    private long stalledPolls;
+
+    Poller(long id, Supplier<Reply> start, Runnable uploadJar) {
+      this.id = id;
+      this.start = start;
+      this.uploadJar = uploadJar;
+    }
+
+    /** A new leader knows nothing of a transfer, so the request that starts it is sent again. */
+    Reply await() {
+      Reply reply = start.get();
+      while (true) {
+        if (reply instanceof Reply.UnknownTransfer) {
+          mostBytes = 0;
+          stalledPolls = 0;
+          reply = start.get();
+        } else if (reply instanceof Reply.JarMissing) {
+          uploadJar.run();
+          reply = session.ask(new Request.PollTransfer(id));
+        } else if (reply instanceof Reply.Transferring progress) {
+          progress.again().ifPresent(request -> start = () -> session.ask(request));
+          session.progress(progress);
+          checkProgress(progress);
+          session.sleep(POLL_INTERVAL);
+          reply = session.ask(new Request.PollTransfer(id));
+        } else {
+          return reply;
         }
-        session.sleep(POLL_INTERVAL);
-        reply = session.ask(new Request.PollTransfer(id));
-      } else {
-        return reply;
+      }
+    }
+
+    /**
+     * Writing some of a file's copies once more is no progress. A large file shows none until it is
+     * whole, so the command gives up only when something has also gone wrong.
+     */
+    private void checkProgress(Reply.Transferring progress) {
+      boolean advanced =
+          progress.copiedBytes() > mostBytes || progress.durableFiles() > durableFiles;
+      stalledPolls = advanced ? 0 : stalledPolls + 1;
+      mostBytes = Math.max(mostBytes, progress.copiedBytes());
+      durableFiles = progress.durableFiles();
+      if (stalledPolls > timeoutPolls() && !progress.problem().isEmpty()) {
+        throw new Failure.Expected(
+            "gave up after %d s without progress: %s"
+                .formatted(
+                    POLL_INTERVAL.multipliedBy(stalledPolls).toSeconds(), progress.problem()));
       }
     }
   }

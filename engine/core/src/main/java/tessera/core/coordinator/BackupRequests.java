@@ -198,7 +198,15 @@ final class BackupRequests {
 
     Reply progress() {
       return new Reply.Transferring(
-          copies.copiedBytes(), copies.totalBytes(), writing ? "" : problem());
+          copies.copiedBytes(),
+          copies.totalBytes(),
+          copies.durableFiles(),
+          writing ? "" : problem(),
+          again());
+    }
+
+    Optional<Request.BackUp> again() {
+      return Optional.empty();
     }
 
     void finish(Reply reply) {
@@ -209,7 +217,8 @@ final class BackupRequests {
   }
 
   private final class Export extends Operation {
-    private final Request.BackUp request;
+    /** Narrowed to the job or table that first had the name. */
+    private Request.BackUp request;
 
     /** What is being copied. Its history is kept apart, and only until the client has it. */
     private Optional<BackupContents> state = Optional.empty();
@@ -221,17 +230,43 @@ final class BackupRequests {
     Export(Request.BackUp request) {
       this.request = request;
       writing = true;
+      narrow();
+    }
+
+    private Optional<JobRun> job() {
+      return jobs.named(request.name())
+          .filter(each -> request.kind() != Request.BackUp.Kind.TABLE && each.canServe())
+          .filter(
+              each ->
+                  request.submission().stream()
+                      .allMatch(meant -> meant == each.metadata().spec().submission()));
+    }
+
+    private Optional<TableInfo> table() {
+      return catalog.latest(request.name()).filter(_ -> request.kind() != Request.BackUp.Kind.JOB);
+    }
+
+    private void narrow() {
+      Optional<Long> submission = job().map(each -> each.metadata().spec().submission());
+      if (submission.isPresent() != table().isPresent()) {
+        var kind = submission.isPresent() ? Request.BackUp.Kind.JOB : Request.BackUp.Kind.TABLE;
+        request =
+            new Request.BackUp(request.id(), request.name(), kind, submission, request.location());
+      }
+    }
+
+    @Override
+    Optional<Request.BackUp> again() {
+      return Optional.of(request);
     }
 
     void takeLatestState() {
       writing = false;
       release();
+      narrow();
       String name = request.name();
-      Optional<JobRun> job =
-          jobs.named(name)
-              .filter(each -> request.kind() != Request.BackUp.Kind.TABLE && each.canServe());
-      Optional<TableInfo> table =
-          catalog.latest(name).filter(_ -> request.kind() != Request.BackUp.Kind.JOB);
+      Optional<JobRun> job = job();
+      Optional<TableInfo> table = table();
       if (job.isPresent() && table.isPresent()) {
         finish(Reply.badInput(name + " is both a job and a table; add --kind job or --kind table"));
       } else if (job.isPresent()) {
@@ -239,6 +274,8 @@ final class BackupRequests {
       } else if (table.isPresent()) {
         BackupContents backup = catalog.backupOf(table.get().version());
         start(backup, new Place(backup.data().orElseThrow().id(), ""));
+      } else if (request.submission().isPresent()) {
+        finish(Reply.badInput("the job " + name + " ended or was cancelled during its backup"));
       } else {
         String what =
             switch (request.kind()) {

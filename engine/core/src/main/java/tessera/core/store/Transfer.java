@@ -101,6 +101,10 @@ public final class Transfer {
     return store.staying().isEmpty() ? "no worker is available" : problem;
   }
 
+  public int durableFiles() {
+    return (int) copies.stream().filter(Copy::isDurable).count();
+  }
+
   public long totalBytes() {
     return copies.stream().mapToLong(copy -> copy.bytes).sum();
   }
