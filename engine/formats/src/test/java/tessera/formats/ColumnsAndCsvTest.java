@@ -64,6 +64,8 @@ class ColumnsAndCsvTest {
         "a.csv | --header --columns a,x | a,b~1,2            | has the columns a, b",
         "a.csv | --header --columns a,0 | a,b~1,2            | twice",
         "a.csv | --header               | a,b~1,2~1,2,3      | a.csv:3: expected 2 fields",
+        "a     | --header               | from to~1 50 60    | a:2: expected 2 fields",
+        "a     | --header --columns a,b | a b~5 6~1 50 60    | a:3: expected 2 fields",
         "a.csv |                        | 1,2~\"3,4~5,6      | a.csv:2: expected RFC 4180",
         "a.csv | --header               | `a,b\r1,2\r3,4`     | end in CR alone",
         "a     |                        | `# c\r1 2\r3 4`     | end in CR alone",

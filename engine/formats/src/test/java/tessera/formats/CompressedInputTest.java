@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -124,6 +125,21 @@ class CompressedInputTest {
     }
     file[0] = 'x';
     assertDamaged("a" + format.extension, file);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void whatIsNotTextIsRefusedInsideCompressionToo(Compressors format) throws IOException {
+    for (byte[] content :
+        List.of(
+            "\ufeffa b\n".getBytes(StandardCharsets.UTF_16LE),
+            Compressors.GZIP.compress("a b\n".getBytes(UTF_8)),
+            "PAR1\u0015 b\n".getBytes(UTF_8))) {
+      OneFile file = new OneFile(format.compress(content));
+      assertThatThrownBy(() -> Read.texts(file, Read.input("a" + format.extension), 1000))
+          .isInstanceOf(BadInputException.class)
+          .hasMessageContaining(" inside ");
+    }
   }
 
   private static void assertDamaged(String name, byte[] content) {

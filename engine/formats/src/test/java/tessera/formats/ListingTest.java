@@ -211,6 +211,21 @@ class ListingTest {
     }
   }
 
+  @Test
+  void globWithAFinalSlashMatchesOnlyDirectories() throws IOException {
+    write("day=1/a", "1 2\n");
+    write("day=1.merged", "1 2\n");
+    write("odd[1]/a", "3 4\n");
+    assertThat(
+            read(
+                write("b", "5 6\n"),
+                "--input",
+                directory + "/day=*/",
+                "--input",
+                directory + "/odd[1]/"))
+        .containsExactly("5 6", "1 2", "3 4");
+  }
+
   private void shell(String command) throws IOException, InterruptedException {
     assertThat(
             new ProcessBuilder("sh", "-c", command).directory(directory.toFile()).start().waitFor())

@@ -113,7 +113,9 @@ public final class Arguments implements Options {
 
   @Override
   public List<String> optionalLocations(String name) {
-    return values(name, Integer.MAX_VALUE).stream().map(text -> toLocation(name, text)).toList();
+    return values(name, Integer.MAX_VALUE).stream()
+        .map(text -> toLocation(name, text) + (Glob.matchesOnlyDirectories(text) ? "/" : ""))
+        .toList();
   }
 
   private String toLocation(String name, String text) {

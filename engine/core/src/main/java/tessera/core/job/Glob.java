@@ -36,7 +36,9 @@ public final class Glob {
       throws IOException {
     Entry literal = files.describe(location).orElse(null);
     if (literal != null) {
-      return List.of(literal);
+      return matchesOnlyDirectories(location)
+          ? expand(files, location.replaceFirst("/+$", ""), searched)
+          : List.of(literal);
     }
     // An IPv6 address has brackets too.
     int pathStart = location.length() - ROOT.matcher(location).replaceFirst("").length();
@@ -49,10 +51,20 @@ public final class Glob {
     for (String part : location.substring(slash + 1).split("/", -1)) {
       matches = part.isEmpty() ? matches : children(files, matches, part, location, searched);
     }
+    if (location.endsWith("/")) {
+      matches = matches.stream().filter(Entry::directory).toList();
+    }
     if (matches.isEmpty()) {
       throw new BadInputException(location + ": no file or directory matches");
     }
     return matches;
+  }
+
+  /**
+   * Whether the last part has a wildcard and a slash follows it, which then must not be dropped.
+   */
+  public static boolean matchesOnlyDirectories(String location) {
+    return location.matches("(?s)(?!generated:).*[*?\\[{][^/]*/+");
   }
 
   /** Whether the name marks a file that is not data, such as {@code _SUCCESS}. */

@@ -244,7 +244,8 @@ abstract sealed class EdgeRecords implements RecordSink {
     public Optional<LineParser> lineParser(Separators separators, BadRecordLog log) {
       return usualLayout
           ? Optional.of(
-              new NumericLines(kind, emptyFields(separators), sink, split.bytes(), seen, log))
+              new NumericLines(
+                  kind, emptyFields(separators), hasNumber, sink, split.bytes(), seen, log))
           : Optional.empty();
     }
 

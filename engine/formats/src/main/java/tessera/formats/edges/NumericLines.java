@@ -39,6 +39,10 @@ final class NumericLines implements LineParser {
 
   private final Columns columns;
   private final EmptyFields emptyFields;
+
+  /** False if a header names only the ids: a third field may then be a row number before them. */
+  private final boolean mayHaveWeight;
+
   private final Sink sink;
   private final SeenIds seen;
   private final BadRecordLog log;
@@ -54,11 +58,13 @@ final class NumericLines implements LineParser {
   NumericLines(
       Columns columns,
       EmptyFields emptyFields,
+      boolean mayHaveWeight,
       Sink sink,
       long expectedBytes,
       SeenIds seen,
       BadRecordLog log) {
     this.emptyFields = emptyFields;
+    this.mayHaveWeight = mayHaveWeight;
     this.seen = seen;
     this.log = log;
     fields = new LineFields(columns, seen);
@@ -77,7 +83,9 @@ final class NumericLines implements LineParser {
       int next =
           tryPlainLines
               ? parsePlainLines(text, position, limit)
-              : columns.areEdges() ? parseWeightedLines(text, position, limit) : position;
+              : columns.areEdges() && mayHaveWeight
+                  ? parseWeightedLines(text, position, limit)
+                  : position;
       position = next > position ? next : parseAnyLine(text, position, base);
       if (count == sources.length) {
         flush();
@@ -233,7 +241,7 @@ final class NumericLines implements LineParser {
       case VALUES -> weights[count] = fields.number();
       case LINKS, WEIGHTED_LINKS -> {
         targets[count] = fields.id();
-        tryPlainLines = !fields.hasNext();
+        tryPlainLines = !mayHaveWeight || !fields.hasNext();
         weights[count] = tryPlainLines ? 1 : fields.weight();
       }
     }
@@ -244,7 +252,10 @@ final class NumericLines implements LineParser {
     return switch (fields.fault()) {
       case ID_TOO_LARGE -> "ids of at most 18446744073709551615";
       case BAD_WEIGHT -> "\"source target weight\" with " + fields.validWeight();
-      case NONE, SYNTAX -> ColumnChoice.layout(columns);
+      case NONE, SYNTAX ->
+          columns.areEdges() && !mayHaveWeight
+              ? "2 fields, as the header has"
+              : ColumnChoice.layout(columns);
     };
   }
 }

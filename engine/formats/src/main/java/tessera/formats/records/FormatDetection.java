@@ -1,6 +1,7 @@
 package tessera.formats.records;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
@@ -79,6 +80,9 @@ final class FormatDetection {
     if (compression != Compression.NONE && innerName.endsWith(".parquet")) {
       throw unsupported(location, "Parquet inside " + compression);
     }
+    if (compression != Compression.NONE) {
+      refuseBinaryContent(input, compression);
+    }
     Optional<String> named = binaryFormatNamedBy(name);
     if (compression == Compression.NONE && named.isPresent() && !startsAsText(input)) {
       throw new BadInputException(
@@ -87,6 +91,29 @@ final class FormatDetection {
     boolean csv = !wholeLines && (input.split.settings().csv() || innerName.endsWith(".csv"));
     boolean byteOrderMark = TextWindow.startsWithByteOrderMark(head);
     return new TextFormat(compression, csv, innerName.endsWith(".tsv"), byteOrderMark);
+  }
+
+  /** What is refused, or is not text, when it is plain must not pass for text when compressed. */
+  private static void refuseBinaryContent(OpenSplit input, Compression compression)
+      throws IOException {
+    byte[] head;
+    try (InputStream content = compression.decompress(input.peekFrom(0))) {
+      head = content.readNBytes(Compression.MAGIC_BYTES);
+    } catch (IOException e) {
+      throw input.damaged(compression.toString(), e);
+    }
+    String location = input.split.location();
+    String magic = new String(head, StandardCharsets.ISO_8859_1);
+    for (Unsupported format : UNSUPPORTED) {
+      if (format.magic.matcher(magic).lookingAt()) {
+        throw unsupported(location, format.description + " inside " + compression);
+      }
+    }
+    Compression inner = Compression.detect("", head);
+    if (inner != Compression.NONE || PARQUET.matcher(magic).lookingAt()) {
+      throw unsupported(
+          location, (inner == Compression.NONE ? "Parquet" : inner) + " inside " + compression);
+    }
   }
 
   /** What a file of this name should be, if that is compressed or Parquet. */
