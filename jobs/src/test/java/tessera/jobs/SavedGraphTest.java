@@ -203,6 +203,24 @@ class SavedGraphTest {
         .isEqualTo(tester.run(PageRank::new, "--weighted", "--input=new").lines());
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "'', -1, --ids=numbers",
+    "'', -1, --ids=text",
+    "src dst note, -1, --header",
+    "src dst note, spam, --header"
+  })
+  void linkIsSavedThoughNoJobCouldUseItsWeight(String header, String weight, String option) {
+    tester.file("links", header + "\n1 2 " + weight + "\n2 3 1\n3 1 1\n1 3 1\n");
+    String[] options = {"--input=links", option, "--max-bad-records=9"};
+    save("graph", options);
+    assertThat(tester.run(PageRank::new, "--input=graph").lines())
+        .containsExactlyInAnyOrderElementsOf(tester.run(PageRank::new, options).lines());
+    assertThatThrownBy(() -> tester.run(Paths::new, "--input=graph", "--source=1"))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("negative");
+  }
+
   @Test
   void theFirstRemovedIdIsNeverTakenForAHeader() {
     tester.file("links", "from to\na b\nb c\n").file("gone", "a\n");

@@ -220,6 +220,11 @@ public record GraphInput(
     return with(undirected, true, use, edgeOptions.withRelativeWeights());
   }
 
+  /** For the engine: with weights that are not checked until a job uses them. */
+  public GraphInput withWeightsToSave() {
+    return with(undirected, true, use, edgeOptions.savingWeights());
+  }
+
   /** Whether the edges have {@linkplain #withRelativeWeights relative weights}. */
   public boolean relativeWeights() {
     return edgeOptions.relativeWeights();

@@ -16,12 +16,15 @@ import tessera.api.Fields;
  * @param rows whether each line of text is a source and then all its targets
  * @param relativeWeights whether weights are a source's proportions, among which a null has no
  *     meaning
+ * @param savesWeights whether weights are only kept for other jobs. An edge is then bad only if it
+ *     would be for a job that uses none, and a weight that no job could use is negative
  * @param filters an edge is kept if all of them accept it
  * @param grouping gives the id that replaces a text id. Edges within a group are left out
  */
 public record EdgeOptions(
     boolean rows,
     boolean relativeWeights,
+    boolean savesWeights,
     List<Filter> filters,
     Optional<UnaryOperator<ByteSlice>> grouping) {
   public static final EdgeOptions NONE = new EdgeOptions(false, false, List.of(), Optional.empty());
@@ -29,13 +32,25 @@ public record EdgeOptions(
   /** A test of an edge's fields: its source, its target and then these columns. */
   public record Filter(List<String> columns, Predicate<Fields> keeps) {}
 
+  public EdgeOptions(
+      boolean rows,
+      boolean relativeWeights,
+      List<Filter> filters,
+      Optional<UnaryOperator<ByteSlice>> grouping) {
+    this(rows, relativeWeights, false, filters, grouping);
+  }
+
+  public EdgeOptions savingWeights() {
+    return new EdgeOptions(rows, false, true, filters, grouping);
+  }
+
   public EdgeOptions withRelativeWeights() {
-    return new EdgeOptions(rows, true, filters, grouping);
+    return new EdgeOptions(rows, true, false, filters, grouping);
   }
 
   public EdgeOptions withFilter(Filter filter) {
     List<Filter> all = Stream.concat(filters.stream(), Stream.of(filter)).toList();
-    return new EdgeOptions(rows, relativeWeights, all, grouping);
+    return new EdgeOptions(rows, relativeWeights, savesWeights, all, grouping);
   }
 
   /** Groups what any earlier grouping gives. */
@@ -44,12 +59,12 @@ public record EdgeOptions(
         grouping
             .<UnaryOperator<ByteSlice>>map(first -> id -> group.apply(first.apply(id)))
             .orElse(group);
-    return new EdgeOptions(rows, relativeWeights, filters, Optional.of(both));
+    return new EdgeOptions(rows, relativeWeights, savesWeights, filters, Optional.of(both));
   }
 
   /** For a reader of edges that are to be grouped later, by {@link #group}. */
   public EdgeOptions ungrouped() {
-    return new EdgeOptions(rows, relativeWeights, filters, Optional.empty());
+    return new EdgeOptions(rows, relativeWeights, savesWeights, filters, Optional.empty());
   }
 
   /** Groups edges on their way to a sink, for one thread. An id without a group fails the job. */

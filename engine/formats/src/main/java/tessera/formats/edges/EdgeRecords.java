@@ -25,6 +25,9 @@ import tessera.formats.records.ValueType;
 
 /** Turns the records of one split into edges, with {@link NumericIds} or {@link TextIds}. */
 abstract sealed class EdgeRecords implements RecordSink {
+  /** See {@link EdgeOptions#savesWeights}. */
+  private static final double UNUSABLE_WEIGHT = -1;
+
   final Split split;
   final Columns kind;
   final SeenIds seen = new SeenIds();
@@ -33,6 +36,9 @@ abstract sealed class EdgeRecords implements RecordSink {
 
   private List<String> names = List.of();
   boolean hasNumber;
+
+  /** Whether the weight is only saved, and a job that uses none would not even read its column. */
+  private boolean weightMayBeAnything;
 
   /** Whether the file is text whose lines hold only the usual columns, in the usual order. */
   boolean usualLayout;
@@ -53,7 +59,7 @@ abstract sealed class EdgeRecords implements RecordSink {
     this.split = split;
     this.kind = kind;
     this.options = options;
-    fields = new LineFields(kind, seen);
+    fields = new LineFields(kind, seen, options.savesWeights());
   }
 
   /** Throws {@link BadRecordException} if the id is bad, as {@link #addEdge} does. */
@@ -80,6 +86,11 @@ abstract sealed class EdgeRecords implements RecordSink {
     List<Integer> columns = selection.columns();
     names = options.filters().isEmpty() ? names : columns.stream().map(schema::nameOf).toList();
     hasNumber = choice.hasNumber();
+    weightMayBeAnything =
+        options.savesWeights()
+            && kind.areEdges()
+            && schema.hasNames()
+            && split.settings().columns().isEmpty();
     seen.unusedWeights |= choice.skipsWeight();
     for (Filter filter : kind.areEdges() ? options.filters() : List.<Filter>of()) {
       IntStream own = filter.columns().stream().map(choice::filtered).mapToInt(columns::indexOf);
@@ -88,6 +99,7 @@ abstract sealed class EdgeRecords implements RecordSink {
     usualLayout =
         schema.format() == Schema.Format.TEXT
             && filterColumns.isEmpty()
+            && !(weightMayBeAnything && hasNumber)
             && selection.mostFields() == columns.size()
             && columns.equals(List.of(0, 1, 2).subList(0, columns.size()));
     return selection;
@@ -212,6 +224,9 @@ abstract sealed class EdgeRecords implements RecordSink {
             : values.number(record);
     boolean parsed = values.type != ValueType.TEXT || fields.fault() == LineFields.Fault.NONE;
     if (!parsed || (kind.areEdges() && !fields.isValidWeight(number))) {
+      if (weightMayBeAnything) {
+        return UNUSABLE_WEIGHT;
+      }
       throw new BadRecordException(kind.areEdges() ? fields.validWeight() : "a number");
     }
     // Adding zero turns a weight of -0.0 into 0.0. A value is kept as it is.
@@ -245,7 +260,7 @@ abstract sealed class EdgeRecords implements RecordSink {
       return usualLayout
           ? Optional.of(
               new NumericLines(
-                  kind, emptyFields(separators), hasNumber, sink, split.bytes(), seen, log))
+                  kind, emptyFields(separators), hasNumber, sink, split.bytes(), fields, seen, log))
           : Optional.empty();
     }
 

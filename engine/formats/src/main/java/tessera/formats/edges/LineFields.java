@@ -21,12 +21,21 @@ final class LineFields {
 
   private final Columns kind;
   private final SeenIds seen;
+
+  /** Whether a weight may be negative, since it is not used. */
+  private final boolean anySign;
+
   private byte[] text = new byte[0];
   private int position;
   private Fault fault = Fault.NONE;
   private boolean lastIdNegative;
 
   LineFields(Columns kind, SeenIds seen) {
+    this(kind, seen, /* savesWeights= */ false);
+  }
+
+  LineFields(Columns kind, SeenIds seen, boolean savesWeights) {
+    anySign = savesWeights || kind == Columns.LINKS;
     this.kind = kind;
     this.seen = seen;
   }
@@ -142,12 +151,12 @@ final class LineFields {
   }
 
   boolean isValidWeight(double weight) {
-    return Double.isFinite(weight) && (weight >= 0 || kind == Columns.LINKS);
+    return Double.isFinite(weight) && (weight >= 0 || anySign);
   }
 
   /** Describes what {@link #isValidWeight} accepts. */
   String validWeight() {
-    return kind == Columns.LINKS ? "a finite weight" : "a finite weight that is not negative";
+    return anySign ? "a finite weight" : "a finite weight that is not negative";
   }
 
   double weight() {

@@ -61,13 +61,14 @@ final class NumericLines implements LineParser {
       boolean mayHaveWeight,
       Sink sink,
       long expectedBytes,
+      LineFields fields,
       SeenIds seen,
       BadRecordLog log) {
     this.emptyFields = emptyFields;
     this.mayHaveWeight = mayHaveWeight;
     this.seen = seen;
     this.log = log;
-    fields = new LineFields(columns, seen);
+    this.fields = fields;
     this.columns = columns;
     this.sink = sink;
     int capacity = Math.clamp(expectedBytes, 16, BATCH_LINKS);

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import tessera.api.BadInputException;
 import tessera.core.input.Scan;
 import tessera.core.input.ScanProgress;
 import tessera.core.input.ScanStep;
@@ -114,11 +115,29 @@ public final class FileRows implements RowSource {
     };
   }
 
+  /** A graph is saved with every link that a job without weights would keep. */
+  private void requireUsableWeights(RowBatch saved) {
+    if (!input.weighted() || input.edgeOptions().savesWeights()) {
+      return;
+    }
+    for (int edge = 0; edge < saved.edges(); edge++) {
+      if (saved.weights[edge] < 0) {
+        throw new BadInputException(
+            input.location()
+                + ": this saved graph has weights that are negative or are not numbers; run this job on the original files, where --max-bad-records can skip those");
+      }
+    }
+  }
+
   private ReadSummary read(ScanStep.Task task, RowStore.Writer rows) throws IOException {
     if (GraphFiles.isSaved(task.input())) {
       // Its checksum is its version, which is part of the scan's fingerprint.
+      Consumer<RowBatch> check = this::requireUsableWeights;
       SavedGraph.read(
-          task.split(), files.store(), input.weighted(), renumber.andThen(rows::addRows));
+          task.split(),
+          files.store(),
+          input.weighted(),
+          check.andThen(renumber).andThen(rows::addRows));
       return ReadSummary.EMPTY;
     } else if (GraphFiles.listsIds(task.input())) {
       return files

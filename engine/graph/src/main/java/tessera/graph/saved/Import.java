@@ -73,7 +73,7 @@ public final class Import implements Job {
         Graph.declare(
             tables,
             "links",
-            options.flag("--weighted") ? input.withRelativeWeights() : input.withWeights());
+            options.flag("--weighted") ? input.withRelativeWeights() : input.withWeightsToSave());
     Aggregate<Saved> saved = tables.aggregate("saved", Codec.ofRecord(Saved.class), Saved::with);
     Output output = tables.binaryOutput();
     Output rows = tables.output("rows", List.of());
