@@ -24,7 +24,9 @@ public final class FileInputs implements InputProvider {
     return switch (handle) {
       case Records<?> records ->
           Optional.of(new RecordTable<>(records, environment.files(), local));
-      case Points points -> Optional.of(new PointTable(points, environment.files(), local));
+      case Points points ->
+          Optional.of(
+              new PointTable(points, environment.files(), local, !job.allServices().isEmpty()));
       default -> Optional.empty();
     };
   }

@@ -121,7 +121,7 @@ class ListingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"b.gz", "b.parquet", "b.zst", "b.bz2", "b.lz4", "b.snappy"})
+  @CsvSource({"b.gz", "b.parquet", "b.zst", "b.bz2", "b.lz4", "b.snappy", "b.npy"})
   void aCompressedOrParquetFileOfNoBytesIsDamaged(String name) throws IOException {
     write("a", "1 2\n");
     write(name, "");

@@ -180,13 +180,16 @@ class VectorInputTest {
     write("b", fvecs(new float[] {2}));
     PointWorkers workers = new PointWorkers(input.toString(), 2);
     Loaded loaded = workers.load(Optional.empty(), 0, 1);
-    Files.delete(input.resolve("a"));
+    // Only a read can tell this change.
+    FileTime time = Files.getLastModifiedTime(input.resolve("a"));
+    write("a", fvecs(new float[] {9}));
+    Files.setLastModifiedTime(input.resolve("a"), time);
     assertThat(workers.load(Optional.of(loaded), 0, 0)).isEqualTo(loaded);
     assertThat(workers.points()).containsExactly(List.of(1f), List.of(2f));
     assertThat(workers.bytesOf(1)).isZero();
     assertThatThrownBy(() -> workers.load(Optional.of(loaded), 1, 1))
         .isInstanceOf(BadInputException.class)
-        .hasMessageContaining("/a: the input changed");
+        .hasMessageContaining("the input changed");
   }
 
   @Test
@@ -202,6 +205,20 @@ class VectorInputTest {
         .hasMessageContaining("the input changed");
     workers.load(Optional.empty(), 0);
     assertThat(workers.points()).containsExactly(List.of(2f));
+  }
+
+  @Test
+  void fileThatComesOrGoesBeforeARecoveryIsRefused() throws IOException {
+    write("a", fvecs(new float[] {1}));
+    write("b", fvecs(new float[] {2}));
+    PointWorkers workers = new PointWorkers(input.toString(), 2);
+    Optional<Loaded> loaded = Optional.of(workers.load(Optional.empty(), 0));
+    write("c", fvecs(new float[] {3}));
+    assertThatThrownBy(() -> workers.load(loaded, 1)).hasMessageContaining("c: the input changed");
+    Files.delete(input.resolve("c"));
+    workers.load(loaded, 1);
+    Files.delete(input.resolve("b"));
+    assertThatThrownBy(() -> workers.load(loaded, 1)).hasMessageContaining("/b: the input changed");
   }
 
   private void assertRefused(String... parts) {

@@ -116,9 +116,12 @@ final class FormatDetection {
     }
   }
 
-  /** What a file of this name should be, if that is compressed or Parquet. */
+  /** What a file of this name should be, if that is a format whose files are never empty. */
   static Optional<String> binaryFormatNamedBy(String file) {
     String name = file.toLowerCase(Locale.ROOT);
+    if (name.endsWith(".npy")) {
+      return Optional.of("NumPy");
+    }
     return name.endsWith(".parquet")
         ? Optional.of("Parquet")
         : Optional.of(Compression.ofName(name))

@@ -19,6 +19,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tessera.api.BadInputException;
 import tessera.api.Points;
+import tessera.core.input.Scan;
 import tessera.core.input.Split;
 import tessera.core.spi.FileStore;
 import tessera.formats.generate.Recipes;
@@ -76,6 +77,23 @@ public record PointFiles(int dimensions, Optional<ValueType> idType, List<PointF
     return Recipes.isRecipe(points.location())
         ? store.describe(points.location()).stream().map(PointFile::wholeOf).toList()
         : new RecordFiles(store).split(points.files(), Long.MAX_VALUE);
+  }
+
+  /** Throws if a file with vectors has changed, come or gone. Opens only those that it lacks. */
+  void requireSameFiles(FileStore store, Points points) throws IOException {
+    Map<String, String> versions = new TreeMap<>();
+    files.forEach(file -> versions.put(file.location(), file.entry().version()));
+    for (FileStore.Entry now : filesOf(blocks(store, points))) {
+      String version = versions.remove(now.location());
+      if (version == null
+          ? describe(store, points, now, dimensions).count() > 0
+          : !version.equals(now.version())) {
+        throw Scan.changed(now.location());
+      }
+    }
+    if (!versions.isEmpty()) {
+      throw Scan.changed(versions.keySet().iterator().next());
+    }
   }
 
   private static Collection<FileStore.Entry> filesOf(List<Split> blocks) {

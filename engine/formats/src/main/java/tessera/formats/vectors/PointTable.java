@@ -45,11 +45,22 @@ public final class PointTable implements KernelInput {
   private final FileStore store;
   private final LocalFiles localFiles;
 
+  /**
+   * A serving job goes on with its recorded files: failing for a new one would strand its updates.
+   */
+  private final boolean serves;
+
   // On a worker.
   private final OwnedSplits<PointPartition> runs = new OwnedSplits<>();
   private volatile @Nullable LocalFile cache;
 
+  /** For a batch job. */
   public PointTable(Points points, FileStore store, LocalFiles localFiles) {
+    this(points, store, localFiles, /* serves= */ false);
+  }
+
+  public PointTable(Points points, FileStore store, LocalFiles localFiles, boolean serves) {
+    this.serves = serves;
     this.points = points;
     this.store = store;
     this.localFiles = localFiles;
@@ -85,12 +96,14 @@ public final class PointTable implements KernelInput {
   public Loaded load(Steps steps, Optional<Loaded> recorded) throws IOException {
     int count = steps.placement().partitions();
     if (recorded.isPresent()) {
-      // The files are recorded, since listing them again would open each.
+      // The files are recorded, since describing them again would open each.
       byte[] bytes = recorded.get().layout();
       Layout layout = Layout.decode(bytes).orElseGet(() -> upgrade(bytes, count));
-      List<Split> all =
-          Wire.decode(PointFiles.class, layout.description())
-              .runs(points.location(), count, List.of());
+      PointFiles input = Wire.decode(PointFiles.class, layout.description());
+      if (!serves) {
+        input.requireSameFiles(store, points);
+      }
+      List<Split> all = input.runs(points.location(), count, List.of());
       OwnedSplits.reload(steps, _ -> List.of(all), layout, points.location());
       return recorded.get();
     }

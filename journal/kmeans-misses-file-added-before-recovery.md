@@ -1,0 +1,11 @@
+# A file of vectors that was added before a recovery went unnoticed
+
+Date: 2027-01-06. Status: fixed.
+
+A tester of the clients and connectors found it. Vectors were loaded again from the recorded list of files, which was compared with itself
+(`kmeans-misses-file-added-before-recovery`).
+
+A batch job now lists its input again, and fails if a file has changed, come or gone. `VectorInputTest` shows it. It costs one listing at
+each recovery. A serving job still goes on with its recorded files, since failing would strand its updates.
+
+Earlier results are those of the input as it was at the start.
