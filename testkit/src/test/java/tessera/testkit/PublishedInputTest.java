@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import tessera.api.Codec;
@@ -42,6 +43,34 @@ class PublishedInputTest {
     tester.published("counts", List.of(List.of("a", 1), List.of("b", 2L)));
 
     assertThat(tester.run(() -> COPY).lines()).containsExactly("a 1", "b 2");
+  }
+
+  @Test
+  void oneLookupMayTakeLongerThanAHolderHasForARequest(JobTester tester) {
+    long[] keys = LongStream.range(0, 16_000).toArray();
+    tester
+        .crashRuns(0)
+        .published("ranks", LongStream.of(keys).mapToObj(key -> List.of(key, 2 * key)).toList());
+    Job look =
+        (tables, _) -> {
+          var ranks =
+              PublishedInput.declare(tables, "ranks", "ranks", PublishedInput.Mode.REQUIRED);
+          var check =
+              tables.kernel(
+                  "check",
+                  partition -> {
+                    if (partition.index() == 0) {
+                      assertThat(
+                              partition.of(ranks).getAll(keys).stream()
+                                  .map(row -> row.orElseThrow().getLong(1))
+                                  .toList())
+                          .isEqualTo(LongStream.of(keys).map(key -> 2 * key).boxed().toList());
+                    }
+                  });
+          return controller -> controller.pass(check);
+        };
+
+    var _ = tester.run(() -> look);
   }
 
   @Test

@@ -88,10 +88,19 @@ public sealed interface EpochMessage {
   record Save(long checkpoint, Map<Integer, List<SegmentRewrite>> rewrites)
       implements EpochMessage {}
 
+  /**
+   * Down the tree: this many workers outside the epoch have a good disk. A writer may leave that
+   * many copies for the leader to have made, if no member can take them.
+   */
+  record OtherHolders(int count) implements EpochMessage {}
+
   /** Measures a round trip between two workers. One that is not a reply is answered at once. */
   record Probe(boolean reply) implements EpochMessage {}
 
-  /** A segment for its partition's owner to write again, counted from the chain's oldest. */
+  /**
+   * A segment for its partition's owner to write again, counted from the chain's oldest. A chain
+   * that does not last is written again as a whole.
+   */
   record SegmentRewrite(int table, int partition, int position) {}
 
   /**
@@ -101,9 +110,10 @@ public sealed interface EpochMessage {
    *     read it
    */
   record FilesDurable(long checkpoint, List<byte[]> reports) implements EpochMessage {
-    /** The worker whose report came last. */
-    public int lastWriter() {
-      return Wire.decode(SavedFileReport.class, reports.get(reports.size() - 1)).file().writer();
+    /** The rank of the worker whose report came last. */
+    public int lastWriter(int members) {
+      SavedFileReport last = Wire.decode(SavedFileReport.class, reports.get(reports.size() - 1));
+      return last.file().writer() % members;
     }
   }
 

@@ -184,7 +184,9 @@ public sealed interface Message {
       /** The worker could not do it, as on a full disk. */
       FAILED,
       /** Of no task: the worker lacks a file that it is to keep. The problem is its file's name. */
-      MISSING
+      MISSING,
+      /** Of no task: the worker's disk cannot be read at all, so none of its copies counts. */
+      DISK_UNREADABLE
     }
   }
 

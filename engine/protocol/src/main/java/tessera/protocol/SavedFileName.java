@@ -4,8 +4,13 @@ import java.util.Optional;
 
 /**
  * Names the file that one worker wrote for one checkpoint. No name is ever used for other content.
+ *
+ * @param writer the worker's rank, plus a multiple of the number of workers if it had to try again
  */
 public record SavedFileName(long checkpoint, int writer) {
+  /** The bound on {@link #writer}. */
+  public static final int WRITERS = 1_000_000_000;
+
   public String fileName() {
     return Long.toHexString(checkpoint) + "-" + writer;
   }

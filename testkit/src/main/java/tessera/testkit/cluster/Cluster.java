@@ -52,7 +52,7 @@ public final class Cluster {
   private int names;
   private long controllersStarted;
 
-  private record Identity(String name, String rack, int threads) {}
+  private record Identity(String name, String rack, int threads, long memoryBytes) {}
 
   /** Starts every node. */
   public Cluster(World world, ClusterShape shape) {
@@ -144,17 +144,25 @@ public final class Cluster {
   }
 
   public void addWorker() {
+    addWorker(MEMORY_BYTES);
+  }
+
+  /** Adds one that has this much memory for its jobs. */
+  public void addWorker(long memoryBytes) {
     String name = "worker-" + names++;
     String rack = shape.racks() == 0 ? "" : "rack-" + names % shape.racks();
     Machine machine = world.addMachine(name);
-    workers.put(machine, new Identity(name, rack, world.random().between(1, shape.mostThreads())));
+    workers.put(
+        machine,
+        new Identity(name, rack, world.random().between(1, shape.mostThreads()), memoryBytes));
     start(machine);
   }
 
   /** Gives the machine's next worker a new name, as an empty disk does unless one is configured. */
   public void rename(Machine worker) {
     Identity old = identityOf(worker);
-    workers.put(worker, new Identity("worker-" + names++, old.rack(), old.threads()));
+    workers.put(
+        worker, new Identity("worker-" + names++, old.rack(), old.threads(), old.memoryBytes()));
   }
 
   private Identity identityOf(Machine worker) {
@@ -184,7 +192,7 @@ public final class Cluster {
               identity.threads,
               4L << 30);
       WorkerSettings settings =
-          new WorkerSettings(member, 1, STATE, MEMORY_BYTES, member.threads(), addresses());
+          new WorkerSettings(member, 1, STATE, identity.memoryBytes, member.threads(), addresses());
       process.post(() -> new WorkerNode(environment, launcher, settings).start());
     } else {
       long incarnation = ++controllersStarted << 32;

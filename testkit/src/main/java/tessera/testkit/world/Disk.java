@@ -203,6 +203,11 @@ public final class Disk {
     return file != null && file.corrupted;
   }
 
+  /** Loses one file, behind the back of whoever wrote it. */
+  public void lose(String location) {
+    entries.remove(location);
+  }
+
   public void erase() {
     entries.clear();
     justDeleted.clear();

@@ -7,6 +7,8 @@ public final class DiskHealth {
   private final World world;
   private int fillings;
   private int outages;
+  private int readFailures;
+  private int namedFileFailures;
   private long stalledUntil;
   private int slowness = 1;
 
@@ -26,6 +28,18 @@ public final class DiskHealth {
     return () -> outages--;
   }
 
+  /** Fails every operation but those on temporary files, and returns what ends that. */
+  public Runnable failNamedFiles() {
+    namedFileFailures++;
+    return () -> namedFileFailures--;
+  }
+
+  /** Fails every read of a file, while listings still work, and returns what ends that. */
+  public Runnable failReads() {
+    readFailures++;
+    return () -> readFailures--;
+  }
+
   /** Makes every operation take this many times as long. */
   public void setSlowness(int slowness) {
     this.slowness = slowness;
@@ -40,6 +54,18 @@ public final class DiskHealth {
     if (outages > 0) {
       world.reach("an operation met a store that was down");
       throw new IOException(location + ": Connection refused");
+    }
+  }
+
+  void requireNamedFiles(String location) throws IOException {
+    if (namedFileFailures > 0) {
+      throw new IOException(location + ": Input/output error");
+    }
+  }
+
+  void requireReadable(String location) throws IOException {
+    if (readFailures > 0) {
+      throw new IOException(location + ": Input/output error");
     }
   }
 

@@ -23,6 +23,7 @@ record SimulatedFiles(World world, Machine machine) implements FileStore {
       world.running().block(disk.health().operationNanos());
     }
     disk.health().requireUp(location);
+    disk.health().requireNamedFiles(location);
     return disk;
   }
 
@@ -103,7 +104,7 @@ record SimulatedFiles(World world, Machine machine) implements FileStore {
     return new Reader() {
       @Override
       public int read(long position, byte[] into, int offset, int length) throws IOException {
-        awaitDisk(location);
+        awaitDisk(location).health().requireReadable(location);
         return file.read(position, into, offset, length);
       }
 

@@ -64,6 +64,9 @@ public final class Simulation {
   /** In the billion seeds from this one, half of the faults are {@link Fault#lostCopies}. */
   public static final long FIRST_LOST_COPIES_SEED = 12_000_000_000L;
 
+  /** In the billion seeds from this one, half of the faults are {@link Fault#failingDisks}. */
+  public static final long FIRST_FAILING_DISK_SEED = 17_000_000_000L;
+
   private static final long SEEDS_IN_A_RANGE = 1_000_000_000;
 
   // The kinds of run. All others have faults of any sort.
@@ -252,7 +255,8 @@ public final class Simulation {
       operators.put(workload, new BackupOperator(cluster, workload));
       return workload;
     }
-    if (firstSeedOfRange == FIRST_PUBLISHING_SEED) {
+    if (firstSeedOfRange == FIRST_PUBLISHING_SEED
+        || (firstSeedOfRange == FIRST_FAILING_DISK_SEED && random.oneIn(4))) {
       return new PublishingWorkload(cluster, name);
     }
     if (firstSeedOfRange == FIRST_EXPIRING_ID_SEED) {
@@ -272,15 +276,18 @@ public final class Simulation {
   /** Most runs have few kinds, which then come often enough to overlap with themselves. */
   private List<Fault> someFaults() {
     List<Fault> all = Fault.all();
-    boolean losesCopies = firstSeedOfRange == FIRST_LOST_COPIES_SEED;
-    if (!losesCopies && random.oneIn(3)) {
+    List<Fault> favoured =
+        firstSeedOfRange == FIRST_LOST_COPIES_SEED
+            ? Fault.lostCopies()
+            : firstSeedOfRange == FIRST_FAILING_DISK_SEED ? Fault.failingDisks() : List.of();
+    if (favoured.isEmpty() && random.oneIn(3)) {
       return all;
     }
     List<Fault> some = new ArrayList<>();
     for (int kinds = random.between(1, 5); kinds > 0; kinds--) {
       some.add(random.among(all));
-      if (losesCopies) {
-        some.add(random.among(Fault.lostCopies()));
+      if (!favoured.isEmpty()) {
+        some.add(random.among(favoured));
       }
     }
     return some;

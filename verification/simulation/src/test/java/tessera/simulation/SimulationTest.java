@@ -86,6 +86,19 @@ public class SimulationTest {
   }
 
   @Test
+  void nothingSavedIsLostToDisksThatFailUnderLiveWorkers() {
+    long first = Simulation.FIRST_FAILING_DISK_SEED;
+    Seeds seeds = Seeds.run(first, first + 149, 5);
+
+    assertThat(seeds.failures().stream().map(Simulation.Result::describe)).isEmpty();
+    assertThat(seeds.reached())
+        .containsKeys(
+            Fault.failingDisks().stream()
+                .map(each -> "fault: " + each.name())
+                .toArray(String[]::new));
+  }
+
+  @Test
   void backupsRestoreExactlyWhateverFails() {
     Seeds seeds = Seeds.run(Simulation.FIRST_BACKUP_SEED, Simulation.FIRST_BACKUP_SEED + 149, 5);
 

@@ -53,6 +53,7 @@ public final class CheckpointParticipant {
   private CompletableFuture<Boolean> unawaited = NOTHING;
 
   private volatile String problem = "";
+  private volatile int otherHolders;
 
   public CheckpointParticipant(
       EpochContext context, WorkerStore store, Scheduler scheduler, Consumer<Failure> onFailure) {
@@ -60,7 +61,7 @@ public final class CheckpointParticipant {
     this.scheduler = scheduler;
     scope = new Scope(scheduler, onFailure);
     uploads = new UploadChannel(scope, context, store);
-    spares = new SpareHolders(context, context.plan().spec().savesOnWorkers());
+    spares = new SpareHolders(context, context.plan().spec().savesOnWorkers(), () -> otherHolders);
     packing = new TaskQueue(scope, "pack", context.member().threads());
   }
 
@@ -132,7 +133,8 @@ public final class CheckpointParticipant {
    * durable. It goes to the workers' disks as whole copies, wherever the job's checkpoints go.
    */
   public SavedFileReport writeOnWorkers(long dataset, List<Snapshot> segments) throws IOException {
-    var writing = writing(dataset, new SpareHolders(context, /* workersDisks= */ true));
+    var writing =
+        writing(dataset, new SpareHolders(context, /* workersDisks= */ true, () -> otherHolders));
     SavedFileName file = new SavedFileName(dataset, context.self());
     SavedFileReport report =
         new CheckpointWriter(writing, file, /* mayStripe= */ false, /* restarts= */ 0)
@@ -157,6 +159,10 @@ public final class CheckpointParticipant {
     uploads.received(writer, append, bytes);
   }
 
+  public void received(EpochMessage.OtherHolders others) {
+    otherHolders = others.count();
+  }
+
   public void received(EpochMessage.Appended appended) {
     uploads.received(appended);
   }
@@ -169,12 +175,13 @@ public final class CheckpointParticipant {
 
   private SavedFileReport writeUntilDurable(
       long checkpoint, boolean mayStripe, List<Snapshot> snapshots) {
-    SavedFileName file = new SavedFileName(checkpoint, context.self());
+
     CheckpointWriter.Context writing = writing(context.plan().job(), spares);
     for (int restarts = 0; ; restarts++) {
       try {
         Optional<SavedFileReport> report =
-            new CheckpointWriter(writing, file, mayStripe, restarts).write(snapshots);
+            new CheckpointWriter(writing, nameOf(checkpoint, restarts), mayStripe, restarts)
+                .write(snapshots);
         if (report.isPresent()) {
           problem = "";
           return report.get();
@@ -184,6 +191,17 @@ public final class CheckpointParticipant {
         scope.sleep(RETRY_DELAY);
       }
     }
+  }
+
+  /**
+   * In shared storage each attempt has a name of its own: the store may carry out a request that
+   * timed out, such as the deletion of a failed attempt's file, at any later time. A worker's disk
+   * works in order, and there a new name would only pile up the failed attempts' good copies.
+   */
+  private SavedFileName nameOf(long checkpoint, int restarts) {
+    int members = context.plan().members().size();
+    int attempt = spares.workersDisks ? 0 : restarts % (SavedFileName.WRITERS / members);
+    return new SavedFileName(checkpoint, context.self() + attempt * members);
   }
 
   private CheckpointWriter.Context writing(long dataset, SpareHolders holders) {

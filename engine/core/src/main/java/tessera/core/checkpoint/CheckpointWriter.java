@@ -37,8 +37,9 @@ import tessera.protocol.spi.Scheduler;
  * reported (a hedged request: Dean and Barroso, "The Tail at Scale"). So a healthy cluster sends no
  * extra byte, and the report names only holders that have synced. The writer's own disk is a holder
  * like any other. If there is no spare, the attempt ends, and the next has fewer stripes. If there
- * is no spare and no stripe to drop, it goes on waiting, and looks again whenever the wait has
- * doubled. {@code verification/faults/model/hedging.pml} checks these rules.
+ * is no spare and no stripe to drop, it leaves the copy of a stuck holder to the leader, provided
+ * that a worker outside the epoch can take it. Otherwise it goes on waiting, and looks again
+ * whenever the wait has doubled. {@code verification/faults/model/hedging.pml} checks these rules.
  */
 final class CheckpointWriter {
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointWriter.class);
@@ -52,6 +53,9 @@ final class CheckpointWriter {
   private static final long MIN_PATIENCE_NANOS = Duration.ofMillis(100).toNanos();
 
   private static final int PATIENCE_NANOS_PER_BYTE = 40;
+
+  /** A holder that answers nothing for this long beyond that time is slow, even if all are. */
+  private static final long SILENCE_NANOS = Duration.ofSeconds(3).toNanos();
 
   private static final int FREE_RESTARTS = 3;
   private static final int MAX_DOUBLINGS = 10;
@@ -204,7 +208,9 @@ final class CheckpointWriter {
       slots.add(new Slot(slots.size(), new ArrayList<>(List.of(sending.getLast()))));
     }
     long heapChunks =
-        context.plan.executors().get(file.writer()).heapBytes() / HEAP_FRACTION / Payload.CAPACITY;
+        context.plan.executors().get(file.writer() % context.plan.members().size()).heapBytes()
+            / HEAP_FRACTION
+            / Payload.CAPACITY;
     int chunks =
         Math.clamp(heapChunks, MIN_CHUNKS_AHEAD, striped ? MAX_CHUNKS_AHEAD : CHUNKS_AHEAD);
     rowsAhead = chunks / slots.stream().mapToInt(this::chunksPerRow).sum();
@@ -220,13 +226,14 @@ final class CheckpointWriter {
 
   /**
    * Waits until no slot is blocking. Time counts against a holder only while half of the slots have
-   * nothing outstanding: otherwise it is the writer that is slow, or everyone.
+   * nothing outstanding: otherwise it is the writer that is slow, or everyone. But several disks
+   * may hang at once, so a long silence counts in any case.
    */
   private void await(Predicate<Slot> blocking) throws IOException {
     while (true) {
       // Before looking, so that no answer is missed.
       news = new CompletableFuture<>();
-      for (Slot slot : slots) {
+      for (Slot slot : List.copyOf(slots)) {
         review(slot);
       }
       List<Upload> awaited = slots.stream().filter(blocking).map(Slot::latest).toList();
@@ -236,16 +243,19 @@ final class CheckpointWriter {
       long idle =
           slots.stream().filter(slot -> slot.isDone() || slot.latest().unanswered() == 0).count();
       boolean heldUp = 2 * idle >= slots.size();
-      if (heldUp) {
-        setTimer();
-      }
-      long fromNanos = scope.nowNanos();
-      scope.await(news);
-      if (heldUp) {
-        // A longer wait means that this process was paused.
-        long nanos = Math.min(scope.nowNanos() - fromNanos, 2 * POLL.toNanos());
-        awaited.forEach(upload -> upload.heldUpNanos += nanos);
-      }
+      awaitNews(awaited, heldUp);
+    }
+  }
+
+  private void awaitNews(List<Upload> awaited, boolean heldUp) {
+    setTimer();
+    long fromNanos = scope.nowNanos();
+    scope.await(news);
+    // A longer wait means that this process was paused.
+    long nanos = Math.min(scope.nowNanos() - fromNanos, 2 * POLL.toNanos());
+    for (Upload upload : awaited) {
+      upload.heldUpNanos += heldUp ? nanos : 0;
+      upload.silentNanos = upload.answeredNanos >= fromNanos ? 0 : upload.silentNanos + nanos;
     }
   }
 
@@ -259,17 +269,27 @@ final class CheckpointWriter {
       if (!replace(slot)) {
         throw giveUp(upload);
       }
-    } else if (upload.heldUpNanos > patienceWith(upload)) {
+    } else if (isOverdue(upload) || upload.heldUpNanos > patienceWith(upload)) {
       if (upload.lateAtNanos == 0) {
         avoid(upload, "is slow to write");
       }
-      upload.lateAtNanos = upload.heldUpNanos;
-      if (!replace(slot) && upload.heldUpNanos > REPORTED_DELAY_NANOS) {
+      upload.lateAtNanos = Math.max(1, upload.heldUpNanos);
+      if (!replace(slot) && upload.overdue) {
         context.delayed.accept(
-            context.plan.nameOf(upload.holder())
-                + " is slow to write, and no other worker can take its copy");
+            spares.workersDisks
+                ? context.plan.nameOf(upload.holder())
+                    + " is slow to write, and no other worker can take its copy"
+                : "its store is slow to write");
       }
     }
+  }
+
+  private static boolean isOverdue(Upload upload) {
+    long bytesNanos = PATIENCE_NANOS_PER_BYTE * upload.sentBytes;
+    upload.overdue |=
+        upload.silentNanos > SILENCE_NANOS + bytesNanos
+            || (upload.lateAtNanos > 0 && upload.heldUpNanos > REPORTED_DELAY_NANOS);
+    return upload.overdue;
   }
 
   private void avoid(Upload upload, String reason) {
@@ -297,8 +317,8 @@ final class CheckpointWriter {
   }
 
   /**
-   * Returns whether a hedged upload was planned. An upload that has had all its bytes may still
-   * win.
+   * Returns whether a hedged upload was planned, or the slot left to the leader. An upload that has
+   * had all its bytes may still win.
    */
   private boolean replace(Slot slot) throws Restart {
     Upload upload = slot.latest();
@@ -306,7 +326,7 @@ final class CheckpointWriter {
     List<Integer> used =
         slots.stream().flatMap(each -> each.uploads.stream()).map(Upload::holder).toList();
     List<Integer> latest = slots.stream().map(each -> each.latest().holder()).toList();
-    Optional<Integer> spare = spares.replacement(latest, slot.index, striped, used);
+    Optional<Integer> spare = spares.replacement(latest, slots.indexOf(slot), striped, used);
     if (spare.isPresent()) {
       sending.remove(upload);
       slot.uploads.add(context.uploads.new Upload(spare.get()));
@@ -316,18 +336,35 @@ final class CheckpointWriter {
     if (mayRestartFor(upload) && striped && !spares.place(mayStripe).uses(upload.holder())) {
       throw new Restart();
     }
+    if (!striped && upload.isStuck() && spares.mayWriteOnly(slots.size() - 1)) {
+      planned.remove(upload);
+      sending.remove(upload);
+      return slots.remove(slot);
+    }
     return false;
   }
 
-  /** First lets the others finish, or each attempt would queue more behind a slow holder. */
+  /**
+   * First lets the others finish, or each attempt would queue more behind a slow holder. One that
+   * hangs is not waited for once the next attempt would go around it.
+   */
   private IOException giveUp(Upload failed) {
+    String why = context.plan.nameOf(failed.holder()) + " cannot write: " + failed.problem;
     while (true) {
       news = new CompletableFuture<>();
-      if (slots.stream().allMatch(slot -> slot.latest().unanswered() == 0)) {
-        String holder = context.plan.nameOf(failed.holder());
-        return new IOException(holder + " cannot write: " + failed.problem);
+      List<Upload> open =
+          slots.stream().map(Slot::latest).filter(upload -> upload.unanswered() > 0).toList();
+      for (Upload upload : open) {
+        if (!upload.overdue && isOverdue(upload)) {
+          avoid(upload, "is slow to write");
+          context.delayed.accept(why);
+        }
       }
-      scope.await(news);
+      if (open.stream()
+          .allMatch(each -> each.overdue && !spares.place(mayStripe).uses(each.holder()))) {
+        return new IOException(why);
+      }
+      awaitNews(open, /* heldUp= */ false);
     }
   }
 

@@ -1,12 +1,15 @@
 package tessera.core.checkpoint;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import tessera.core.store.Manifest;
 import tessera.core.store.SegmentSearch.BadCopy;
@@ -14,7 +17,7 @@ import tessera.protocol.Placement;
 import tessera.protocol.SavedFileName;
 import tessera.protocol.Wire;
 
-/** The driver's side of the step that fills every worker's tables from a checkpoint. */
+/** The driver's side of the steps that fill every worker's tables from a checkpoint. */
 public final class RestorePlan {
   /** One worker's chains, and the addresses of the live holders of their checkpoint files. */
   record Command(
@@ -42,38 +45,82 @@ public final class RestorePlan {
     }
   }
 
+  /**
+   * What the commands of one step may list, in all. A segment takes up to 30 bytes, and its file,
+   * if no other segment shares that, a few hundred at most.
+   */
+  private static final int SEGMENTS_PER_STEP = 1 << 16;
+
   private RestorePlan() {}
 
   /**
-   * What to tell each worker.
+   * Restores a checkpoint in as many steps as keep the messages small, and stops after one that
+   * fails. Each step gives every worker its next segments.
    *
    * @param addresses of the workers that are alive, by name, whether or not they are in the epoch
+   * @param step runs a step with these commands, by worker
    */
-  public static Map<Integer, byte[]> commands(
-      Manifest manifest, Placement placement, Map<String, String> addresses) {
+  public static Result run(
+      Manifest manifest,
+      Placement placement,
+      Map<String, String> addresses,
+      Function<Map<Integer, byte[]>, Result> step) {
     Map<SavedFileName, Manifest.SavedFile> files = new HashMap<>();
     manifest.files().forEach(file -> files.put(file.name(), file));
-    Map<Integer, List<Manifest.Chain>> byOwner =
-        manifest.chains().stream()
-            .collect(Collectors.groupingBy(chain -> placement.ownerOf(chain.partition())));
-    Map<Integer, byte[]> commands = new TreeMap<>();
-    byOwner.forEach(
-        (owner, chains) -> {
-          List<Manifest.SavedFile> needed =
-              chains.stream()
-                  .flatMap(chain -> chain.segments().stream())
-                  .map(Manifest.Segment::file)
-                  .distinct()
-                  .map(files::get)
-                  .toList();
-          Map<String, String> live = new TreeMap<>();
-          needed.stream()
-              .flatMap(file -> file.holders().stream())
-              .filter(addresses::containsKey)
-              .forEach(holder -> live.put(holder, addresses.get(holder)));
-          commands.put(owner, Wire.encode(Command.class, new Command(chains, needed, live)));
-        });
-    return commands;
+    Map<Integer, Deque<Manifest.Chain>> left = new TreeMap<>();
+    for (Manifest.Chain chain : manifest.chains()) {
+      left.computeIfAbsent(placement.ownerOf(chain.partition()), _ -> new ArrayDeque<>())
+          .add(chain);
+    }
+    Result result = new Result(List.of(), List.of(), List.of());
+    do {
+      int share = Math.ceilDiv(SEGMENTS_PER_STEP, Math.max(1, left.size()));
+      Map<Integer, byte[]> commands = new TreeMap<>();
+      left.forEach(
+          (owner, chains) -> commands.put(owner, command(take(chains, share), files, addresses)));
+      left.values().removeIf(Deque::isEmpty);
+      result = result.plus(step.apply(commands));
+    } while (result.isWhole() && !left.isEmpty());
+    return result;
+  }
+
+  /** Removes so many segments from the front, cutting a chain in two if need be. */
+  private static List<Manifest.Chain> take(Deque<Manifest.Chain> chains, int segments) {
+    List<Manifest.Chain> taken = new ArrayList<>();
+    for (int room = segments; room > 0 && !chains.isEmpty(); ) {
+      Manifest.Chain chain = chains.remove();
+      int length = chain.segments().size();
+      taken.add(part(chain, 0, Math.min(room, length)));
+      if (length > room) {
+        chains.addFirst(part(chain, room, length));
+      }
+      room -= length;
+    }
+    return taken;
+  }
+
+  private static Manifest.Chain part(Manifest.Chain chain, int from, int to) {
+    return new Manifest.Chain(
+        chain.table(), chain.partition(), chain.lasting(), chain.segments().subList(from, to));
+  }
+
+  private static byte[] command(
+      List<Manifest.Chain> chains,
+      Map<SavedFileName, Manifest.SavedFile> files,
+      Map<String, String> addresses) {
+    List<Manifest.SavedFile> needed =
+        chains.stream()
+            .flatMap(chain -> chain.segments().stream())
+            .map(Manifest.Segment::file)
+            .distinct()
+            .map(files::get)
+            .toList();
+    Map<String, String> live = new TreeMap<>();
+    needed.stream()
+        .flatMap(file -> file.holders().stream())
+        .filter(addresses::containsKey)
+        .forEach(holder -> live.put(holder, addresses.get(holder)));
+    return Wire.encode(Command.class, new Command(chains, needed, live));
   }
 
   /** Any file that cannot be read because too few of its holders are alive. */

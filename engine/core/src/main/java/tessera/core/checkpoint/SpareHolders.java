@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import tessera.core.checkpoint.UploadChannel.Upload;
 import tessera.core.health.Backoff;
@@ -39,9 +40,11 @@ final class SpareHolders {
   final ReplicaSet usual;
   private final List<Integer> candidates;
   private final LongSupplier clock;
+  private final IntSupplier otherHolders;
   private final Map<Integer, Abandoned> abandonedByHolder = new HashMap<>();
 
-  SpareHolders(EpochContext context, boolean workersDisks) {
+  SpareHolders(EpochContext context, boolean workersDisks, IntSupplier otherHolders) {
+    this.otherHolders = otherHolders;
     EpochPlan plan = context.plan();
     int self = context.self();
     this.workersDisks = workersDisks;
@@ -57,8 +60,8 @@ final class SpareHolders {
 
   /**
    * The holders of the next file. An avoided holder that has no replacement still gets its full
-   * copy, because the number of copies is never reduced. It does lose its stripe, because a file
-   * with fewer stripes is just as safe.
+   * copy, unless it is stuck and a worker outside the epoch can take that. It does lose its stripe,
+   * because a file with fewer stripes is just as safe.
    */
   ReplicaSet place(boolean mayStripe) {
     List<Integer> copies = substituted(usual.copies(), false);
@@ -67,20 +70,25 @@ final class SpareHolders {
   }
 
   /**
-   * A replacement for one of a file's holders. The file stays on as many racks, unless that would
-   * leave a copy unwritten.
+   * A replacement for one of a file's holders. The file stays on as many racks and machines, unless
+   * that would leave a copy unwritten.
    */
   Optional<Integer> replacement(
       List<Integer> holders, int slot, boolean striped, List<Integer> excluded) {
     // A stripe can be dropped but a copy cannot, so even a slow spare may take a copy.
-    boolean required = !striped && hasFailed(holders.get(slot));
+    boolean required = !striped && isStuck(holders.get(slot));
     return candidates.stream()
         .filter(spare -> !excluded.contains(spare))
-        .filter(spare -> required ? !hasFailed(spare) : !isAvoided(spare))
+        .filter(spare -> required ? !isStuck(spare) : !isAvoided(spare))
         .filter(spare -> required || keepsRacks(holders, slot, spare))
         .min(
             Comparator.comparing((Integer spare) -> !keepsRacks(holders, slot, spare))
                 .thenComparing(this::isAvoided));
+  }
+
+  /** Whether the leader could have the rest made, if the members write only so many copies. */
+  boolean mayWriteOnly(int copies) {
+    return workersDisks && copies > 0 && copies + otherHolders.getAsInt() >= usual.copies().size();
   }
 
   /** The upload has failed, or holds up the others. */
@@ -103,7 +111,7 @@ final class SpareHolders {
         Optional<Integer> spare = replacement(chosen, slot, striped, chosen);
         if (spare.isPresent()) {
           chosen.set(slot, spare.get());
-        } else if (striped) {
+        } else if (striped || (isStuck(chosen.get(slot)) && mayWriteOnly(chosen.size() - 1))) {
           chosen.remove(/* index */ slot);
         }
       }
@@ -114,12 +122,16 @@ final class SpareHolders {
   private boolean keepsRacks(List<Integer> holders, int slot, int spare) {
     List<Integer> after = new ArrayList<>(holders);
     after.set(slot, spare);
-    return ReplicaSet.racks(members, after) >= ReplicaSet.racks(members, holders);
+    return spreadOf(after) >= spreadOf(holders);
   }
 
-  private boolean hasFailed(int holder) {
+  private int spreadOf(List<Integer> holders) {
+    return ReplicaSet.spread(holders.stream().map(members::get).toList(), holders.size());
+  }
+
+  private boolean isStuck(int holder) {
     Abandoned abandoned = abandonedByHolder.get(holder);
-    return abandoned != null && abandoned.upload.hasFailed() && isAvoided(holder);
+    return abandoned != null && abandoned.upload.isStuck() && isAvoided(holder);
   }
 
   /** A holder that still owes answers gets nothing more, which bounds what waits in its memory. */

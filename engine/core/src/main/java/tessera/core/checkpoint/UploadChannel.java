@@ -99,6 +99,17 @@ final class UploadChannel {
     /** What that was when the writer last looked for a spare holder because of it; 0 if never. */
     long lateAtNanos;
 
+    /** For how long the writer has waited for it with no answer, whatever the others did. */
+    long silentNanos;
+
+    /** Whether either wait has gone far beyond what a busy disk explains. */
+    boolean overdue;
+
+    /** Whether it has failed, or has been waited for so long that any other holder is better. */
+    boolean isStuck() {
+      return hasFailed() || (overdue && unanswered() > 0);
+    }
+
     Upload(int holder) {
       this.holder = holder;
       answeredNanos = scope.nowNanos();

@@ -213,7 +213,7 @@ final class Leader {
             .ifPresent(job -> job.reported(worker, progress.epoch(), progress.failure().get()));
       }
     }
-    heartbeat.replicaReports().forEach(report -> store.received(worker, report));
+    store.received(worker, heartbeat.replicaReports());
     // On a large cluster the jobs wait for their tick: each look costs a pass over the workers.
     if (failureDetector.names().size() <= node.shuffleSettings.mostHeardDirectly()) {
       jobs.all().forEach(JobRun::executorsChanged);

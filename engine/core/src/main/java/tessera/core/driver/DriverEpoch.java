@@ -278,13 +278,14 @@ public final class DriverEpoch {
 
   /** The step runs without a checkpoint too, and then leaves the tables empty. */
   private RestorePlan.Result restore(Start start) {
-    Map<Integer, byte[]> commands =
-        start
-            .checkpoint
-            .map(saved -> RestorePlan.commands(saved, placement, start.addresses))
-            .orElse(Map.of());
-    Report step = leader.run(new Step("restoring", StepKind.RESTORE, 0, new byte[0], commands));
-    return Wire.decode(RestorePlan.Result.class, step.report());
+    return RestorePlan.run(
+        start.checkpoint.orElse(Manifest.EMPTY),
+        placement,
+        start.addresses,
+        commands -> {
+          Step step = new Step("restoring", StepKind.RESTORE, 0, new byte[0], commands);
+          return Wire.decode(RestorePlan.Result.class, leader.run(step).report());
+        });
   }
 
   private Publication prepare(OutputDirectory directory, History.Products products)

@@ -156,7 +156,8 @@ public final class RoundRunner {
 
   /**
    * Pins a replacement for one segment of a lasting chain, counted from the oldest. Called just
-   * before {@link #snapshot}, and saved with it or not at all.
+   * before {@link #snapshot}, and saved with it or not at all. For any other chain the result is
+   * empty, and the snapshot that follows replaces all its segments.
    */
   public Snapshot rewrite(int table, int partition, int position) {
     return tables.all().get(table).partition(partition).renew(table, partition, position);

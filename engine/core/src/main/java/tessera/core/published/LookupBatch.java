@@ -60,11 +60,16 @@ public final class LookupBatch {
     return members.keySet();
   }
 
-  ShardRead.Keys readOf(int shard, ShardLocation location) {
+  int keysIn(int shard) {
+    return Objects.requireNonNull(members.get(shard)).size();
+  }
+
+  /** For some of the shard's keys, by their places among those. */
+  ShardRead.Keys readOf(int shard, ShardLocation location, int from, int to) {
     TableInfo.Shard shape = table.shards().get(shard);
     LongList own = Objects.requireNonNull(members.get(shard));
     ByteSink probes = new ByteSink(64);
-    for (int i = 0; i < own.size(); i++) {
+    for (int i = from; i < to; i++) {
       long position = TableLayout.within(hashes[(int) (own.get(i) >>> 32)], table.shards().size());
       probes.writeLittleEndianLong(
           location.segments().get(TableLayout.partOf(position, shape.segments())).offset());

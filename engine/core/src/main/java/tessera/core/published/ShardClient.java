@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import tessera.core.rpc.RequestClient;
+import tessera.internal.ByteSink;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.protocol.SavedFileName;
@@ -29,6 +30,9 @@ public final class ShardClient {
   private static final Duration LOOKUP_PATIENCE = Duration.ofMillis(50);
   private static final int PATIENCE_NANOS_PER_PROBE_BYTE = 1000;
   private static final Duration SCAN_PATIENCE = Duration.ofSeconds(1);
+
+  /** A holder reads its keys one by one, and has 5 s for a request. This allows for 20 ms a key. */
+  private static final int KEYS_PER_READ = 256;
 
   private final Scheduler scheduler;
   private final RequestClient requestClient;
@@ -59,10 +63,6 @@ public final class ShardClient {
     }
     Map<Integer, Reply> replies = new TreeMap<>();
     for (int shard : batch.shards()) {
-      ShardLocation location = locations.apply(shard);
-      ShardRead.Keys read = batch.readOf(shard, location);
-      Duration patience =
-          LOOKUP_PATIENCE.plusNanos((long) PATIENCE_NANOS_PER_PROBE_BYTE * read.probes().length);
       Consumer<Reply> gather =
           reply -> {
             replies.put(shard, reply);
@@ -70,7 +70,44 @@ public final class ShardClient {
               done.accept(batch.join(replies));
             }
           };
-      new Read(location, read, patience, gather).askNext();
+      new ShardLookup(batch, shard, locations.apply(shard), gather).readFrom(0);
+    }
+  }
+
+  /** The keys of one shard, in one read after another, so that any number of them can be read. */
+  private final class ShardLookup {
+    private final LookupBatch batch;
+    private final int shard;
+    private final ShardLocation location;
+    private final Consumer<Reply> done;
+    private final ByteSink values = new ByteSink(64);
+
+    ShardLookup(LookupBatch batch, int shard, ShardLocation location, Consumer<Reply> done) {
+      this.batch = batch;
+      this.shard = shard;
+      this.location = location;
+      this.done = done;
+    }
+
+    void readFrom(int from) {
+      int to = Math.min(batch.keysIn(shard), from + KEYS_PER_READ);
+      ShardRead.Keys read = batch.readOf(shard, location, from, to);
+      Duration patience =
+          LOOKUP_PATIENCE.plusNanos((long) PATIENCE_NANOS_PER_PROBE_BYTE * read.probes().length);
+      new Read(location, read, patience, reply -> answered(to, reply)).askNext();
+    }
+
+    private void answered(int to, Reply reply) {
+      if (!(reply instanceof Reply.Rows(byte[] more))) {
+        done.accept(reply);
+        return;
+      }
+      values.write(more, 0, more.length);
+      if (to < batch.keysIn(shard)) {
+        readFrom(to);
+      } else {
+        done.accept(new Reply.Rows(values.toArray()));
+      }
     }
   }
 

@@ -64,6 +64,7 @@ public final class ShardServer {
                 SegmentFormat.readRows(file, rows.segment(), rows.maxRows());
           });
     } catch (IOException | RuntimeException e) {
+      store.readFailed(read.file());
       return new Reply.Refused(new Failure(Failure.Kind.STORAGE, e.toString(), ""));
     }
   }

@@ -2,6 +2,7 @@ package tessera.core.published;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -44,7 +45,13 @@ public final class WriteStep implements Step {
   public record Written(SavedFileReport file, TableInfo.Shard shard, int maxValueBytes) {}
 
   /** The step's report, in any order. */
-  public record Report(List<Written> shards) {}
+  public record Report(List<Written> shards) {
+    public List<Written> inOrder() {
+      return shards.stream()
+          .sorted(Comparator.comparingInt(each -> each.file.file().writer()))
+          .toList();
+    }
+  }
 
   private final RowCollector collector;
   private final CheckpointParticipant checkpoints;

@@ -2,6 +2,7 @@ package tessera.core.store;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,7 +10,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,9 +29,9 @@ import tessera.protocol.SavedFileName;
 import tessera.protocol.Wire;
 
 /**
- * Has the workers' {@link FileCopier}s copy and verify files, for {@link Repair} and {@link
- * Transfer}. As in HDFS, tasks go out with the replies to heartbeats, and results come back with
- * heartbeats. Runs on the event loop. Each {@link Copy} goes through these states:
+ * Has the workers' {@link FileCopier}s copy and verify files, for {@link Repair}, {@link TopUp} and
+ * {@link Transfer}. As in HDFS, tasks go out with the replies to heartbeats, and results come back
+ * with heartbeats. Runs on the event loop. Each {@link Copy} goes through these states:
  *
  * <pre>
  * waiting --enough targets are free--> copying --every target has synced--> durable
@@ -47,8 +49,18 @@ final class CopyScheduler {
 
   private static final int BYTES_PER_TICK = 100_000;
 
-  /** A worker runs one task of each kind at a time, so repairs never wait for a backup's store. */
-  private enum Kind {
+  /**
+   * Somebody waits for a top-up, so other targets are tried after this long, and then twice that.
+   */
+  private static final int TOP_UP_PATIENCE_TICKS = 2 * Ticks.PER_SECOND;
+
+  private static final int MAX_DOUBLINGS = 5;
+
+  /**
+   * A worker has a queue for each kind, so that clients wait for no repair, nor that for a backup.
+   */
+  enum Kind {
+    TOP_UP(16, Ticks.PER_SECOND),
     REPAIR(16, 10 * Ticks.PER_SECOND),
     TRANSFER(4, 2 * Ticks.PER_SECOND);
 
@@ -61,7 +73,9 @@ final class CopyScheduler {
     }
   }
 
-  private record Task(ReplicaTask message, long bytes, Consumer<ReplicaReport> done) {}
+  /** {@code lost} runs in place of {@code done} if the worker is declared dead. */
+  private record Task(
+      ReplicaTask message, long bytes, Consumer<ReplicaReport> done, Runnable lost) {}
 
   private record QueueKey(Member worker, Kind kind) {}
 
@@ -104,11 +118,15 @@ final class CopyScheduler {
     }
   }
 
-  /** Fails the tasks of workers that hang. */
+  /** Ends the tasks of workers that hang or are dead. One that was only paused may soon be back. */
   void tick() {
-    queues.keySet().removeIf(key -> !store.failureDetector.isAlive(key.worker));
     for (QueueKey key : List.copyOf(queues.keySet())) {
       Queue queue = queueOf(key.worker, key.kind);
+      if (!store.failureDetector.isAlive(key.worker)) {
+        queues.remove(key);
+        List.copyOf(queue.tasks.values()).forEach(task -> task.lost.run());
+        continue;
+      }
       if (store.clock.now() - queue.progressTick > TASK_TICKS + queue.bytes() / BYTES_PER_TICK) {
         for (long task : List.copyOf(queue.tasks.keySet())) {
           received(key.worker, new ReplicaReport(task, Outcome.FAILED, "it took too long"));
@@ -118,24 +136,30 @@ final class CopyScheduler {
   }
 
   /** Has a holder compare its copy with the checksums. Returns false if it is too busy. */
-  boolean verify(Member holder, long dataset, Source source, Consumer<ReplicaReport> done) {
+  boolean verify(
+      Member holder, long dataset, Source source, Consumer<ReplicaReport> done, Runnable lost) {
     if (isBusy(holder, Kind.REPAIR)) {
       return false;
     }
-    submit(holder, Kind.REPAIR, new FileCopier.Verify(dataset, source), source.bytes(), done);
+    submit(holder, Kind.REPAIR, new FileCopier.Verify(dataset, source), source.bytes(), done, lost);
     return true;
   }
 
   /** Returns what withdraws the task. */
   private Runnable submit(
-      Member worker, Kind kind, FileCopier.Task work, long bytes, Consumer<ReplicaReport> done) {
+      Member worker,
+      Kind kind,
+      FileCopier.Task work,
+      long bytes,
+      Consumer<ReplicaReport> done,
+      Runnable lost) {
     Queue queue = queueOf(worker, kind);
     if (queue.tasks.isEmpty()) {
       queue.progressTick = store.clock.now();
     }
     long id = store.nextStamp();
     ReplicaTask message = new ReplicaTask(id, Wire.encode(FileCopier.Task.class, work));
-    queue.tasks.put(id, new Task(message, bytes, done));
+    queue.tasks.put(id, new Task(message, bytes, done, lost));
     return () -> queue.tasks.remove(id);
   }
 
@@ -158,54 +182,95 @@ final class CopyScheduler {
     /** Runs when a target has answered, and when an attempt has been abandoned. */
     private final Consumer<Copy> onChange;
 
-    /** They may have no path to the sources, so others are tried first. */
-    private final Set<Member> failedTargets = new HashSet<>();
+    /** How often each target has failed. It may have no path to the sources, so others go first. */
+    private final Map<Member, Integer> failures = new HashMap<>();
 
     private final List<Runnable> withdrawals = new ArrayList<>();
     private List<Member> targets = List.of();
     private SavedFileName name = new SavedFileName(0, 0);
+    private final List<Member> unanswered = new ArrayList<>();
     private int durableCopies;
+    private long begunTick;
+    private int lateAttempts;
     private long notBeforeTick;
     private int failedReads;
     private String problem = "";
 
-    Copy(Place from, List<Source> sources, Place to, Consumer<Copy> onChange) {
+    Copy(Kind kind, Place from, List<Source> sources, Place to, Consumer<Copy> onChange) {
+      this.kind = kind;
       this.from = from;
       this.sources = sources;
       this.to = to;
       this.onChange = onChange;
-      kind = from.isShared() || to.isShared() ? Kind.TRANSFER : Kind.REPAIR;
+
       bytes = sources.stream().mapToLong(Source::bytes).sum();
     }
 
     /**
      * Abandons an attempt that is no longer good, and begins one if none is under way.
      *
-     * @param isEnough whether so many copies will do, if the wanted number cannot be had
+     * @param isEnough whether these targets will do, if the wanted number cannot be had
      */
-    void advance(List<Member> candidates, int wanted, IntPredicate isEnough) {
+    void advance(List<Member> candidates, int wanted, Predicate<List<Member>> isEnough) {
       boolean needsItsTargets = !to.isShared() || !isDurable();
       if (!isWaiting()
           && needsItsTargets
-          && !(isEnough.test(targets.size()) && targets.stream().allMatch(store::isStaying))) {
+          && !(isEnough.test(targets)
+              && targets.stream()
+                  .allMatch(each -> store.isStaying(each) && store.copyCount.canHold(each)))) {
+        abandon();
+      }
+      if (kind == Kind.TOP_UP && isLate() && hasAlternative(candidates)) {
+        lateAttempts++;
+        unanswered.forEach(this::blame);
         abandon();
       }
       if (!isWaiting() || store.clock.now() < notBeforeTick) {
         return;
       }
-      List<Member> choice =
+      // The least doubtful workers that are enough.
+      List<Member> choice = new ArrayList<>();
+      for (List<Member> more :
           candidates.stream()
-              .filter(
-                  each -> !failedTargets.contains(each) && !store.health.shouldStorageAvoid(each))
-              .toList();
-      if (!isEnough.test(Math.min(wanted, choice.size()))) {
-        failedTargets.clear();
-        choice = candidates;
+              .filter(store.copyCount::canHold)
+              .collect(Collectors.groupingBy(this::doubt, TreeMap::new, Collectors.toList()))
+              .values()) {
+        choice.addAll(more);
+        List<Member> chosen = ReplicaSet.spreadOut(bestFirst(choice), each -> each, wanted);
+        if (isEnough.test(chosen)) {
+          if (chosen.stream().noneMatch(each -> isBusy(each, kind))) {
+            begin(chosen);
+          }
+          return;
+        }
       }
-      List<Member> chosen = ReplicaSet.acrossRacks(bestFirst(choice), ReplicaSet::rack, wanted);
-      if (isEnough.test(chosen.size()) && chosen.stream().noneMatch(each -> isBusy(each, kind))) {
-        begin(chosen);
-      }
+    }
+
+    /** Prefers other targets to this one. */
+    void distrust(Member target) {
+      failures.merge(target, 1, Integer::sum);
+    }
+
+    private int doubt(Member worker) {
+      return 2 * failures.getOrDefault(worker, 0)
+          + (store.health.shouldStorageAvoid(worker) ? 1 : 0);
+    }
+
+    private boolean isLate() {
+      long patience = TOP_UP_PATIENCE_TICKS + bytes / BYTES_PER_TICK;
+      return !unanswered.isEmpty()
+          && store.clock.now() - begunTick > patience << Math.min(lateAttempts, MAX_DOUBLINGS);
+    }
+
+    private boolean hasAlternative(List<Member> candidates) {
+      int worst = unanswered.stream().mapToInt(this::doubt).max().orElseThrow();
+      return candidates.stream()
+          .anyMatch(each -> !targets.contains(each) && doubt(each) <= worst + 1);
+    }
+
+    private void blame(Member target) {
+      distrust(target);
+      store.health.copyFailed(target);
     }
 
     void abandon() {
@@ -213,6 +278,7 @@ final class CopyScheduler {
         withdrawals.forEach(Runnable::run);
         withdrawals.clear();
         targets = List.of();
+        unanswered.clear();
         durableCopies = 0;
         onChange.accept(this);
       }
@@ -228,6 +294,11 @@ final class CopyScheduler {
 
     List<Member> targets() {
       return targets;
+    }
+
+    /** The targets of the present attempt that have not finished. */
+    List<Member> unanswered() {
+      return unanswered;
     }
 
     /** Of the present attempt. */
@@ -268,7 +339,7 @@ final class CopyScheduler {
       SavedFile file = sources.getFirst().file();
       List<String> full = file.isStriped() ? file.holders().subList(0, 1) : file.holders();
       long group = full.stream().mapToLong(String::hashCode).sum();
-      boolean byGroup = kind == Kind.REPAIR && !file.isStriped();
+      boolean byGroup = kind != Kind.TRANSFER && !file.isStriped();
       return candidates.stream()
           .sorted(
               Comparator.comparing((Member each) -> !full.contains(each.name()))
@@ -279,6 +350,8 @@ final class CopyScheduler {
 
     private void begin(List<Member> chosen) {
       targets = chosen;
+      unanswered.addAll(chosen);
+      begunTick = store.clock.now();
       name = new SavedFileName(store.nextStamp(), 0);
       Set<String> involved = new HashSet<>(targets.stream().map(Member::name).toList());
       sources.forEach(source -> involved.addAll(source.file().holders()));
@@ -286,14 +359,22 @@ final class CopyScheduler {
       store.failureDetector.workers().stream()
           .filter(worker -> involved.contains(worker.name()))
           .forEach(worker -> addresses.put(worker.name(), worker.address()));
-      FileCopier.Task work = new FileCopier.Copy(from, sources, to, name, addresses, partBytes);
+      FileCopier.Task work =
+          new FileCopier.Copy(from, sources, to, name, addresses, partBytes, kind == Kind.TOP_UP);
       for (Member target : targets) {
-        withdrawals.add(submit(target, kind, work, bytes, report -> answered(target, report)));
+        withdrawals.add(
+            submit(target, kind, work, bytes, report -> answered(target, report), this::abandon));
       }
     }
 
     private void answered(Member target, ReplicaReport report) {
+      boolean fetched =
+          kind != Kind.TRANSFER && !sources.getFirst().file().holders().contains(target.name());
       if (report.outcome() == Outcome.DONE) {
+        if (fetched) {
+          store.copyCount.reachedHolders(target);
+        }
+        unanswered.remove(target);
         durableCopies++;
         failedReads = 0;
         problem = "";
@@ -304,11 +385,15 @@ final class CopyScheduler {
       LOG.warn(problem);
       if (report.outcome() == Outcome.UNREADABLE) {
         failedReads++;
-      } else if (kind == Kind.REPAIR) {
+        // Another target has read the file, so the fault lies in this one's paths.
+        if (fetched && kind == Kind.TOP_UP && durableCopies > 0) {
+          store.copyCount.cannotReachHolders(target);
+        }
+      } else if (kind != Kind.TRANSFER) {
         // A transfer's failure may be that of the shared storage.
         store.health.copyFailed(target);
       }
-      failedTargets.add(target);
+      distrust(target);
       notBeforeTick = store.clock.now() + kind.retryTicks;
       abandon();
     }

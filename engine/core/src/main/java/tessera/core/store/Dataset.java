@@ -8,7 +8,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.protocol.Member;
@@ -24,12 +26,12 @@ import tessera.protocol.SavedFileName;
  *    `--------------abandon------------^
  * </pre>
  *
- * <p>A staged dataset keeps every file. It is not recorded, so a new leader removes it. An owned
- * one is repaired, and keeps:
+ * <p>A staged dataset keeps every file until one is pinned for a top-up. It is not recorded, so a
+ * new leader removes it. An owned one is repaired, and keeps:
  *
  * <ul>
  *   <li>the files of the recorded manifest, of those that are being recorded, and of pinned ones;
- *   <li>the copies that {@link Repair} is making;
+ *   <li>the copies that {@link Repair} or a {@link TopUp} is making;
  *   <li>all files from the stamp of a write that is under way.
  * </ul>
  *
@@ -46,7 +48,7 @@ public final class Dataset {
     /** False while its manifest must not be written again, as when it is being erased. */
     boolean mayRepair();
 
-    /** The workers of a job's epoch, if it has one. Copies then go to these, if they are enough. */
+    /** The workers of a job's epoch, if it has one. */
     default Optional<List<Member>> writers() {
       return Optional.empty();
     }
@@ -54,11 +56,15 @@ public final class Dataset {
     /** A file is never moved to fewer disks than this, except to give an only copy a second. */
     int leastCopies();
 
+    /** Some file cannot be read at all. An owner that still has its data should save it again. */
+    default void filesAreLost() {}
+
     /** Has the dataset {@link #record} a manifest with these files in place of their sources. */
     void relocate(List<Manifest.Relocation> relocations);
   }
 
   final Repair repair;
+  String stagedBy = "a restore";
 
   private final Store store;
   private final long id;
@@ -72,6 +78,7 @@ public final class Dataset {
   private final Map<Object, Manifest> pinned = new LinkedHashMap<>();
   private OptionalLong writingFrom = OptionalLong.empty();
   private long deletableBefore;
+  private Optional<TopUp> topUp = Optional.empty();
 
   /** The files that are kept, by holder and the other way round. */
   private record Index(
@@ -170,7 +177,59 @@ public final class Dataset {
 
   /** The fewest good copies that any recorded file has on live workers, as far as is known. */
   public int fewestSoundCopies() {
-    return repair.fewestSoundCopies(recorded.orElseThrow());
+    CopyCount.Census census = repair.census();
+    return recorded.orElseThrow().files().stream().mapToInt(census::sound).min().orElse(0);
+  }
+
+  /**
+   * How many disks can be lost without losing a manifest's files, if they are on workers' disks.
+   */
+  public OptionalInt survivableDiskLosses(Manifest manifest) {
+    CopyCount.Census census = repair.census();
+    return manifest.files().stream()
+        .filter(file -> !file.holders().isEmpty())
+        .mapToInt(file -> Math.max(0, census.reported(file) - 1))
+        .min();
+  }
+
+  /** Tells which files something may be confirmed on top of, as the workers are now. */
+  public Predicate<Manifest.SavedFile> safeFiles() {
+    CopyCount.Census census = repair.census();
+    int needed = copiesNeeded();
+    return file -> census.isSafe(file, needed);
+  }
+
+  /** Whether some recorded file cannot be read, so that only its writer's memory has the data. */
+  public boolean hasLostFiles() {
+    return latest().stream()
+        .flatMap(each -> each.files().stream())
+        .anyMatch(repair.census()::isLost);
+  }
+
+  /** A listing of shared storage lacked these files. */
+  public void missingFromSharedStorage(List<SavedFileName> files) {
+    repair.missingFromSharedStorage(files);
+  }
+
+  /** Begins to copy those of a manifest's new files that are not safe. One runs at a time. */
+  public TopUp topUp(Manifest written) {
+    topUp = Optional.of(new TopUp(store, this, written, this::copiesNeeded));
+    return topUp.get();
+  }
+
+  /** How many workers outside an epoch could take a copy; never more than a writer could leave. */
+  public int otherHolders(Predicate<Member> isMember) {
+    return (int)
+        store.failureDetector.workers().stream()
+            .filter(isMember.negate())
+            .filter(store.copyCount::isGoodTarget)
+            .limit(ReplicaSet.COPIES - 1)
+            .count();
+  }
+
+  private int copiesNeeded() {
+    int needed = store.copyCount.needed(recorded.map(Manifest::files).orElse(List.of()));
+    return Math.max(needed, owner.map(Owner::leastCopies).orElse(1));
   }
 
   /** The workers that hold a file which is being kept. */
@@ -182,6 +241,7 @@ public final class Dataset {
   public Message.Retention retentionOn(String holder) {
     List<SavedFileName> keep = new ArrayList<>(neededFrom(holder));
     keep.addAll(repair.unfinishedOn(holder));
+    topUp.ifPresent(each -> keep.addAll(each.unfinishedOn(holder)));
     return new Message.Retention(id, deletableBefore, keep);
   }
 
@@ -190,9 +250,9 @@ public final class Dataset {
     return owner.filter(each -> !dropped && each.mayRepair() && latest().isPresent());
   }
 
-  /** Only a restore pins a staged dataset, and only a backup a dropped one. */
+  /** Only a backup pins a dropped dataset. */
   String user() {
-    return dropped ? "a backup" : owner.map(Owner::name).orElse("a restore");
+    return dropped ? "a backup" : owner.map(Owner::name).orElse(stagedBy);
   }
 
   boolean isUnused() {

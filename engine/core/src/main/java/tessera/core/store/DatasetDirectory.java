@@ -65,6 +65,11 @@ public record DatasetDirectory(FileStore files, String location) {
     return List.copyOf(unseen);
   }
 
+  /** Those of the files that are not there. */
+  public List<SavedFileName> missing(Collection<SavedFileName> expected) throws IOException {
+    return sweep(/* deletableBefore= */ 0, expected);
+  }
+
   /** Deletes checkpoints and jars, and the directory too unless somebody has put more into it. */
   public void remove() throws IOException {
     if (files.list(location).stream().allMatch(entry -> isCheckpointFile(entry) || isJar(entry))) {

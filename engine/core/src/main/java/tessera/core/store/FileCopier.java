@@ -3,6 +3,7 @@ package tessera.core.store;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,8 +24,8 @@ import tessera.protocol.spi.Scheduler;
 
 /**
  * A worker's part in repairs: it copies checkpoint files to its own disk, and checks those that it
- * has. It also copies files into and out of backups. It does one task of each kind at a time, and
- * each holds a bounded part of one segment in memory. Runs on the event loop.
+ * has. It also copies files into and out of backups. It does few tasks at a time, and each holds a
+ * bounded part of one segment in memory. Runs on the event loop.
  */
 public final class FileCopier {
   /** What the leader asks for. */
@@ -53,6 +54,7 @@ public final class FileCopier {
    * Makes one file of the sources' segments, laid end to end.
    *
    * @param addresses of the sources' live holders, and of others that can relay a read
+   * @param urgent whether a checkpoint or a publication is waiting for it
    */
   public record Copy(
       Place from,
@@ -60,7 +62,8 @@ public final class FileCopier {
       Place to,
       SavedFileName name,
       Map<String, String> addresses,
-      int partBytes)
+      int partBytes,
+      boolean urgent)
       implements Task {}
 
   /** Compares this worker's copy of a file with its checksums. */
@@ -74,6 +77,8 @@ public final class FileCopier {
   /** Apart from repairs, which must not wait for a backup's store. */
   private final TaskQueue transfers;
 
+  private final TaskQueue topUps;
+
   private final Map<Long, ReplicaReport> reports = new TreeMap<>();
   private volatile Set<Long> wanted = Set.of();
   private long latestTask;
@@ -84,6 +89,7 @@ public final class FileCopier {
     scope = new Scope(scheduler, _ -> {});
     repairs = new TaskQueue(scope, "replicate", 1);
     transfers = new TaskQueue(scope, "transfer", 1);
+    topUps = new TaskQueue(scope, "top-up", 1);
   }
 
   /** Takes the leader's list of open tasks. None is run twice, which would truncate its copy. */
@@ -95,11 +101,17 @@ public final class FileCopier {
       if (task.id() > begunUpTo) {
         latestTask = Math.max(latestTask, task.id());
         Task work = Wire.decode(Task.class, task.work());
-        boolean transfer =
-            work instanceof Copy copy && (copy.from.isShared() || copy.to.isShared());
-        (transfer ? transfers : repairs).add(_ -> runIfWanted(task.id(), work));
+        queueFor(work).add(_ -> runIfWanted(task.id(), work));
       }
     }
+  }
+
+  private TaskQueue queueFor(Task work) {
+    return switch (work) {
+      case Copy copy when copy.urgent -> topUps;
+      case Copy copy when copy.from.isShared() || copy.to.isShared() -> transfers;
+      case Copy _, Verify _ -> repairs;
+    };
   }
 
   /** The results that the leader has not yet acted on. */
@@ -187,7 +199,7 @@ public final class FileCopier {
         }
       }
       return intact ? Optional.empty() : Optional.of("its copy is corrupt");
-    } catch (IOException e) {
+    } catch (IOException | UncheckedIOException e) {
       return Optional.of(e.toString());
     }
   }

@@ -8,9 +8,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import tessera.core.spi.FileStore;
@@ -46,11 +46,6 @@ public record Manifest(
       return cellBytes > 0;
     }
 
-    /** Whether it was written to fewer disks than a checkpoint by so many workers must be. */
-    public boolean isUnderReplicatedFor(int workers) {
-      return !holders.isEmpty() && holders.size() < Math.min(ReplicaSet.COPIES, workers);
-    }
-
     Stripes stripes() {
       return Stripes.across(holders.size(), cellBytes);
     }
@@ -64,11 +59,18 @@ public record Manifest(
      * The fewest of these workers' disks that must be lost to destroy it; 0 if it is lost already.
      */
     public int copiesAmong(Set<String> workers) {
-      int present = (int) holders.stream().filter(workers::contains).count();
+      return copiesWhere(workers::contains);
+    }
+
+    int copiesWhere(Predicate<String> holderCounts) {
+      int present = 0;
+      for (String holder : holders) {
+        present += holderCounts.test(holder) ? 1 : 0;
+      }
       if (!isStriped()) {
         return present;
       }
-      int whole = workers.contains(holders.getFirst()) ? 1 : 0;
+      int whole = holderCounts.test(holders.getFirst()) ? 1 : 0;
       int spareStripes = present - whole - stripes().width();
       return whole + Math.max(0, 1 + spareStripes);
     }
@@ -196,14 +198,6 @@ public record Manifest(
     Set<SavedFileName> needed = new HashSet<>();
     chains.forEach(chain -> chain.segments.forEach(each -> needed.add(each.file)));
     return files.stream().filter(file -> needed.contains(file.name)).toList();
-  }
-
-  /** How many of these workers' disks can be lost without losing this, if it is on their disks. */
-  public OptionalInt survivableDiskLosses(Set<String> workers) {
-    return files.stream()
-        .filter(file -> !file.holders.isEmpty())
-        .mapToInt(file -> Math.max(0, file.copiesAmong(workers) - 1))
-        .min();
   }
 
   private static Chain changed(

@@ -1,15 +1,16 @@
 package tessera.core.store;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,8 +27,9 @@ import tessera.protocol.SavedFileName;
 
 /**
  * The re-replication protocol. It keeps the files of one dataset fully replicated, and moves them
- * off workers that are being drained. It runs no job code, and goes on whether or not a job does.
- * Runs on the event loop. Each file goes through these states:
+ * off workers that are being drained, and spreads them out again when a rack or a machine returns.
+ * It runs no job code, and goes on whether or not a job does. Runs on the event loop. Each file
+ * goes through these states:
  *
  * <pre>
  * sound --a holder is absent, damaged or drained--> degraded --waiting cannot help--> copying
@@ -39,9 +41,9 @@ import tessera.protocol.SavedFileName;
  *
  * <p>A worker that restarts may have an empty, old or corrupt disk, so each process is asked to
  * verify its copies, and again every day. A copy that a reader or its holder has missed is verified
- * at once.
+ * at once. {@link CopyCount} says which copies count.
  */
-final class Repair {
+final class Repair implements CopyCount.Findings {
   private static final Logger LOG = LoggerFactory.getLogger(Repair.class);
 
   private record Replica(Member holder, SavedFileName file) {}
@@ -57,6 +59,8 @@ final class Repair {
   private final HealthLedger health;
   private final Dataset dataset;
   private final Map<Replica, Condition> conditions = new HashMap<>();
+
+  private final Set<SavedFileName> missingShared = new HashSet<>();
 
   /** By the name of their source. */
   private final Map<SavedFileName, Copy> copies = new LinkedHashMap<>();
@@ -77,15 +81,36 @@ final class Repair {
 
   /** The copies that a worker must keep, although no manifest names them yet. */
   List<SavedFileName> unfinishedOn(String holder) {
-    return copies.values().stream()
+    return namesOn(holder, copies.values());
+  }
+
+  static List<SavedFileName> namesOn(String holder, Collection<Copy> copies) {
+    return copies.stream()
         .filter(copy -> copy.targets().stream().anyMatch(each -> each.name().equals(holder)))
         .map(Copy::name)
         .toList();
   }
 
-  int fewestSoundCopies(Manifest manifest) {
-    Map<String, Member> live = liveWorkers();
-    return manifest.files().stream().mapToInt(file -> soundCopies(file, live)).min().orElse(0);
+  CopyCount.Census census() {
+    return store.copyCount.new Census(this);
+  }
+
+  @Override
+  public boolean isBad(Member holder, SavedFileName file) {
+    return conditions.get(new Replica(holder, file)) == Condition.BAD;
+  }
+
+  @Override
+  public boolean isMissingFromSharedStorage(SavedFileName file) {
+    return missingShared.contains(file);
+  }
+
+  void missingFromSharedStorage(List<SavedFileName> files) {
+    changed |= missingShared.addAll(files);
+  }
+
+  void reviewSoon() {
+    changed = true;
   }
 
   void suspect(Member holder, SavedFileName file) {
@@ -103,8 +128,9 @@ final class Repair {
   /** Applies to the files that are degraded now. */
   void stopWaiting(List<SegmentSearch.BadCopy> bad) {
     for (SegmentSearch.BadCopy copy : bad) {
-      Optional.ofNullable(liveWorkers().get(copy.holder()))
-          .ifPresent(member -> conditions.put(new Replica(member, copy.file()), Condition.BAD));
+      store.failureDetector.workers().stream()
+          .filter(each -> each.name().equals(copy.holder()))
+          .forEach(member -> conditions.put(new Replica(member, copy.file()), Condition.BAD));
     }
     waitsForHolders = false;
     changed = true;
@@ -128,49 +154,20 @@ final class Repair {
     waitsForHolders = true;
   }
 
-  private Map<String, Member> liveWorkers() {
-    return store.failureDetector.workers().stream()
-        .collect(Collectors.toMap(Member::name, worker -> worker));
-  }
-
-  private int soundCopies(SavedFile file, Map<String, Member> live) {
-    return intactCopies(file, live, holder -> !health.isDrained(holder));
-  }
-
-  private int intactCopies(SavedFile file, Map<String, Member> live, Predicate<Member> counts) {
-    return file.copiesAmong(
-        holdersAmong(file, live).stream()
-            .filter(counts)
-            .filter(holder -> conditions.get(new Replica(holder, file.name())) != Condition.BAD)
-            .map(Member::name)
-            .collect(Collectors.toSet()));
-  }
-
-  private static List<Member> holdersAmong(SavedFile file, Map<String, Member> live) {
-    return file.holders().stream().filter(live::containsKey).map(live::get).toList();
-  }
-
   /** One pass over the manifest, with the workers as they are at that instant. */
   private final class Review {
     private final Dataset.Owner owner;
     private final Manifest manifest;
-    private final Map<String, Member> live = liveWorkers();
-    private final List<Member> candidates;
-    private final int expectedCopies;
-    private final int possibleCopies;
+    private final CopyCount.Census census = census();
+    private final List<Member> candidates = store.staying();
+    private final int possibleCopies = Math.min(ReplicaSet.COPIES, candidates.size());
+    private final int possibleSpread =
+        spreadOf(candidates.stream().filter(store.copyCount::isGoodTarget).toList());
     private Map<SavedFileName, List<Segment>> segments = Map.of();
 
     Review(Dataset.Owner owner, Manifest manifest) {
       this.owner = owner;
       this.manifest = manifest;
-      List<Member> all = store.staying();
-      List<Member> writers =
-          owner.writers().map(each -> each.stream().filter(store::isStaying).toList()).orElse(all);
-      // A job on one or two workers makes no more copies itself, so its files are not degraded for
-      // that.
-      expectedCopies = Math.min(ReplicaSet.COPIES, writers.size());
-      candidates = expectedCopies == ReplicaSet.COPIES ? writers : all;
-      possibleCopies = Math.min(ReplicaSet.COPIES, candidates.size());
     }
 
     void run() {
@@ -182,6 +179,7 @@ final class Repair {
         }
       }
       Set<SavedFileName> current = namesOf(manifest.files());
+      missingShared.retainAll(current);
       conditions
           .keySet()
           .removeIf(
@@ -195,6 +193,9 @@ final class Repair {
         owner.relocate(finished);
         changed = true;
       }
+      if (dataset.hasLostFiles()) {
+        owner.filesAreLost();
+      }
     }
 
     /** The files to copy, first those that have fewest copies. */
@@ -203,35 +204,61 @@ final class Repair {
       Map<SavedFileName, Long> degraded = new HashMap<>();
       List<SavedFile> due = new ArrayList<>();
       for (SavedFile file : manifest.files()) {
-        boolean drained = holdersAmong(file, live).stream().anyMatch(health::isDrained);
-        if (drained || (!file.holders().isEmpty() && soundCopies(file, live) < expectedCopies)) {
+        if (census.isLost(file) || lacksCopies(file) || isCrowded(file)) {
           boolean mayReturn =
-              waitsForHolders && !drained && !live.keySet().containsAll(file.holders());
-          long dueTick =
-              mayReturn ? dueTicks.getOrDefault(file.name(), now + Store.GRACE_TICKS) : now;
+              waitsForHolders
+                  && !isOnDrainedWorker(file)
+                  && census.liveHolders(file).size() < file.holders().size();
+          // A rack that has just returned may not stay.
+          boolean waits = mayReturn || !lacksCopies(file);
+          long dueTick = waits ? dueTicks.getOrDefault(file.name(), now + Store.GRACE_TICKS) : now;
           degraded.put(file.name(), dueTick);
           Copy copy = copies.get(file.name());
           boolean begun = copy != null && !copy.isWaiting();
-          if (begun || (now >= dueTick && file.copiesAmong(live.keySet()) > 0)) {
+          if (begun || (now >= dueTick && census.isWithinReach(file))) {
             due.add(file);
           }
         }
       }
       dueTicks = degraded;
-      due.sort(Comparator.comparingInt(file -> soundCopies(file, live)));
+      due.sort(Comparator.comparingInt(census::sound));
       return due;
+    }
+
+    private boolean lacksCopies(SavedFile file) {
+      return isOnDrainedWorker(file)
+          || (!file.holders().isEmpty() && census.sound(file) < possibleCopies);
+    }
+
+    private boolean isOnDrainedWorker(SavedFile file) {
+      return census.liveHolders(file).stream().anyMatch(health::isDrained);
+    }
+
+    /** Whether its copies could be on more racks or machines. */
+    private boolean isCrowded(SavedFile file) {
+      return !file.holders().isEmpty() && spreadOf(census.liveHolders(file)) < possibleSpread;
+    }
+
+    private static int spreadOf(List<Member> workers) {
+      return ReplicaSet.spread(workers, ReplicaSet.COPIES);
     }
 
     /** Returns the file's replacement, once that is durable. */
     private Optional<Manifest.Relocation> advanceCopy(SavedFile file) {
       Copy copy = copies.computeIfAbsent(file.name(), _ -> newCopy(file));
-      int sound = soundCopies(file, live);
+      int sound = census.sound(file);
       // A drained worker's copy is kept until the repair is recorded, so it still protects the
       // file.
-      boolean onlyCopy = intactCopies(file, live, _ -> true) <= 1;
+      boolean onlyCopy = census.readable(file) <= 1;
       int least = onlyCopy ? Math.min(2, owner.leastCopies()) : owner.leastCopies();
       int enough = Math.max(possibleCopies, owner.leastCopies());
-      copy.advance(candidates, possibleCopies, count -> count >= (count > sound ? least : enough));
+      int leastSpread = lacksCopies(file) ? 0 : spreadOf(census.liveHolders(file)) + 1;
+      copy.advance(
+          candidates,
+          possibleCopies,
+          targets ->
+              targets.size() >= (targets.size() > sound ? least : enough)
+                  && spreadOf(targets) >= leastSpread);
       if (!copy.isDurable()) {
         return Optional.empty();
       }
@@ -243,14 +270,25 @@ final class Repair {
 
     private Copy newCopy(SavedFile file) {
       Place disks = new Place(dataset.id(), "");
-      return store.scheduler
-      .new Copy(disks, List.of(sourceOf(file)), disks, Repair.this::copyChanged);
+      Copy copy =
+          store.scheduler
+          .new Copy(
+              CopyScheduler.Kind.REPAIR,
+              disks,
+              List.of(sourceOf(file)),
+              disks,
+              Repair.this::copyChanged);
+      // A disk that has lost one copy may take the next without complaint, and lose that too.
+      census.liveHolders(file).stream()
+          .filter(each -> isBad(each, file.name()))
+          .forEach(copy::distrust);
+      return copy;
     }
 
     /** What a running job has just written is not read again. */
     private void verify(SavedFile file) {
       boolean atRest = store.clock.now() - lastWrittenTick >= Store.GRACE_TICKS;
-      for (Member holder : holdersAmong(file, live)) {
+      for (Member holder : census.liveHolders(file)) {
         Replica replica = new Replica(holder, file.name());
         Condition known = conditions.get(replica);
         boolean due =
@@ -259,7 +297,11 @@ final class Repair {
                 : known == Condition.SUSPECTED;
         if (due
             && store.scheduler.verify(
-                holder, dataset.id(), sourceOf(file), report -> verified(replica, report))) {
+                holder,
+                dataset.id(),
+                sourceOf(file),
+                report -> verified(replica, report),
+                () -> conditions.remove(replica))) {
           conditions.put(replica, Condition.VERIFYING);
         }
       }
@@ -287,11 +329,7 @@ final class Repair {
   private void verified(Replica replica, ReplicaReport report) {
     changed = true;
     Condition found =
-        switch (report.outcome()) {
-          case DONE -> Condition.INTACT;
-          case UNREADABLE, MISSING -> Condition.BAD;
-          case FAILED -> Condition.SUSPECTED;
-        };
+        report.outcome() == ReplicaReport.Outcome.DONE ? Condition.INTACT : Condition.BAD;
     conditions.replace(replica, Condition.VERIFYING, found);
     if (found != Condition.INTACT) {
       String file = replica.file.fileName();

@@ -9,19 +9,20 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import tessera.api.Partitioner;
 import tessera.core.shuffle.Grid;
 import tessera.protocol.Member;
 
 /**
  * The workers on whose disks one worker's checkpoint files go, itself first. They come from small
  * fixed groups (as in Cidon et al., "Copysets", 2013), so that losing several disks at random
- * seldom loses anything. Each group spans as many racks as it can, and is otherwise made of
- * neighbours in the grid, so that saving opens no new path and a death changes the groups of one
- * row only.
+ * seldom loses anything. Each group spans as many racks and machines as it can, and is otherwise
+ * made of neighbours in the grid, so that saving opens no new path and a death changes the groups
+ * of one row only.
  *
  * @param copies the holders of a full copy
  * @param striped the holders if the file is written as {@link Stripes}; none if that would save
- *     nothing, or would survive fewer lost racks than copies do
+ *     nothing, or would survive fewer lost racks or machines than copies do
  */
 public record ReplicaSet(List<Integer> copies, List<Integer> striped) {
   /** Three copies survive any two lost disks. */
@@ -37,13 +38,24 @@ public record ReplicaSet(List<Integer> copies, List<Integer> striped) {
     List<Integer> anyCopies = choose(members, all, self, COPIES);
     boolean nearWillDo =
         nearCopies.size() == anyCopies.size()
-            && racks(members, nearCopies) >= racks(members, anyCopies);
-    List<Integer> striped = choose(members, near, self, MAX_STRIPED);
-    if (racks(members, all) > 1) {
-      striped = striped.subList(0, racks(members, striped));
+            && spread(at(members, nearCopies), COPIES) >= spread(at(members, anyCopies), COPIES);
+    List<Integer> copies = nearWillDo ? nearCopies : anyCopies;
+    if (spread(at(members, copies), COPIES) < spread(members, COPIES)) {
+      // Racks or machines differ in size, so some groups lack a small one.
+      Stream<Integer> others =
+          all.stream()
+              .sorted(Comparator.comparing(each -> Partitioner.mix((long) self << 32 | each)));
+      copies =
+          spreadOut(
+              Stream.concat(copies.stream(), others).distinct().toList(), members::get, COPIES);
     }
-    return new ReplicaSet(
-        nearWillDo ? nearCopies : anyCopies, striped.size() > COPIES ? striped : List.of());
+    List<Integer> striped = choose(members, near, self, MAX_STRIPED);
+    Function<Member, String> domain =
+        count(members, ReplicaSet::rack) > 1 ? ReplicaSet::rack : Member::host;
+    if (count(members, domain) > 1) {
+      striped = striped.subList(0, count(at(members, striped), domain));
+    }
+    return new ReplicaSet(copies, striped.size() > COPIES ? striped : List.of());
   }
 
   /** Whether a large checkpoint file goes to this worker. */
@@ -74,41 +86,49 @@ public record ReplicaSet(List<Integer> copies, List<Integer> striped) {
         : all.stream().filter(other -> other % columns == self % columns).toList();
   }
 
-  /** The worker and others of its group, on as many racks as possible. */
+  /** The worker and others of its group, on as many racks and machines as possible. */
   private static List<Integer> choose(
       List<Member> members, List<Integer> among, int self, int count) {
     List<Integer> left = groupOf(members, among, self, count);
     Collections.rotate(left, -left.indexOf(self));
-    return acrossRacks(left, member -> rack(members.get(member)), count);
+    return spreadOut(left, members::get, count);
   }
 
   /**
-   * Takes {@code count} items in order of preference, but uses every rack before it repeats one.
+   * Takes {@code count} items in order of preference, but uses every rack before it repeats one,
+   * and every machine before it repeats one.
    */
-  public static <T> List<T> acrossRacks(List<T> preferred, Function<T, String> rackOf, int count) {
+  static <T> List<T> spreadOut(List<T> preferred, Function<T, Member> workerOf, int count) {
     List<T> left = new ArrayList<>(preferred);
     List<T> chosen = new ArrayList<>();
     Set<String> racks = new HashSet<>();
+    Set<String> hosts = new HashSet<>();
+    Comparator<Member> unusedFirst =
+        Comparator.comparing((Member each) -> racks.contains(rack(each)))
+            .thenComparing(each -> hosts.contains(each.host()));
     while (chosen.size() < count && !left.isEmpty()) {
-      T next =
-          left.stream()
-              .filter(other -> !racks.contains(rackOf.apply(other)))
-              .findFirst()
-              .orElse(left.getFirst());
+      T next = Collections.min(left, Comparator.comparing(workerOf, unusedFirst));
       left.remove(next);
       chosen.add(next);
-      racks.add(rackOf.apply(next));
+      racks.add(rack(workerOf.apply(next)));
+      hosts.add(workerOf.apply(next).host());
     }
     return chosen;
   }
 
   /**
-   * Assigns members to groups round-robin in rack order, which spreads each rack over the groups.
+   * Assigns members to groups round-robin by rack and machine, which spreads each of those over the
+   * groups.
    */
   private static List<Integer> groupOf(
       List<Member> members, List<Integer> among, int self, int size) {
     List<Integer> order =
-        among.stream().sorted(Comparator.comparing(member -> rack(members.get(member)))).toList();
+        among.stream()
+            .sorted(
+                Comparator.comparing(
+                    members::get,
+                    Comparator.comparing(ReplicaSet::rack).thenComparing(Member::host)))
+            .toList();
     int groups = Math.max(1, order.size() / size);
     List<Integer> group = new ArrayList<>();
     for (int at = order.indexOf(self) % groups; at < order.size(); at += groups) {
@@ -117,12 +137,22 @@ public record ReplicaSet(List<Integer> copies, List<Integer> striped) {
     return group;
   }
 
-  public static int racks(List<Member> members, List<Integer> some) {
-    return (int) some.stream().map(member -> rack(members.get(member))).distinct().count();
+  /** How widely workers lie: their racks plus their machines, counting at most so many of each. */
+  public static int spread(List<Member> workers, int most) {
+    return Math.min(most, count(workers, ReplicaSet::rack))
+        + Math.min(most, count(workers, Member::host));
+  }
+
+  private static int count(List<Member> workers, Function<Member, String> domain) {
+    return (int) workers.stream().map(domain).distinct().count();
+  }
+
+  private static List<Member> at(List<Member> members, List<Integer> ranks) {
+    return ranks.stream().map(members::get).toList();
   }
 
   /** Without a label, a machine is a rack of its own. */
-  public static String rack(Member member) {
+  private static String rack(Member member) {
     return member.rack().isEmpty() ? member.host() : member.rack();
   }
 }

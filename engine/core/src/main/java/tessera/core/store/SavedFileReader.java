@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import tessera.core.shuffle.EpochContext;
@@ -34,6 +35,8 @@ public final class SavedFileReader {
   private static final int FETCHES_AHEAD = 16;
   private static final Duration OWN_DISK_PATIENCE = Duration.ofSeconds(2);
   private static final int OWN_DISK_BYTES_PER_MILLI = 20_000;
+  private static final Duration STORE_PATIENCE = Duration.ofMinutes(1);
+  private static final int STORE_BYTES_PER_MILLI = 100;
 
   /**
    * The worker that reads, among those that can relay its requests.
@@ -115,7 +118,7 @@ public final class SavedFileReader {
    */
   Optional<List<Payload>> read(String holder, boolean lastTry, FileRange range) throws IOException {
     if (holder.equals(Manifest.SavedFile.SHARED)) {
-      return Optional.of(readHere(range));
+      return Optional.of(readShared(range));
     }
     if (isSelf(holder)) {
       return readOwnDisk(lastTry, range);
@@ -145,6 +148,21 @@ public final class SavedFileReader {
 
   private boolean isSelf(String holder) {
     return holder.equals(reader.relays.get(reader.self));
+  }
+
+  /** A store that hangs is treated like one that fails, so that a batch job can do without it. */
+  private List<Payload> readShared(FileRange range) throws IOException {
+    Duration patience = STORE_PATIENCE.plusMillis(range.bytes() / STORE_BYTES_PER_MILLI);
+    try {
+      return scope
+          .await(store.readLocally(patience, () -> readHere(range)))
+          .orElseThrow(() -> new IOException(place.shared() + " does not answer"));
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof IOException cause) {
+        throw cause;
+      }
+      throw e;
+    }
   }
 
   /** A hung or very slow local disk is skipped like a silent holder, and tried again last. */

@@ -34,6 +34,7 @@ public final class Store {
   final FailureDetector failureDetector;
   final HealthLedger health;
   final CopyScheduler scheduler;
+  final CopyCount copyCount;
 
   private final LongSupplier stamps;
   private final Map<Long, Dataset> datasets = new TreeMap<>();
@@ -62,9 +63,17 @@ public final class Store {
     this.health = health;
     this.stamps = stamps;
     scheduler = new CopyScheduler(this, partBytes);
+    copyCount = new CopyCount(this);
     horizon = stamps.getAsLong();
     begunTick = clock.now();
     joinedOrLeftTick = begunTick;
+  }
+
+  /** A new staged dataset, in the name of its user. */
+  public Dataset create(String user) {
+    Dataset dataset = create();
+    dataset.stagedBy = user;
+    return dataset;
   }
 
   /** A new staged dataset. */
@@ -80,6 +89,7 @@ public final class Store {
   public void tick() {
     if (clock.now() % Ticks.PER_SECOND == 0) {
       followWorkers();
+      copyCount.forgetDeadWorkers();
       scheduler.tick();
     }
     if (datasets.values().removeIf(Dataset::isUnused)) {
@@ -102,11 +112,20 @@ public final class Store {
     return scheduler.tasksFor(worker);
   }
 
-  public void received(Member worker, ReplicaReport report) {
-    if (report.outcome() == ReplicaReport.Outcome.MISSING) {
-      SavedFileName.parse(report.problem()).ifPresent(file -> suspect(worker.address(), file));
-    } else {
-      scheduler.received(worker, report);
+  /** Takes all the reports of one heartbeat. */
+  public void received(Member worker, List<ReplicaReport> reports) {
+    boolean unreadable = false;
+    for (ReplicaReport report : reports) {
+      switch (report.outcome()) {
+        case MISSING ->
+            SavedFileName.parse(report.problem())
+                .ifPresent(file -> suspect(worker.address(), file));
+        case DISK_UNREADABLE -> unreadable = true;
+        case DONE, UNREADABLE, FAILED -> scheduler.received(worker, report);
+      }
+    }
+    if (copyCount.setUnreadable(worker, unreadable)) {
+      datasets.values().forEach(dataset -> dataset.repair.reviewSoon());
     }
   }
 

@@ -68,7 +68,10 @@ public final class Transfer {
       }
     }
     for (List<Source> sources : groups) {
-      copies.add(store.scheduler.new Copy(from, sources, to, copy -> problem = copy.problem()));
+      copies.add(
+          store.scheduler
+          .new Copy(
+              CopyScheduler.Kind.TRANSFER, from, sources, to, copy -> problem = copy.problem()));
     }
   }
 
@@ -83,7 +86,7 @@ public final class Transfer {
     int wanted = Math.clamp(candidates.size(), 1, toDisks ? ReplicaSet.COPIES : 1);
     int waiting = 0;
     for (int at = 0; at < copies.size() && waiting < LOOK_AHEAD; at++) {
-      copies.get(at).advance(candidates, wanted, count -> count >= wanted);
+      copies.get(at).advance(candidates, wanted, targets -> targets.size() >= wanted);
       waiting += copies.get(at).isWaiting() ? 1 : 0;
     }
   }

@@ -2,14 +2,20 @@ package tessera.core.store;
 
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,6 +25,7 @@ import tessera.core.spi.Environment;
 import tessera.core.spi.FileStore;
 import tessera.core.task.Scope;
 import tessera.core.task.TaskQueue;
+import tessera.core.task.Ticks;
 import tessera.protocol.Failure;
 import tessera.protocol.Message;
 import tessera.protocol.Message.ReplicaReport;
@@ -31,7 +38,8 @@ import tessera.protocol.spi.Scheduler;
 
 /**
  * The checkpoint files on one worker's disk. It serves reads of them, during and between epochs,
- * and deletes those that the leader no longer needs (a <em>sweep</em>). Runs on the event loop.
+ * and deletes those that the leader no longer needs (a <em>sweep</em>). A sweep also finds files
+ * that are gone, and a disk that has failed or hangs. Runs on the event loop.
  */
 public final class WorkerStore {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerStore.class);
@@ -40,11 +48,17 @@ public final class WorkerStore {
   /** A stale writer can leave a checkpoint file after the sweep that was meant for it. */
   private static final int DIRECTIVES_BETWEEN_SWEEPS = 20;
 
-  /** Keeps heartbeats small. The rest are reported once these have been replaced. */
+  /** Keeps heartbeats small. Each sweep reports the next ones. */
   private static final int MAX_REPORTED_MISSING = 256;
+
+  private static final int HUNG_TICKS = 60 * Ticks.PER_SECOND;
+
+  private static final int TICKS_BETWEEN_PROBES = Ticks.PER_SECOND;
 
   /** The answer to a {@link Request.ReadRange}. */
   record Fetched(Reply reply, Payload bytes) {}
+
+  private record Kept(long dataset, SavedFileName file) {}
 
   private final FileStore files;
   private final String root;
@@ -55,7 +69,17 @@ public final class WorkerStore {
   private List<Message.Retention> swept = List.of();
   private int directivesSinceSweep = DIRECTIVES_BETWEEN_SWEEPS;
   private boolean sweeping;
+  private int sweepTicks;
+  private int ticksSinceProbe;
   private volatile List<ReplicaReport> missing = List.of();
+  private volatile String readProblem = "";
+
+  private final Set<SavedFileName> failedReads =
+      new ConcurrentSkipListSet<>(Comparator.comparing(SavedFileName::fileName));
+
+  // Only the sweep's task uses these.
+  private int nextProbed;
+  private int nextReported;
 
   public WorkerStore(Environment environment, RequestClient requests, String stateDirectory) {
     files = environment.files();
@@ -130,13 +154,34 @@ public final class WorkerStore {
     sweeping = true;
     swept = kept;
     directivesSinceSweep = 0;
-    scope.start(
-        "sweep", () -> missing = removeUnneeded(kept, directive.horizon()), () -> sweeping = false);
+    sweepTicks = 0;
+    boolean probes = ticksSinceProbe >= TICKS_BETWEEN_PROBES;
+    ticksSinceProbe = probes ? 0 : ticksSinceProbe;
+    scope.start("sweep", () -> sweep(kept, directive.horizon(), probes), () -> sweeping = false);
   }
 
-  /** Some of the checkpoint files that the last sweep should have found, and did not. */
+  /** From any thread: has the next sweep report a file that could not be read. */
+  public void readFailed(SavedFileName file) {
+    failedReads.add(file);
+  }
+
+  public void tick() {
+    sweepTicks = Math.min(sweepTicks + 1, HUNG_TICKS);
+    ticksSinceProbe = Math.min(ticksSinceProbe + 1, TICKS_BETWEEN_PROBES);
+  }
+
+  /** Why the disk cannot be read, in words that follow the worker's name; or empty. */
+  public String readProblem() {
+    return sweeping && sweepTicks == HUNG_TICKS
+        ? "has had no answer from its disk for a minute"
+        : readProblem;
+  }
+
+  /** Some of the files that the last sweep should have found, and did not. */
   public List<ReplicaReport> missing() {
-    return missing;
+    return readProblem().isEmpty()
+        ? missing
+        : List.of(new ReplicaReport(0, ReplicaReport.Outcome.DISK_UNREADABLE, ""));
   }
 
   public DatasetDirectory onDisk(long job) {
@@ -157,24 +202,78 @@ public final class WorkerStore {
     }
   }
 
-  /** Returns reports of files that should be there and are not. */
-  private List<ReplicaReport> removeUnneeded(List<Message.Retention> kept, long horizon)
-      throws IOException {
-    for (FileStore.Entry entry : files.list(root)) {
+  /** On a task. A file that cannot be deleted must not hide one that is missing. */
+  private void sweep(List<Message.Retention> kept, long horizon, boolean probes) {
+    List<FileStore.Entry> directories;
+    try {
+      directories = files.list(root);
+    } catch (IOException | UncheckedIOException e) {
+      readProblem = "cannot read its disk: " + e.getMessage();
+      return;
+    }
+    List<SavedFileName> absent = new ArrayList<>(failedReads);
+    absent.forEach(failedReads::remove);
+    List<Kept> present = new ArrayList<>();
+    for (Message.Retention each : kept) {
+      Set<SavedFileName> unseen = new LinkedHashSet<>(sweep(each));
+      absent.addAll(unseen);
+      each.keep().stream()
+          .filter(file -> !unseen.contains(file))
+          .forEach(file -> present.add(new Kept(each.dataset(), file)));
+    }
+    // A listing may come from memory, long after the disk has died.
+    if (probes
+        && !present.isEmpty()
+        && !isReadable(present.get(Math.floorMod(nextProbed++, present.size())))) {
+      present.stream().filter(each -> !isReadable(each)).forEach(each -> absent.add(each.file));
+    }
+    Collections.rotate(absent, -nextReported);
+    nextReported += MAX_REPORTED_MISSING;
+    missing =
+        absent.stream()
+            .limit(MAX_REPORTED_MISSING)
+            .map(file -> new ReplicaReport(0, ReplicaReport.Outcome.MISSING, file.fileName()))
+            .toList();
+    readProblem = "";
+    for (FileStore.Entry entry : directories) {
       if (entry.name().matches("[0-9a-f]{1,15}")) {
         long id = Long.parseLong(entry.name(), 16);
         if (id < horizon && kept.stream().noneMatch(each -> each.dataset() == id)) {
-          onDisk(id).remove();
+          remove(id);
         }
       }
     }
-    List<SavedFileName> absent = new ArrayList<>();
-    for (Message.Retention each : kept) {
-      absent.addAll(onDisk(each.dataset()).sweep(each.deletableBefore(), each.keep()));
+  }
+
+  /** Returns the files to keep that cannot be found. */
+  private List<SavedFileName> sweep(Message.Retention kept) {
+    DatasetDirectory directory = onDisk(kept.dataset());
+    try {
+      return directory.sweep(kept.deletableBefore(), kept.keep());
+    } catch (IOException | UncheckedIOException e) {
+      LOG.warn("cannot sweep {}: {}", directory.location(), e.toString());
     }
-    return absent.stream()
-        .limit(MAX_REPORTED_MISSING)
-        .map(file -> new ReplicaReport(0, ReplicaReport.Outcome.MISSING, file.fileName()))
-        .toList();
+    try {
+      return directory.missing(kept.keep());
+    } catch (IOException | UncheckedIOException _) {
+      return kept.keep();
+    }
+  }
+
+  private void remove(long dataset) {
+    try {
+      onDisk(dataset).remove();
+    } catch (IOException | UncheckedIOException e) {
+      LOG.warn("cannot remove {}: {}", onDisk(dataset).location(), e.toString());
+    }
+  }
+
+  private boolean isReadable(Kept kept) {
+    try (FileStore.Reader file = onDisk(kept.dataset).open(kept.file)) {
+      var _ = file.read(0, new byte[1], 0, 1);
+      return true;
+    } catch (IOException | UncheckedIOException _) {
+      return false;
+    }
   }
 }

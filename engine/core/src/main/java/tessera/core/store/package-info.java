@@ -6,7 +6,9 @@
  * <p><b>On the leader.</b> The {@link tessera.core.store.Store} has a {@link
  * tessera.core.store.Dataset} for each job and each version of a table, which decides what workers
  * may delete. {@code Repair} replaces lost copies, and a {@link tessera.core.store.Transfer} copies
- * files into a backup or out of one. Both work through the one {@code CopyScheduler}.
+ * files into a backup or out of one. A {@link tessera.core.store.TopUp} gives new files the copies
+ * that a job could not make. All work through the one {@code CopyScheduler}, and {@code CopyCount}
+ * says how many copies are needed and which count.
  *
  * <p><b>On a worker.</b> The {@link tessera.core.store.WorkerStore} serves and deletes the files on
  * its disk, and the {@link tessera.core.store.FileCopier} runs the leader's tasks. A copy and a

@@ -71,6 +71,7 @@ public final class WorkerNode {
     peers.tick(settings.controllers());
     peers.requests.tick();
     executors.tick();
+    store.tick();
     heartbeatRelay.tick();
     if (heartbeats.tick()) {
       heartbeat();
@@ -89,7 +90,7 @@ public final class WorkerNode {
             highWaterMark.seen(),
             executors.progress(),
             Stream.concat(copier.reports().stream(), store.missing().stream()).toList(),
-            highWaterMark.writeProblem()));
+            store.readProblem().isEmpty() ? highWaterMark.writeProblem() : store.readProblem()));
   }
 
   private void directed(Message.Directive directive) {

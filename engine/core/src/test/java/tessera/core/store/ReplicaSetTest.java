@@ -47,6 +47,37 @@ class ReplicaSetTest {
   }
 
   @Test
+  void rackLabelDoesNotPutTwoCopiesOrStripesOnOneMachine() {
+    for (int machines = 3; machines <= 8; machines++) {
+      List<Member> workers = new ArrayList<>();
+      for (int i = 0; i < 3 * machines; i++) {
+        workers.add(new Member("w" + i, i, "h" + i % machines + ":" + i, "one", 1, 1 << 30));
+      }
+      for (Grid grid : grids(workers.size())) {
+        for (int self = 0; self < workers.size(); self++) {
+          ReplicaSet holders = ReplicaSet.of(workers, grid, self);
+          assertThat(holders.copies().stream().map(each -> workers.get(each).host()))
+              .hasSize(3)
+              .doesNotHaveDuplicates();
+          assertThat(holders.striped().stream().map(each -> workers.get(each).host()))
+              .doesNotHaveDuplicates();
+        }
+      }
+    }
+  }
+
+  @Test
+  void everyFileHasACopyInARackThatIsTooSmallToBeInEveryGroup() {
+    List<Member> workers = workers(12, i -> i < 2 ? "small" : "large");
+    for (int self = 0; self < workers.size(); self++) {
+      assertThat(
+              ReplicaSet.of(workers, new Grid(12, 1), self).copies().stream()
+                  .map(each -> workers.get(each).rack()))
+          .contains("small", "large");
+    }
+  }
+
+  @Test
   void onAGridHoldersAreNeighboursAndADeathChangesFewOfThem() {
     for (int count : new int[] {81, 256, 577, 583, 600}) {
       List<Member> before = workers(count, _ -> "");

@@ -92,7 +92,8 @@ public final class ClusterDirectory {
 
   /**
    * Refuses a directory that holds anything but what a user may prepare for a new cluster: the
-   * settings for ZooKeeper, with their key stores. Hidden files do not count.
+   * settings for ZooKeeper, with their key stores, and disks mounted for the state of local nodes.
+   * Hidden files do not count.
    */
   public static void requireNew(Path directory) throws IOException {
     if (!Files.isDirectory(directory)
@@ -103,6 +104,11 @@ public final class ClusterDirectory {
     try (Stream<Path> entries = Files.list(directory)) {
       Optional<String> found =
           entries
+              .filter(
+                  entry ->
+                      !(Files.isDirectory(entry)
+                          && String.valueOf(entry.getFileName())
+                              .matches("(worker|controller)-[0-9]+")))
               .map(entry -> String.valueOf(entry.getFileName()))
               .filter(name -> !name.startsWith(".") && !name.equals("lost+found"))
               .sorted()

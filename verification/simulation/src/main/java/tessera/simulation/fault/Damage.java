@@ -12,12 +12,14 @@ public final class Damage {
   final Set<Machine> goneForGood = new HashSet<>();
   final Set<Machine> drained = new HashSet<>();
   final Set<Machine> stopped = new HashSet<>();
+  final Set<Machine> diskDied = new HashSet<>();
   final Map<Machine, String> slowForLong = new HashMap<>();
   int childrenAffected;
   int childrenCrashed;
   int temporaryFilesDamaged;
   boolean answersDelayed;
   boolean storeFailed;
+  boolean storeWasDown;
   boolean pathBrokenForGood;
 
   public boolean isGoneForGood(Machine machine) {
@@ -34,6 +36,11 @@ public final class Damage {
     return answersDelayed || stopped.contains(machine);
   }
 
+  /** Whether its disk has refused all reads for a time, whatever it held. */
+  public boolean diskHasDied(Machine worker) {
+    return diskDied.contains(worker);
+  }
+
   /** Which of a machine's resources has turned slow for long, if any. */
   public Optional<String> slowResourceOf(Machine machine) {
     return Optional.ofNullable(slowForLong.get(machine));
@@ -42,6 +49,11 @@ public final class Damage {
   /** Whether the shared store failed for a time, which may fail a job until it is resumed. */
   public boolean storeFailed() {
     return storeFailed;
+  }
+
+  /** Whether, besides, it could not be read. */
+  public boolean storeWasDown() {
+    return storeWasDown;
   }
 
   /** Whether two workers can never reach each other, so that one of them is of no use. */

@@ -13,7 +13,7 @@ final class DiskFaults {
       List.of(
           new Fault("full disk", fault -> fault.afterwards(fault.worker().disk().health().fill())),
           new Fault("full store", fault -> failStore(fault, DiskHealth::fill)),
-          new Fault("store down", fault -> failStore(fault, DiskHealth::takeDown)),
+          new Fault("store down", DiskFaults::takeStoreDown),
           new Fault("slow disk", DiskFaults::slowDown),
           new Fault("hung disk", fault -> anyDisk(fault).stall(fault.nanos())),
           new Fault("corrupt disk", DiskFaults::corrupt),
@@ -35,6 +35,11 @@ final class DiskFaults {
   private static void failStore(FaultInstance fault, Function<DiskHealth, Runnable> failure) {
     fault.damage().storeFailed = true;
     fault.afterwards(failure.apply(fault.world().shared().health()));
+  }
+
+  private static void takeStoreDown(FaultInstance fault) {
+    fault.damage().storeWasDown = true;
+    failStore(fault, DiskHealth::takeDown);
   }
 
   private static void slowDown(FaultInstance fault) {

@@ -23,6 +23,11 @@ public record Fault(String name, Consumer<FaultInstance> effect) {
     return LostCopyFaults.ALL;
   }
 
+  /** Disks that die, hang or lose files under live workers. */
+  public static List<Fault> failingDisks() {
+    return FailingDiskFaults.ALL;
+  }
+
   /** Faults after which every worker must still be in every job. */
   public static List<Fault> harmless() {
     return List.of(ProcessFaults.LEADER_PAUSE, ProcessFaults.PAUSE_OF_ALL);

@@ -88,8 +88,14 @@ final class DurableCopies implements Observer {
   }
 
   boolean mayHaveBeenSilent(Place place) {
+    return place.holder.equals(STORE)
+        ? damage.storeWasDown()
+        : reachable(place).filter(copy -> damage.mayHaveBeenSilent(copy.machine)).isPresent();
+  }
+
+  boolean mayHaveBeenUnreadable(Place place) {
     return !place.holder.equals(STORE)
-        && reachable(place).filter(copy -> damage.mayHaveBeenSilent(copy.machine)).isPresent();
+        && reachable(place).filter(copy -> damage.diskHasDied(copy.machine)).isPresent();
   }
 
   private Optional<Copy> reachable(Place place) {

@@ -131,6 +131,10 @@ public final class PublishedMeansDurable extends Invariant implements Observer {
           .forEach(violation -> broken("version %d: %s", version, violation));
       // The least for any file, however few workers are left.
       due = published == SavedMeansDurable.COPIES ? 2 : 1;
+    } else {
+      List<Place> written =
+          manifest.files().stream().flatMap(file -> placesOf(manifest, file).stream()).toList();
+      due = Math.max(due, repairs.dueFor(leader, written));
     }
     for (Manifest.SavedFile checkpointFile : manifest.files()) {
       List<Place> places = placesOf(manifest, checkpointFile);

@@ -49,6 +49,20 @@ final class RepairCheck {
     return violations;
   }
 
+  /**
+   * How many copies new files must have, whichever workers run the job: one for each worker that
+   * the leader has known since before they were written, and that no fault may have cut off.
+   */
+  int dueFor(Machine leader, List<DurableCopies.Place> written) {
+    long since = written.stream().mapToLong(copies::committedNanos).min().orElse(0);
+    long available =
+        cluster.workers().stream()
+            .filter(worker -> damage.isUsable(worker) && !damage.mayHaveBeenSilent(worker))
+            .filter(worker -> contacts.isUnbrokenSince(since, leader, worker))
+            .count();
+    return (int) Math.min(SavedMeansDurable.COPIES, available);
+  }
+
   private Optional<String> violation(
       Machine leader, SavedCheckpointFile from, SavedCheckpointFile to, int mostCopies) {
     long durableNanos = to.places().stream().mapToLong(copies::committedNanos).max().orElse(0);
@@ -60,7 +74,10 @@ final class RepairCheck {
             .toList();
     int had =
         from.lossesThatDestroyIt(
-            place -> available.contains(place.holder()) && copies.isIntact(place));
+            place ->
+                available.contains(place.holder())
+                    && copies.isIntact(place)
+                    && !copies.mayHaveBeenUnreadable(place));
     int has = to.lossesThatDestroyIt(_ -> true);
     if (has >= Math.min(mostCopies, available.size()) || has > had) {
       return Optional.empty();

@@ -164,6 +164,13 @@ public final class SavedMeansDurable extends Invariant implements Observer {
       checkRelocatedCopies(leader, before, manifest);
       // The least for any checkpoint file, however few workers are left.
       due = mayHaveOneCopy(job) ? 1 : 2;
+    } else {
+      List<Place> written =
+          manifest.files().stream()
+              .filter(file -> file.name().checkpoint() >= manifest.id())
+              .flatMap(file -> locate(job, spec, file).places().stream())
+              .toList();
+      due = Math.max(due, repairs.dueFor(leader, written));
     }
     for (SavedCheckpointFile checkpointFile : checkpointFiles) {
       List<Place> places = checkpointFile.places();
@@ -172,8 +179,7 @@ public final class SavedMeansDurable extends Invariant implements Observer {
           && (Set.copyOf(places).size() < places.size()
               || checkpointFile.lossesThatDestroyIt(_ -> true) < due)) {
         broken(
-            "%s has %d workers, but saved a checkpoint file only at %s",
-            spec.name(), workers, places);
+            "%s needs %d copies, but saved a checkpoint file only at %s", spec.name(), due, places);
       }
       places.stream()
           .filter(place -> !copies.wasCommitted(place))
@@ -223,15 +229,9 @@ public final class SavedMeansDurable extends Invariant implements Observer {
   }
 
   private void checkRelocatedCopies(Machine leader, Saved saved, Manifest after) {
-    int most = COPIES;
-    if (read(JobMetadata.Submitted.class, "job-" + saved.job).serves()
-        && !cluster.ensemble().metadata().containsKey("ending-" + saved.job)) {
-      // While it runs, its copies stay on its own workers.
-      most = Math.min(most, read(JobMetadata.Owners.class, "owners-" + saved.job).members().size());
-    }
     repairs
         .violations(
-            leader, saved.manifest, after, most, file -> locate(saved.job, saved.spec, file))
+            leader, saved.manifest, after, COPIES, file -> locate(saved.job, saved.spec, file))
         .forEach(violation -> broken("%s", violation));
   }
 

@@ -100,8 +100,8 @@ class PlantedBugsTest {
           new PlantedBug(
               "a hedged upload to a holder that has another part of the checkpoint file",
               "core/checkpoint/CheckpointWriter",
-              "slot.index, striped, used)",
-              "slot.index, striped, List.of())",
+              "slots.indexOf(slot), striped, used)",
+              "slots.indexOf(slot), striped, List.of())",
               "SavedMeansDurable"),
           new PlantedBug(
               "old checkpoint files removed before the new manifest is written",
@@ -176,6 +176,12 @@ class PlantedBugsTest {
               "Math.min(2, candidates.size())",
               "SavedMeansDurable"),
           new PlantedBug(
+              "copies that are counted among a job's own workers",
+              "core/store/Dataset",
+              "Math.max(needed, owner.map(Owner::leastCopies).orElse(1))",
+              "owner.map(Owner::leastCopies).orElse(1)",
+              "SavedMeansDurable"),
+          new PlantedBug(
               "a new leader that forgets drains",
               "core/coordinator/Leader",
               "drains.inherit();",
@@ -224,7 +230,7 @@ class PlantedBugsTest {
               "two copies of a published table for as long as a worker is being drained",
               "core/store/Repair",
               "Math.min(ReplicaSet.COPIES, candidates.size())",
-              "Math.min(live.values().stream().anyMatch(health::isDrained) ? 2 : 3, candidates.size())",
+              "Math.min(store.failureDetector.workers().stream().anyMatch(health::isDrained) ? 2 : 3, candidates.size())",
               "PublishedMeansDurable",
               Simulation.FIRST_PUBLISHING_SEED),
           new PlantedBug(
@@ -270,10 +276,11 @@ class PlantedBugsTest {
               "OldCheckpointFilesAreRemoved"),
           new PlantedBug(
               "no copies on a worker that replaces a lost one",
-              "core/coordinator/job/Rebalancing",
-              "mayCheckpoint && areWorthTakingIn(newcomers)",
-              "false",
-              "LostCopiesAreMadeAgain"));
+              "core/store/Repair",
+              "!file.holders().isEmpty() && census.sound(file) < possibleCopies",
+              "!file.holders().isEmpty() && census.sound(file) < Math.min(file.holders().size(), possibleCopies)",
+              "PublishedMeansDurable",
+              Simulation.FIRST_PUBLISHING_SEED));
 
   /** Runs with steady workers must catch it by one invariant, and the rest by another. */
   private static PlantedBug pauseCountsAsTime(String caughtBy, long firstSeed) {

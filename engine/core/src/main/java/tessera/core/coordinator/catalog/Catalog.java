@@ -1,7 +1,5 @@
 package tessera.core.coordinator.catalog;
 
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -48,7 +46,7 @@ public final class Catalog {
   public record StagedVersion(
       String name,
       String job,
-      long dataset,
+      Manifest manifest,
       List<Row.Type> columns,
       Map<String, byte[]> files,
       WriteStep.Report written) {}
@@ -90,10 +88,8 @@ public final class Catalog {
 
   /** Adds the publication of a staged version to a write, and returns the new version. */
   public TableInfo publish(StagedVersion stagedVersion, Term.Changes changes) {
-    List<WriteStep.Written> shards = new ArrayList<>(stagedVersion.written.shards());
-    shards.sort(Comparator.comparingInt(shard -> shard.file().file().writer()));
-    Manifest manifest =
-        Manifest.of(stagedVersion.dataset, shards.stream().map(WriteStep.Written::file).toList());
+    List<WriteStep.Written> shards = stagedVersion.written.inOrder();
+    Manifest manifest = stagedVersion.manifest;
     TableInfo info =
         new TableInfo(
             stagedVersion.name,

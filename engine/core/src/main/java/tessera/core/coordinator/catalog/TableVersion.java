@@ -15,7 +15,9 @@ final class TableVersion implements Dataset.Owner {
   static final String CONTENTS = "table-contents-";
   static final String MANIFEST = "table-manifest-";
 
-  /** What a repair does not change. The info has the copies that the version was published with. */
+  /**
+   * The info has the copies that the version was published with, or three once it has had those.
+   */
   record Contents(TableInfo info, Map<String, byte[]> files) {}
 
   /** When it was last the latest version, and when a client last read it. */
@@ -23,7 +25,7 @@ final class TableVersion implements Dataset.Owner {
 
   long usedTick;
 
-  private final Contents contents;
+  private Contents contents;
   private final Dataset dataset;
   private final Term term;
   private boolean removed;
@@ -105,7 +107,13 @@ final class TableVersion implements Dataset.Owner {
   public void relocate(List<Manifest.Relocation> relocations) {
     Manifest relocated = dataset.latest().orElseThrow().relocated(relocations);
     dataset.record(relocated);
-    term.write(
-        new Term.Changes().put(MANIFEST + id(), Manifest.class, relocated), dataset::committed);
+    Term.Changes changes = new Term.Changes().put(MANIFEST + id(), Manifest.class, relocated);
+    if (contents.info.copies() < ReplicaSet.COPIES
+        && relocated.files().stream()
+            .allMatch(file -> file.holders().size() >= ReplicaSet.COPIES)) {
+      contents = new Contents(contents.info.withCopies(ReplicaSet.COPIES), contents.files);
+      changes.put(CONTENTS + id(), Contents.class, contents);
+    }
+    term.write(changes, dataset::committed);
   }
 }

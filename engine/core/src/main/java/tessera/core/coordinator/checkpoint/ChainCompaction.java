@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,12 +21,12 @@ import tessera.protocol.Member;
 import tessera.protocol.SavedFileName;
 
 /**
- * Chooses segments of lasting chains for checkpoints to rewrite, so that the old files which hold
- * them can be deleted. A file is worth deleting for any of these reasons:
+ * Chooses segments for checkpoints to rewrite, so that the old files which hold them can be
+ * deleted. A file is worth deleting for any of these reasons:
  *
  * <ul>
- *   <li>It is <em>under-replicated</em>: a smaller epoch wrote it, or a repair that found too few
- *       working disks. No checkpoint may name it, so it is rewritten at once.
+ *   <li>It is <em>unsafe</em>: it is lost, or has too few copies. No checkpoint may name it, so it
+ *       is rewritten at once. This is the only reason that applies to chains that do not last.
  *   <li>It is <em>inherited</em> from an earlier epoch, so its holders may have lost their copies.
  *   <li>It is <em>wasteful</em>: many chains share a file, and one live segment keeps all of it on
  *       disk.
@@ -43,6 +44,9 @@ public record ChainCompaction(
 
   private static final int CHECKPOINTS_OF_SLACK = 4;
 
+  /** Bounds the messages of one checkpoint. The next one goes on with the rest. */
+  private static final int MAX_REWRITES = 1 << 17;
+
   private record Use(SegmentRewrite rewrite, long bytes) {}
 
   public ChainCompaction(EpochPlan plan, long epoch, boolean serves) {
@@ -55,25 +59,48 @@ public record ChainCompaction(
   }
 
   /** What each worker is to write again in the checkpoint that follows this one. */
-  public Map<Integer, List<SegmentRewrite>> choose(Manifest base) {
+  public Map<Integer, List<SegmentRewrite>> choose(Manifest base, Predicate<SavedFile> isSafe) {
     Map<SavedFileName, List<Use>> uses = uses(base);
-    Predicate<SavedFile> urgent = file -> file.isUnderReplicatedFor(members.size());
-    Stream<SavedFile> atRisk =
+    List<SavedFile> unsafe = base.files().stream().filter(isSafe.negate()).toList();
+    Set<SegmentRewrite> chosen = rewritesOf(base, unsafe);
+    Stream<SavedFile> inherited =
         base.files().stream()
-            .filter(urgent.or(file -> ownDisks && file.name().checkpoint() < epoch))
+            .filter(file -> ownDisks && file.name().checkpoint() < epoch)
             .sorted(Comparator.comparingInt(file -> file.copiesAmong(members)));
-    Map<Integer, List<SegmentRewrite>> chosen = new TreeMap<>();
     long[] spent = new long[members.size()];
-    for (SavedFile file : Stream.concat(atRisk, wasteful(base, uses)).distinct().toList()) {
+    for (SavedFile file :
+        Stream.of(unsafe.stream(), inherited, wasteful(base, uses))
+            .flatMap(each -> each)
+            .distinct()
+            .toList()) {
       for (Use use : uses.getOrDefault(file.name(), List.of())) {
         int owner = owners[use.rewrite.partition()];
-        if (urgent.test(file) || spent[owner] < paceBytes) {
+        if (spent[owner] < paceBytes) {
           spent[owner] += use.bytes;
-          chosen.computeIfAbsent(owner, _ -> new ArrayList<>()).add(use.rewrite);
+          chosen.add(use.rewrite);
         }
       }
     }
-    return chosen;
+    return chosen.stream()
+        .limit(MAX_REWRITES)
+        .collect(
+            Collectors.groupingBy(
+                each -> owners[each.partition()], TreeMap::new, Collectors.toList()));
+  }
+
+  /** What it takes to do without these files. */
+  private static Set<SegmentRewrite> rewritesOf(Manifest base, List<SavedFile> files) {
+    Set<SavedFileName> names = files.stream().map(SavedFile::name).collect(Collectors.toSet());
+    Set<SegmentRewrite> rewrites = new LinkedHashSet<>();
+    for (Chain chain : names.isEmpty() ? List.<Chain>of() : base.chains()) {
+      for (int position = 0; position < chain.segments().size(); position++) {
+        if (names.contains(chain.segments().get(position).file())) {
+          rewrites.add(
+              new SegmentRewrite(chain.table(), chain.partition(), chain.lasting() ? position : 0));
+        }
+      }
+    }
+    return rewrites;
   }
 
   /**

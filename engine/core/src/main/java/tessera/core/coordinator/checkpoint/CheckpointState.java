@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import tessera.core.store.Dataset;
 import tessera.core.store.Manifest;
+import tessera.core.store.TopUp;
 import tessera.protocol.EpochMessage;
 import tessera.protocol.EpochMessage.SavedFileReport;
 import tessera.protocol.JobSpec;
@@ -15,9 +16,10 @@ import tessera.protocol.Wire;
  * Runs on the event loop.
  *
  * <pre>
- * idle --begin--> saving --every replica is durable--> recording --the manifest is written--> idle
- *                   |--it would name an under-replicated file--> rejected --the epoch ends--> idle
- *                   `--the epoch ends--> idle
+ * idle --begin--> saving --the workers' files are durable--> topping up --every file is safe--> recording
+ *  ^ ^              `--the epoch ends--> idle <--the epoch ends--'  |                               |
+ *  | `----------------refused: an earlier file is not safe----------'                               |
+ *  `--------------------------------------------------------------the manifest is written-----------'
  * </pre>
  *
  * <ol>
@@ -29,15 +31,16 @@ import tessera.protocol.Wire;
  *       disks. The next round may wait for the processors meanwhile, but not for the disks. {@code
  *       FilesDurable} reports are combined on their way up the tree.
  *   <li>{@link #filesDurable}: the reports give the next {@link Manifest}, which also holds the
- *       program's history. One fenced write puts it in the metadata store. That write is the commit
+ *       program's history. A {@link TopUp} makes the copies that the workers could not make.
+ *   <li>{@link #advance}: one fenced write puts it in the metadata store. That write is the commit
  *       point.
  *   <li>{@link #committed}: only now are clients told. The next directives let workers delete older
  *       files, by the rule of the job's {@link Dataset}.
  * </ol>
  *
- * <p>A checkpoint also names files of earlier ones, and a repair may meanwhile have replaced one of
- * those with only two copies. Such a checkpoint is rejected. The first one of the next epoch writes
- * that data again.
+ * <p>A checkpoint also names files of earlier ones, which may meanwhile have been lost or have too
+ * few copies. Such a checkpoint is refused. The epoch goes on, since its memory may be all that has
+ * the data: the next checkpoint builds on the refused one, and writes the unsafe part again.
  *
  * <p>Recording can outlast an epoch, because a write cannot be withdrawn. No epoch starts
  * meanwhile, so a recovery never restores one checkpoint while another replaces it. {@code
@@ -73,7 +76,8 @@ public final class CheckpointState {
   private Runnable unpinRestoring = () -> {};
   private Optional<Begun> saving = Optional.empty();
   private boolean recording;
-  private boolean rejected;
+  private Optional<TopUp> topUp = Optional.empty();
+  private Runnable unpinBase = () -> {};
   private Manifest base = Manifest.EMPTY;
   private long begunNanos;
   private long lastTookNanos;
@@ -88,14 +92,15 @@ public final class CheckpointState {
     return saving.isEmpty() && !recording;
   }
 
-  /** Whether the epoch must end, since the workers' chains are now ahead of what can be saved. */
-  public boolean isRejected() {
-    return rejected;
+  /** Why the copies of the checkpoint in flight are delayed, if they are. */
+  public Optional<String> topUpProblem() {
+    return topUp.flatMap(TopUp::problem);
   }
 
   /** Abandons the checkpoint in flight, unless it is being recorded. */
   public void epochEnded() {
-    rejected = false;
+    endTopUp();
+    unpinBase.run();
     saving = Optional.empty();
     base = Manifest.EMPTY;
     dataset.endWrite();
@@ -164,21 +169,55 @@ public final class CheckpointState {
     return id;
   }
 
-  /** Every copy is durable: returns the manifest to record, unless it is rejected. */
-  public Optional<Manifest> filesDurable(EpochMessage.FilesDurable durable, int workers) {
+  /** The workers have written their files. */
+  public void filesDurable(EpochMessage.FilesDurable durable) {
     Begun cut = saving.filter(each -> each.id == durable.checkpoint()).orElseThrow();
     List<SavedFileReport> reports =
         durable.reports().stream().map(each -> Wire.decode(SavedFileReport.class, each)).toList();
     base = base.next(cut.id, cut.round, cut.history, reports);
-    rejected = base.files().stream().anyMatch(file -> file.isUnderReplicatedFor(workers));
-    if (rejected) {
-      return Optional.empty();
+    pinBase();
+    dataset.endWrite();
+    topUp = Optional.of(dataset.topUp(base));
+  }
+
+  /** How a checkpoint stands after {@link #advance}. */
+  public enum Progress {
+    UNCHANGED,
+    REFUSED,
+    /** The caller must write {@link #base} to the metadata store. */
+    RECORDING
+  }
+
+  /** Goes on with the top-up, if there is one. */
+  public Progress advance() {
+    Optional<List<Manifest.Relocation>> copied = topUp.flatMap(TopUp::advance);
+    if (copied.isEmpty() && topUp.filter(TopUp::hasFailed).isEmpty()) {
+      return Progress.UNCHANGED;
     }
+    if (copied.filter(each -> !each.isEmpty()).isPresent()) {
+      base = base.relocated(copied.get());
+      pinBase();
+    }
+    endTopUp();
     saving = Optional.empty();
+    if (!base.files().stream().allMatch(dataset.safeFiles())) {
+      return Progress.REFUSED;
+    }
     recording = true;
     dataset.record(base);
-    dataset.endWrite();
-    return Optional.of(base);
+    unpinBase.run();
+    return Progress.RECORDING;
+  }
+
+  /** Keeps the files that the workers' chains are in, although no recorded manifest names them. */
+  private void pinBase() {
+    unpinBase.run();
+    unpinBase = dataset.pin(base);
+  }
+
+  private void endTopUp() {
+    topUp.ifPresent(TopUp::close);
+    topUp = Optional.empty();
   }
 
   /** The manifest is in the metadata store. Returns the time since the barrier. */

@@ -54,6 +54,7 @@ final class Barrier {
   private final Map<Integer, Long> slowestMicros = new TreeMap<>();
   private long step = -1;
   private long startedNanos;
+  private int otherHolders;
   private @Nullable Consumer<Report> open;
 
   Barrier(
@@ -101,6 +102,14 @@ final class Barrier {
   /** Has every worker save its frozen version. Only between steps. */
   void save(long checkpoint, Map<Integer, List<EpochMessage.SegmentRewrite>> rewrites) {
     streams.send(CommandTree.ROOT, new EpochMessage.Save(checkpoint, rewrites));
+  }
+
+  /** Tells the members, if that is news, how many workers outside the epoch could take a copy. */
+  void offerOtherHolders(int count) {
+    if (step >= 0 && count != otherHolders) {
+      otherHolders = count;
+      streams.send(CommandTree.ROOT, new EpochMessage.OtherHolders(count));
+    }
   }
 
   /**

@@ -3,7 +3,6 @@ package tessera.core.coordinator.job;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +22,7 @@ import tessera.core.store.Manifest;
 import tessera.core.store.ReplicaSet;
 import tessera.core.store.SegmentSearch;
 import tessera.core.task.Scope;
+import tessera.core.task.Ticks;
 import tessera.protocol.EpochMessage;
 import tessera.protocol.Event.Field;
 import tessera.protocol.Member;
@@ -35,6 +35,11 @@ import tessera.protocol.Message;
  */
 final class CheckpointCoordinator implements Dataset.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointCoordinator.class);
+
+  /**
+   * How often shared storage is listed while no checkpoint is saved, to find files that are gone.
+   */
+  private static final int SWEEP_TICKS = 5 * Ticks.PER_SECOND;
 
   final CheckpointState state;
 
@@ -68,6 +73,13 @@ final class CheckpointCoordinator implements Dataset.Owner {
   private boolean suspended;
 
   private boolean sweeping;
+  private int ticksSinceSweep;
+
+  /** The worker whose file of the checkpoint in flight was the last to be durable. */
+  private Optional<Field> slowest = Optional.empty();
+
+  /** Whether this leader has seen a checkpoint of the job with all its copies. */
+  private boolean hadAllCopies;
 
   CheckpointCoordinator(
       Environment environment, JobMetadata metadata, JobCompletion completion, int pageBytes) {
@@ -76,6 +88,7 @@ final class CheckpointCoordinator implements Dataset.Owner {
     this.completion = completion;
     dataset = completion.dataset;
     dataset.adopt(this, metadata.checkpoint.get());
+    dataset.recorded().ifPresent(this::noteCopies);
     history = new SavedHistory(metadata, dataset, pageBytes);
     state = new CheckpointState(metadata.spec().checkpointEvery(), dataset);
     sweeps =
@@ -154,29 +167,60 @@ final class CheckpointCoordinator implements Dataset.Owner {
 
   /** Whether the tables equal the recorded checkpoint, so that ending the epoch loses no work. */
   boolean isAllSaved() {
-    return currentCut != null && !unsaved && state.isIdle();
+    return currentCut != null && !unsaved && state.isIdle() && !dataset.hasLostFiles();
   }
 
-  /**
-   * Every checkpoint file is durable. The checkpoint is saved once the metadata store points at
-   * them.
-   */
+  /** During an epoch. */
+  void tick() {
+    advance();
+    if (++ticksSinceSweep >= SWEEP_TICKS && dataset.recorded().isPresent()) {
+      sweepSharedStorage();
+    }
+  }
+
+  /** The workers' files are durable. The checkpoint is saved once the metadata store names them. */
   void filesDurable(EpochMessage.FilesDurable durable) {
-    int workers = writers().orElseThrow().size();
+    List<Member> members = writers().orElseThrow();
+    // Reports are gathered in the order of their arrival.
+    slowest =
+        Optional.of(durable)
+            .filter(each -> !each.reports().isEmpty())
+            .map(each -> EventFields.slowest(members.get(each.lastWriter(members.size())).name()));
     history.afterLastPage(
-        () -> state.filesDurable(durable, workers).ifPresent(next -> record(next, durable)));
+        () -> {
+          state.filesDurable(durable);
+          advance();
+        });
   }
 
-  private void record(Manifest manifest, EpochMessage.FilesDurable durable) {
-    // Reports are gathered in the order of their arrival.
-    Optional<Field> slowest =
-        metadata
-            .owners
-            .get()
-            .filter(_ -> !durable.reports().isEmpty())
-            .map(owners -> owners.members().get(durable.lastWriter()).name())
-            .map(EventFields::slowest);
+  private void advance() {
+    switch (state.advance()) {
+      case UNCHANGED -> {}
+      case REFUSED -> saveAgain();
+      case RECORDING -> record(state.base());
+    }
+  }
 
+  /** One that is in flight is refused if it needs a lost file. */
+  @Override
+  public void filesAreLost() {
+    if (participants.isPresent() && state.isIdle()) {
+      saveAgain();
+    }
+  }
+
+  private void saveAgain() {
+    unsaved = true;
+    requestCheckpoint();
+  }
+
+  private void noteCopies(Manifest manifest) {
+    hadAllCopies |=
+        manifest.files().stream().anyMatch(file -> file.holders().size() >= ReplicaSet.COPIES);
+  }
+
+  private void record(Manifest manifest) {
+    noteCopies(manifest);
     Runnable answerClients = calls.takeReplies();
     Term.Changes changes = metadata.checkpoint.changeTo(manifest);
     history.deleteUnusedPages(changes);
@@ -220,13 +264,16 @@ final class CheckpointCoordinator implements Dataset.Owner {
   @Override
   public int leastCopies() {
     int members = writers().map(List::size).orElse(0);
-    return Math.max(Readiness.leastWorkers(metadata), Math.min(ReplicaSet.COPIES, members));
+    int least = hadAllCopies && metadata.job().serves() ? 2 : Readiness.leastWorkers(metadata);
+    return Math.max(least, Math.min(ReplicaSet.COPIES, members));
   }
 
   /** Records the result of re-replication. The old files are deleted only once that is written. */
   @Override
   public void relocate(List<Manifest.Relocation> relocations) {
-    Term.Changes changes = metadata.checkpoint.changeTo(state.relocate(relocations));
+    Manifest relocated = state.relocate(relocations);
+    noteCopies(relocated);
+    Term.Changes changes = metadata.checkpoint.changeTo(relocated);
     metadata.term.write(
         changes,
         () -> {
@@ -248,7 +295,7 @@ final class CheckpointCoordinator implements Dataset.Owner {
       calls.cut();
 
       Participants epoch = participants.orElseThrow();
-      epoch.barrier.save(id, epoch.compaction.choose(state.base()));
+      epoch.barrier.save(id, epoch.compaction.choose(state.base(), dataset.safeFiles()));
       unsaved = false;
       wanted = false;
     }
@@ -266,12 +313,8 @@ final class CheckpointCoordinator implements Dataset.Owner {
     fields.add(Field.of("round", manifest.round()));
     fields.add(Field.seconds("seconds", nanos));
     fields.add(Field.of("bytes", manifest.bytes()));
-    manifest
-        .survivableDiskLosses(
-            metadata.owners.get().stream()
-                .flatMap(owners -> owners.members().stream())
-                .map(Member::name)
-                .collect(Collectors.toSet()))
+    dataset
+        .survivableDiskLosses(manifest)
         .ifPresent(disks -> fields.add(Field.of("survives_lost_disks", disks)));
     slowest.ifPresent(fields::add);
     metadata.events.add("checkpoint", fields);
@@ -289,10 +332,15 @@ final class CheckpointCoordinator implements Dataset.Owner {
         DatasetDirectory.shared(environment.files(), metadata.spec());
     if (shared.isPresent() && !sweeping) {
       sweeping = true;
+      ticksSinceSweep = 0;
       Message.Retention retention = dataset.retentionOn(Manifest.SavedFile.SHARED);
       sweeps.start(
           "sweep",
-          () -> shared.get().sweep(retention.deletableBefore(), retention.keep()),
+          () -> {
+            // Apart from the deleting, which may fail.
+            sweeps.post(dataset::missingFromSharedStorage, shared.get().missing(retention.keep()));
+            var _ = shared.get().sweep(retention.deletableBefore(), retention.keep());
+          },
           () -> sweeping = false);
     }
   }

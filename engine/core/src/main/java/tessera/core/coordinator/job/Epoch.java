@@ -101,6 +101,7 @@ final class Epoch {
 
   private String stepPlace = "declare";
   private boolean awaitsCalls;
+  private boolean restoring;
   private long driverBusySinceNanos;
 
   Epoch(
@@ -155,9 +156,9 @@ final class Epoch {
     if (!exits.isEmpty()) {
       return Optional.of(new ExecutorsExited(stepPlace, exits));
     }
-    if (checkpoints.state.isRejected()) {
-      return Optional.of(new Fault("its next checkpoint needed a file that has too few copies"));
-    }
+    barrier.offerOtherHolders(checkpoints.dataset.otherHolders(this::has));
+    checkpoints.tick();
+    tables.tick();
     // A silent executor is left to its worker. It must not be mistaken for a bad path.
     if (plan.members().stream().anyMatch(executors::isSilent)) {
       return Optional.empty();
@@ -227,6 +228,7 @@ final class Epoch {
 
   private void requested(DriverMessage.Step step) {
     stepPlace = step.place();
+    restoring = step.kind() == EpochMessage.StepKind.RESTORE;
     if (step.kind().isRound()) {
       driverPlace = "the program, after " + stepPlace;
       rebalancing.beginning(false);
@@ -334,13 +336,23 @@ final class Epoch {
   String delay() {
     long seconds = (now() - driverBusySinceNanos) / 1_000_000_000;
     boolean busy = seconds > 0 && !barrier.isOpen() && !goesOn();
-    return saveProblem()
+    return tables
+        .problem()
+        .or(this::saveProblem)
         .orElse(busy ? "its driver has been in " + driverPlace + " for " + seconds + " s" : "");
   }
 
   /** Whether the program is waiting for another round, or for calls. */
   boolean goesOn() {
     return heldRound != null || awaitsCalls;
+  }
+
+  /** Whether the open step restores a checkpoint from the job's {@code --checkpoints}. */
+  boolean isReadingSharedCheckpoint() {
+    return restoring
+        && barrier.isOpen()
+        && metadata.checkpoint.get().isPresent()
+        && !metadata.spec().savesOnWorkers();
   }
 
   String driverPlace() {
@@ -368,9 +380,11 @@ final class Epoch {
   private Optional<String> saveProblem() {
     return plan.members().stream()
         .flatMap(member -> barrier.progressOf(member).stream())
-        .filter(progress -> !progress.saveProblem().isEmpty())
-        .map(progress -> "the checkpoint is delayed: " + progress.saveProblem())
-        .findFirst();
+        .map(Message.JobProgress::saveProblem)
+        .filter(problem -> !problem.isEmpty())
+        .findFirst()
+        .or(checkpoints.state::topUpProblem)
+        .map(problem -> "the checkpoint is delayed: " + problem);
   }
 
   /**

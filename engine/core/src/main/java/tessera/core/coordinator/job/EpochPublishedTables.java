@@ -1,5 +1,7 @@
 package tessera.core.coordinator.job;
 
+import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -11,7 +13,10 @@ import tessera.core.driver.DriverMessage;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.published.WriteStep;
 import tessera.core.store.Dataset;
+import tessera.core.store.Manifest;
 import tessera.core.store.Store;
+import tessera.core.store.TopUp;
+import tessera.core.task.Scope;
 import tessera.protocol.EpochMessage;
 import tessera.protocol.TableInfo;
 import tessera.protocol.Wire;
@@ -27,6 +32,11 @@ final class EpochPublishedTables {
   private final Set<String> followed = new TreeSet<>();
   private Optional<Dataset> staged = Optional.empty();
   private Optional<Catalog.StagedVersion> stagedVersion = Optional.empty();
+  private Optional<Writing> writing = Optional.empty();
+  private Runnable unpin = () -> {};
+
+  /** A table whose shards are durable, but may need more copies. */
+  private record Writing(TopUp topUp, Scope scope, Consumer<List<Manifest.Relocation>> done) {}
 
   EpochPublishedTables(Catalog catalog, Store store, JobMetadata metadata) {
 
@@ -75,10 +85,10 @@ final class EpochPublishedTables {
    * Has the executors write the table's files. Nobody can read them until the job publishes them.
    */
   void write(DriverMessage.WriteTable table, Barrier barrier, Consumer<EpochMessage.Report> done) {
-    staged = Optional.of(store.create());
-    long dataset = staged.get().id();
+    Dataset dataset = store.create(metadata.spec().name());
+    staged = Optional.of(dataset);
     byte[] command =
-        Wire.encode(WriteStep.Command.class, new WriteStep.Command(dataset, table.columns()));
+        Wire.encode(WriteStep.Command.class, new WriteStep.Command(dataset.id(), table.columns()));
     barrier.run(
         EpochMessage.StepKind.WRITE_TABLE,
         0,
@@ -86,17 +96,58 @@ final class EpochPublishedTables {
         Map.of(),
         report -> {
           WriteStep.Report written = Wire.decode(WriteStep.Report.class, report.report());
-          stagedVersion =
-              Optional.of(
-                  new Catalog.StagedVersion(
-                      table.name(),
-                      metadata.spec().name(),
-                      dataset,
-                      table.columns(),
-                      table.files(),
-                      written));
-          done.accept(report);
+          Manifest manifest =
+              Manifest.of(
+                  dataset.id(), written.inOrder().stream().map(WriteStep.Written::file).toList());
+          Consumer<List<Manifest.Relocation>> copied =
+              relocations -> {
+                Manifest safe = manifest.relocated(relocations);
+                pin(dataset, safe);
+                String job = metadata.spec().name();
+                stagedVersion =
+                    Optional.of(
+                        new Catalog.StagedVersion(
+                            table.name(), job, safe, table.columns(), table.files(), written));
+                done.accept(report);
+              };
+          pin(dataset, manifest);
+          writing = Optional.of(new Writing(dataset.topUp(manifest), barrier.scope, copied));
+          tick();
         });
+  }
+
+  /** Goes on with the copies of the table that is being written. */
+  void tick() {
+    if (writing.isEmpty()) {
+      return;
+    }
+    Writing open = writing.get();
+    Optional<List<Manifest.Relocation>> copied = open.topUp.advance();
+    if (copied.isPresent()) {
+      open.done.accept(copied.get());
+      endWriting();
+    } else if (open.topUp.hasFailed()) {
+      open.scope.fail(new IOException(problem().orElse("the new table cannot be read")));
+      endWriting();
+    }
+  }
+
+  /** Why the table that is being written is delayed, if it is. */
+  Optional<String> problem() {
+    return writing
+        .flatMap(open -> open.topUp.problem())
+        .map(why -> "publishing is delayed: " + why);
+  }
+
+  /** Also keeps a drain from returning while its worker has a copy of the new table. */
+  private void pin(Dataset dataset, Manifest manifest) {
+    unpin.run();
+    unpin = dataset.pin(manifest);
+  }
+
+  private void endWriting() {
+    writing.ifPresent(open -> open.topUp.close());
+    writing = Optional.empty();
   }
 
   /** The table that was written, which the caller must publish at once. */
@@ -108,6 +159,8 @@ final class EpochPublishedTables {
   }
 
   void close() {
+    endWriting();
+    unpin.run();
     staged.ifPresent(Dataset::abandon);
   }
 }

@@ -262,15 +262,18 @@ public final class JobRun implements Launcher.Listener {
               + " is missing or corrupt");
     } else if (!result.unavailable().isEmpty()) {
       String file = result.unavailable().getFirst().fileName();
-      String why = "no good copy of checkpoint file " + file + " is within reach";
-      endEpoch();
-      notBeforeTick = clock.now() + (readiness.keepWaitingOrDiscard(why) ? RESTORE_PAUSE_TICKS : 0);
-      epochFailed(why);
+      checkpointOutOfReach("no good copy of checkpoint file " + file + " is within reach");
     } else {
       downtime.ended(slowestWorker);
       readiness.resetTimeout();
       state = JobState.RUNNING;
     }
+  }
+
+  private void checkpointOutOfReach(String why) {
+    endEpoch();
+    notBeforeTick = clock.now() + (readiness.keepWaitingOrDiscard(why) ? RESTORE_PAUSE_TICKS : 0);
+    epochFailed(why);
   }
 
   private void checkpointLost(String why) {
@@ -374,6 +377,10 @@ public final class JobRun implements Launcher.Listener {
       return;
     }
     if (failure.kind() == Failure.Kind.STORAGE
+        && epoch != null
+        && epoch.isReadingSharedCheckpoint()) {
+      checkpointOutOfReach(failure.message());
+    } else if (failure.kind() == Failure.Kind.STORAGE
         && epoch != null
         && retries.mayRetryStorage(epoch.round(), workersWithDamagedFiles())) {
       notBeforeTick = clock.now() + retries.storagePauseTicks();

@@ -23,14 +23,14 @@ import tessera.protocol.Status;
  *
  * <pre>
  * stay --a reason--> move --a slow worker delays the checkpoint too long--> roll back
- *   ^--the checkpoint is stuck--'
+ *   ^--a batch job's checkpoint is stuck--'
  * </pre>
  */
 final class Rebalancing {
   /** A move that cannot get its checkpoint gives up, so that a full disk does not stop rounds. */
   private static final int MOVE_PATIENCE_TICKS = 20 * Ticks.PER_SECOND;
 
-  private static final int DRAIN_PATIENCE_TICKS = 3 * Ticks.PER_SECOND;
+  private static final int SERVING_PATIENCE_TICKS = 3 * Ticks.PER_SECOND;
 
   /** Reloading one worker's partitions takes about an eighth as long as loading them all. */
   private static final int RELOADS_PER_LOAD = 8;
@@ -139,11 +139,13 @@ final class Rebalancing {
     if (move == null) {
       return Optional.empty();
     }
-    if (!restored || moveIfSaved(goesOn).isPresent() || (saveStuck && mayDrainUnsaved(move))) {
+    if (!restored || moveIfSaved(goesOn).isPresent() || (saveStuck && mayMoveUnsaved(move))) {
       return Optional.of(new Epoch.Move(move.cause));
     }
-    // If some other disk is what fails the checkpoint, a rollback would cure nothing.
-    if (decision == Action.ROLL_BACK && mayCheckpoint && !saveStuck && !checkpoints.isAllSaved()) {
+    if (decision == Action.ROLL_BACK
+        && mayCheckpoint
+        && !checkpoints.isAllSaved()
+        && !holdsOnlyCopy()) {
       return Optional.of(new Epoch.Fault(move.cause));
     }
     checkpoints.requestCheckpoint();
@@ -168,13 +170,18 @@ final class Rebalancing {
   }
 
   /**
-   * Whether the move can do without a checkpoint that is stuck, perhaps on the drained worker's own
-   * disk. A serving job has acknowledged nothing that is unsaved, and handles those calls again.
+   * Whether the move can do without a checkpoint that is stuck, perhaps for want of that very move.
+   * A serving job has acknowledged nothing that is unsaved, and handles those calls again.
    */
-  private boolean mayDrainUnsaved(PendingMove pending) {
+  private boolean mayMoveUnsaved(PendingMove pending) {
     return metadata.job().serves()
-        && now - pending.sinceTick > DRAIN_PATIENCE_TICKS
-        && members.stream().anyMatch(ledger::isDrained);
+        && now - pending.sinceTick > SERVING_PATIENCE_TICKS
+        && !holdsOnlyCopy();
+  }
+
+  /** Whether acknowledged updates are only in this epoch's memory, since their file is lost. */
+  private boolean holdsOnlyCopy() {
+    return metadata.job().serves() && checkpoints.dataset.hasLostFiles();
   }
 
   /** Whether a worker is one of few that have not finished the open step. */

@@ -51,6 +51,11 @@ final class DenseChain {
     }
   }
 
+  /** Makes the next segment a whole one. */
+  void restart() {
+    segments = 0;
+  }
+
   /** The next segment of a table that lasts. */
   Segment next(long[] values, long[] changed) {
     long count = Arrays.stream(unsaved).map(Long::bitCount).sum();

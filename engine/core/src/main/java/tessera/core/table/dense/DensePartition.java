@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Lifetime;
 import tessera.core.step.Snapshot;
 import tessera.core.table.partition.NumberPartition;
+import tessera.core.table.partition.Segment;
 import tessera.core.table.primitive.Merger;
 
 /**
@@ -389,6 +390,12 @@ public final class DensePartition implements NumberPartition {
       return chain.next(frozen, changed).asSnapshot(table, partition);
     }
     return chain.replaceWith(frozen, changed, exceptions).asSnapshot(table, partition);
+  }
+
+  @Override
+  public synchronized Snapshot renew(int table, int partition, int position) {
+    chain.restart();
+    return Segment.NONE.asSnapshot(table, partition);
   }
 
   @Override

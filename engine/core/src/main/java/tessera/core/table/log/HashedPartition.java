@@ -7,6 +7,7 @@ import java.util.Objects;
 import tessera.api.Lifetime;
 import tessera.core.step.Snapshot;
 import tessera.core.table.partition.NumberPartition;
+import tessera.core.table.partition.Segment;
 import tessera.core.table.primitive.LongList;
 import tessera.core.table.primitive.LongMap;
 import tessera.core.table.primitive.Merger;
@@ -227,6 +228,12 @@ public final class HashedPartition implements NumberPartition {
   @Override
   public synchronized Snapshot snapshot(int table, int partition) {
     return chain.next(changed.toArray()).asSnapshot(table, partition);
+  }
+
+  @Override
+  public synchronized Snapshot renew(int table, int partition, int position) {
+    chain.restart();
+    return Segment.NONE.asSnapshot(table, partition);
   }
 
   @Override

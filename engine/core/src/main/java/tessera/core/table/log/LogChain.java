@@ -30,6 +30,9 @@ final class LogChain {
   private long savedTo;
   private long savedBytes;
 
+  /** The saved segments that have no range any more, and that the next one drops. */
+  private int forgotten;
+
   /** Whether the newest segment lists changed keys, which a quiet round must then take back. */
   private boolean savedChanges;
 
@@ -64,11 +67,20 @@ final class LogChain {
     return new Segment(0, 0, out -> LogSegment.write(pinned, new long[0], out), log::unpin);
   }
 
+  /** Makes the next segment hold the whole log, in place of all the others. */
+  void restart() {
+    forgotten += ranges.size();
+    ranges.clear();
+    savedTo = 0;
+    savedBytes = 0;
+  }
+
   /** The next segment, which also lists the keys that the last round changed. */
   Segment next(long[] changed) {
     Log log = map.log();
     map.seal();
-    int dropsOldest = 0;
+    int dropsOldest = forgotten;
+    forgotten = 0;
     while (!ranges.isEmpty() && ranges.getFirst().to() <= log.tail()) {
       ranges.removeFirst();
       dropsOldest++;

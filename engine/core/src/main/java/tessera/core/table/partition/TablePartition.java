@@ -35,7 +35,5 @@ public interface TablePartition {
   long bytes();
 
   /** See {@code RoundRunner.rewrite}. */
-  default Snapshot renew(int table, int partition, int position) {
-    throw new IllegalStateException("table " + table + " has no lasting chains");
-  }
+  Snapshot renew(int table, int partition, int position);
 }

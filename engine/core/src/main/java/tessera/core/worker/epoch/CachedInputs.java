@@ -80,7 +80,9 @@ public record CachedInputs(
     for (Output output : job.declaredOutput().stream().toList()) {
       made.add(new OutputDirectory(files, output.location(), plan.staging()).staging());
     }
-    DatasetDirectory.shared(files, plan.spec()).ifPresent(shared -> made.add(shared.location()));
+    DatasetDirectory.shared(files, plan.spec())
+        .filter(shared -> shared.location().startsWith("/") && answers(shared))
+        .ifPresent(shared -> made.add(shared.location()));
     for (String location : made) {
       if (location.startsWith("/") && files.describe(location).isEmpty()) {
         String parent = location.substring(0, location.lastIndexOf('/'));
@@ -88,6 +90,16 @@ public record CachedInputs(
             "%s is not the same directory on %s as on the controller; use shared storage, hdfs:// or s3://"
                 .formatted(parent, environment.network().address()));
       }
+    }
+  }
+
+  /** An outage of the checkpoints' store is left to the restore, which may do without it. */
+  private static boolean answers(DatasetDirectory shared) {
+    try {
+      var _ = shared.files().describe(shared.location());
+      return true;
+    } catch (IOException _) {
+      return false;
     }
   }
 }

@@ -185,6 +185,10 @@ public final class WorkerEpoch {
         barrierNode.passDown(save);
         commands.add(_ -> tables.save(save));
       }
+      case EpochMessage.OtherHolders others -> {
+        barrierNode.passDown(others);
+        checkpoints.received(others);
+      }
       case EpochMessage.Probe probe -> health.received(sender, probe);
       case EpochMessage.Batch batch -> shuffle.received(sender, batch, payload);
       case EpochMessage.Credit credit -> shuffle.received(sender, credit);
@@ -310,7 +314,11 @@ public final class WorkerEpoch {
           loading = step;
           yield step;
         }
-        case RESTORE -> new RestoreStep(context, store, newRunner()::restore, own);
+        case RESTORE -> {
+          // A large checkpoint takes several steps.
+          RoundRunner filled = runner == null ? newRunner() : runner();
+          yield new RestoreStep(context, store, filled::restore, own);
+        }
         case ROUND, QUIET_ROUND -> runner().round(command.common(), own);
         case SHARE -> runner().share(command.input(), command.common());
         case CHECK_INPUT -> Objects.requireNonNull(cached).versions().step(command.common(), own);

@@ -1,0 +1,170 @@
+package tessera.core.store;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import tessera.core.store.Manifest.SavedFile;
+import tessera.core.task.Ticks;
+import tessera.protocol.Member;
+import tessera.protocol.SavedFileName;
+
+/**
+ * The rule for counting copies: how many a file needs, and which of them count. Checkpoints,
+ * published tables and repairs all ask here. Runs on the event loop.
+ *
+ * <ul>
+ *   <li>A file <em>needs</em> three copies, or one on every worker of a smaller cluster. It does
+ *       not matter which workers run the job, or whose disks work: rather than save with fewer
+ *       copies, a job waits. Only workers that are dead, drained or cut off from the others are
+ *       left out.
+ *   <li>A copy is <em>bad</em> once its holder has failed to read it, and while the holder cannot
+ *       read its disk at all.
+ *   <li>A copy is <em>readable</em> if its holder is alive and it is not bad.
+ *   <li>A file is <em>safe</em>, so that something may be confirmed on top of it, if it has the
+ *       copies that it needs without the bad ones, and two of them are readable. An absent worker's
+ *       disk has not been lost, and {@link Repair} replaces its copies meanwhile.
+ * </ul>
+ */
+final class CopyCount {
+  /** After a restart of everything, workers get this long to find the controller again. */
+  private static final int STARTUP_TICKS = 8 * Ticks.PER_SECOND;
+
+  private static final int CUT_OFF_TICKS = 600 * Ticks.PER_SECOND;
+
+  private final Store store;
+  private final Set<Member> unreadableDisks = new HashSet<>();
+
+  /** When each last failed to reach all the holders of a file that others could read. */
+  private final Map<Member, Long> cutOffTicks = new HashMap<>();
+
+  CopyCount(Store store) {
+    this.store = store;
+  }
+
+  /** Returns whether that is news. */
+  boolean setUnreadable(Member worker, boolean unreadable) {
+    return unreadable ? unreadableDisks.add(worker) : unreadableDisks.remove(worker);
+  }
+
+  void cannotReachHolders(Member worker) {
+    cutOffTicks.put(worker, store.clock.now());
+  }
+
+  void reachedHolders(Member worker) {
+    cutOffTicks.remove(worker);
+  }
+
+  void forgetDeadWorkers() {
+    unreadableDisks.removeIf(worker -> !store.failureDetector.isAlive(worker));
+    cutOffTicks.keySet().removeIf(worker -> !store.failureDetector.isAlive(worker));
+    cutOffTicks.values().removeIf(tick -> store.clock.now() - tick > CUT_OFF_TICKS);
+  }
+
+  /**
+   * How many copies a new file needs.
+   *
+   * @param earlier the files that it joins. Their holders may not yet have found a new controller
+   */
+  int needed(List<SavedFile> earlier) {
+    long workers =
+        store.failureDetector.workers().stream()
+            .filter(this::isConnected)
+            .limit(ReplicaSet.COPIES)
+            .count();
+    if (isStartingUp()) {
+      workers =
+          earlier.stream().mapToLong(file -> file.holders().size()).reduce(workers, Math::max);
+    }
+    return Math.clamp(workers, 1, ReplicaSet.COPIES);
+  }
+
+  private boolean isStartingUp() {
+    return store.clock.now() < STARTUP_TICKS;
+  }
+
+  /** Whether a new copy on the worker's disk would count. */
+  boolean canHold(Member worker) {
+    return !unreadableDisks.contains(worker);
+  }
+
+  /** Whether a new copy is likely to reach the worker's disk. */
+  boolean isGoodTarget(Member worker) {
+    return isConnected(worker) && !store.health.shouldStorageAvoid(worker);
+  }
+
+  private boolean isConnected(Member worker) {
+    return store.health.reason(worker).isEmpty() && !cutOffTicks.containsKey(worker);
+  }
+
+  /** What a dataset knows of single copies. */
+  interface Findings {
+    boolean isBad(Member holder, SavedFileName file);
+
+    boolean isMissingFromSharedStorage(SavedFileName file);
+  }
+
+  /** Counts one dataset's copies, with the workers as they are at one instant. */
+  final class Census {
+    private final Findings findings;
+    private final Map<String, Member> live =
+        store.failureDetector.workers().stream()
+            .collect(Collectors.toMap(Member::name, worker -> worker));
+
+    Census(Findings findings) {
+      this.findings = findings;
+    }
+
+    List<Member> liveHolders(SavedFile file) {
+      return file.holders().stream().filter(live::containsKey).map(live::get).toList();
+    }
+
+    /** Whether the live holders should have enough to read the file, bad copies included. */
+    boolean isWithinReach(SavedFile file) {
+      return file.copiesAmong(live.keySet()) > 0;
+    }
+
+    int readable(SavedFile file) {
+      return file.copiesWhere(holder -> live.containsKey(holder) && !isBad(holder, file));
+    }
+
+    /** What to tell a user. A controller that has just started has not heard from every holder. */
+    int reported(SavedFile file) {
+      return isStartingUp() ? notBad(file) : readable(file);
+    }
+
+    private int notBad(SavedFile file) {
+      return file.copiesWhere(holder -> !isBad(holder, file));
+    }
+
+    /** The readable copies on workers that are not being drained. */
+    int sound(SavedFile file) {
+      return file.copiesWhere(
+          holder -> {
+            Member worker = live.get(holder);
+            return worker != null && !store.health.isDrained(worker) && !isBad(holder, file);
+          });
+    }
+
+    /** Whether nothing can be read, so that no repair is possible. */
+    boolean isLost(SavedFile file) {
+      return file.holders().isEmpty()
+          ? findings.isMissingFromSharedStorage(file.name())
+          : readable(file) == 0;
+    }
+
+    boolean isSafe(SavedFile file, int needed) {
+      return file.holders().isEmpty()
+          ? !isLost(file)
+          : notBad(file) >= needed && readable(file) >= Math.min(2, needed);
+    }
+
+    private boolean isBad(String holder, SavedFile file) {
+      Member worker = live.get(holder);
+      return worker != null
+          && (unreadableDisks.contains(worker) || findings.isBad(worker, file.name()));
+    }
+  }
+}

@@ -1,0 +1,119 @@
+package tessera.core.store;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
+import tessera.core.store.CopyScheduler.Copy;
+import tessera.core.store.FileCopier.Place;
+import tessera.core.store.FileCopier.Source;
+import tessera.core.store.Manifest.SavedFile;
+import tessera.core.task.Ticks;
+import tessera.protocol.Member;
+import tessera.protocol.SavedFileName;
+
+/**
+ * Gives files that a job has just written the copies that {@link CopyCount} asks for, before any
+ * manifest that names them is recorded. A job's executors write only to each other's disks. That is
+ * too few if it runs on one or two workers of a larger cluster, or if their disks fail. Such files
+ * are copied as in a repair, to any workers. Runs on the event loop.
+ */
+public final class TopUp {
+  private static final int READ_ATTEMPTS = 2;
+  private static final int REPORTED_DELAY_TICKS = 5 * Ticks.PER_SECOND;
+
+  private final Store store;
+  private final Dataset dataset;
+  private final Manifest manifest;
+  private final List<SavedFile> files;
+  private final IntSupplier needed;
+  private final Map<SavedFile, Copy> copies = new LinkedHashMap<>();
+  private final long begunTick;
+  private String problem = "";
+
+  /**
+   * The caller keeps the manifest's files from being deleted, and the result's before it closes.
+   */
+  TopUp(Store store, Dataset dataset, Manifest manifest, IntSupplier needed) {
+    this.store = store;
+    this.dataset = dataset;
+    this.manifest = manifest;
+    this.needed = needed;
+    files =
+        manifest.files().stream()
+            .filter(file -> file.name().checkpoint() == manifest.id() && !file.holders().isEmpty())
+            .toList();
+    begunTick = store.clock.now();
+  }
+
+  /**
+   * Goes on copying. Returns the replacements for the files that need one, once all are durable.
+   */
+  public Optional<List<Manifest.Relocation>> advance() {
+    int wanted = needed.getAsInt();
+    CopyCount.Census census = dataset.repair.census();
+    for (SavedFile file : files) {
+      if (!census.isSafe(file, wanted)) {
+        copies
+            .computeIfAbsent(file, this::newCopy)
+            .advance(store.staying(), wanted, targets -> targets.size() >= wanted);
+      } else if (copies.containsKey(file)) {
+        copies.remove(file).abandon();
+      }
+    }
+    return copies.values().stream().allMatch(Copy::isDurable)
+        ? Optional.of(copies.values().stream().map(Copy::relocation).toList())
+        : Optional.empty();
+  }
+
+  /** Whether some file cannot be read, and so must be written again. */
+  public boolean hasFailed() {
+    return copies.values().stream().anyMatch(copy -> copy.failedReads() >= READ_ATTEMPTS);
+  }
+
+  /** Why it is delayed, if it is. */
+  public Optional<String> problem() {
+    if (!problem.isEmpty() || store.clock.now() - begunTick < REPORTED_DELAY_TICKS) {
+      return Optional.of(problem).filter(each -> !each.isEmpty());
+    }
+    String slow =
+        copies.values().stream()
+            .flatMap(copy -> copy.unanswered().stream())
+            .map(Member::name)
+            .distinct()
+            .collect(Collectors.joining(", "));
+    return Optional.of(
+        slow.isEmpty()
+            ? "too few workers can take its " + needed.getAsInt() + " copies"
+            : slow + " is slow to write a copy");
+  }
+
+  /**
+   * Ends the copying. What was copied is deleted, unless the dataset keeps it for another reason.
+   */
+  public void close() {
+    copies.values().forEach(Copy::abandon);
+    copies.clear();
+  }
+
+  /** The copies that a worker must keep, although no manifest names them yet. */
+  List<SavedFileName> unfinishedOn(String holder) {
+    return Repair.namesOn(holder, copies.values());
+  }
+
+  private Copy newCopy(SavedFile file) {
+    Place disks = new Place(dataset.id(), "");
+    var source = new Source(file, manifest.segmentsByFile().getOrDefault(file.name(), List.of()));
+    return store.scheduler
+    .new Copy(CopyScheduler.Kind.TOP_UP, disks, List.of(source), disks, this::copyChanged);
+  }
+
+  private void copyChanged(Copy copy) {
+    if (copy.isWaiting()) {
+      problem = copy.problem().isEmpty() ? problem : copy.problem();
+      dataset.releaseUnneeded();
+    }
+  }
+}

@@ -1,0 +1,15 @@
+# A checkpoint of many segments could not be restored
+
+Date: 2027-01-06. Status: fixed.
+
+The independent review of 13fc7636 found it: `checkpoint-of-many-segments-cannot-be-restored`. A saved checkpoint of three million segments failed its job at the next recovery.
+
+**Cause.** One command listed every segment, and a message holds at most 48 MiB.
+
+**Fix.** A restore takes as many steps as it needs. Each gives every worker its next segments, 65,536 in all. A checkpoint also rewrites at most 131,072 old segments, which bounds the messages of the first one after a recovery.
+
+**Tests.** `RestorePlanTest`, and `CopiesTest.checkpointWithMoreSegmentsThanOneStepTakesIsRestored`.
+
+**Cost.** One more barrier for every 65,536 segments; not measured. The leader and the driver still hold the whole manifest.
+
+**Earlier data.** Nothing was lost. A job that failed this way can be resumed.

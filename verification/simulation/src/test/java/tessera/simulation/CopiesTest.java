@@ -1,0 +1,556 @@
+package tessera.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.testkit.world.EventQueue.SECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.Job;
+import tessera.api.LongAggregate;
+import tessera.api.LongTable;
+import tessera.api.Merge;
+import tessera.api.Output;
+import tessera.api.Partitioner;
+import tessera.api.PublishedInput;
+import tessera.api.ServedTable;
+import tessera.api.TableReply;
+import tessera.api.TableRequest;
+import tessera.core.shuffle.ShuffleSettings;
+import tessera.core.store.Manifest;
+import tessera.jobs.counters.Counters;
+import tessera.protocol.JobSpec;
+import tessera.protocol.JobState;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.protocol.Status;
+import tessera.protocol.Wire;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.ClusterShape;
+import tessera.testkit.cluster.SimulatedClient;
+import tessera.testkit.cluster.Submission;
+import tessera.testkit.world.Disk;
+import tessera.testkit.world.Latencies;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.Observer;
+import tessera.testkit.world.SeededRandom;
+import tessera.testkit.world.World;
+
+/** A copy counts only if it can be read, and any worker with a good disk may hold one. */
+class CopiesTest {
+  private static final int KEYS = 40;
+  private static final long PATIENCE = 120 * SECOND;
+  private static final long FOR_GOOD = 100 * PATIENCE;
+  private static final String FILES = Cluster.STATE + "/checkpoint-files";
+
+  /** Every job needs this much on a worker, and a small worker has less. */
+  private static final long JOB_BYTES = 2L << 30;
+
+  private static final Job PUBLISHER =
+      (tables, _) -> {
+        Output output = tables.output();
+        var write =
+            tables.kernel(
+                "write", partition -> partition.of(output).add(partition.index()).add(1).endLine());
+        return controller -> controller.pass(write);
+      };
+
+  @AutoClose private final World world = new World(new SeededRandom(1), Latencies.USUAL);
+  private Cluster cluster;
+  private SimulatedClient client;
+  private Submission job;
+  private int updatesOfEachKey;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void updateOfAJobOnFewWorkersIsOnThreeDisksWhenItIsAcknowledged(int members) {
+    start(members, 4 - members, 0);
+    serve("");
+
+    for (int update = 0; update < 20; update++) {
+      updateEveryKey();
+      assertThat(holdersOf("checkpoint-")).allMatch(holders -> holders.size() == 3);
+    }
+
+    replaceDisks(worker(0), worker(1));
+    checkCounts();
+  }
+
+  @Test
+  void tableOfAJobOnOneWorkerIsOnThreeDisksWhenItIsPublished() {
+    start(1, 3, 0);
+
+    publish();
+
+    assertThat(holdersOf("table-manifest-")).allMatch(holders -> holders.size() == 3);
+  }
+
+  @Test
+  void nothingIsAcknowledgedWhileTheThirdDiskIsFullAndItsAttemptsLeaveNothingBehind() {
+    start(2, 1, 0);
+    serve("");
+    Runnable freeSpace = worker(2).disk().health().fill();
+    int files = worker(0).disk().filesUnder(FILES).size();
+    List<Reply> replies = new ArrayList<>();
+
+    client.ask(updates(), replies::add);
+    world.eventQueue().runFor(PATIENCE);
+
+    assertThat(replies).isEmpty();
+    assertThat(status().jobs().getFirst().detail()).contains("worker-2", "No space left");
+    assertThat(worker(0).disk().filesUnder(FILES)).hasSizeLessThan(files + 10);
+    freeSpace.run();
+    await(() -> !replies.isEmpty());
+    checkCounts();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"full", "hung"})
+  void workerOutsideTheJobTakesTheCopiesOfAMembersFailingDisk(String fate) {
+    start(3, 1, 0);
+    serve("");
+
+    fail(worker(0), fate);
+    updateEveryKey();
+    updateEveryKey();
+    // By then the older files on a hung disk have been replaced too.
+    world.eventQueue().runFor(PATIENCE);
+
+    replaceDisks(worker(1), worker(2));
+    checkCounts();
+  }
+
+  @Test
+  void hungDiskOutsideTheJobIsPassedOver() {
+    start(2, 2, 0);
+    serve("");
+
+    for (int hung = 2; hung < 4; hung++) {
+      worker(hung).disk().health().stall(50 * SECOND);
+      long beforeNanos = world.eventQueue().now();
+      updateEveryKey();
+      assertThat(world.eventQueue().now() - beforeNanos).isLessThan(20 * SECOND);
+      world.eventQueue().runFor(60 * SECOND);
+    }
+  }
+
+  @Test
+  void workerThatReachesNoOtherIsNotWaitedFor() {
+    start(2, 1, 0);
+    serve("");
+
+    var _ =
+        world.cut(
+            (from, to) ->
+                cluster.isWorker(from)
+                    && cluster.isWorker(to)
+                    && (from.equals(worker(2)) || to.equals(worker(2))));
+
+    updateEveryKey();
+  }
+
+  @Test
+  void restartedWorkerLetsAJobGoOnBesideAFullDisk() {
+    start(4, 0, 0);
+    serve("");
+    fail(worker(0), "full");
+    updateEveryKey();
+    List<Reply> replies = new ArrayList<>();
+
+    worker(1).kill();
+    client.ask(updates(), replies::add);
+    world.eventQueue().runFor(3 * SECOND);
+    cluster.start(worker(1));
+
+    await(() -> !replies.isEmpty());
+    checkCounts();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void hungDisksThatHoldTheSameFilesDoNotStopAJob(int hung) {
+    start(6, 0, 0);
+    serve("");
+
+    // Copies stay within groups: the even workers, and the odd ones.
+    IntStream.range(0, hung).forEach(each -> fail(worker(2 * each), "hung"));
+
+    updateEveryKey();
+    checkCounts();
+  }
+
+  @Test
+  void hungDiskThatIsAloneInItsRackDoesNotStopAJob() {
+    start(5, 0, 3);
+    serve("");
+
+    fail(worker(2), "hung");
+
+    updateEveryKey();
+    checkCounts();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"dead", "unreadable", "hung"})
+  void copiesOnADiskThatFailsUnderALiveWorkerAreMadeAgain(String fate) {
+    start(4, 0, 0);
+    publish();
+    serve("");
+    world.eventQueue().runFor(30 * SECOND);
+
+    fail(worker(0), fate);
+
+    await(
+        () ->
+            Stream.of("checkpoint-", "table-manifest-")
+                .flatMap(key -> holdersOf(key).stream())
+                .allMatch(holders -> holders.size() == 3 && !holders.contains("worker-0")));
+  }
+
+  @Test
+  void copiesOnADeadDiskAreNotListedAndStatusNamesIt() {
+    start(3, 0, 0);
+    publish();
+    world.eventQueue().runFor(30 * SECOND);
+
+    fail(worker(0), "dead");
+    world.eventQueue().runFor(5 * SECOND);
+
+    assertThat(((Reply.Tables) ask(new Request.ListTables())).tables().getFirst().copies())
+        .isEqualTo(2);
+    assertThat(status().workers().getFirst().problem()).contains("cannot read its disk");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", Cluster.CHECKPOINTS})
+  void idleJobSavesAgainWhatWasInAFileThatIsGone(String checkpoints) {
+    start(3, 0, 0);
+    serve(checkpoints);
+
+    loseEveryFile();
+    world.eventQueue().runFor(15 * SECOND);
+
+    worker(0).kill();
+    checkCounts();
+  }
+
+  @Test
+  void checkpointThatWasBegunOnTopOfALostFileIsRefusedAndTheEpochGoesOn() {
+    start(3, 0, 0);
+    serve("");
+    Runnable freeSpace = worker(2).disk().health().fill();
+    List<Reply> replies = new ArrayList<>();
+    client.ask(
+        call(Stream.of(new TableRequest.Update(KEYS, 1, new TableRequest.NamedId("another key")))),
+        replies::add);
+    world.eventQueue().runFor(SECOND);
+
+    loseEveryFile();
+    world.eventQueue().runFor(15 * SECOND);
+    freeSpace.run();
+    await(() -> !replies.isEmpty());
+
+    worker(0).kill();
+    checkCounts();
+  }
+
+  @Test
+  void copiesAreSpreadAgainWhenARackReturns() {
+    start(6, 0, 2);
+    publish();
+    List<Machine> rack = List.of(worker(0), worker(2), worker(4));
+    List<String> names = rack.stream().map(cluster::nameOf).toList();
+    BooleanSupplier isInRack =
+        () -> holdersOf("table-manifest-").stream().flatMap(List::stream).anyMatch(names::contains);
+    rack.forEach(Machine::kill);
+    await(() -> !isInRack.getAsBoolean());
+
+    rack.forEach(cluster::start);
+
+    await(
+        () ->
+            holdersOf("table-manifest-").stream()
+                .allMatch(
+                    holders ->
+                        holders.stream().anyMatch(names::contains) && !names.containsAll(holders)));
+    List<List<String>> spread = holdersOf("table-manifest-");
+    world.eventQueue().runFor(PATIENCE);
+    assertThat(holdersOf("table-manifest-")).isEqualTo(spread);
+  }
+
+  @Test
+  void tableThatGotItsThirdCopyLaterIsNotDrainedDownToOneByAnyLeader() {
+    start(2, 0, 0);
+    publish();
+    cluster.addWorker();
+    await(() -> holdersOf("table-manifest-").stream().allMatch(holders -> holders.size() == 3));
+    assertThat(ask(new Request.Drain("worker-0"))).isInstanceOf(Reply.Accepted.class);
+    Machine leader = cluster.ensemble().leader();
+    leader.kill();
+    cluster.start(leader);
+    world.eventQueue().runFor(10 * SECOND);
+    List<Reply> replies = new ArrayList<>();
+
+    client.ask(new Request.Drain("worker-1"), replies::add);
+    world.eventQueue().runFor(PATIENCE);
+
+    assertThat(replies).isEmpty();
+    assertThat(holdersOf("table-manifest-")).allMatch(holders -> holders.size() == 2);
+  }
+
+  @Test
+  void corruptCopyThatOnlyAKernelHasMetIsRepaired() {
+    start(3, 0, 0);
+    publish();
+    world.eventQueue().runFor(30 * SECOND);
+    Disk disk = worker(0).disk();
+    List<String> corrupt = disk.filesUnder(FILES);
+    corrupt.forEach(file -> disk.put(file, new byte[] {1}));
+
+    submit(
+        (tables, _) -> {
+          var table =
+              PublishedInput.declare(tables, "table", "table", PublishedInput.Mode.REQUIRED);
+          var read = tables.kernel("read", partition -> partition.of(table).forEach(_ -> {}));
+          return controller -> controller.pass(read);
+        },
+        List.of(),
+        "",
+        0);
+
+    await(() -> !disk.filesUnder(FILES).containsAll(corrupt));
+  }
+
+  @Test
+  void deleteThatAStoreCarriesOutLateRemovesNothingThatWasSaved() {
+    start(3, 0, 0);
+    serve(Cluster.CHECKPOINTS);
+    List<Runnable> freeSpace = new ArrayList<>();
+    List<String> deleted = new ArrayList<>();
+    world.addObserver(
+        new Observer() {
+          @Override
+          public void created(Machine machine, Disk disk, String location) {
+            if (freeSpace.isEmpty() && location.startsWith(Cluster.CHECKPOINTS)) {
+              freeSpace.add(disk.health().fill());
+            }
+          }
+
+          @Override
+          public void deleting(Machine machine, Disk disk, String location) {
+            if (location.startsWith(Cluster.CHECKPOINTS)
+                && cluster.isWorker(machine)
+                && deleted.isEmpty()) {
+              deleted.add(location);
+              freeSpace.getFirst().run();
+            }
+          }
+        });
+    updateEveryKey();
+
+    world.shared().lose(deleted.getFirst());
+    worker(0).kill();
+
+    checkCounts();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"down", "hung"})
+  void batchJobStartsAgainIfItsCheckpointStoreIsOutOfReach(String fate) {
+    start(3, 0, 0);
+    submit(counting(1, 200), List.of(), Cluster.CHECKPOINTS, 0);
+    await(() -> hasEvent("checkpoint"));
+
+    if (fate.equals("down")) {
+      var _ = world.shared().health().takeDown();
+    } else {
+      world.shared().health().stall(FOR_GOOD);
+    }
+    worker(0).kill();
+
+    world.eventQueue().runUntil(() -> job.state().stopped(), 5 * PATIENCE);
+    assertThat(hasEvent("checkpoint_lost")).isTrue();
+    assertThat(job.state()).as("%s", job.failure()).isEqualTo(JobState.DONE);
+  }
+
+  @Test
+  void checkpointWithMoreSegmentsThanOneStepTakesIsRestored() {
+    start(2, 0, 0);
+    submit(counting(70, 4), List.of(), "", 1000);
+    await(() -> hasEvent("checkpoint"));
+
+    worker(0).kill();
+
+    world.eventQueue().runUntil(() -> job.state().stopped(), 10 * PATIENCE);
+    assertThat(hasEvent("recovery")).isTrue();
+    assertThat(job.state()).as("%s", job.failure()).isEqualTo(JobState.DONE);
+  }
+
+  /** Each round adds a key to every partition of every table. It fails unless all are there. */
+  private static Job counting(int tableCount, int rounds) {
+    return (tables, _) -> {
+      Partitioner byRemainder = (key, count) -> (int) (key % count);
+      List<LongTable> all =
+          IntStream.range(0, tableCount)
+              .mapToObj(each -> tables.longs("t" + each, byRemainder, Merge.sum()))
+              .toList();
+      LongAggregate missing = tables.longAggregate("missing", Merge.sum());
+      var add =
+          tables.kernel(
+              "add",
+              partition ->
+                  all.forEach(
+                      table ->
+                          partition
+                              .of(table)
+                              .update(
+                                  partition.round() * partition.count() + partition.index(), 1)));
+      var count =
+          tables.kernel(
+              "count",
+              partition ->
+                  all.forEach(
+                      table -> partition.update(missing, rounds - partition.of(table).size())));
+      return controller -> {
+        IntStream.range(0, rounds).forEach(_ -> controller.round(add));
+        controller.pass(count);
+        assertThat(controller.get(missing)).isZero();
+      };
+    };
+  }
+
+  private void start(int workers, int smallWorkers, int racks) {
+    cluster =
+        new Cluster(
+            world, new ClusterShape(1, workers, 1, racks, 2 * SECOND, ShuffleSettings.DEFAULT));
+    IntStream.range(0, smallWorkers).forEach(_ -> cluster.addWorker(JOB_BYTES / 2));
+    client = new SimulatedClient(cluster, "client", 2 * SECOND);
+    world.eventQueue().runFor(10 * SECOND);
+  }
+
+  private void submit(Job code, List<String> options, String checkpoints, int partitions) {
+    String name = options.isEmpty() ? "job" : "publisher";
+    cluster.offer(name, () -> code);
+    job =
+        new Submission(
+            cluster,
+            new JobSpec(
+                name,
+                name.length(),
+                name,
+                new byte[0],
+                options,
+                World.SHARED,
+                1,
+                1,
+                checkpoints,
+                partitions,
+                JOB_BYTES));
+    job.submit();
+    await(job::accepted);
+  }
+
+  private void serve(String checkpoints) {
+    submit(new Counters(), List.of(), checkpoints, 0);
+    updateEveryKey();
+  }
+
+  private void publish() {
+    submit(PUBLISHER, List.of("--publish=table"), "", 0);
+    await(() -> job.state() == JobState.DONE);
+  }
+
+  private static void fail(Machine worker, String fate) {
+    var health = worker.disk().health();
+    switch (fate) {
+      case "full" -> health.fill();
+      case "dead" -> health.takeDown();
+      case "unreadable" -> health.failReads();
+      default -> health.stall(FOR_GOOD);
+    }
+  }
+
+  private void loseEveryFile() {
+    world.shared().filesUnder(Cluster.CHECKPOINTS).forEach(world.shared()::lose);
+    cluster
+        .workers()
+        .forEach(worker -> worker.disk().filesUnder(FILES).forEach(worker.disk()::lose));
+  }
+
+  private void replaceDisks(Machine... workers) {
+    for (Machine worker : workers) {
+      worker.kill();
+      worker.disk().erase();
+      cluster.start(worker);
+    }
+  }
+
+  /** The holders of each file of the manifests under a key. There is at least one. */
+  private List<List<String>> holdersOf(String key) {
+    List<List<String>> holders =
+        cluster.ensemble().metadata().entrySet().stream()
+            .filter(entry -> entry.getKey().startsWith(key))
+            .flatMap(entry -> Wire.decode(Manifest.class, entry.getValue()).files().stream())
+            .map(Manifest.SavedFile::holders)
+            .toList();
+    assertThat(holders).isNotEmpty();
+    return holders;
+  }
+
+  private void checkCounts() {
+    Reply reply = ask(call(IntStream.range(0, KEYS).mapToObj(TableRequest.Get::new)));
+    assertThat(reply).as("%s", job.failure()).isInstanceOf(Reply.Served.class);
+    assertThat(((Reply.Served) reply).replies().stream().map(TableReply.CODEC::decode))
+        .containsOnly(new TableReply.Value(updatesOfEachKey));
+  }
+
+  private void updateEveryKey() {
+    assertThat(ask(updates())).isInstanceOf(Reply.Served.class);
+  }
+
+  private Request updates() {
+    int update = ++updatesOfEachKey;
+    return call(
+        IntStream.range(0, KEYS)
+            .mapToObj(
+                key ->
+                    new TableRequest.Update(key, 1, new TableRequest.NamedId(key + "-" + update))));
+  }
+
+  private static Request call(Stream<TableRequest> requests) {
+    return new Request.Call(
+        "job",
+        ServedTable.serviceName("counts"),
+        requests.map(TableRequest.CODEC::encode).toList());
+  }
+
+  private boolean hasEvent(String kind) {
+    return job.events().stream().anyMatch(event -> event.kind().equals(kind));
+  }
+
+  private Machine worker(int number) {
+    return cluster.workers().get(number);
+  }
+
+  private Status status() {
+    return ((Reply.Described) ask(new Request.Describe())).status();
+  }
+
+  private Reply ask(Request request) {
+    List<Reply> replies = new ArrayList<>();
+    client.ask(request, replies::add);
+    await(() -> !replies.isEmpty());
+    return replies.getFirst();
+  }
+
+  private void await(BooleanSupplier condition) {
+    world.eventQueue().runUntil(condition, PATIENCE);
+    assertThat(condition.getAsBoolean()).as("in time; the job is %s", job.state()).isTrue();
+  }
+}
