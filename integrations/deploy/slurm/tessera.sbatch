@@ -4,7 +4,8 @@
 #   sbatch --nodes 8 tessera.sbatch pagerank --input /shared/links --output /shared/ranks
 #
 # The arguments are those of "tessera run", and so is the exit status. Submit it from a directory
-# that all nodes share: the cluster's credentials and logs go to tessera-JOBID/ there.
+# that all nodes share: the cluster's credentials and logs go to tessera-JOBID/ there, and those
+# of a job that is requeued to tessera-JOBID.2/ and so on.
 #
 #   TESSERA          the launcher, at the same path on every node; by default found on the PATH
 #   TESSERA_SCRATCH  a directory on each node's own disk, for checkpoints; by default /tmp
@@ -21,8 +22,14 @@ tessera=$(command -v "${TESSERA:-tessera}") || {
   echo "tessera.sbatch: put tessera on the PATH, or name it in TESSERA." >&2
   exit 2
 }
-cluster=$PWD/tessera-$SLURM_JOB_ID
-state=${TESSERA_SCRATCH:-/tmp}/tessera-$SLURM_JOB_ID
+# A job that is requeued keeps its id, and the directory of its first run stays for its logs.
+name=tessera-$SLURM_JOB_ID
+for ((attempt = 2; ; attempt++)); do
+  [[ -e $name ]] || break
+  name=tessera-$SLURM_JOB_ID.$attempt
+done
+cluster=$PWD/$name
+state=${TESSERA_SCRATCH:-/tmp}/$name
 port=${TESSERA_PORT:-$((20000 + SLURM_JOB_ID % 10000))}
 host=$(scontrol show node "$SLURMD_NODENAME" | sed -n 's/.*NodeAddr=\([^ ]*\).*/\1/p')
 

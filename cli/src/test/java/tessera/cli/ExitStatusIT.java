@@ -7,6 +7,7 @@ import static tessera.cli.Command.eventually;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -15,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.formats.Storage;
 
-/** Commands on a published table succeed only if they did their work, and lose nothing if not. */
+/** Commands succeed only if they did their work, and lose nothing if not. */
 class ExitStatusIT {
   @TempDir Path work;
   private TestCluster cluster;
@@ -87,6 +88,20 @@ class ExitStatusIT {
       assertThat(files.map(Path::toString))
           .anyMatch(name -> name.matches(".*/_staging-.*/part-.*"));
     }
+  }
+
+  @Test
+  void revokingADirectoryRevokesAllThatItHasHeld() {
+    List<String> grant = List.of("cluster", "grant", "cluster", "--role=read", "--output=billing");
+    List<Long> serials =
+        Stream.generate(() -> Command.start(work, grant).succeeds().out().strip())
+            .limit(3)
+            .map(HexFormat::fromHexDigitsToLong)
+            .toList();
+
+    Command.start(work, "cluster", "revoke", "cluster", "billing/").succeeds();
+
+    assertThat(cluster.client().revoked()).containsExactlyInAnyOrderElementsOf(serials);
   }
 
   private Command night(Path directory) {

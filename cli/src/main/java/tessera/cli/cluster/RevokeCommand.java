@@ -8,6 +8,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -17,6 +18,7 @@ import tessera.client.ProtocolClient;
 import tessera.client.RequestException;
 import tessera.net.cluster.Authority;
 import tessera.net.cluster.ClusterDirectory;
+import tessera.protocol.Identity;
 
 /** {@code tessera cluster revoke}. */
 @Command(
@@ -36,7 +38,7 @@ final class RevokeCommand implements Action {
       paramLabel = "WHICH",
       description =
           "A serial; a name, for all that have it and have not expired; or a directory that"
-              + " \"cluster grant\" wrote. \"cluster credentials\" lists serials and names.")
+              + " \"cluster grant\" wrote, for all that it has held. \"cluster credentials\" lists serials and names.")
   String which;
 
   @Option(names = "--force", description = "Even if nodes still use them, which shuts those out.")
@@ -97,6 +99,9 @@ final class RevokeCommand implements Action {
     if (!granted.id().equals(cluster.id())) {
       throw new BadInputException(which + " is for another cluster");
     }
-    return List.of(granted.credentials().identity().serial());
+    long current = granted.credentials().identity().serial();
+    return Stream.concat(Stream.of(current), cluster.heldBy(granted).stream().map(Identity::serial))
+        .distinct()
+        .toList();
   }
 }

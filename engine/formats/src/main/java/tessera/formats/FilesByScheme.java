@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.PeerHosts;
@@ -185,6 +186,13 @@ final class FilesByScheme implements FileStore {
   public void discard(String directory, List<String> names, String bin) throws IOException {
     String target = unmounted(directory);
     storeOf(target).discard(target, names, unmounted(bin));
+  }
+
+  @Override
+  public void clearAfterDiscard(String directory, Set<String> skipped, String bin)
+      throws IOException {
+    String target = unmounted(directory);
+    storeOf(target).clearAfterDiscard(target, skipped, unmounted(bin));
   }
 
   @Override

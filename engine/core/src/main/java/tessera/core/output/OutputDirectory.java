@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -259,6 +260,9 @@ public record OutputDirectory(FileStore files, String location, long claim) {
     }
     // Asked again: if the bin was gone because of a revocation, the old files are still there.
     if (isPending(publication)) {
+      Set<String> replacedNext = new HashSet<>(publication.winners().keySet());
+      replacedNext.remove(SUCCESS);
+      files.clearAfterDiscard(location, replacedNext, bin());
       Map<String, String> parts = new TreeMap<>();
       publication
           .winners()

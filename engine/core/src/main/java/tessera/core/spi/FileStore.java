@@ -158,6 +158,15 @@ public interface FileStore {
   }
 
   /**
+   * Once a bin is gone, removes what requests of {@link #discard} that came late have left in the
+   * directory. It removes nothing else, however late it runs itself.
+   *
+   * @param skipped names that need no look, since they are about to be replaced
+   */
+  default void clearAfterDiscard(String directory, Set<String> skipped, String bin)
+      throws IOException {}
+
+  /**
    * A file or directory. The version changes when a file's content does, unless a local file keeps
    * its size and has its time set back. Whoever reads a file twice also compares checksums.
    */

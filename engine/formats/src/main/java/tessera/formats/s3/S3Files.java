@@ -157,6 +157,17 @@ public final class S3Files implements FileStore {
     remove(at, keys, tombstone::bury);
   }
 
+  @Override
+  public void clearAfterDiscard(String directory, Set<String> skipped, String bin)
+      throws IOException {
+    Tombstone tombstone = new Tombstone(bin);
+    for (Entry entry : list(directory)) {
+      if (!entry.directory() && !skipped.contains(entry.name())) {
+        tombstone.removeIfCopy(S3Key.of(entry.location()), entry.bytes());
+      }
+    }
+  }
+
   private static void remove(S3Key at, List<String> keys, Parallel.Action<S3Key> removeFile)
       throws IOException {
     List<S3Key> files = keys.stream().filter(key -> !key.endsWith("/")).map(at::withKey).toList();

@@ -1,8 +1,12 @@
 package tessera.formats.s3;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
@@ -13,15 +17,38 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 record Tombstone(String bin) {
   private static final int PRECONDITION_FAILED = 412;
   private static final int NOT_IMPLEMENTED = 501;
+  private static final String TEXT = "being removed by way of ";
+  private static final int MOST_BYTES = 4096;
 
   /** No other object has its content, and so none has its copies' tag. */
   void make() throws IOException {
-    at().put(RequestBody.fromString("being removed by way of " + bin));
+    at().put(RequestBody.fromString(TEXT + bin));
   }
 
   void bury(S3Key target) throws IOException {
     String tag = at().copyTo(target);
     target.sendRemoval(s3 -> deleteIf(s3, target, tag));
+  }
+
+  /** A copy that was sent twice can be made again after its delete, until the bin is gone. */
+  void removeIfCopy(S3Key target, long bytes) throws IOException {
+    if (bytes <= TEXT.length() || bytes > MOST_BYTES) {
+      return;
+    }
+    try {
+      HeadObjectResponse head = target.head();
+      byte[] content = new byte[(int) Math.min(head.contentLength(), MOST_BYTES)];
+      try (S3Reader reader = new S3Reader(target, head.contentLength(), head.eTag())) {
+        reader.read(0, content, 0, content.length);
+      }
+      String text = new String(content, UTF_8);
+      // Whoever made the bin may have spelt the scheme otherwise.
+      if (text.startsWith(TEXT) && text.endsWith(at().key().replaceFirst("/tombstone$", ""))) {
+        target.sendRemoval(s3 -> deleteIf(s3, target, head.eTag()));
+      }
+    } catch (NoSuchFileException _) {
+      // Another leader has removed it.
+    }
   }
 
   private static boolean deleteIf(S3Client s3, S3Key target, String tag) throws IOException {

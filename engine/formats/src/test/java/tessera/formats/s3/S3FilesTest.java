@@ -7,6 +7,7 @@ import static tessera.formats.s3.FakeS3.answer;
 
 import com.sun.net.httpserver.HttpHandler;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
@@ -15,6 +16,8 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.core.output.Claims;
+import tessera.core.output.OutputDirectory;
 import tessera.core.spi.FileStore;
 import tessera.formats.s3.FakeS3.Operation;
 
@@ -74,6 +77,38 @@ class S3FilesTest {
     always(Operation.COPY, request -> answer(request, 404, ""));
     assertThatIOException().isThrownBy(() -> files.move(Map.of(FILE, "s3://bucket/old")));
     assertThat(store.objects).containsKey("directory/file");
+  }
+
+  @Test
+  void tombstoneThatIsCopiedLateIsNoPartOfTheOutput() throws IOException {
+    store.objects.put("out/part-00007", CONTENT);
+    Claims claims = new Claims(files, new Claims.Known(Map.of(), List.of()), _ -> {});
+    long claim = claims.acquire("s3://bucket/out", true, "job", 1, _ -> {});
+    OutputDirectory output = new OutputDirectory(files, "s3://bucket/out", claim);
+    String staged = output.stage("part-00000", CONTENT, 1);
+    store.objects.put("out/notes", "being removed by way of another bin".getBytes(UTF_8));
+    store.fault =
+        (operation, request) -> {
+          if (operation == Operation.GET
+              && request.getRequestURI().toString().contains("uploads")) {
+            answer(
+                request,
+                200,
+                "<ListMultipartUploadsResult><IsTruncated>false</IsTruncated></ListMultipartUploadsResult>");
+            return true;
+          }
+          String key = request.getRequestURI().getPath().replace("/bucket/", "");
+          if (operation == Operation.DELETE && key.endsWith("/tombstone")) {
+            store.objects.computeIfAbsent("out/part-00007", _ -> store.objects.get(key));
+          }
+          return false;
+        };
+
+    output.publish(output.prepare(Map.of("part-00000", staged), true, 1));
+
+    assertThat(files.list("s3://bucket/out"))
+        .map(FileStore.Entry::name)
+        .containsExactly("_SUCCESS", "notes", "part-00000");
   }
 
   @Test

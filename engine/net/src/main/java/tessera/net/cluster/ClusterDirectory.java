@@ -1,11 +1,14 @@
 package tessera.net.cluster;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -16,6 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
+import tessera.protocol.Identity;
 import tessera.protocol.Role;
 
 /**
@@ -25,6 +29,7 @@ import tessera.protocol.Role;
  * cluster.properties   the cluster's id and its controllers' addresses
  * credentials/         the holder's {@link Credentials}
  * authority/           the {@link Authority}, only where credentials are issued
+ * replaced/            in a granted directory, a note of each of its earlier credentials
  * </pre>
  */
 public final class ClusterDirectory {
@@ -33,6 +38,7 @@ public final class ClusterDirectory {
   private static final String ZOOKEEPER_SECURE = "zookeeper.client.secure";
   private static final String CREDENTIALS = "credentials";
   private static final String AUTHORITY = "authority";
+  private static final String REPLACED = "replaced";
   private static final String FORMAT = "1";
   private static final String NODES = "nodes";
   private static final int SECRET_BYTES = 32;
@@ -211,6 +217,12 @@ public final class ClusterDirectory {
       throws IOException {
     Authority authority = requireAuthority();
     checkGrantable(output, role);
+    // First, so that there are no credentials that revoking the directory would miss.
+    List<Identity> replaced = exists(output) ? heldBy(open(output)) : List.of();
+    DurableFiles.createDirectoryForOwner(output);
+    if (exists(output)) {
+      noteReplaced(output, replaced);
+    }
     Authority.Grant grant = authority.issue(name, role, validity, output.resolve(CREDENTIALS));
     if (role == Role.NODE) {
       writeSecret(output, credentials().secret());
@@ -219,8 +231,62 @@ public final class ClusterDirectory {
         DurableFiles.write(output.resolve(ZOOKEEPER_SETTINGS), Files.readString(zooKeeperSettings));
       }
     }
+    noteReplaced(output, replaced);
     writeSettings(output);
     return grant;
+  }
+
+  private static void noteReplaced(Path granted, List<Identity> replaced) throws IOException {
+    Path folder = Files.createDirectories(granted.resolve(REPLACED));
+    for (Identity each : replaced) {
+      DurableFiles.write(
+          folder.resolve(each.serialText()), each.role() + " " + each.expiryEpochSecond() + "\n");
+    }
+  }
+
+  /**
+   * The credentials in a granted directory, and those that they replaced and that have not expired.
+   * Earlier releases kept no note of those, so there it is all that were issued under its name.
+   */
+  public List<Identity> heldBy(ClusterDirectory granted) throws IOException {
+    List<Identity> held = new ArrayList<>();
+    Path file = granted.path.resolve(CREDENTIALS).resolve(KeyMaterial.CERTIFICATE_FILE);
+    Optional<X509Certificate> current = readIfSound(file);
+    Path folder = granted.path.resolve(REPLACED);
+    if (Files.isDirectory(folder)) {
+      try (DirectoryStream<Path> notes = Files.newDirectoryStream(folder, "?".repeat(16))) {
+        for (Path note : notes) {
+          held.add(parseNote(note));
+        }
+      }
+    } else if (current.isPresent() && authority().isPresent()) {
+      String name = Certificates.name(current.get());
+      requireAuthority().issued().stream()
+          .filter(grant -> grant.name().equals(name))
+          .forEach(grant -> held.add(grant.identity()));
+    }
+    held.removeIf(each -> each.hasExpired(Instant.now()));
+    current.flatMap(Certificates::identity).ifPresent(held::add);
+    return held.stream().distinct().toList();
+  }
+
+  /** Granting again is how damaged credentials are repaired. */
+  private static Optional<X509Certificate> readIfSound(Path certificate) {
+    try {
+      return Optional.of(Pem.readCertificate(certificate));
+    } catch (IOException | BadInputException e) {
+      return Optional.empty();
+    }
+  }
+
+  private static Identity parseNote(Path note) throws IOException {
+    String[] words = Files.readString(note).strip().split(" ", -1);
+    try {
+      long serial = HexFormat.fromHexDigitsToLong(String.valueOf(note.getFileName()));
+      return new Identity(Role.valueOf(words[0]), serial, Long.parseLong(words[words.length - 1]));
+    } catch (IllegalArgumentException e) {
+      throw Pem.damaged(note);
+    }
   }
 
   /** Replaces this directory's own credentials. A cluster that has no authority gets one. */
@@ -335,7 +401,7 @@ public final class ClusterDirectory {
       }
     }
     String id = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
-    DurableFiles.createDirectory(directory);
+    DurableFiles.createDirectoryForOwner(directory);
     return new ClusterDirectory(directory.toAbsolutePath(), id, List.copyOf(ports), zooKeeper);
   }
 

@@ -15,11 +15,14 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 import tessera.api.BadInputException;
 import tessera.protocol.encoding.Bytes;
 
 /** Small files that say who a cluster or a node is. Only their owner can read them. */
 public final class DurableFiles {
+  private static final int STICKY = 01000;
+
   private DurableFiles() {}
 
   /** After a loss of power the file is as it was before, or whole. */
@@ -55,6 +58,23 @@ public final class DurableFiles {
   static void createPrivateDirectory(Path directory) throws IOException {
     Files.createDirectories(directory);
     Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+  }
+
+  /**
+   * As {@link #createDirectory}, and lets only its owner enter, unless it is for all users, as /tmp
+   * is. A volume may have another owner, so a failure of that is only logged.
+   */
+  static void createDirectoryForOwner(Path directory) throws IOException {
+    createDirectory(directory);
+    try {
+      if (((Integer) Files.getAttribute(directory, "unix:mode") & STICKY) != 0) {
+        throw new IOException("it is for all users");
+      }
+      createPrivateDirectory(directory);
+    } catch (IOException | UnsupportedOperationException e) {
+      LoggerFactory.getLogger(DurableFiles.class)
+          .warn("other users may be able to read {}: {}", directory, e.toString());
+    }
   }
 
   /** Writes one line, and after it a line with its checksum. */

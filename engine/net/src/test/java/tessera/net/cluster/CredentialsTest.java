@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.KeyPair;
 import java.security.cert.CertPathValidator;
 import java.security.cert.CertificateException;
@@ -34,6 +35,30 @@ class CredentialsTest {
   @BeforeEach
   void create() throws IOException {
     cluster = ClusterDirectory.createLocal(work.resolve("cluster"), 1, "");
+  }
+
+  @Test
+  void onlyTheirOwnerCanEnterClusterDirectories() throws IOException {
+    Path open = Files.createDirectory(work.resolve("client"));
+    Files.setPosixFilePermissions(open, PosixFilePermissions.fromString("rwxr-xr-x"));
+    grant("client", Role.READ);
+    for (Path directory : List.of(cluster.path(), open)) {
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(directory)))
+          .isEqualTo("rwx------");
+    }
+  }
+
+  @Test
+  void aDirectoryOfAnEarlierReleaseHasHeldAllCredentialsOfItsName() throws IOException {
+    Path billing = work.resolve("billing");
+    Identity first = cluster.grant("billing", Role.READ, DAY, work.resolve("moved")).identity();
+    Identity second = cluster.grant("billing", Role.READ, DAY, billing).identity();
+    assertThat(cluster.heldBy(ClusterDirectory.open(billing))).containsExactly(second);
+
+    Files.delete(billing.resolve("replaced"));
+    Identity third = cluster.grant("renamed", Role.READ, DAY, billing).identity();
+
+    assertThat(cluster.heldBy(ClusterDirectory.open(billing))).containsOnly(first, second, third);
   }
 
   @Test
