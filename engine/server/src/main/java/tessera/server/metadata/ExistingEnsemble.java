@@ -3,7 +3,12 @@ package tessera.server.metadata;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
@@ -12,6 +17,8 @@ import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.ZKClientConfig;
 import org.apache.zookeeper.common.ClientX509Util;
 import org.apache.zookeeper.common.X509Exception;
+import org.apache.zookeeper.data.ACL;
+import org.apache.zookeeper.data.Id;
 import org.apache.zookeeper.data.Stat;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,11 +30,22 @@ import tessera.protocol.encoding.Bytes;
  * An ensemble that the user runs. The leader holds an ephemeral node, so a takeover waits for the
  * shortest session that the ensemble allows. Only holders of the nodes' secret can touch its
  * znodes. {@link ClusterDirectory#zooKeeperSettings} set up the client, TLS included.
+ *
+ * <p>Another user of the ensemble may have made the root first, so each session checks whose it is.
+ * Our own is never empty, and so cannot be deleted and made again by anyone else.
  */
 public final class ExistingEnsemble implements Ensemble {
   private static final Logger LOG = LoggerFactory.getLogger(ExistingEnsemble.class);
   private static final int ELECTION_TIMEOUT_MILLIS = 2_500;
   private static final int RECORD_TIMEOUT_MILLIS = 6_000;
+  private static final Duration REFUSAL_PAUSE = Duration.ofSeconds(1);
+
+  /** The digests that a server may be set to use for passwords. */
+  private static final List<String> DIGESTS = List.of("SHA1", "SHA-256", "SHA3-256");
+
+  /** A server also lists how else the creator had authenticated. */
+  private static final Set<String> CREATORS_SCHEMES = Set.of("x509", "sasl");
+
   private static final Duration POLL = Duration.ofMillis(100);
 
   /** How long the others have to take over after this controller has stepped down. */
@@ -36,6 +54,7 @@ public final class ExistingEnsemble implements Ensemble {
   private final ClusterDirectory cluster;
   private final ZKClientConfig config = new ZKClientConfig();
   private final byte[] password;
+  private volatile String problem = "";
   private volatile Role role;
   private volatile boolean steppingDown;
 
@@ -99,10 +118,80 @@ public final class ExistingEnsemble implements Ensemble {
   private ClientSession open(int timeoutMillis) throws IOException {
     ZooKeeper client = new ZooKeeper(cluster.zooKeeper(), timeoutMillis, _ -> {}, config);
     client.addAuthInfo("digest", password);
-    return new ClientSession(client);
+    ClientSession session = new ClientSession(client);
+    try {
+      problem = makeOrCheckRoot(session);
+      if (problem.isEmpty()) {
+        return session;
+      }
+      Thread.sleep(REFUSAL_PAUSE);
+      throw new IOException("this controller " + problem);
+    } catch (KeeperException | InterruptedException | IOException e) {
+      session.close();
+      if (e instanceof InterruptedException) {
+        Thread.currentThread().interrupt();
+      }
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  /** Returns what is wrong with the root, or nothing. */
+  private String makeOrCheckRoot(ClientSession session)
+      throws KeeperException, InterruptedException {
+    ZnodeLayout layout = new ZnodeLayout(root());
+    try {
+      session.client().getACL(root(), new Stat());
+    } catch (KeeperException.NoNodeException _) {
+      try {
+        session.apply(layout.creation(Fence.unclaimed()));
+      } catch (KeeperException.NodeExistsException _) {
+        // Whoever was quicker is checked below.
+      }
+    } catch (KeeperException.NoAuthException _) {
+      // Reported below.
+    }
+    for (String path : List.of(root(), layout.values(), layout.chunks(), layout.term())) {
+      if (!isOurs(session.client(), path)) {
+        return "will not use %s in ZooKeeper, which others made or can touch; have %s deleted if it is not this cluster's"
+            .formatted(path, root());
+      }
+    }
+    return "";
+  }
+
+  private boolean isOurs(ZooKeeper client, String path)
+      throws KeeperException, InterruptedException {
+    try {
+      List<Id> allowed = client.getACL(path, new Stat()).stream().map(ACL::getId).toList();
+      return allowed.stream().anyMatch(this::isOwnDigest)
+          && allowed.stream()
+              .allMatch(id -> isOwnDigest(id) || CREATORS_SCHEMES.contains(id.getScheme()));
+    } catch (KeeperException.NoAuthException | KeeperException.NoNodeException _) {
+      return false;
+    }
+  }
+
+  private boolean isOwnDigest(Id id) {
+    return id.getScheme().equals("digest")
+        && DIGESTS.stream().anyMatch(algorithm -> id.getId().equals(digestBy(algorithm)));
+  }
+
+  private String digestBy(String algorithm) {
+    try {
+      byte[] digest = MessageDigest.getInstance(algorithm).digest(password);
+      return "tessera:" + Base64.getEncoder().encodeToString(digest);
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has " + algorithm, e);
+    }
+  }
+
+  @Override
+  public String problem() {
+    return problem;
   }
 
   private void contend() {
+    String reported = "";
     try {
       while (true) {
         try (ClientSession session = open(ELECTION_TIMEOUT_MILLIS)) {
@@ -111,12 +200,16 @@ public final class ExistingEnsemble implements Ensemble {
             Thread.sleep(POLL);
           }
         } catch (IOException e) {
-          LOG.warn("cannot reach {}: {}", cluster.zooKeeper(), e.toString());
+          role = Role.UNKNOWN;
+          if (!String.valueOf(e.getMessage()).equals(reported)) {
+            reported = String.valueOf(e.getMessage());
+            LOG.warn("cannot use {}: {}", cluster.zooKeeper(), reported);
+          }
           Thread.sleep(POLL);
         }
         if (steppingDown) {
           // Closing the session has removed the leader's node.
-          LOG.warn("stepping down as the leader, since this controller hears from no other node");
+          LOG.warn("stepping down as the leader: this controller is cut off, or its disk hangs");
           role = Role.FOLLOWER;
           Thread.sleep(STEP_DOWN_PAUSE);
           steppingDown = false;
@@ -128,7 +221,7 @@ public final class ExistingEnsemble implements Ensemble {
   }
 
   private void observe(ZooKeeper client) throws InterruptedException {
-    String path = root() + "-seat";
+    String path = new ZnodeLayout(root()).seat();
     try {
       Stat holder = client.exists(path, false);
       if (holder == null) {

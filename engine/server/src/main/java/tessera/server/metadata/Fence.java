@@ -34,6 +34,11 @@ final class Fence {
     this.version = version;
   }
 
+  /** What the fence holds before the first term. */
+  static byte[] unclaimed() {
+    return new Fence("", 0, 0).stamp();
+  }
+
   /** Begins the next term. Fails if another controller is quicker. */
   static Fence claim(Session session, ZnodeLayout layout)
       throws KeeperException, InterruptedException {

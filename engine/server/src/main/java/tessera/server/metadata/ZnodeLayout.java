@@ -11,6 +11,7 @@ import org.apache.zookeeper.Op;
  *
  * <pre>
  * ROOT/term                   the fence
+ * ROOT/seat                   in a user's ensemble, the leader's ephemeral node
  * ROOT/values/KEY             a small value, or the name of a large one's chunks
  * ROOT/chunks/TERM-NUMBER-I   written first, so that naming them switches the value atomically
  * </pre>
@@ -65,6 +66,10 @@ record ZnodeLayout(String root) {
 
   String term() {
     return root + "/term";
+  }
+
+  String seat() {
+    return root + "/seat";
   }
 
   String values() {

@@ -22,8 +22,10 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.stream.IntStream;
+import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
+import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.server.NIOServerCnxnFactory;
 import org.apache.zookeeper.server.ServerCnxn;
@@ -156,7 +158,7 @@ class LeadershipTest {
     await().until(() -> other.role() == Ensemble.Role.FOLLOWER);
     assertThat(terms).isEmpty();
 
-    server.expire(server.getZKDatabase().getNode(holder.root() + "-seat").stat.getEphemeralOwner());
+    server.expire(server.getZKDatabase().getNode(holder.root() + "/seat").stat.getEphemeralOwner());
     assertThat(terms.take().initial()).containsOnlyKeys("kept");
   }
 
@@ -184,6 +186,42 @@ class LeadershipTest {
     try {
       assertThatThrownBy(() -> outsider.setData(layout.value("jar"), new byte[2], -1))
           .isInstanceOf(KeeperException.NoAuthException.class);
+    } finally {
+      outsider.close();
+    }
+  }
+
+  @Test
+  void rootThatAnotherUserMadeIsRefused() throws Exception {
+    ZooKeeper outsider = new ZooKeeper(servers, 10_000, _ -> {});
+    try {
+      for (String path : List.of(layout.root(), layout.values(), layout.chunks(), layout.term())) {
+        outsider.create(path, new byte[16], ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
+      }
+      BlockingQueue<MetadataStore> terms = lead(ensemble);
+      await().until(() -> !terms.isEmpty() || !ensemble.problem().isEmpty());
+
+      assertThat(terms).isEmpty();
+      assertThat(ensemble.problem()).contains(layout.root(), "others made");
+    } finally {
+      outsider.close();
+    }
+  }
+
+  @Test
+  void otherUsersOfTheEnsembleCanRemoveNeitherTheSeatNorTheRoot() throws Exception {
+    ClusterDirectory cluster = ClusterDirectory.createLocal(directory.resolve("two"), 2, servers);
+    Ensemble holder = ensembleOf(cluster);
+    await().until(() -> holder.role() == Ensemble.Role.LEADER);
+    ZooKeeper outsider = new ZooKeeper(servers, 10_000, _ -> {});
+    try {
+      assertThat(outsider.getChildren("/", false))
+          .filteredOn(name -> name.startsWith("tessera"))
+          .isNotEmpty()
+          .allSatisfy(
+              name ->
+                  assertThatThrownBy(() -> outsider.delete("/" + name, -1))
+                      .isInstanceOf(KeeperException.class));
     } finally {
       outsider.close();
     }
