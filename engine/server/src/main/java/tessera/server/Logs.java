@@ -16,6 +16,7 @@ import java.util.logging.Level;
 import java.util.logging.LogRecord;
 import java.util.logging.Logger;
 import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 import tessera.core.process.LogFile;
 import tessera.server.child.ChildLog;
 
@@ -32,7 +33,6 @@ final class Logs {
   /** For a command: only warnings, to standard error. */
   static synchronized void toConsole() {
     if (CONFIGURED.isEmpty()) {
-      // If two threads start to log at once, SLF4J replays their messages, and would warn of that.
       System.setProperty("slf4j.internal.verbosity", "ERROR");
       sendOnlyTo(new ConsoleHandler(), "warn");
     }
@@ -46,24 +46,41 @@ final class Logs {
   private static void sendOnlyTo(Handler handler, String level) {
     Logger root = Logger.getLogger("");
     Stream.of(root.getHandlers()).forEach(root::removeHandler);
-    add(handler);
+    Logger.getLogger("").addHandler(formatted(handler));
     setLevels(level);
+    // SLF4J can fail for good if two threads are the first to use it.
+    LoggerFactory.getILoggerFactory();
   }
 
-  /** For a node: also to {@code tessera.log.0} in its state directory, and one older file. */
+  /**
+   * For a node: also to {@code tessera.log.0} in its state directory, and one older file. Neither
+   * holds up the thread that logs.
+   */
   static synchronized void toConsoleAnd(Path directory) throws IOException {
     toConsole();
     setLevels("info");
     String pattern = directory.resolve(LogFile.NAME).toString().replace("%", "%%");
     Handler file = new FileHandler(pattern, FILE_BYTES, FILES, true);
     file.setEncoding(StandardCharsets.UTF_8.name());
-    add(file);
+    Logger root = Logger.getLogger("");
+    for (Handler console : root.getHandlers()) {
+      if (console instanceof ConsoleHandler) {
+        root.addHandler(new BackgroundLog(console));
+        root.removeHandler(console);
+      }
+    }
+    root.addHandler(new BackgroundLog(formatted(file)));
   }
 
-  private static void add(Handler handler) {
+  /** Waits a little for what has been logged, before the process halts. */
+  static void flush() {
+    Stream.of(Logger.getLogger("").getHandlers()).forEach(Handler::flush);
+  }
+
+  private static Handler formatted(Handler handler) {
     handler.setLevel(Level.ALL);
     handler.setFormatter(new Line());
-    Logger.getLogger("").addHandler(handler);
+    return handler;
   }
 
   private static void setLevels(String fallback) {

@@ -60,6 +60,7 @@ public record NodeProcess(StateDirectory state, LoopScheduler scheduler, NettyNe
   static void halt(Throwable failure) {
     try {
       LoggerFactory.getLogger(NodeProcess.class).error("stopping this process", failure);
+      Logs.flush();
     } finally {
       Runtime.getRuntime().halt(1);
     }
