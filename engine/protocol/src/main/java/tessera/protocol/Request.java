@@ -164,6 +164,18 @@ public sealed interface Request {
   record ReadRange(String onward, long dataset, SavedFileName file, long offset, int length)
       implements OfTables {}
 
+  /** From the leader to a worker, about its copy of the metadata store. */
+  sealed interface OfWitness extends Request {}
+
+  /** Answered by {@link Reply.Accepted} once the part is durable. */
+  record KeepCopyPart(String name, byte[] part) implements OfWitness {}
+
+  /** Answered by {@link Reply.Files} with every part's name, and no contents. */
+  record ListCopyParts() implements OfWitness {}
+
+  /** Answered by {@link Reply.Files} with the part, or with nothing if it is gone. */
+  record ReadCopyPart(String name) implements OfWitness {}
+
   /**
    * About a backup or a restore. Answered by {@link Reply.Transferring} until it has finished. The
    * id is chosen at random by the client.

@@ -9,6 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.core.coordinator.ControllerNode;
 import tessera.core.coordinator.ControllerSettings;
+import tessera.core.coordinator.QuorumParticipant;
 import tessera.core.jar.JarDirectory;
 import tessera.core.shuffle.ShuffleSettings;
 import tessera.core.spi.Environment;
@@ -76,12 +77,12 @@ public record ControllerProcess(
             dashboard,
             cluster.controllers());
 
-    Candidate candidate =
-        new Candidate(ensemble, new JarDirectory(environment.files(), settings.stateDirectory()));
     Scheduler scheduler = process.scheduler();
+    JarDirectory jars = new JarDirectory(environment.files(), settings.stateDirectory());
+    Candidate candidate = new Candidate(ensemble, jars, DiskWatch.of(scheduler, state.path));
     Supplier<ControllerNode> node =
         () ->
-            new ControllerNode(environment, launcher, settings, ShuffleSettings.DEFAULT, ensemble);
+            new ControllerNode(environment, launcher, settings, ShuffleSettings.DEFAULT, candidate);
     scheduler.post(() -> candidate.start(node.get(), scheduler));
     new Leadership(ensemble, scheduler, candidate).start(NodeProcess::halt);
     LOG.info("{} listens at {}", name, process.network().address());
@@ -89,15 +90,17 @@ public record ControllerProcess(
   }
 
   /** The node, which is made on the event loop before anything else runs there. */
-  private static final class Candidate implements Leadership.Candidate {
+  private static final class Candidate implements Leadership.Candidate, QuorumParticipant {
     private static final int MOST_TICKS_ALONE = 5 * Ticks.PER_SECOND;
 
     private final CompletableFuture<ControllerNode> node = new CompletableFuture<>();
     private final Ensemble ensemble;
     private final JarDirectory jars;
+    private final DiskWatch disk;
     private int ticksAlone;
 
-    Candidate(Ensemble ensemble, JarDirectory jars) {
+    Candidate(Ensemble ensemble, JarDirectory jars, DiskWatch disk) {
+      this.disk = disk;
       this.jars = jars;
       this.ensemble = ensemble;
     }
@@ -105,6 +108,9 @@ public record ControllerProcess(
     void start(ControllerNode made, Scheduler scheduler) {
       node.complete(made);
       made.start();
+      if (made.hasStandbys()) {
+        disk.start();
+      }
       Ticks.every(scheduler, this::tick);
     }
 
@@ -115,6 +121,23 @@ public record ControllerProcess(
         ticksAlone = 0;
         ensemble.standAside();
       }
+      // It could still record through the others' disks, but not take a jar or start a driver.
+      disk.tick();
+      if (disk.isHung()
+          && ensemble.role() == Ensemble.Role.LEADER
+          && node.resultNow().isReplaceable()) {
+        ensemble.resign();
+      }
+    }
+
+    @Override
+    public boolean isVoting() {
+      return ensemble.isVoting();
+    }
+
+    @Override
+    public String problem() {
+      return disk.isHung() ? disk.problem() : ensemble.problem();
     }
 
     @Override

@@ -11,10 +11,16 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
+import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
@@ -56,6 +62,119 @@ class EmbeddedEnsembleIT {
       assertThat(ensemble.leader().keys()).containsExactly("after", "before");
       assertThat(first.said("written stale")).isFalse();
     }
+  }
+
+  @Test
+  void aWriteIsOnAllDisksOnlyOnceThePausedMemberHasIt() throws IOException {
+    try (EnsembleProcesses ensemble = new EnsembleProcesses(directory, 3)) {
+      Member leader = ensemble.leader();
+      Member lagging = ensemble.except(leader).getFirst();
+      lagging.pause();
+      leader.write("first", 10);
+      leader.tell("await-all first");
+      leader.write("second", 10);
+      assertThat(leader.said("disks first 2")).isTrue();
+      assertThat(leader.said("on all disks first")).isFalse();
+
+      lagging.resume();
+      ensemble.leader().write("third", 10);
+      ensemble.await(() -> leader.said("on all disks first"));
+    }
+  }
+
+  @Test
+  void aLeaderWaitsForSnapshotsThatAreSlowButAdvance() throws IOException {
+    try (EnsembleProcesses ensemble = new EnsembleProcesses(directory, 3)) {
+      Member leader = ensemble.leader();
+      leader.write("large", 20 << 20);
+      ensemble.all.forEach(Member::kill);
+      Address quorumPort = ensemble.cluster.ports().get(leader.id).quorum();
+      try (SlowLink link = new SlowLink(quorumPort)) {
+        for (Member follower : ensemble.except(leader)) {
+          follower.wipe();
+          follower.divert(Map.of(quorumPort, link.address()));
+        }
+        ensemble.all.forEach(Member::start);
+        assertThat(ensemble.leader().keys()).containsExactly("large");
+      }
+    }
+  }
+
+  @Test
+  void leaderThatResignsStandsByAndLosesNothing() throws IOException {
+    try (EnsembleProcesses ensemble = new EnsembleProcesses(directory, 3)) {
+      Member first = ensemble.leader();
+      first.write("kept", 10);
+      first.tell("resign");
+      ensemble.await(() -> first.said("standby"));
+      assertThat(ensemble.leader().keys()).containsExactly("kept");
+    }
+  }
+
+  @Test
+  void strangersHoldUpNoPortAndAreDroppedInTime() throws IOException {
+    try (EnsembleProcesses ensemble = new EnsembleProcesses(directory, 3)) {
+      Member leader = ensemble.leader();
+      ControllerPorts leaders = ensemble.cluster.ports().get(leader.id);
+      List<Address> ports = new ArrayList<>(List.of(leaders.quorum(), leaders.recovery()));
+      ensemble.cluster.ports().forEach(each -> ports.add(each.election()));
+      AtomicBoolean over = new AtomicBoolean();
+      Set<Address> dropped = ConcurrentHashMap.newKeySet();
+      ports.forEach(port -> Thread.startVirtualThread(() -> dribble(port, dropped, over)));
+      try {
+        Member restarted = ensemble.except(leader).getFirst();
+        restarted.kill();
+        restarted.start();
+        ensemble.leader().write("after", 10);
+        ensemble.await(() -> dropped.containsAll(ports));
+      } finally {
+        over.set(true);
+      }
+      for (Address port : ports) {
+        assertThat(bytesTakenOfEndlessHello(port))
+            .as("%s of %s", port, leaders)
+            .isLessThan(1 << 20);
+      }
+    }
+  }
+
+  /** Begins a TLS record and sends it too slowly ever to end, again whenever it is dropped. */
+  private static void dribble(Address port, Set<Address> dropped, AtomicBoolean over) {
+    while (!over.get()) {
+      try (Socket socket = new Socket(port.host(), port.port())) {
+        socket.setSoTimeout(300);
+        socket.getOutputStream().write(new byte[] {0x16, 3, 1, 0x3F, -1});
+        while (!over.get() && staysOpenAfter(new byte[1], socket)) {}
+        dropped.add(port);
+      } catch (IOException _) {
+        // The member is restarting.
+      }
+    }
+  }
+
+  private static boolean staysOpenAfter(byte[] bytes, Socket socket) {
+    try {
+      socket.getOutputStream().write(bytes);
+      return socket.getInputStream().read() >= 0;
+    } catch (IOException e) {
+      return e instanceof SocketTimeoutException;
+    }
+  }
+
+  /** Announces a hello of 16 MiB, and sends it a record at a time. */
+  private static long bytesTakenOfEndlessHello(Address port) {
+    byte[] record = new byte[5 + (1 << 14)];
+    System.arraycopy(new byte[] {0x16, 3, 1, 0x40, 0, 1, -1, -1, -1}, 0, record, 0, 9);
+    long sent = 0;
+    try (Socket socket = new Socket(port.host(), port.port())) {
+      socket.setSoTimeout(100);
+      while (sent < 1 << 20 && staysOpenAfter(record, socket)) {
+        sent += record.length;
+      }
+    } catch (IOException _) {
+      // Dropped.
+    }
+    return sent;
   }
 
   @Test

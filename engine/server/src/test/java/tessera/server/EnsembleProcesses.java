@@ -12,11 +12,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionTimeoutException;
+import tessera.net.cluster.Address;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.server.metadata.Ensemble.Role;
 
@@ -75,6 +77,7 @@ final class EnsembleProcesses implements AutoCloseable {
     private Process process;
     private volatile List<String> said;
     private boolean awake;
+    private Path clusterDirectory = cluster.path();
 
     Member(int id) {
       this.id = id;
@@ -84,7 +87,8 @@ final class EnsembleProcesses implements AutoCloseable {
     void start() {
       List<String> options = List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xmx384m");
       process =
-          launch(Jvm.command(options, MetadataWriter.class, cluster.path(), disk.getParent(), id));
+          launch(
+              Jvm.command(options, MetadataWriter.class, clusterDirectory, disk.getParent(), id));
       List<String> lines = new CopyOnWriteArrayList<>();
       Stream<String> output = process.inputReader().lines();
       said = lines;
@@ -150,6 +154,17 @@ final class EnsembleProcesses implements AutoCloseable {
       Path copy = disk.resolveSibling("backup-" + System.nanoTime());
       run("cp", "-R", disk.toString(), copy.toString());
       return copy;
+    }
+
+    /** From its next start on, it reaches each of these addresses through another. */
+    void divert(Map<Address, Address> detours) throws IOException {
+      clusterDirectory = Files.createDirectory(disk.resolveSibling("diverted"));
+      run("cp", "-pR", cluster.path() + "/credentials", clusterDirectory.toString());
+      String settings = Files.readString(cluster.path().resolve("cluster.properties"));
+      for (Map.Entry<Address, Address> detour : detours.entrySet()) {
+        settings = settings.replace(detour.getKey() + " ", detour.getValue() + " ");
+      }
+      Files.writeString(clusterDirectory.resolve("cluster.properties"), settings);
     }
 
     void wipe() {

@@ -5,10 +5,13 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tessera.core.spi.MetadataStore;
 
@@ -16,6 +19,9 @@ import tessera.core.spi.MetadataStore;
  * Stands in for ZooKeeper: it holds the metadata store, elects leaders and fences their writes. A
  * leader whose session ends hears of it late, and its writes go on landing until a successor has
  * read the store.
+ *
+ * <p>It can also act as if it lay on three controllers' disks. One that is stopped, cut off or held
+ * back then falls behind, and is what remains if the other two are lost.
  */
 public final class SimulatedEnsemble {
   private static final long TICK = 250 * EventQueue.MILLISECOND;
@@ -29,14 +35,31 @@ public final class SimulatedEnsemble {
   /** Those that have been elected, and have not yet heard that their term has ended. */
   private final List<Candidate> believers = new ArrayList<>();
 
+  private final Map<Machine, Member> members = new LinkedHashMap<>();
   private @Nullable Term leader;
   private long terms;
+
+  /** Counts the times that lost disks have set {@link #terms} back. */
+  private int generation;
+
   private long leaderHeard;
 
   private record Candidate(
       SimulatedProcess process, Consumer<MetadataStore> lead, Runnable standBy) {}
 
   private record Write(Map<String, byte[]> puts, Set<String> deletes, Runnable done) {}
+
+  /** One controller's disk. */
+  private static final class Member {
+    long disk;
+    long losses;
+    boolean heldBack;
+
+    /** What it had when it fell behind, if it has. */
+    @Nullable Saved behindAt;
+  }
+
+  private record Saved(Map<String, byte[]> metadata, long terms) {}
 
   public SimulatedEnsemble(World world, long sessionNanos) {
     this.world = world;
@@ -73,6 +96,50 @@ public final class SimulatedEnsemble {
     depose(0);
     metadata.clear();
     metadata.putAll(backup);
+  }
+
+  /** Gives each of three controllers a disk of the ensemble. */
+  public void embedIn(List<Machine> controllers) {
+    controllers.forEach(controller -> members.put(controller, new Member()));
+  }
+
+  /** Keeps writes from a controller's disk, until the returned action is run. */
+  public Runnable holdBack(Machine controller) {
+    Member member = Objects.requireNonNull(members.get(controller));
+    member.heldBack = true;
+    return () -> member.heldBack = false;
+  }
+
+  /**
+   * Leaves only what one controller's disk has. The others must have been stopped.
+   *
+   * @param emptied whether theirs are known to be new, as they are not if they were rolled back
+   */
+  public void loseDisksExcept(Machine survivor, boolean emptied) {
+    Saved left = Objects.requireNonNull(members.get(survivor)).behindAt;
+    restore(left == null ? new TreeMap<>(metadata) : left.metadata);
+    terms = left == null ? terms : left.terms;
+    generation++;
+    members.forEach(
+        (controller, member) -> {
+          member.behindAt = null;
+          member.losses += controller.equals(survivor) ? 0 : 1;
+          member.disk += emptied && !controller.equals(survivor) ? 1 : 0;
+        });
+  }
+
+  /** Is called before each change. Every member that is in touch catches up and takes it. */
+  private void replicate() {
+    members.forEach(
+        (controller, member) -> {
+          if (!member.heldBack
+              && controller.process().filter(SimulatedProcess::running).isPresent()
+              && world.connects(controller, machine)) {
+            member.behindAt = null;
+          } else if (member.behindAt == null) {
+            member.behindAt = new Saved(new TreeMap<>(metadata), terms);
+          }
+        });
   }
 
   /** The machine of the controller that holds the present term, if its session has not ended. */
@@ -117,6 +184,7 @@ public final class SimulatedEnsemble {
       world.reach("two controllers believed that they led");
     }
     Candidate winner = world.random().among(able);
+    replicate();
     Term term = new Term(winner);
     leader = term;
     leaderHeard = world.eventQueue().now();
@@ -129,11 +197,13 @@ public final class SimulatedEnsemble {
     return candidate.process.running() && world.connects(candidate.process.machine(), machine);
   }
 
-  private final class Term implements MetadataStore {
+  private final class Term implements MetadataStore, MetadataStore.Replicas {
     private final Candidate holder;
     private final long number = ++terms;
     private final Map<String, byte[]> initial = new LinkedHashMap<>(metadata);
     private final Queue<Write> writes = new ArrayDeque<>();
+    private final int ofGeneration = generation;
+    private final List<Runnable> awaitingAll = new ArrayList<>();
     private boolean ended;
     private boolean writesDropped;
 
@@ -164,13 +234,54 @@ public final class SimulatedEnsemble {
       }
     }
 
+    @Override
+    public Optional<Replicas> replicas() {
+      return members.isEmpty() ? Optional.empty() : Optional.of(this);
+    }
+
+    @Override
+    public Map<String, Replica> voting() {
+      Map<String, Replica> voting = new TreeMap<>();
+      members.forEach(
+          (controller, member) -> {
+            // A real ensemble needs two members to work at all, and this one needs none.
+            if (member.behindAt == null || upToDate().size() < 2) {
+              voting.put(
+                  controller.address(),
+                  new Replica(member.disk, controller.boots() + member.losses));
+            }
+          });
+      return voting;
+    }
+
+    @Override
+    public Set<String> upToDate() {
+      return members.entrySet().stream()
+          .filter(member -> member.getValue().behindAt == null)
+          .map(member -> member.getKey().address())
+          .collect(Collectors.toSet());
+    }
+
+    @Override
+    public void whenAllHaveCommitted(Runnable action) {
+      awaitingAll.add(action);
+      tellIfAllHave();
+    }
+
+    private void tellIfAllHave() {
+      if (ofGeneration == generation && upToDate().size() == members.size()) {
+        awaitingAll.forEach(holder.process::post);
+        awaitingAll.clear();
+      }
+    }
+
     private void applyAfter(long nanos) {
       world.eventQueue().after(nanos, this::apply);
     }
 
     /** A write that is never removed from the queue holds up all later ones for good. */
     private void apply() {
-      if (number != terms || writesDropped) {
+      if (number != terms || ofGeneration != generation || writesDropped) {
         world.reach("a deposed leader's write was fenced");
         return;
       } else if (!holder.process.alive && world.random().oneIn(2)) {
@@ -180,6 +291,7 @@ public final class SimulatedEnsemble {
         return;
       }
       Write write = writes.element();
+      replicate();
       metadata.keySet().removeAll(write.deletes);
       metadata.putAll(write.puts);
       for (Observer observer : world.observers) {
@@ -194,6 +306,7 @@ public final class SimulatedEnsemble {
         return;
       }
       Write write = writes.remove();
+      tellIfAllHave();
       holder.process.post(
           () -> {
             if (!ended) {

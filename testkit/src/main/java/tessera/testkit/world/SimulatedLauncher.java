@@ -28,7 +28,8 @@ public record SimulatedLauncher(World world, SimulatedProcess node, Main main) i
     SimulatedChild child = new SimulatedChild(options, listener);
     node.children().add(child);
     Runnable start = () -> main.run(options, child.process, child.new ParentEnd());
-    child.process.after(world.random().around(START), start);
+    child.startNanos = world.random().around(START);
+    child.process.after(child.startNanos, start);
     return child;
   }
 
@@ -41,6 +42,7 @@ public record SimulatedLauncher(World world, SimulatedProcess node, Main main) i
     private final Queue<byte[]> unread = new ArrayDeque<>();
     private @Nullable Consumer<byte[]> receiver;
     private String job = "";
+    private long startNanos;
     private long residentBytes;
     private boolean collecting;
     private boolean compiling;
@@ -61,6 +63,11 @@ public record SimulatedLauncher(World world, SimulatedProcess node, Main main) i
     /** The job that it was last given, or empty. */
     public String job() {
       return job;
+    }
+
+    /** One process in fifty is very slow to start. This is how far it was beyond the others. */
+    public long startedLateByNanos() {
+      return Math.max(0, startNanos - 2 * START);
     }
 
     public void setResidentBytes(long bytes) {

@@ -126,7 +126,10 @@ class JobProcessesTest {
         .startsWith("is left out of job: its executor " + reason);
 
     child(Role.DRIVER, "job").kill();
-    assertThat(world.eventQueue().runUntil(() -> kinds(job).contains("recovery"), SECOND)).isTrue();
+    long killed = world.eventQueue().now();
+    await(() -> kinds(job).contains("recovery"));
+    assertThat(world.eventQueue().now() - killed - child(Role.DRIVER, "job").startedLateByNanos())
+        .isLessThanOrEqualTo(SECOND);
   }
 
   @Test

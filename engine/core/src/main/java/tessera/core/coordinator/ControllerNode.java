@@ -1,10 +1,12 @@
 package tessera.core.coordinator;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -14,6 +16,7 @@ import org.slf4j.LoggerFactory;
 import tessera.core.driver.DriverMessage;
 import tessera.core.health.FailureDetector;
 import tessera.core.jar.JarStore;
+import tessera.core.metadata.Takeover;
 import tessera.core.metadata.Term;
 import tessera.core.process.LogFile;
 import tessera.core.process.ProcessPool;
@@ -46,6 +49,8 @@ public final class ControllerNode {
   /** One for the job that is running, and one for the next to be admitted. */
   private static final int IDLE_DRIVERS = 2;
 
+  private static final int HOLD_TICKS = Ticks.PER_SECOND / 2;
+
   // What outlasts a term, and so is lent to each leader.
   final Environment environment;
   final ControllerSettings settings;
@@ -59,6 +64,17 @@ public final class ControllerNode {
 
   private final LogFile log;
   private final Sidecars sidecars;
+
+  /** Present from the election on. It then makes the leader. */
+  private @Nullable Takeover takeover;
+
+  private long electedTick;
+
+  /**
+   * Requests that came during the takeover. Sending them elsewhere would usually only delay them.
+   */
+  private final Queue<Runnable> held = new ArrayDeque<>();
+
   private @Nullable Leader leader;
   private final OpenRequests open = new OpenRequests(this::isJob);
   private long termsLed;
@@ -106,22 +122,43 @@ public final class ControllerNode {
   public void lead(MetadataStore metadata) {
     standBy();
     LOG.info("leading in term {}", metadata.term());
-    Term term = new Term(metadata, settings.incarnation() + ++termsLed);
-    leader = new Leader(this, term);
+    long author = settings.incarnation() + ++termsLed;
+    takeover = new Takeover(metadata, author, peers.requests, new Elected());
+    electedTick = clock.now();
+    takeover.start();
   }
 
   /** This controller may no longer be the leader. */
   public void standBy() {
+    if (takeover != null) {
+      takeover.close();
+      takeover = null;
+    }
     if (leader != null) {
       LOG.info("standing by");
       leader.close();
       leader = null;
     }
+    releaseHeld();
   }
 
   /** Whether it leads, but hears from no worker and from no other controller. */
   public boolean leadsNobody() {
-    return leader != null && failureDetector.names().isEmpty() && !controllers.hearsOthers();
+    return takeover != null && failureDetector.names().isEmpty() && !controllers.hearsOthers();
+  }
+
+  public boolean hasStandbys() {
+    return settings.controllers().size() > 1;
+  }
+
+  /** Whether a majority of the controllers is answering, even without this one. */
+  public boolean isReplaceable() {
+    return controllers.answering() > controllers.majority();
+  }
+
+  /** What keeps it from saving records, in words that follow its name; or empty. */
+  String recordProblem() {
+    return takeover == null ? "" : takeover.problem();
   }
 
   private void tick() {
@@ -144,6 +181,12 @@ public final class ControllerNode {
     sidecarJobs.ifPresent(sidecars::follow);
     sidecars.tick();
     drivers.tick();
+    if (takeover != null) {
+      takeover.tick();
+      if (clock.now() - electedTick >= HOLD_TICKS) {
+        releaseHeld();
+      }
+    }
     if (leader != null) {
       leader.tick();
     }
@@ -185,6 +228,13 @@ public final class ControllerNode {
       open.admit(from, asker, request, client, admitted -> log.answer(own, admitted));
     } else if (request instanceof Request.ReadJar read && asker.isNode()) {
       jars.answer(read, client);
+    } else if (leader == null && takeover != null && clock.now() - electedTick < HOLD_TICKS) {
+      open.admit(
+          from,
+          asker,
+          request,
+          client,
+          admitted -> held.add(() -> answerHeld(asker, request, admitted)));
     } else if (leader == null) {
       client.accept(new Reply.NotLeader(controllers.problem()));
     } else if (!asker.isNode() && leader.revocations.serials().contains(asker.serial())) {
@@ -206,6 +256,22 @@ public final class ControllerNode {
     to.send(frame, ByteBuffer.allocate(0));
   }
 
+  private void answerHeld(Identity asker, Request request, Consumer<Reply> client) {
+    if (leader == null) {
+      client.accept(new Reply.NotLeader(controllers.problem()));
+    } else if (!asker.isNode() && leader.revocations.serials().contains(asker.serial())) {
+      client.accept(new Reply.Busy());
+    } else {
+      leader.answer(request, client);
+    }
+  }
+
+  private void releaseHeld() {
+    while (!held.isEmpty()) {
+      held.remove().run();
+    }
+  }
+
   private static Reply replyToRevoked(Connection from, Identity asker) {
     // Its connection is closed once the revocation is recorded. It may have new credentials by
     // then, so it is to ask again.
@@ -214,6 +280,29 @@ public final class ControllerNode {
     }
     // The controller that forwarded the request has not heard of the revocation yet.
     return Reply.error("these credentials were revoked");
+  }
+
+  private final class Elected implements Takeover.Controller {
+    @Override
+    public List<Message.Heartbeat> workers() {
+      return failureDetector.heartbeats();
+    }
+
+    @Override
+    public boolean isConnected(Member worker) {
+      return failureDetector.isHeardDirectly(worker);
+    }
+
+    @Override
+    public boolean isDrained(Member worker) {
+      return leader != null && leader.isDrained(worker);
+    }
+
+    @Override
+    public void begin(Term term) {
+      leader = new Leader(ControllerNode.this, term);
+      releaseHeld();
+    }
   }
 
   private final class Listener implements Peers.Listener {

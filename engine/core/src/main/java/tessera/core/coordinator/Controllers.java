@@ -85,6 +85,16 @@ final class Controllers {
         .toList();
   }
 
+  /** How many it takes to survive the loss of two disks; all, if there are fewer. */
+  int enoughDisks() {
+    return Math.min(3, settings.controllers().size());
+  }
+
+  /** How many are answering, with this one. */
+  int answering() {
+    return 1 + others.size();
+  }
+
   int majority() {
     return settings.controllers().size() / 2 + 1;
   }
@@ -95,8 +105,13 @@ final class Controllers {
 
   /** Why this controller cannot lead, or empty. */
   String problem() {
-    String problem = quorumParticipant.problem();
+    String problem = ownProblem();
     return problem.isEmpty() ? "" : settings.name() + " " + problem;
+  }
+
+  private String ownProblem() {
+    String problem = quorumParticipant.problem();
+    return problem.isEmpty() ? node.recordProblem() : problem;
   }
 
   boolean hearsOthers() {
@@ -113,7 +128,7 @@ final class Controllers {
         settings.stateDirectory(),
         settings.dashboard(),
         leading,
-        quorumParticipant.problem());
+        ownProblem());
   }
 
   /** All controllers in name order, as the leader reports them: every other one is a standby. */

@@ -30,7 +30,22 @@ final class JarRetention {
 
   private static final int REPLICATION_TICKS = 45 * Ticks.PER_SECOND;
 
+  /** How long the third controller has to fetch a jar, before the metadata store takes it. */
+  private static final int THIRD_COPY_TICKS = 3 * Ticks.PER_SECOND;
+
+  private static final String KEY = "jar-";
+
+  /** Whether the metadata store has a jar, which it does only while a controller lacks it. */
+  private enum Stored {
+    NO,
+    READING,
+    WRITING,
+    YES
+  }
+
   private final class Jar {
+    Stored stored = Stored.NO;
+
     final long since = term.nextStamp();
     long usedTick = tick;
     @Nullable PartialJar upload;
@@ -42,6 +57,11 @@ final class JarRetention {
   private final JarStore store;
   private final Controllers controllers;
   private final Map<String, Jar> byDigest = new TreeMap<>();
+
+  /** Inherited jars that this controller's disk lacks. */
+  private final Map<String, byte[]> unwritten = new TreeMap<>();
+
+  private boolean writing;
   private long stamp;
   private long tick;
 
@@ -52,6 +72,19 @@ final class JarRetention {
     stamp = term.nextStamp();
   }
 
+  /** Takes over the jars in the metadata store. */
+  void inherit() {
+    term.inheritedUnder(KEY, byte[].class)
+        .forEach(
+            (key, content) -> {
+              String digest = key.substring(KEY.length());
+              use(digest).stored = Stored.YES;
+              if (!store.held().containsKey(digest)) {
+                unwritten.put(digest, content);
+              }
+            });
+  }
+
   /** Keeps the jars of these jobs, and forgets those that nobody has used for a while. */
   void tick(Stream<JobSpec> jobs) {
     tick++;
@@ -60,7 +93,18 @@ final class JarRetention {
           job.jarDigest().ifPresent(this::use);
           store.recover(job);
         });
-    if (byDigest.values().removeIf(jar -> tick - jar.usedTick > IDLE_TICKS)) {
+    byDigest.forEach(
+        (digest, jar) -> {
+          if (jar.stored == Stored.YES
+              && (tick - jar.usedTick > IDLE_TICKS || isOnEnough(digest))) {
+            jar.stored = Stored.NO;
+            term.write(new Term.Changes().delete(KEY + digest));
+          }
+        });
+    writeInherited();
+    if (byDigest
+        .values()
+        .removeIf(jar -> tick - jar.usedTick > IDLE_TICKS && jar.stored == Stored.NO)) {
       stamp = term.nextStamp();
     }
     byDigest.forEach(
@@ -72,6 +116,20 @@ final class JarRetention {
         });
   }
 
+  private void writeInherited() {
+    unwritten
+        .keySet()
+        .removeIf(digest -> store.held().containsKey(digest) || !byDigest.containsKey(digest));
+    if (!writing && !unwritten.isEmpty()) {
+      Map.Entry<String, byte[]> next = unwritten.entrySet().iterator().next();
+      byte[] content = next.getValue();
+      PartialJar whole = new PartialJar(next.getKey());
+      whole.add(new JarPart(next.getKey(), content.length, 0, content));
+      writing = true;
+      store.write(whole, 0, _ -> writing = false);
+    }
+  }
+
   /** Complete only after the first {@link #tick}. */
   Message.JarsInUse inUse() {
     Map<String, Long> since = new TreeMap<>();
@@ -79,7 +137,7 @@ final class JarRetention {
     return new Message.JarsInUse(stamp, since);
   }
 
-  /** The answer to a submission, unless the job has no jar or a majority of controllers hold it. */
+  /** The answer to a submission, unless the job has no jar or that is replicated. */
   Optional<Reply> check(JobSpec job) {
     if (job.jarDigest().isEmpty()) {
       return Optional.empty();
@@ -92,17 +150,54 @@ final class JarRetention {
     if (isReplicated(digest)) {
       return Optional.empty();
     }
+    boolean overdue =
+        jar.unreplicatedTicks > THIRD_COPY_TICKS
+            || controllers.answering() < controllers.enoughDisks();
+    if (overdue && jar.stored == Stored.NO && copiesOf(digest) >= controllers.majority()) {
+      putInMetadata(digest, jar);
+    }
+    if (jar.stored == Stored.READING || jar.stored == Stored.WRITING) {
+      return Optional.of(new Reply.Busy());
+    }
     String why =
         "a majority of the controllers must store the job's jar; see status and their logs";
     return Optional.of(
         jar.unreplicatedTicks > REPLICATION_TICKS ? Reply.error(why) : new Reply.Busy());
   }
 
+  /** The metadata store finds a third disk for it, as for any record. */
+  private void putInMetadata(String digest, Jar jar) {
+    jar.stored = Stored.READING;
+    store.read(
+        digest,
+        content -> {
+          if (content.isEmpty() || term.isOver()) {
+            jar.stored = Stored.NO;
+          } else {
+            jar.stored = Stored.WRITING;
+            term.write(
+                new Term.Changes().put(KEY + digest, byte[].class, content.get()),
+                () -> jar.stored = Stored.YES);
+          }
+        });
+  }
+
+  /** Whether the jar would survive the loss of any two disks, given three controllers. */
   boolean isReplicated(String digest) {
     Jar jar = byDigest.get(digest);
-    return jar != null
-        && store.held().getOrDefault(digest, -1L) >= jar.since
-        && 1 + controllers.holdersOf(digest, jar.since).size() >= controllers.majority();
+    return jar != null && (jar.stored == Stored.YES || isOnEnough(digest));
+  }
+
+  private boolean isOnEnough(String digest) {
+    return copiesOf(digest) >= Math.max(controllers.enoughDisks(), controllers.majority());
+  }
+
+  /** None count until this controller has one. */
+  private int copiesOf(String digest) {
+    Jar jar = byDigest.get(digest);
+    return jar == null || store.held().getOrDefault(digest, -1L) < jar.since
+        ? 0
+        : 1 + controllers.holdersOf(digest, jar.since).size();
   }
 
   void put(JarPart part, Consumer<Reply> client) {

@@ -103,7 +103,7 @@ final class Leader {
     jars = new JarRetention(term, node.jars, node.controllers);
     submissions =
         new Submissions(node.drivers, environment, term, store, jobs, jars, this::updateRequests);
-    rollbackCheck = new RollbackCheck(term, node.controllers);
+    rollbackCheck = new RollbackCheck(term);
     drains =
         new Drains(
             term, health, failureDetector, jobs, store, () -> requestedStamp = term.nextStamp());
@@ -120,7 +120,9 @@ final class Leader {
     int mostHeardDirectly = node.shuffleSettings.mostHeardDirectly();
     relaySelection = new HeartbeatRelaySelection(failureDetector, health, mostHeardDirectly);
     relaySelection.review(Optional.empty());
+    failureDetector.heartbeats().forEach(this::checkForRollback);
     if (rollbackCheck.halt().isEmpty()) {
+      jars.inherit();
       drains.inherit();
       catalog.inherit();
       jobs.inherit();
@@ -129,7 +131,6 @@ final class Leader {
           .forEach(inheritedWithJars::add);
       retainJars();
     }
-    failureDetector.heartbeats().forEach(this::checkForRollback);
   }
 
   void tick() {
@@ -269,6 +270,10 @@ final class Leader {
     jobs.withId(envelope.job()).ifPresent(job -> job.received(from, envelope));
   }
 
+  boolean isDrained(Member worker) {
+    return health.isDrained(worker);
+  }
+
   void lost(String address) {
     jobs.all().forEach(job -> job.lost(address));
   }
@@ -308,6 +313,7 @@ final class Leader {
           client.accept(new Reply.Listed(jobs.all().stream().map(JobRun::summary).toList()));
       case Request.OfTables ofTables -> tables.answer(ofTables, client);
       case Request.OfBackups ofBackups -> backups.answer(ofBackups, client);
+      case Request.OfWitness _ -> client.accept(Reply.error("only a worker is a witness"));
       case Request.Log log -> fetch(log, client);
       case Request.Revoke revoke -> revocations.revoke(revoke, reporter.status(), client);
       case Request.ListRevoked _ -> client.accept(new Reply.Revoked(revocations.serials()));

@@ -26,7 +26,10 @@ final class LeadershipCheck {
   Consumer<Reply> guard(Request request, Consumer<Reply> client) {
     waiting.add(client);
     return reply -> {
-      if (mayBeStale(request, reply)) {
+      if (reply instanceof Reply.Described) {
+        // It must be able to say what the writes are waiting for.
+        term.confirmLeadership(() -> answer(client, reply));
+      } else if (mayBeStale(request, reply)) {
         term.confirm(() -> answer(client, reply));
       } else {
         answer(client, reply);
@@ -51,7 +54,7 @@ final class LeadershipCheck {
   private static boolean mayBeStale(Request request, Reply reply) {
     return switch (reply) {
       case Reply.Refused _, Reply.Tables _, Reply.VersionGone _ -> true;
-      case Reply.Listed _, Reply.Described _, Reply.Specified _, Reply.Revoked _ -> true;
+      case Reply.Listed _, Reply.Specified _, Reply.Revoked _ -> true;
       case Reply.Accepted _ -> !(request instanceof Request.Submit);
       case Reply.Progress progress ->
           progress.state().stopped()

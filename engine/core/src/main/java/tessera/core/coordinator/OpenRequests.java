@@ -138,6 +138,7 @@ final class OpenRequests {
           Request.LocateShard _,
           Request.ReadShard _,
           Request.ReadRange _,
+          Request.OfWitness _,
           Request.PutBackup _,
           Request.ReadBackup _,
           Request.PollTransfer _ ->

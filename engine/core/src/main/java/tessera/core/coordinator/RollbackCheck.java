@@ -8,28 +8,26 @@ import tessera.protocol.Message.MetadataVersion;
 
 /**
  * Decides whether a new leader may use the metadata that it found. It may not if the metadata has
- * another format, or if a worker has seen a later version, which means that the store was rolled
- * back or erased. Runs on the event loop.
+ * another format, or if a worker has seen a version that is not in its lineage, which means that
+ * the store was rolled back or erased. Runs on the event loop.
  */
 final class RollbackCheck {
   /**
    * Why a leader must do nothing at all.
    *
-   * @param deposed whether another controller has merely taken over, as this one will soon learn
+   * @param deposed whether another controller may merely have taken over
    */
   record Halt(String reason, boolean deposed) {}
 
   private final Term term;
-  private final Controllers controllers;
 
   /** Workers that have reported a version from this term, and so cannot have seen a later one. */
   private final Set<String> following = new HashSet<>();
 
   private Optional<Halt> halt;
 
-  RollbackCheck(Term term, Controllers controllers) {
+  RollbackCheck(Term term) {
     this.term = term;
-    this.controllers = controllers;
     halt = term.incompatibility().map(reason -> new Halt(reason, false));
   }
 
@@ -50,8 +48,9 @@ final class RollbackCheck {
         worker
             + " has seen a later record than the controllers have: their state is old or was erased, and going on"
             + " could undo saved work. Put their state back, or erase the workers' state too to start afresh";
-    boolean deposed = controllers.hearsOthers() && seen.term() > term.version().term();
-    halt = Optional.of(new Halt(reason, deposed));
+    halt = Optional.of(new Halt(reason, true));
+    // A successor would have fenced this write before it told the worker anything.
+    term.confirmLeadership(() -> halt = Optional.of(new Halt(reason, false)));
     return halt;
   }
 }

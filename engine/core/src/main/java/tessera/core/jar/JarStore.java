@@ -137,6 +137,20 @@ public final class JarStore {
         onWritten);
   }
 
+  /** Reads a whole jar, if it is here and intact. */
+  public void read(String digest, Consumer<Optional<byte[]>> onRead) {
+    scope.start(
+        "read-jar",
+        () -> {
+          Optional<byte[]> jar = Optional.empty();
+          try {
+            jar = directory.read(digest);
+          } finally {
+            scope.post(onRead, jar);
+          }
+        });
+  }
+
   public void answer(Request.ReadJar read, Consumer<Reply> asker) {
     scope.start(
         "read-jar",

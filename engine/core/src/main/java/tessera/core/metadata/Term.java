@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import tessera.core.spi.MetadataStore;
 import tessera.protocol.Message;
 import tessera.protocol.Wire;
@@ -26,15 +27,17 @@ public final class Term {
   private static final int FORMAT_OF_FIRST_RELEASE = 5;
 
   private static final int COUNTER_BITS = 38;
-  private static final String HEAD = "head";
+  static final String HEAD = "head";
 
   /** Every release must be able to read this, so it never changes. */
-  private record Head(int format, long revision) {}
+  record Head(int format, long revision) {}
 
   private final MetadataStore metadata;
-  private final List<Runnable> unconfirmed = new ArrayList<>();
+  private final Confirmations afterWrites = new Confirmations(this::writeHead);
+  private final Confirmations ofLeadership;
   private final long author;
   private final Head inherited;
+  private final Lineage lineage;
   private final Map<String, Integer> sizes = new HashMap<>();
   private long stamp;
 
@@ -50,11 +53,20 @@ public final class Term {
   public Term(MetadataStore metadata, long author) {
     this.author = author;
     this.metadata = metadata;
+    ofLeadership = new Confirmations(metadata::checkFence);
     metadata.initial().forEach((key, value) -> sizes.put(key, value.length));
     inherited = inherited(HEAD, Head.class).orElse(new Head(FORMAT, 0));
     issued = inherited.revision;
     written = issued;
-    stamp = metadata.term() << COUNTER_BITS;
+    stamp = firstStampOf(metadata.term());
+    Optional<Lineage> earlier =
+        incompatibility().isEmpty() ? inherited(Lineage.KEY, Lineage.class) : Optional.empty();
+    lineage =
+        earlier.orElse(Lineage.NONE).with(new Lineage.Ancestor(metadata.term(), author, issued));
+  }
+
+  static long firstStampOf(long term) {
+    return term << COUNTER_BITS;
   }
 
   /** The term in which a stamp was made. */
@@ -85,9 +97,18 @@ public final class Term {
                 .formatted(inherited.format, FORMAT));
   }
 
-  /** Whether a worker that has not yet heard from this leader has seen more than it inherited. */
+  /** Whether a worker has seen a version that this store does not descend from. */
   public boolean isBehind(Message.MetadataVersion seen) {
-    return seen.term() >= metadata.term() || seen.revision() > inherited.revision;
+    return !lineage.includes(seen, issued);
+  }
+
+  /** Adds this term to the store's lineage. Some worker has followed the term that is given. */
+  Changes addToLineage(long followedTerm, Changes changes) {
+    return changes.put(Lineage.KEY, Lineage.class, lineage.trimmed(followedTerm));
+  }
+
+  public boolean isOver() {
+    return over;
   }
 
   /** An entry that was recorded when this term began. */
@@ -139,31 +160,52 @@ public final class Term {
    * again cannot keep a slow store's queue from draining.
    */
   public void confirm(Runnable done) {
-    unconfirmed.add(done);
-    if (unconfirmed.size() == 1) {
-      confirmBatch();
-    }
+    afterWrites.add(done);
   }
 
-  private void confirmBatch() {
-    int batch = unconfirmed.size();
+  /** The same, but without waiting for earlier writes to find their third disk. */
+  public void confirmLeadership(Runnable done) {
+    ofLeadership.add(done);
+  }
+
+  private void writeHead(Runnable done) {
     Head head = new Head(inherited.format, issued);
-    metadata.write(
-        Map.of(HEAD, Wire.encode(Head.class, head)),
-        Set.of(),
-        () -> {
-          List<Runnable> confirmed = List.copyOf(unconfirmed.subList(0, batch));
-          unconfirmed.subList(0, batch).clear();
-          if (!unconfirmed.isEmpty()) {
-            confirmBatch();
-          }
-          confirmed.forEach(Runnable::run);
-        });
+    metadata.write(Map.of(HEAD, Wire.encode(Head.class, head)), Set.of(), done);
   }
 
   /** This leader must act on nothing more, though writes that it began may still land. */
   public void end() {
     over = true;
+  }
+
+  /** Actions that wait for a check that began after them, with one check under way at a time. */
+  private static final class Confirmations {
+    private final Consumer<Runnable> check;
+    private final List<Runnable> unconfirmed = new ArrayList<>();
+
+    Confirmations(Consumer<Runnable> check) {
+      this.check = check;
+    }
+
+    void add(Runnable done) {
+      unconfirmed.add(done);
+      if (unconfirmed.size() == 1) {
+        confirmBatch();
+      }
+    }
+
+    private void confirmBatch() {
+      int batch = unconfirmed.size();
+      check.accept(
+          () -> {
+            List<Runnable> confirmed = List.copyOf(unconfirmed.subList(0, batch));
+            unconfirmed.subList(0, batch).clear();
+            if (!unconfirmed.isEmpty()) {
+              confirmBatch();
+            }
+            confirmed.forEach(Runnable::run);
+          });
+    }
   }
 
   /** What one write does. */

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.core.metadata.WitnessFiles;
 import tessera.core.process.LogFile;
 import tessera.core.published.ShardServer;
 import tessera.core.rpc.Peers;
@@ -34,6 +35,7 @@ public final class WorkerNode {
   private final FileCopier copier;
   private final ShardServer tables;
   private final HighWaterMark highWaterMark;
+  private final WitnessFiles metadataCopy;
   private final LogFile log;
   private final Executors executors;
   private final HeartbeatSender heartbeats;
@@ -49,6 +51,7 @@ public final class WorkerNode {
     copier = new FileCopier(environment.scheduler(), store, settings.member().name());
     tables = new ShardServer(environment.scheduler(), store);
     highWaterMark = new HighWaterMark(environment, settings.stateDirectory());
+    metadataCopy = new WitnessFiles(environment, settings.stateDirectory());
     log = new LogFile(environment, settings.stateDirectory());
     Network outbound = environment.network().withoutAddress();
     Peers side = new Peers(environment.scheduler(), outbound, this::receivedFromRelay);
@@ -127,6 +130,11 @@ public final class WorkerNode {
         case Message.ClientRequest(long id, Request.Log request) -> {
           heartbeats.keepConnections();
           log.answer(request, reply -> Peers.reply(from, new Message.ClientReply(id, reply)));
+        }
+        case Message.ClientRequest(long id, Request.OfWitness request) -> {
+          heartbeats.keepConnections();
+          metadataCopy.answer(
+              request, reply -> Peers.reply(from, new Message.ClientReply(id, reply)));
         }
         case Message.Hello _,
             Message.Envelope _,

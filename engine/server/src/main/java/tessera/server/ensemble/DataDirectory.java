@@ -6,7 +6,9 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -87,6 +89,18 @@ final class DataDirectory {
         }
       }
     };
+  }
+
+  /** Names this history. One that starts empty, even after its files were moved aside, is new. */
+  long diskId() throws IOException {
+    Path file = files.resolve("disk-id");
+    Optional<String> known = DurableFiles.readSealed(file);
+    if (known.isPresent() && !snapshots().isEmpty()) {
+      return Long.parseLong(known.get());
+    }
+    long id = new SecureRandom().nextLong();
+    DurableFiles.writeSealed(file, Long.toString(id));
+    return id;
   }
 
   /** Puts a snapshot from the leader in place of the history. A crash only makes it start over. */

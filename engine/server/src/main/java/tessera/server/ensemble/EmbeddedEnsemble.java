@@ -1,19 +1,28 @@
 package tessera.server.ensemble;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.apache.zookeeper.util.ServiceUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.core.spi.MetadataStore.Replica;
+import tessera.core.spi.MetadataStore.Replicas;
 import tessera.net.LoopScheduler;
 import tessera.net.NettyNetwork;
 import tessera.net.Tls;
 import tessera.net.cluster.Address;
 import tessera.net.cluster.ClusterDirectory;
+import tessera.protocol.spi.Scheduler;
 import tessera.server.metadata.Ensemble;
 import tessera.server.metadata.Session;
 
@@ -32,6 +41,11 @@ public final class EmbeddedEnsemble implements Ensemble {
   private final String listenHost;
   private final DataDirectory data;
   private final VoteGuard guard;
+  private final Acknowledgements acknowledgements;
+
+  /** The last transaction that a session of this controller has seen committed. */
+  private volatile long committed;
+
   private volatile @Nullable EnsembleMember member;
   private volatile boolean exitRequested;
 
@@ -44,6 +58,7 @@ public final class EmbeddedEnsemble implements Ensemble {
     this.listenHost = listenHost;
     data = new DataDirectory(state);
     guard = new VoteGuard(id, cluster.ports().size());
+    acknowledgements = new Acknowledgements(cluster.ports().size());
   }
 
   /** Starts the server in the background. */
@@ -70,12 +85,27 @@ public final class EmbeddedEnsemble implements Ensemble {
     network.accept(new RecoveryResponder(guard));
     scheduler.post(new RecoveryRequester(id, cluster.ports(), guard, scheduler, network)::tick);
     tls.watch(scheduler);
+    watchHandshakes(scheduler);
+  }
+
+  private void watchHandshakes(Scheduler scheduler) {
+    if (member instanceof QuorumMember running) {
+      running.dropOverdueHandshakes();
+    }
+    scheduler.schedule(TEND_PERIOD, () -> watchHandshakes(scheduler));
   }
 
   @Override
   public Role role() {
     EnsembleMember current = member;
     return current == null ? Role.UNKNOWN : current.role();
+  }
+
+  @Override
+  public void resign() {
+    if (member instanceof QuorumMember leading) {
+      leading.resign();
+    }
   }
 
   @Override
@@ -87,8 +117,17 @@ public final class EmbeddedEnsemble implements Ensemble {
   public Session connect() throws IOException {
     return Optional.ofNullable(member)
         .flatMap(EnsembleMember::leadingServer)
-        .map(LocalSession::new)
+        .map(server -> new LocalSession(server, zxid -> committed = zxid))
         .orElseThrow(() -> new IOException("this controller's ZooKeeper does not lead"));
+  }
+
+  @Override
+  public Optional<Replicas> replicas(Scheduler scheduler) {
+    acknowledgements.forgetWaiters();
+    List<String> addresses = cluster.controllers();
+    return addresses.size() == Replicas.COUNT
+        ? Optional.of(new Members(addresses, scheduler))
+        : Optional.empty();
   }
 
   @Override
@@ -125,7 +164,7 @@ public final class EmbeddedEnsemble implements Ensemble {
     EnsembleMember started =
         cluster.ports().size() == 1
             ? new StandaloneMember()
-            : new QuorumMember(id, cluster.ports(), listenHost, guard);
+            : new QuorumMember(id, cluster.ports(), listenHost, guard, acknowledgements);
     try {
       started.begin(data);
       member = started;
@@ -167,5 +206,33 @@ public final class EmbeddedEnsemble implements Ensemble {
 
   private static Throwable rootCause(Throwable failure) {
     return failure.getCause() == null ? failure : rootCause(failure.getCause());
+  }
+
+  /** The three members, as the core sees them. */
+  private final class Members implements Replicas {
+    private final List<String> addresses;
+    private final Scheduler scheduler;
+
+    Members(List<String> addresses, Scheduler scheduler) {
+      this.addresses = addresses;
+      this.scheduler = scheduler;
+    }
+
+    @Override
+    public Map<String, Replica> voting() {
+      Map<String, Replica> voting = new TreeMap<>();
+      guard.voting().forEach((voter, replica) -> voting.put(addresses.get(voter), replica));
+      return voting;
+    }
+
+    @Override
+    public Set<String> upToDate() {
+      return acknowledgements.holdersOf(committed).mapToObj(addresses::get).collect(toSet());
+    }
+
+    @Override
+    public void whenAllHaveCommitted(Runnable action) {
+      acknowledgements.whenAllHave(committed, () -> scheduler.post(action));
+    }
   }
 }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.MultiOperationRecord;
 import org.apache.zookeeper.Op;
@@ -26,11 +27,14 @@ final class LocalSession implements Session {
 
   private final ZooKeeperServer server;
   private final ObservedDatabase database;
+  private final LongConsumer committed;
   private final long id;
   private final BlockingQueue<KeeperException.Code> outcomes = new LinkedBlockingQueue<>();
   private int requests;
 
-  LocalSession(ZooKeeperServer server) {
+  /** {@code committed} hears of each of its transactions, before {@link #apply} returns. */
+  LocalSession(ZooKeeperServer server, LongConsumer committed) {
+    this.committed = committed;
     this.server = server;
     database = (ObservedDatabase) server.getZKDatabase();
     id = server.getSessionTracker().createSession(Integer.MAX_VALUE);
@@ -43,6 +47,7 @@ final class LocalSession implements Session {
     if (header.getClientId() == id
         && header.getType() != ZooDefs.OpCode.closeSession
         && server.isRunning()) {
+      committed.accept(header.getZxid());
       outcomes.add(outcome);
     }
   }

@@ -1,9 +1,13 @@
 package tessera.server.ensemble;
 
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketAddress;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -17,13 +21,19 @@ import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
+import org.apache.zookeeper.server.quorum.LearnerHandler;
+import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.Vote;
+import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthLearner;
+import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthServer;
+import org.apache.zookeeper.server.quorum.auth.QuorumAuthServer;
 import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
 import org.apache.zookeeper.server.util.ZxidUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.core.spi.MetadataStore.Replica;
 import tessera.net.cluster.Address;
 import tessera.net.cluster.ControllerPorts;
 import tessera.server.metadata.Ensemble;
@@ -49,7 +59,11 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
   private static final Duration REDIAL_PERIOD = Duration.ofSeconds(3);
 
   private final VoteGuard guard;
+  private final Acknowledgements acknowledgements;
   private final PortReservation quorumPort;
+  private final Handshakes electionHandshakes = new Handshakes(System::nanoTime);
+  private final Handshakes quorumHandshakes = new Handshakes(System::nanoTime);
+  private volatile boolean resigned;
   private volatile @Nullable EpochFile current;
   private volatile @Nullable EpochFile accepted;
   private volatile boolean writeFailed;
@@ -58,9 +72,15 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
   private volatile Ensemble.Role role = Ensemble.Role.UNKNOWN;
   private volatile long lookingSinceNanos = System.nanoTime();
 
-  QuorumMember(int id, List<ControllerPorts> ports, String listenHost, VoteGuard guard)
+  QuorumMember(
+      int id,
+      List<ControllerPorts> ports,
+      String listenHost,
+      VoteGuard guard,
+      Acknowledgements acknowledgements)
       throws IOException {
     this.guard = guard;
+    this.acknowledgements = acknowledgements;
     Map<Long, QuorumServer> servers = new HashMap<>();
     boolean everyInterface = listenHost.equals(Address.EVERY_INTERFACE);
     for (int i = 0; i < ports.size(); i++) {
@@ -87,6 +107,7 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
   @Override
   public void begin(DataDirectory data) throws IOException, InterruptedException {
     setTxnFactory(data.open());
+    guard.setReplica(new Replica(data.diskId(), new SecureRandom().nextLong()));
     ObservedDatabase database = new ObservedDatabase(getTxnFactory());
     setZKDatabase(database);
     long zxid = database.loadDataBase();
@@ -155,6 +176,46 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
     guard.setState(MemberState.atRest(getAcceptedEpoch(), settled));
   }
 
+  /** ZooKeeper would take each handshake on the one thread that accepts connections. */
+  @Override
+  public QuorumCnxManager createCnxnManager() {
+    return new QuorumCnxManager(
+        this,
+        getMyId(),
+        getView(),
+        new NullQuorumAuthServer(),
+        new NullQuorumAuthLearner(),
+        getTickTime() * getSyncLimit(),
+        getQuorumListenOnAllIPs(),
+        quorumCnxnThreadsSize,
+        /* quorumSaslAuthEnabled= */ false) {
+      @Override
+      public void receiveConnection(Socket socket) {
+        electionHandshakes.begin(socket);
+        Thread.startVirtualThread(
+            () -> {
+              try {
+                super.receiveConnection(socket);
+              } finally {
+                electionHandshakes.end(socket);
+              }
+            });
+      }
+    };
+  }
+
+  /** Only a would-be leader's waits for a quorum ask this. Sockets time out by the field. */
+  @Override
+  public int getInitLimit() {
+    return ZooKeeperSettings.CATCH_UP_TICKS;
+  }
+
+  /** A member is silent while it writes a snapshot, for longer the more there is. */
+  private void allowForSnapshots() {
+    long bytes = getZkDb().getDataTree().cachedApproximateDataSize();
+    initLimit = getInitLimit() + (int) (bytes / ZooKeeperSettings.SNAPSHOT_BYTES_PER_TICK);
+  }
+
   @Override
   protected Election makeLEStrategy() {
     Election election = super.makeLEStrategy();
@@ -179,6 +240,7 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
   private Vote elect(Election election) throws IOException, InterruptedException {
     lookingSinceNanos = System.nanoTime();
     settle();
+    allowForSnapshots();
     try {
       quorumPort.reserve();
     } catch (IOException e) {
@@ -204,7 +266,7 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
   @Override
   protected Leader makeLeader(FileTxnSnapLog log) throws IOException, X509Exception {
     quorumPort.release();
-    return super.makeLeader(log);
+    return new ObservedLeader(log);
   }
 
   /** A would-be leader sets this before it asks for promises, which their givers may forget. */
@@ -236,13 +298,19 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
 
   @Override
   public Ensemble.Role role() {
-    return role;
+    return resigned ? Ensemble.Role.UNKNOWN : role;
   }
 
   @Override
   public Optional<ZooKeeperServer> leadingServer() {
     return Optional.ofNullable(getActiveServer())
         .filter(server -> server instanceof LeaderZooKeeperServer && server.isRunning());
+  }
+
+  /** Is called often, on a thread that never waits for the disk. */
+  void dropOverdueHandshakes() {
+    electionHandshakes.dropOverdue();
+    quorumHandshakes.dropOverdue();
   }
 
   @Override
@@ -253,7 +321,27 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
       lookingSinceNanos = now;
       getQuorumCnxManager().softHalt();
     }
-    return isAlive() && !writeFailed && !portLost;
+    if (role != Ensemble.Role.UNKNOWN) {
+      allowForSnapshots();
+    }
+    return isAlive() && !writeFailed && !portLost && !resigned;
+  }
+
+  /** Leaves the ensemble. ZooKeeper's own shutdown would first wait for the disk. */
+  void resign() {
+    resigned = true;
+    LOG.warn("giving up the leadership until this controller's disk answers");
+    Thread.ofPlatform()
+        .daemon()
+        .name("resign")
+        .start(
+            () -> {
+              getElectionAlg().shutdown();
+              Leader leading = leader;
+              if (leading != null) {
+                leading.getLearners().forEach(LearnerHandler::shutdown);
+              }
+            });
   }
 
   @Override
@@ -269,8 +357,69 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
         LOG.debug("still waiting for ZooKeeper to let go of its disk");
       }
     }
+    electionHandshakes.dropAll();
+    quorumHandshakes.dropAll();
     quorumPort.release();
     guard.restart();
+  }
+
+  /** ZooKeeper's leader, with an eye on its followers' acknowledgements and connections. */
+  private final class ObservedLeader extends Leader {
+    ObservedLeader(FileTxnSnapLog log) throws IOException {
+      super(QuorumMember.this, new LeaderZooKeeperServer(log, QuorumMember.this, getZkDb()));
+    }
+
+    @Override
+    public synchronized void processAck(long member, long zxid, SocketAddress from) {
+      acknowledgements.logged((int) member, zxid);
+      super.processAck(member, zxid, from);
+    }
+
+    /** Sees each connection as it is accepted. Its handshake follows on a thread of its own. */
+    @Override
+    public QuorumAuthServer getQuorumAuthServer() {
+      return new NullQuorumAuthServer() {
+        @Override
+        public void authenticate(Socket socket, DataInputStream unread) {
+          quorumHandshakes.begin(socket);
+        }
+      };
+    }
+
+    /** Is called once a first message has come through TLS. */
+    @Override
+    public void registerLearnerHandlerBean(LearnerHandler handler, Socket socket) {
+      quorumHandshakes.end(socket);
+      super.registerLearnerHandlerBean(handler, socket);
+    }
+
+    @Override
+    public void removeLearnerHandler(LearnerHandler handler) {
+      quorumHandshakes.end(handler.getSocket());
+      super.removeLearnerHandler(handler);
+    }
+
+    /** Waits for as long as followers are taking their snapshots, however slow the network is. */
+    @Override
+    public void waitForNewLeaderAck(long member, long zxid) throws InterruptedException {
+      while (true) {
+        long began = System.nanoTime();
+        try {
+          super.waitForNewLeaderAck(member, zxid);
+          return;
+        } catch (InterruptedException e) {
+          // ZooKeeper reports a timeout in this way too, but only after the whole wait.
+          long now = System.nanoTime();
+          long tickNanos = Duration.ofMillis(getTickTime()).toNanos();
+          if (now - began < (getInitLimit() - 1) * tickNanos
+              || now - ((ObservedDatabase) getZkDb()).sentNanos > initLimit * tickNanos
+              || getLearners().isEmpty()
+              || !QuorumMember.this.isRunning()) {
+            throw e;
+          }
+        }
+      }
+    }
   }
 
   /** A majority, which includes the partner while a quorum constraint lasts. */

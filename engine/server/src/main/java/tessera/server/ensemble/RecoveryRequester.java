@@ -130,7 +130,7 @@ final class RecoveryRequester {
       answer.held().ifPresent(position -> guard.inherit(new QuorumConstraint(id, position)));
       if (answering) {
         heardNanos = scheduler.nowNanos();
-        guard.hear(id, answer.memberState().orElseThrow());
+        guard.hear(id, answer.memberState().orElseThrow(), answer.replica());
       }
     }
 

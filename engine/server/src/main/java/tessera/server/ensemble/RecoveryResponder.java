@@ -47,7 +47,10 @@ final class RecoveryResponder implements Network.Receiver {
         LOG.info("the third controller is gone; vouching for controller-{} if it restarts", asker);
       }
     }
-    return new RecoveryMessage.Reply(
-        token, guard.memberState(), Optional.ofNullable(constraints.get(asker)));
+    // The state and the replica must be those of one start.
+    synchronized (guard) {
+      return new RecoveryMessage.Reply(
+          token, guard.memberState(), guard.replica(), Optional.ofNullable(constraints.get(asker)));
+    }
   }
 }

@@ -9,6 +9,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import tessera.core.spi.MetadataStore.Replica;
 
 /**
  * The leader election guard: decides when this ZooKeeper member may count towards a quorum. It
@@ -39,6 +40,7 @@ final class VoteGuard {
   private final int self;
   private final int members;
   private final Map<Integer, MemberState> heard = new TreeMap<>();
+  private final Map<Integer, Replica> replicas = new TreeMap<>();
   private @Nullable MemberState own;
 
   /** Whether this member has served since it started, and so can trust its own history. */
@@ -83,6 +85,37 @@ final class VoteGuard {
   synchronized void hear(int member, MemberState memberState) {
     heard.put(member, memberState);
     notifyAll();
+  }
+
+  synchronized void hear(int member, MemberState memberState, Replica replica) {
+    replicas.put(member, replica);
+    hear(member, memberState);
+  }
+
+  /** Is called at each start, before the member has a state. */
+  synchronized void setReplica(Replica replica) {
+    replicas.put(self, replica);
+  }
+
+  synchronized Replica replica() {
+    return replicas.getOrDefault(self, new Replica(0, 0));
+  }
+
+  /** The members that have served in this one's epoch, itself among them; none unless it serves. */
+  synchronized Map<Integer, Replica> voting() {
+    Map<Integer, Replica> voting = new TreeMap<>(replicas);
+    MemberState mine = own;
+    voting
+        .keySet()
+        .removeIf(
+            member -> {
+              MemberState state = member == self ? mine : heard.get(member);
+              return mine == null
+                  || state == null
+                  || !(mine.serving() && state.serving())
+                  || state.promisedEpoch() != mine.promisedEpoch();
+            });
+    return voting;
   }
 
   synchronized boolean caughtUp() {

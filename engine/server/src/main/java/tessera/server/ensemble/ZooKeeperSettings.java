@@ -13,7 +13,11 @@ public final class ZooKeeperSettings {
   /** A member that is silent for this long is given up. Most of a takeover is this wait. */
   static final int SILENCE_TICKS = 20;
 
+  /** For each step of forming a quorum. Sending a snapshot may take longer, if it advances. */
   static final int CATCH_UP_TICKS = 50;
+
+  /** The slowest disk that is waited for, while it takes a snapshot. */
+  static final int SNAPSHOT_BYTES_PER_TICK = 400 << 10;
 
   private static volatile @Nullable QuorumTls tls;
 

@@ -1,8 +1,11 @@
 package tessera.server.metadata;
 
 import java.io.IOException;
+import java.util.Optional;
 import java.util.function.Consumer;
 import tessera.core.coordinator.QuorumParticipant;
+import tessera.core.spi.MetadataStore;
+import tessera.protocol.spi.Scheduler;
 
 /** A ZooKeeper ensemble as one controller sees it. */
 public interface Ensemble extends QuorumParticipant {
@@ -21,8 +24,18 @@ public interface Ensemble extends QuorumParticipant {
    */
   default void standAside() {}
 
+  /** Gives up the leadership, because this controller's disk hangs. Returns at once. */
+  default void resign() {
+    standAside();
+  }
+
   /** Opens a session. Only the leader needs one. */
   Session connect() throws IOException;
+
+  /** For a new term; see {@link MetadataStore#replicas}. */
+  default Optional<MetadataStore.Replicas> replicas(Scheduler scheduler) {
+    return Optional.empty();
+  }
 
   /** Where the metadata store lives. */
   String root();

@@ -20,7 +20,11 @@ import tessera.core.spi.MetadataStore;
  * request, so a write waits for at most two round trips however many there are.
  */
 record QueuedMetadataStore(
-    long term, Map<String, byte[]> initial, BlockingQueue<Batch> writes, AtomicBoolean ended)
+    long term,
+    Map<String, byte[]> initial,
+    Optional<Replicas> replicas,
+    BlockingQueue<Batch> writes,
+    AtomicBoolean ended)
     implements MetadataStore {
   /** Keeps a request's paths within ZooKeeper's limit of a megabyte. */
   private static final int MOST_KEYS = 2_000;
@@ -30,10 +34,11 @@ record QueuedMetadataStore(
   /** Changes to apply atomically, where no value deletes the key, and whom to tell afterwards. */
   record Batch(Map<String, Optional<byte[]>> changes, List<Runnable> done) {}
 
-  QueuedMetadataStore(long term, Map<String, byte[]> initial) {
+  QueuedMetadataStore(long term, Map<String, byte[]> initial, Optional<Replicas> replicas) {
     this(
         term,
         Collections.unmodifiableMap(initial),
+        replicas,
         new LinkedBlockingQueue<>(),
         new AtomicBoolean());
   }

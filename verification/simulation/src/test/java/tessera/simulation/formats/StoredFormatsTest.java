@@ -44,6 +44,9 @@ class StoredFormatsTest {
       List.of(
           "core.metadata.Term$Head",
           "core.metadata.EventLog$Page",
+          "core.metadata.Lineage",
+          "core.metadata.Roster",
+          "core.metadata.CopyPart",
           "core.coordinator.job.StorageCleanup$Listed",
           "core.coordinator.Drains$Listed",
           "core.coordinator.Submissions$ErasedJobs",

@@ -1,0 +1,57 @@
+package tessera.core.metadata;
+
+import java.util.ArrayList;
+import java.util.List;
+import tessera.protocol.Message.MetadataVersion;
+
+/**
+ * The terms that made a metadata store what it is, oldest first. Counters alone cannot show that a
+ * store was rolled back, because every restart advances them.
+ */
+record Lineage(List<Ancestor> terms) {
+  static final String KEY = "lineage";
+  static final Lineage NONE = new Lineage(List.of());
+
+  private static final int TERMS_KEPT = 256;
+
+  /** One term, and the revision that it began with. */
+  record Ancestor(long term, long author, long inherited) {}
+
+  Lineage with(Ancestor next) {
+    List<Ancestor> longer = new ArrayList<>(terms);
+    longer.add(next);
+    return new Lineage(longer);
+  }
+
+  /** 0 if there is none. */
+  long lastTerm() {
+    return terms.isEmpty() ? 0 : terms.getLast().term;
+  }
+
+  /**
+   * Forgets the oldest terms, but only those before one that a worker has followed. So no number of
+   * restarts without workers can push out the term in which the store was rolled back.
+   */
+  Lineage trimmed(long followedTerm) {
+    int first = 0;
+    while (first < terms.size() - TERMS_KEPT && terms.get(first).term < followedTerm) {
+      first++;
+    }
+    return new Lineage(terms.subList(first, terms.size()));
+  }
+
+  /** Whether the store, now at this revision, has ever been at that version. */
+  boolean includes(MetadataVersion version, long revision) {
+    long end = revision;
+    for (Ancestor ancestor : terms.reversed()) {
+      if (ancestor.term <= version.term()) {
+        return ancestor.term == version.term()
+            && ancestor.author == version.author()
+            && version.revision() <= end;
+      }
+      end = ancestor.inherited;
+    }
+    // Its term is forgotten, or was led by a release that kept no lineage.
+    return version.revision() <= end;
+  }
+}

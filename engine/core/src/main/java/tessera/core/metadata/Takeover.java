@@ -1,0 +1,281 @@
+package tessera.core.metadata;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.core.metadata.Roster.Witness;
+import tessera.core.rpc.RequestClient;
+import tessera.core.spi.MetadataStore;
+import tessera.core.spi.MetadataStore.Replica;
+import tessera.core.task.Ticks;
+import tessera.protocol.Member;
+import tessera.protocol.Message.Heartbeat;
+import tessera.protocol.Message.MetadataVersion;
+import tessera.protocol.Wire;
+
+/**
+ * Brings an elected controller to where it may act: its store has every write that was ever done,
+ * and its term is recorded on three disks. It then keeps writes on three disks for the rest of the
+ * term. Runs on the event loop.
+ *
+ * <pre>
+ * elected --two controllers have run on since the store last named them-----------> recording
+ *    `--otherwise--> asking the witnesses --none has more---------------------------^    |
+ *                       `--one has a later copy--> writing that over the store------'    |
+ *                                                    leading <--its first write is done--'
+ * </pre>
+ *
+ * <p>If two controllers have new disks, it waits for every witness on the {@link Roster}, however
+ * long that takes. If they have only restarted, as after a loss of power, it waits for ten seconds,
+ * unless a worker has seen more than the store has: a dead worker must not stop the cluster then.
+ *
+ * <p>A store that is in another format, or older than a worker has seen even with the witnesses'
+ * copies, is not written to. Its leader begins at once, and only tells clients why it does nothing.
+ */
+public final class Takeover {
+  private static final Logger LOG = LoggerFactory.getLogger(Takeover.class);
+  private static final int RESTART_TICKS = 10 * Ticks.PER_SECOND;
+
+  /** For a witness that joined the roster after this store was last written. */
+  private static final int UNLISTED_TICKS = 5 * Ticks.PER_SECOND;
+
+  private static final int KEYS_AT_ONCE = 500;
+
+  /** The controller that was elected. */
+  public interface Controller {
+    /** The latest heartbeat of each live worker. */
+    List<Heartbeat> workers();
+
+    boolean isConnected(Member worker);
+
+    boolean isDrained(Member worker);
+
+    void begin(Term term);
+  }
+
+  private final MetadataStore store;
+  private final long author;
+  private final RequestClient requests;
+  private final Controller controller;
+  private final Entries own;
+  private @Nullable CopySearch search;
+  private @Nullable Witnessing witnessing;
+  private String awaited = "";
+  private int ticks;
+  private boolean closed;
+
+  /** The author is a number that no other term has had. */
+  public Takeover(MetadataStore store, long author, RequestClient requests, Controller controller) {
+    this.store = store;
+    this.author = author;
+    this.requests = requests;
+    this.controller = controller;
+    own = new Entries(store.initial());
+  }
+
+  public void start() {
+    Term plain = new Term(store, author);
+    if (plain.incompatibility().isPresent()) {
+      controller.begin(plain);
+    } else if (store.replicas().isEmpty()) {
+      record(plain, new Term.Changes());
+    } else if (own.byKey().containsKey(Roster.KEY)) {
+      search = new CopySearch(own, requests, this::decide);
+      decide();
+    } else {
+      lead(own);
+    }
+  }
+
+  public void tick() {
+    ticks++;
+    decide();
+    if (witnessing != null) {
+      witnessing.tick();
+    }
+  }
+
+  private void decide() {
+    CopySearch open = search;
+    if (open == null || closed) {
+      return;
+    }
+    Map<String, Replica> voting = store.replicas().orElseThrow().voting();
+    if (own.roster().hasTwoOf(voting, Replica::equals)) {
+      search = null;
+      lead(own);
+      return;
+    }
+    boolean behind = !open.latest().include(seenByWorkers());
+    boolean suspect =
+        behind
+            || open.sawLater
+            || !own.roster().hasTwoOf(voting, (was, is) -> was.disk() == is.disk());
+    Roster roster = open.latest().roster();
+    List<Heartbeat> workers = controller.workers();
+    List<String> unheard = new ArrayList<>();
+    for (Witness witness : roster.witnesses()) {
+      List<Heartbeat> speakers =
+          workers.stream().filter(worker -> roster.speaksFor(worker, witness)).toList();
+      speakers.forEach(open::ask);
+      if (speakers.stream().noneMatch(worker -> open.hasAnswered(worker.worker()))) {
+        unheard.add(witness.name());
+      }
+    }
+    // Who votes is known only a moment after an election.
+    if (suspect && ticks > 2) {
+      workers.forEach(open::ask);
+    }
+    boolean found = open.holder().isPresent() && !behind;
+    if (suspect ? !unheard.isEmpty() : !unheard.isEmpty() && ticks < RESTART_TICKS) {
+      await(behind, unheard);
+    } else if (own.roster().partial() && !found) {
+      await(behind, own.roster().witnesses().stream().map(Witness::name).toList());
+    } else if ((!suspect || ticks >= UNLISTED_TICKS)
+        && workers.stream().noneMatch(worker -> open.isFetchingFrom(worker.worker()))) {
+      search = null;
+      if (found) {
+        adopt(open.latest(), open.holder().orElseThrow());
+      } else {
+        lead(own);
+      }
+    }
+  }
+
+  private void await(boolean behind, List<String> workers) {
+    String reason =
+        "waits for %s, which may hold records that the controllers have lost%s. If a worker is gone for good, start one with its --name and an empty state directory"
+            .formatted(
+                String.join(", ", workers), behind ? ": a worker has seen a later record" : "");
+    if (ticks >= 3 * Ticks.PER_SECOND && !reason.equals(awaited)) {
+      awaited = reason;
+      LOG.warn("this controller {}", reason);
+    }
+  }
+
+  /**
+   * Writes a copy over the store. That may take several writes, so the first marks the store as
+   * partial, and only the last changes its version.
+   */
+  private void adopt(Entries copy, Heartbeat holder) {
+    LOG.warn(
+        "the controllers' records end at revision {}; catching up to {} from the copy on {}",
+        own.head().revision(),
+        copy.head().revision(),
+        holder.worker().name());
+    Roster partial = new Roster(Map.of(), List.of(Witness.of(holder)), true, 0, true);
+    store.write(Map.of(Roster.KEY, Wire.encode(Roster.class, partial)), Set.of(), () -> {});
+    List<String> last = List.of(Term.HEAD, Lineage.KEY, Roster.KEY);
+    List<String> differing =
+        Stream.concat(own.byKey().keySet().stream(), copy.byKey().keySet().stream())
+            .distinct()
+            .filter(key -> !last.contains(key))
+            .filter(key -> !Arrays.equals(own.byKey().get(key), copy.byKey().get(key)))
+            .toList();
+    for (int i = 0; i < differing.size(); i += KEYS_AT_ONCE) {
+      write(copy, differing.subList(i, Math.min(differing.size(), i + KEYS_AT_ONCE)), () -> {});
+    }
+    write(copy, last, () -> lead(copy));
+  }
+
+  private void write(Entries copy, List<String> keys, Runnable done) {
+    Map<String, byte[]> puts = new TreeMap<>(copy.byKey());
+    puts.keySet().retainAll(Set.copyOf(keys));
+    Set<String> deletes = new TreeSet<>(keys);
+    deletes.removeAll(puts.keySet());
+    store.write(puts, deletes, done);
+  }
+
+  private void lead(Entries entries) {
+    if (!closed) {
+      awaited = "";
+      witnessing = new Witnessing(entries);
+      witnessing.begin();
+    }
+  }
+
+  /**
+   * Nothing is done in a term before its first write. So every stamp is of a term in the lineage,
+   * and what the term inherited is on three disks before any file is deleted because of it.
+   */
+  private void record(Term term, Term.Changes changes) {
+    List<MetadataVersion> seen = seenByWorkers();
+    if (seen.stream().anyMatch(term::isBehind)) {
+      controller.begin(term);
+    } else {
+      long followed = seen.stream().mapToLong(MetadataVersion::term).max().orElse(0);
+      term.write(term.addToLineage(followed, changes), () -> controller.begin(term));
+    }
+  }
+
+  private List<MetadataVersion> seenByWorkers() {
+    return controller.workers().stream().map(Heartbeat::seen).distinct().toList();
+  }
+
+  /** What holds this controller up, in words that follow its name; or empty. */
+  public String problem() {
+    return Optional.ofNullable(witnessing).map(each -> each.witnessed.problem()).orElse(awaited);
+  }
+
+  /** The term is over. */
+  public void close() {
+    closed = true;
+    if (witnessing != null) {
+      witnessing.witnessed.close();
+    }
+  }
+
+  /** A term of three controllers. */
+  private final class Witnessing {
+    final WitnessedStore witnessed;
+    private final WitnessChoice choice;
+    private final long termOffset;
+    private final Term term;
+    private Roster recorded;
+
+    Witnessing(Entries entries) {
+      recorded = entries.roster();
+      termOffset = Math.max(recorded.termOffset(), entries.lineage().lastTerm() + 1 - store.term());
+      choice = new WitnessChoice(recorded, controller::isConnected);
+      long number = store.term() + termOffset;
+      witnessed = new WitnessedStore(store, number, entries.byKey(), requests, choice);
+      term = new Term(witnessed, author);
+    }
+
+    void begin() {
+      if (seenByWorkers().stream().anyMatch(term::isBehind)) {
+        witnessing = null;
+        controller.begin(new Term(store, author));
+      } else {
+        recorded = review();
+        record(term, new Term.Changes().put(Roster.KEY, Roster.class, recorded));
+      }
+    }
+
+    void tick() {
+      Roster roster = review();
+      if (!roster.equals(recorded) && !term.isOver()) {
+        recorded = roster;
+        term.write(new Term.Changes().put(Roster.KEY, Roster.class, roster));
+      }
+      witnessed.tick();
+    }
+
+    private Roster review() {
+      List<Heartbeat> workers =
+          controller.workers().stream()
+              .filter(worker -> !controller.isDrained(worker.worker()))
+              .toList();
+      return choice.review(workers, store.replicas().orElseThrow().voting(), termOffset);
+    }
+  }
+}

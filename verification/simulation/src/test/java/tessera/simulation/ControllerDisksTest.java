@@ -1,0 +1,350 @@
+package tessera.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.testkit.world.EventQueue.MILLISECOND;
+import static tessera.testkit.world.EventQueue.SECOND;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.ServedTable;
+import tessera.api.TableReply;
+import tessera.api.TableRequest;
+import tessera.core.shuffle.ShuffleSettings;
+import tessera.jobs.counters.Counters;
+import tessera.protocol.JobSpec;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.ClusterShape;
+import tessera.testkit.cluster.SimulatedClient;
+import tessera.testkit.cluster.Submission;
+import tessera.testkit.world.Latencies;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.SeededRandom;
+import tessera.testkit.world.World;
+
+/** What was acknowledged survives two controllers' disks, and an older store is never served. */
+class ControllerDisksTest {
+  private static final String COPIES = Cluster.STATE + "/metadata-copy";
+
+  @AutoClose private World world;
+  private SeededRandom random;
+  private Cluster cluster;
+  private SimulatedClient client;
+  private long acknowledged;
+
+  static LongStream seeds() {
+    return LongStream.rangeClosed(1, Long.getLong("seeds", 100));
+  }
+
+  /** The disks go at the moment of an acknowledgement, after witnesses and leaders have failed. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void acknowledgedUpdatesSurviveTwoControllersDisks(long seed) {
+    start(seed, 3, new SeededRandom(seed).between(3, 9));
+    serve(random.oneIn(3) ? 700_000 : 0);
+    for (int losses = random.between(1, 2); losses > 0; losses--) {
+      Machine survivor = random.among(cluster.controllers());
+      Runnable release = cluster.ensemble().holdBack(survivor);
+      if (random.oneIn(2)) {
+        survivor.kill();
+      }
+      for (int updates = random.between(1, 6); updates > 0; updates--) {
+        if (random.oneIn(2)) {
+          disturb(survivor);
+        }
+        update();
+      }
+      if (random.oneIn(2)) {
+        cluster.machines().forEach(Machine::cutPower);
+      }
+      loseDisksExcept(survivor, true);
+      release.run();
+      for (Machine machine : cluster.machines()) {
+        world.eventQueue().after(random.span(MILLISECOND, 20 * SECOND), () -> revive(machine));
+      }
+
+      assertThat(read()).isEqualTo(acknowledged);
+      world.eventQueue().runFor(45 * SECOND);
+      update();
+      assertThat(read()).isEqualTo(acknowledged);
+    }
+  }
+
+  private void disturb(Machine survivor) {
+    Machine worker = random.oneIn(3) ? random.among(cluster.workers()) : witness();
+    long nanos = random.span(100 * MILLISECOND, 20 * SECOND);
+    switch (random.below(5)) {
+      case 0 -> worker.disk().health().stall(nanos);
+      case 1 -> world.eventQueue().after(nanos, worker.disk().health().fill());
+      case 2 -> restart(worker, nanos);
+      case 3 -> cluster.ensemble().depose(nanos);
+      default -> restart(random.among(allBut(survivor)), nanos);
+    }
+  }
+
+  @Test
+  void aJobItsJarAndARevocationSurviveTwoControllersDisks() {
+    start(1, 3, 3);
+    Machine survivor = standby();
+    survivor.kill();
+    serve(1_500_000);
+    assertThat(ask(new Request.Revoke(77, false))).isEqualTo(new Reply.Accepted());
+
+    loseDisksExcept(survivor, true);
+    cluster.controllers().forEach(this::revive);
+
+    assertThat(ask(new Request.ListRevoked())).isEqualTo(new Reply.Revoked(List.of(77L)));
+    assertThat(read()).isEqualTo(acknowledged);
+    await(
+        () -> cluster.ensemble().metadata().keySet().stream().noneMatch(k -> k.startsWith("jar")));
+  }
+
+  @Test
+  void twoRolledBackDisksAreCaughtUpToo() {
+    Machine survivor = updateWithout();
+
+    cluster.machines().forEach(Machine::cutPower);
+    loseDisksExcept(survivor, false);
+    cluster.machines().forEach(this::revive);
+
+    assertThat(read()).isEqualTo(acknowledged);
+  }
+
+  @Test
+  void noNumberOfRestartsMakesALeaderAnswerWithoutTheWitness() {
+    Machine survivor = updateWithout();
+    Machine witness = witness();
+    cluster.machines().forEach(Machine::cutPower);
+    loseDisksExcept(survivor, true);
+    List<Reply> replies = new ArrayList<>();
+    client.ask(new Request.ListJobs(), replies::add);
+
+    for (int start = 0; start < 3; start++) {
+      cluster.controllers().forEach(Machine::kill);
+      cluster.machines().stream().filter(each -> !each.equals(witness)).forEach(this::revive);
+      world.eventQueue().runFor(60 * SECOND);
+    }
+    assertThat(replies).isEmpty();
+
+    revive(witness);
+    assertThat(read()).isEqualTo(acknowledged);
+  }
+
+  @Test
+  void aWorkerWithAnEmptyDiskAnswersForTheOneThatWasInItsPlace() {
+    start(1, 3, 3);
+    serve(0);
+    cluster.machines().forEach(Machine::cutPower);
+    loseDisksExcept(cluster.controllers().getFirst(), true);
+    for (Machine worker : cluster.workers().subList(1, 3)) {
+      worker.disk().erase();
+      cluster.rename(worker);
+    }
+    cluster.machines().forEach(this::revive);
+
+    assertThat(read()).isEqualTo(acknowledged);
+  }
+
+  @Test
+  void aDeadWorkerDoesNotStopAClusterThatLostPower() {
+    start(1, 3, 4);
+    serve(0);
+    cluster.machines().forEach(Machine::cutPower);
+    Machine dead = cluster.workers().getFirst();
+    cluster.machines().stream().filter(each -> !each.equals(dead)).forEach(this::revive);
+
+    assertThat(read()).isEqualTo(acknowledged);
+  }
+
+  @Test
+  void nothingIsAcknowledgedWhileNoThirdDiskIsThere() {
+    start(1, 3, 3);
+    Machine absent = standby();
+    absent.kill();
+    cluster.workers().forEach(Machine::kill);
+    List<Reply> replies = new ArrayList<>();
+    client.ask(new Request.Revoke(77, false), replies::add);
+    world.eventQueue().runFor(30 * SECOND);
+    assertThat(replies).isEmpty();
+    assertThat(ask(new Request.Describe()).toString()).contains("waits for a third disk");
+
+    revive(absent);
+    await(() -> replies.contains(new Reply.Accepted()));
+  }
+
+  @Test
+  void noWorkerIsAWitnessWhileTheControllersKeepUp() {
+    start(1, 3, 3);
+    serve(0);
+
+    assertThat(cluster.workers()).allMatch(worker -> worker.disk().filesUnder(COPIES).isEmpty());
+  }
+
+  @Test
+  void aWitnessDeletesCopiesThatLaterOnesReplace() {
+    Machine survivor = updateWithout();
+    for (int i = 0; i < 2_500; i++) {
+      update();
+    }
+    assertThat(witness().disk().filesUnder(COPIES)).hasSizeLessThan(2_100);
+
+    loseDisksExcept(survivor, true);
+    cluster.controllers().forEach(this::revive);
+    assertThat(read()).isEqualTo(acknowledged);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void restartsWithoutWorkersDoNotHideAnOldStore(int controllers) {
+    start(1, controllers, 3);
+    serve(0);
+    Map<String, byte[]> backup = new HashMap<>(cluster.ensemble().metadata());
+    update();
+    world.eventQueue().runFor(3 * SECOND);
+    cluster.machines().forEach(Machine::kill);
+    List<String> files = cluster.workers().getFirst().disk().filesUnder(Cluster.STATE);
+    cluster.ensemble().restore(backup);
+
+    for (int start = 0; start < 20; start++) {
+      cluster.controllers().forEach(Machine::kill);
+      cluster.controllers().forEach(this::revive);
+      world.eventQueue().runFor(20 * SECOND);
+    }
+    cluster.workers().forEach(this::revive);
+    world.eventQueue().runFor(20 * SECOND);
+
+    assertThat(ask(new Request.ListJobs()).toString()).contains("has seen a later record");
+    assertThat(cluster.workers().getFirst().disk().filesUnder(Cluster.STATE)).containsAll(files);
+  }
+
+  @Test
+  void threeErasedControllersSayWhyTheyStop() {
+    start(1, 3, 2);
+    cluster.ensemble().depose(0);
+    serve(0);
+    world.eventQueue().runFor(3 * SECOND);
+    cluster.machines().forEach(Machine::kill);
+    cluster.ensemble().erase();
+    cluster.controllers().forEach(this::revive);
+    world.eventQueue().runFor(5 * SECOND);
+    cluster.workers().forEach(this::revive);
+    world.eventQueue().runFor(5 * SECOND);
+
+    assertThat(ask(new Request.Describe()).toString()).contains("has seen a later record");
+  }
+
+  private void start(long seed, int controllers, int workers) {
+    random = new SeededRandom(seed);
+    world = new World(random, seed == 1 ? Latencies.USUAL : Latencies.random(random));
+    ShuffleSettings settings =
+        seed == 1 ? ShuffleSettings.DEFAULT : ClusterShape.random(random).shuffleSettings();
+    cluster = new Cluster(world, new ClusterShape(controllers, workers, 1, 0, SECOND, settings));
+    cluster.offer("counters", Counters::new);
+    client = new SimulatedClient(cluster, "client", 2 * SECOND);
+    world.eventQueue().runFor(5 * SECOND);
+  }
+
+  private void serve(int jarBytes) {
+    byte[] jar = new byte[jarBytes];
+    new Random(1).nextBytes(jar);
+    Submission job =
+        new Submission(
+            cluster, new JobSpec("counters", 1, "counters", jar, List.of(), "/", 2, 1, "", 4, 0));
+    job.submit();
+    await(job::accepted);
+    update();
+  }
+
+  /** Returns the controller that was dead during the last update. */
+  private Machine updateWithout() {
+    start(1, 3, 4);
+    serve(0);
+    Machine absent = standby();
+    absent.kill();
+    update();
+    return absent;
+  }
+
+  private void loseDisksExcept(Machine survivor, boolean emptied) {
+    for (Machine lost : allBut(survivor)) {
+      lost.cutPower();
+      lost.disk().erase();
+    }
+    cluster.ensemble().loseDisksExcept(survivor, emptied);
+  }
+
+  private List<Machine> allBut(Machine controller) {
+    return cluster.controllers().stream().filter(each -> !each.equals(controller)).toList();
+  }
+
+  private Machine standby() {
+    return allBut(Objects.requireNonNull(cluster.ensemble().leader())).getFirst();
+  }
+
+  /** The worker with the latest copy, or any if there is none. */
+  private Machine witness() {
+    Machine latest = cluster.workers().getFirst();
+    long latestRevision = 0;
+    for (Machine worker : cluster.workers()) {
+      for (String file : worker.disk().filesUnder(COPIES)) {
+        long revision = Long.parseLong(file.substring(file.lastIndexOf('-') + 1));
+        if (revision > latestRevision) {
+          latest = worker;
+          latestRevision = revision;
+        }
+      }
+    }
+    return latest;
+  }
+
+  private void restart(Machine machine, long nanos) {
+    machine.cutPower();
+    world.eventQueue().after(nanos, () -> revive(machine));
+  }
+
+  private void revive(Machine machine) {
+    if (machine.process().isEmpty()) {
+      cluster.start(machine);
+    }
+  }
+
+  private void update() {
+    TableRequest.Id id = new TableRequest.NamedId("update-" + acknowledged);
+    assertThat(call(new TableRequest.Update(7, 1, id))).isEqualTo(new TableReply.Saved());
+    acknowledged++;
+  }
+
+  private long read() {
+    return call(new TableRequest.Get(7)) instanceof TableReply.Value(long value) ? value : 0;
+  }
+
+  private TableReply call(TableRequest request) {
+    List<byte[]> requests = List.of(TableRequest.CODEC.encode(request));
+    Reply reply = ask(new Request.Call("counters", ServedTable.serviceName("counts"), requests));
+    assertThat(reply).isInstanceOf(Reply.Served.class);
+    return TableReply.CODEC.decode(((Reply.Served) reply).replies().getFirst());
+  }
+
+  private Reply ask(Request request) {
+    List<Reply> replies = new ArrayList<>();
+    client.ask(request, replies::add);
+    await(() -> !replies.isEmpty());
+    return replies.getFirst();
+  }
+
+  private void await(BooleanSupplier condition) {
+    assertThat(world.eventQueue().runUntil(condition, 300 * SECOND)).isTrue();
+  }
+}
