@@ -39,8 +39,11 @@ class TableClientTest {
   void idThatWouldBeTakenForAnotherIsRefused() {
     reply.complete(new Reply.Served(List.of(TableReply.CODEC.encode(new TableReply.Saved()))));
     TableClient table = table(Duration.ofDays(1));
-    assertFailsAs(table.update(1, 1, "post-\ud83d"), Reason.BAD_REQUEST);
-    assertFailsAs(table.update(1, 1, ""), Reason.BAD_REQUEST);
+    for (String id : List.of("post-\ud83d", "")) {
+      CompletableFuture<Void> update = table.update(1, 1, id);
+      assertThat(update).isCompletedExceptionally();
+      assertFailsAs(update, Reason.BAD_REQUEST);
+    }
     assertThat(table.update(1, 1, "post-\ud83d\ude00")).isNotCompletedExceptionally();
   }
 
