@@ -135,9 +135,11 @@ class DashboardTest {
       try (Socket socket = new Socket(Address.LOOPBACK, port)) {
         String head = "GET /api/events HTTP/1.1\r\nHost: localhost\r\n\r\n";
         socket.getOutputStream().write(head.getBytes(StandardCharsets.UTF_8));
+        // It hangs up only once its request runs, and must gain nothing by that.
+        int begun = i + 1;
+        await().until(() -> waiting.get() == begun);
       }
     }
-    await().until(() -> waiting.get() == Routes.MAX_OPEN_REQUESTS / 2);
     assertThat(statusLine("GET /api/events", "localhost")).contains("429");
     assertThat(statusLine("GET /metrics", "localhost")).contains("200");
     assertThat(statusLine("GET /health", "localhost")).contains("200");
