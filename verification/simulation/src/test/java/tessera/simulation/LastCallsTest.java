@@ -49,7 +49,17 @@ class LastCallsTest {
         };
       };
 
-  @AutoClose private final World world = new World(new SeededRandom(1), Latencies.USUAL);
+  /** Rounds go on while a checkpoint is being recorded, so the last ones are in none. */
+  private static final Latencies SLOW_RECORD =
+      new Latencies(
+          Latencies.USUAL.loop(),
+          Latencies.USUAL.task(),
+          Latencies.USUAL.kernel(),
+          Latencies.USUAL.network(),
+          Latencies.USUAL.disk(),
+          800 * MILLISECOND);
+
+  @AutoClose private final World world = new World(new SeededRandom(1), SLOW_RECORD);
 
   private final Cluster cluster = new Cluster(world, ClusterShape.plain(3));
   private final SimulatedClient client = new SimulatedClient(cluster, "voter", 60 * SECOND);
@@ -61,9 +71,9 @@ class LastCallsTest {
     long sent = 0;
     for (; !job.state().stopped() && sent < 100_000; sent++) {
       vote(sent, Optional.empty());
-      world.eventQueue().runFor(MILLISECOND / 2);
+      world.eventQueue().runFor(10 * MILLISECOND);
     }
-    world.eventQueue().runFor(5 * SECOND);
+    world.eventQueue().runFor(20 * SECOND);
 
     assertThat(job.state()).isEqualTo(JobState.DONE);
     assertThat(replies).hasSize((int) sent);
