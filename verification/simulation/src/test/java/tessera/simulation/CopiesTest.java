@@ -380,15 +380,22 @@ class CopiesTest {
   }
 
   @Test
-  void checkpointWithMoreSegmentsThanOneStepTakesIsRestored() {
-    start(2, 0, 0);
+  void checkpointWithMoreSegmentsThanOneStepTakesIsRestoredPastACorruptCopy() {
+    start(3, 0, 0);
     submit(counting(70, 4), List.of(), "", 1000);
     await(() -> hasEvent("checkpoint"));
 
+    Disk disk = worker(1).disk();
+    for (String file : disk.filesUnder(FILES)) {
+      byte[] bytes = disk.read(file).orElseThrow();
+      IntStream.range(0, bytes.length / 10_000).forEach(at -> bytes[10_000 * at] ^= 1);
+      disk.put(file, bytes);
+    }
     worker(0).kill();
 
     world.eventQueue().runUntil(() -> job.state().stopped(), 10 * PATIENCE);
-    assertThat(hasEvent("recovery")).isTrue();
+    assertThat(hasEvent("bad_copy")).isTrue();
+    assertThat(hasEvent("checkpoint_lost")).isFalse();
     assertThat(job.state()).as("%s", job.failure()).isEqualTo(JobState.DONE);
   }
 

@@ -2,9 +2,12 @@ package tessera.core.checkpoint;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import tessera.core.checkpoint.RestorePlan.Result;
 import tessera.core.shuffle.EpochContext;
@@ -41,6 +45,12 @@ public final class RestoreStep implements Step {
 
   private static final long BYTES_AHEAD = 8 << 20;
 
+  /** A search costs as much as reading many kilobytes, so long runs of tiny segments share one. */
+  private static final int TINY_BYTES = 256;
+
+  private static final int MIN_RUN_SEGMENTS = 64;
+  private static final int MAX_RUN_BYTES = 256 << 10;
+
   /** A segment that is being read. */
   private record Read(
       Manifest.Chain chain,
@@ -53,6 +63,7 @@ public final class RestoreStep implements Step {
   private final RestorePlan.Command command;
   private final SavedFileReader reader;
   private final Map<SavedFileName, Manifest.SavedFile> files = new HashMap<>();
+  private final Map<Manifest.Segment, byte[]> readInRuns = new ConcurrentHashMap<>();
   private final Queue<SavedFileName> lost = new ConcurrentLinkedQueue<>();
   private final Queue<SavedFileName> unavailable = new ConcurrentLinkedQueue<>();
 
@@ -70,6 +81,10 @@ public final class RestoreStep implements Step {
 
   @Override
   public void run(TaskThreads threads) throws IOException {
+    List<List<Manifest.Segment>> runs = runsOfTinySegments();
+    if (!runs.isEmpty()) {
+      threads.forEach(runs.size(), (_, item) -> readRun(runs.get(item)));
+    }
     var byPartition = command.chains().stream().collect(groupingBy(Manifest.Chain::partition));
     List<List<Manifest.Chain>> partitions = List.copyOf(byPartition.values());
     threads.forEach(partitions.size(), (_, item) -> restore(partitions.get(item)));
@@ -86,6 +101,39 @@ public final class RestoreStep implements Step {
     return Wire.combine(Result.class, report, other, Result::plus);
   }
 
+  private List<List<Manifest.Segment>> runsOfTinySegments() {
+    List<Manifest.Segment> tiny =
+        command.chains().stream()
+            .flatMap(chain -> chain.segments().stream())
+            .filter(segment -> segment.bytes() <= TINY_BYTES)
+            .sorted(
+                Comparator.comparingLong((Manifest.Segment each) -> each.file().checkpoint())
+                    .thenComparingInt(each -> each.file().writer())
+                    .thenComparingLong(Manifest.Segment::offset))
+            .toList();
+    List<List<Manifest.Segment>> runs = new ArrayList<>();
+    for (int from = 0, to = 0; from < tiny.size(); from = to) {
+      Manifest.Segment first = tiny.get(from);
+      while (to < tiny.size()
+          && tiny.get(to).file().equals(first.file())
+          && tiny.get(to).offset() - first.offset() < MAX_RUN_BYTES) {
+        to++;
+      }
+      if (to - from >= MIN_RUN_SEGMENTS) {
+        runs.add(tiny.subList(from, to));
+      }
+    }
+    return runs;
+  }
+
+  private void readRun(List<Manifest.Segment> run) throws IOException {
+    readInRuns.putAll(SegmentSearch.readTogether(reader, fileOf(run.getFirst()), run));
+  }
+
+  private Manifest.SavedFile fileOf(Manifest.Segment segment) {
+    return Objects.requireNonNull(files.get(segment.file()));
+  }
+
   /** Stops at the first segment that is not found. */
   private void restore(List<Manifest.Chain> chains) throws IOException {
     Queue<Read> reads = new ArrayDeque<>();
@@ -96,10 +144,14 @@ public final class RestoreStep implements Step {
             return;
           }
         }
-        Manifest.SavedFile file = Objects.requireNonNull(files.get(segment.file()));
-        var search = new SegmentSearch(reader, file, segment);
+        var search = new SegmentSearch(reader, fileOf(segment), segment);
         Read read = new Read(chain, segment, search, new CompletableFuture<>());
-        scope.start("restore", () -> read.found.complete(search.find()));
+        byte[] known = readInRuns.remove(segment);
+        if (known == null) {
+          scope.start("restore", () -> read.found.complete(search.find()));
+        } else {
+          read.found.complete(Optional.of(new ByteArrayInputStream(known)));
+        }
         reads.add(read);
       }
     }

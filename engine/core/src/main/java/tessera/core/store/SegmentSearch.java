@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -64,6 +65,33 @@ public final class SegmentSearch {
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * Reads neighbouring segments of one file at once, from the best source. Returns those that pass
+   * their checksums; the others must be searched for.
+   */
+  public static Map<Manifest.Segment, byte[]> readTogether(
+      SavedFileReader reader, Manifest.SavedFile file, List<Manifest.Segment> ascending)
+      throws IOException {
+    long from = ascending.getFirst().offset();
+    var span =
+        new Manifest.Segment(file.name(), from, ascending.getLast().end() - from, /* crc= */ 0);
+    SegmentSearch search = new SegmentSearch(reader, file, span);
+    Optional<List<ByteBuffer>> content = search.read(search.sources().getFirst(), false);
+    Map<Manifest.Segment, byte[]> found = new HashMap<>();
+    if (content.isPresent()) {
+      byte[] all = streamOf(content.get()).readAllBytes();
+      for (Manifest.Segment each : ascending) {
+        byte[] bytes =
+            Arrays.copyOfRange(all, (int) (each.offset() - from), (int) (each.end() - from));
+        if (each.matches(List.of(ByteBuffer.wrap(bytes)))) {
+          found.put(each, bytes);
+        }
+      }
+    }
+    search.release();
+    return found;
   }
 
   /** After a search that failed: whether some holder did not answer, and so may yet have it. */
