@@ -58,6 +58,12 @@ final class HdfsCluster {
     return () -> Machine.run("bash", "-c", "kill -CONT " + pid);
   }
 
+  /** Ends a DataNode's process, and starts it again when the result is closed. */
+  static AutoCloseable takeDown(int dataNode) {
+    Machine.run(SCRIPT, "stop", STATE.resolve("data-" + dataNode));
+    return () -> startDataNode(STATE, dataNode).waitFor();
+  }
+
   private static Path start() {
     try {
       Path state = Machine.scratch("hdfs-state");

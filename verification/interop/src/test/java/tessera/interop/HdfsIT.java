@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.api.FileInput;
@@ -144,6 +145,33 @@ class HdfsIT {
       writer.interrupt();
       assertThat(failure.get()).isInstanceOf(InterruptedIOException.class);
     }
+  }
+
+  @Test
+  void writeIsNotConfirmedWithOneCopy() throws Exception {
+    String location = Store.HDFS.freshDirectory() + "/file";
+    FutureTask<Integer> copiesWhenConfirmed =
+        new FutureTask<>(
+            () -> {
+              try {
+                Store.write(location, Arrays.copyOf(bytes, 1_000_000));
+              } catch (IOException _) {
+                // The DataNodes took over a minute to come back, so nothing was confirmed.
+                awaitThreeCopiesOfNewFiles();
+                Store.write(location, Arrays.copyOf(bytes, 1_000_000));
+              }
+              return HdfsCluster.copies(location);
+            });
+    try (var _ = HdfsCluster.takeDown(1);
+        var _ = HdfsCluster.takeDown(2)) {
+      Thread.ofPlatform().start(copiesWhenConfirmed);
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .until(() -> copiesWhenConfirmed.isDone() || HdfsCluster.copies(location) == 1);
+    }
+    awaitThreeCopiesOfNewFiles();
+    assertThat(copiesWhenConfirmed.get()).isGreaterThan(1);
+    assertThat(Arrays.equals(Store.read(location), Arrays.copyOf(bytes, 1_000_000))).isTrue();
   }
 
   /** Shows that a DataNode which answers again is used again. */

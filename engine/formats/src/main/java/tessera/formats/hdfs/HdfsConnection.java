@@ -6,7 +6,6 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.net.URI;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -43,9 +42,6 @@ final class HdfsConnection implements InvocationHandler {
     static final Pipeline NONE = new Pipeline(List.of(), Set.of(), List.of());
   }
 
-  /** Long enough for DataNodes to restart. */
-  private static final Duration WAIT_FOR_COPIES = Duration.ofMinutes(1);
-
   final DFSClient client;
   final SuspectDataNodes suspects;
   final BlockPlacer placer;
@@ -67,7 +63,7 @@ final class HdfsConnection implements InvocationHandler {
             .getProxy();
     suspects = new SuspectDataNodes(settings);
     placer = new BlockPlacer(nameNode);
-    copies = new SavedCopies(nameNode, HadoopSettings.statesCopies(settings), WAIT_FOR_COPIES);
+    copies = new SavedCopies(nameNode, HadoopSettings.statesCopies(settings));
     Object steered =
         Proxy.newProxyInstance(
             ClientProtocol.class.getClassLoader(), new Class<?>[] {ClientProtocol.class}, this);

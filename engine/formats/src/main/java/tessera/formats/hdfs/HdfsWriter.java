@@ -23,8 +23,8 @@ import tessera.formats.remote.InterruptibleCall;
 
 /**
  * Writes a file, and writes it anew from a spool whenever a DataNode in its pipeline falls silent
- * or turns slow, or the pipeline stalls. The stream that was given up belongs to a file that no
- * longer exists, so it can harm nothing.
+ * or turns slow, or the pipeline stalls or ends with one copy. The stream that was given up belongs
+ * to a file that no longer exists, so it can harm nothing.
  */
 final class HdfsWriter extends FileStore.Writer {
   private static final int CHUNK_BYTES = 480 << 10;
@@ -36,6 +36,11 @@ final class HdfsWriter extends FileStore.Writer {
 
   /** One that is silent again has answered in between, so it is probably only busy. */
   private static final Duration PATIENCE_WITH_THE_BUSY = Duration.ofSeconds(8);
+
+  /** Each wait is twice the last: a minute in all, which is enough for DataNodes to restart. */
+  private static final Duration FIRST_WAIT_FOR_COPIES = Duration.ofSeconds(2);
+
+  private static final int MOST_SHORTFALLS = 5;
 
   private final HdfsConnection hdfs;
   private final String path;
@@ -50,6 +55,7 @@ final class HdfsWriter extends FileStore.Writer {
   private final Set<DatanodeInfo> blamed = new HashSet<>();
   private int stalls;
   private int restarts;
+  private int shortfalls;
 
   /** The plain stream lies beneath the other, which encrypts if the directory asks for it. */
   private record Created(OutputStream stream, DFSOutputStream plain, long file) {}
@@ -80,11 +86,6 @@ final class HdfsWriter extends FileStore.Writer {
   public void commit() throws IOException {
     send(true);
     close();
-    InterruptibleCall.await(
-        () -> {
-          hdfs.copies.awaitSpare(path, hdfs.client.getConf().getDefaultReplication());
-          return true;
-        });
   }
 
   @Override
@@ -106,6 +107,9 @@ final class HdfsWriter extends FileStore.Writer {
           startAgain();
         }
         transfer(chunk, filled, last);
+        if (last) {
+          requireSpareCopies();
+        }
         return;
       } catch (RestartTransferException e) {
         LoggerFactory.getLogger(getClass()).warn("{}; writing {} again", e.getMessage(), path);
@@ -115,6 +119,23 @@ final class HdfsWriter extends FileStore.Writer {
         throw e;
       }
     }
+  }
+
+  /** Writing anew is quicker than the NameNode, which retries a copy only after five minutes. */
+  private void requireSpareCopies() throws IOException {
+    int askedFor = hdfs.client.getConf().getDefaultReplication();
+    while (shortfalls < MOST_SHORTFALLS) {
+      Duration patience = FIRST_WAIT_FOR_COPIES.multipliedBy(1L << shortfalls);
+      if (InterruptibleCall.await(() -> hdfs.copies.awaitSpare(path, askedFor, patience))) {
+        return;
+      }
+      if (++shortfalls < MOST_SHORTFALLS && spool.isWhole()) {
+        throw new RestartTransferException("too few DataNodes took a block");
+      }
+    }
+    throw new IOException(
+        path
+            + " would not survive the loss of one DataNode, since too few took it; start more, or set dfs.replication to 1 if there is only one");
   }
 
   private void startAgain() throws IOException {

@@ -20,23 +20,24 @@ final class SavedCopies {
   private static final long LONGEST_PAUSE_MILLIS = 500;
 
   private final ClientProtocol nameNode;
-  private final Duration patience;
 
   /** Whether the cluster may be a trial with one DataNode, which could never make a second copy. */
   private volatile boolean mayHaveOneDataNode;
 
   /**
    * @param copiesAreStated whether the site's settings ask for a number of copies
-   * @param patience how long the NameNode is given to have missing copies made
    */
-  SavedCopies(ClientProtocol nameNode, boolean copiesAreStated, Duration patience) {
+  SavedCopies(ClientProtocol nameNode, boolean copiesAreStated) {
     this.nameNode = nameNode;
-    this.patience = patience;
     mayHaveOneDataNode = !copiesAreStated;
   }
 
-  /** Returns once every block has a copy to spare, unless the file is meant to have only one. */
-  void awaitSpare(String path, int copiesAskedFor) throws IOException, InterruptedException {
+  /**
+   * Whether every block has a copy to spare in time, or the file is meant to have only one.
+   * DataNodes report their copies a little after they have them.
+   */
+  boolean awaitSpare(String path, int copiesAskedFor, Duration patience)
+      throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     for (long pause = FIRST_PAUSE_MILLIS; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MILLIS)) {
       LocatedBlocks blocks = nameNode.getBlockLocations(path, 0, Long.MAX_VALUE);
@@ -45,13 +46,11 @@ final class SavedCopies {
         if (blocks.locatedBlockCount() > 0) {
           mayHaveOneDataNode = false;
         }
-        return;
+        return true;
       } else if (coding == null && (copiesAskedFor < 2 || hasOneDataNode())) {
-        return;
+        return true;
       } else if (Patience.hasRunOut(startNanos, patience)) {
-        throw new IOException(
-            path
-                + " would not survive the loss of one DataNode, since too few took it; start more, or set dfs.replication to 1 if there is only one");
+        return false;
       }
       Thread.sleep(pause);
     }

@@ -1,7 +1,6 @@
 package tessera.formats.hdfs;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIOException;
 import static tessera.formats.hdfs.FakeNameNode.dataNode;
 
 import java.time.Duration;
@@ -24,9 +23,9 @@ class SavedCopiesTest {
   void fileWithOneCopyIsNotSavedUnlessItAskedForOne() throws Exception {
     FakeNameNode nameNode = new FakeNameNode(a, b, c);
     nameNode.reports.add(on(a));
-    SavedCopies copies = new SavedCopies(nameNode.protocol(), false, Duration.ZERO);
-    assertThatIOException().isThrownBy(() -> copies.awaitSpare("/file", 3));
-    copies.awaitSpare("/file", 1);
+    SavedCopies copies = new SavedCopies(nameNode.protocol(), false);
+    assertThat(copies.awaitSpare("/file", 3, Duration.ZERO)).isFalse();
+    assertThat(copies.awaitSpare("/file", 1, Duration.ZERO)).isTrue();
   }
 
   @Test
@@ -35,7 +34,8 @@ class SavedCopiesTest {
     nameNode.reports.add(on(a));
     nameNode.reports.add(on(a));
     nameNode.reports.add(on(a, b));
-    new SavedCopies(nameNode.protocol(), false, Duration.ofDays(1)).awaitSpare("/file", 3);
+    SavedCopies copies = new SavedCopies(nameNode.protocol(), false);
+    assertThat(copies.awaitSpare("/file", 3, Duration.ofDays(1))).isTrue();
     assertThat(nameNode.reports).hasSize(1);
   }
 
@@ -43,14 +43,14 @@ class SavedCopiesTest {
   void loneDataNodeIsEnoughUnlessTheSiteAsksForMoreOrHasHadMore() throws Exception {
     FakeNameNode nameNode = new FakeNameNode(a);
     nameNode.reports.add(on(a));
-    SavedCopies stated = new SavedCopies(nameNode.protocol(), true, Duration.ZERO);
-    assertThatIOException().isThrownBy(() -> stated.awaitSpare("/file", 3));
+    SavedCopies stated = new SavedCopies(nameNode.protocol(), true);
+    assertThat(stated.awaitSpare("/file", 3, Duration.ZERO)).isFalse();
 
-    SavedCopies trial = new SavedCopies(nameNode.protocol(), false, Duration.ZERO);
-    trial.awaitSpare("/file", 3);
+    SavedCopies trial = new SavedCopies(nameNode.protocol(), false);
+    assertThat(trial.awaitSpare("/file", 3, Duration.ZERO)).isTrue();
     nameNode.reports.addFirst(on(a, b));
-    trial.awaitSpare("/file", 3);
-    assertThatIOException().isThrownBy(() -> trial.awaitSpare("/file", 3));
+    assertThat(trial.awaitSpare("/file", 3, Duration.ZERO)).isTrue();
+    assertThat(trial.awaitSpare("/file", 3, Duration.ZERO)).isFalse();
   }
 
   @Test
