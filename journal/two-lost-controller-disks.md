@@ -13,7 +13,7 @@ A write is now done only when it is on three disks (`WitnessedStore`).
 
 - Usually those are the controllers'. The leader counts every member's acknowledgement, not only a majority's.
 - While a controller is absent, or 0.2 s behind, a worker stands in for it. This *witness* is sent the whole store and then each committed write. One that dies, fails or takes a second is replaced.
-  A worker on the machine of a controller that has the write counts only if there is no other.
+  A worker on the machine of a controller that has the write counts only if there is no other; names are looked up to tell.
 - The store names the few workers that may be witnesses (`Roster`), so a controller that falls behind already knows whom to ask. It also names each controller's disk, and its latest start.
 - A new leader answers nothing until it has caught up (`Takeover`). If two controllers have run on, their store is whole, and it begins at once. Otherwise it asks the roster's workers, and takes over any later copy.
   If two disks are new it waits for all of them, and asks every live worker too. If the controllers only restarted it waits for 10 s at most, unless some worker has seen more than the store has.
@@ -28,7 +28,7 @@ A write is now done only when it is on three disks (`WitnessedStore`).
 | Send the witness only what the third controller lacks | A new leader does not know what that is |
 
 **Tests.** `ControllerDisksTest` loses two disks at the moment of an acknowledgement, over 100 seeds in which witnesses and leaders fail first; `-Dseeds` asks for more.
-Every simulated cluster of three controllers now runs the protocol. `EmbeddedEnsembleIT.aWriteIsOnAllDisksOnlyOnceThePausedMemberHasIt` covers the real acknowledgements.
+Every simulated cluster of three controllers now runs the protocol. `EmbeddedEnsembleIT.aWriteIsOnAllDisksOnlyOnceThePausedMemberHasIt` covers the real acknowledgements, and `WitnessChoiceTest` workers that share a controller's machine.
 
 ## Costs
 

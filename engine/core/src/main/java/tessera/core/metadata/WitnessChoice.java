@@ -9,7 +9,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -133,29 +132,25 @@ final class WitnessChoice {
   /**
    * The witness to use. One that has failed is tried again only if writes must wait for one anyway.
    *
-   * @param holders the addresses of the controllers that have every write
+   * @param isBeside whether a worker is on the machine of a controller that has every write
    */
-  Optional<Member> best(Optional<Member> current, Set<String> holders) {
+  Optional<Member> best(Optional<Member> current, Predicate<Member> isBeside) {
     return candidates()
         .filter(worker -> roster.required() || isFit(worker.name()))
         .min(
             Comparator.<Member>comparingLong(worker -> failedTicks.getOrDefault(worker.name(), -1L))
-                .thenComparing(worker -> isBeside(worker, holders))
+                .thenComparing(worker -> isBeside.test(worker))
                 .thenComparing(worker -> !current.equals(Optional.of(worker)))
                 .thenComparing(worker -> !isConnected.test(worker)));
   }
 
   /** A worker beside a controller may share its disk, so it counts only if no other would do. */
-  boolean addsADisk(Member witness, Set<String> holders) {
-    return !isBeside(witness, holders)
-        || candidates().noneMatch(other -> isFit(other.name()) && !isBeside(other, holders));
+  boolean addsADisk(Member witness, Predicate<Member> isBeside) {
+    return !isBeside.test(witness)
+        || candidates().noneMatch(other -> isFit(other.name()) && !isBeside.test(other));
   }
 
-  private static boolean isBeside(Member worker, Set<String> controllers) {
-    return controllers.stream().anyMatch(address -> address.startsWith(worker.host() + ":"));
-  }
-
-  private Stream<Member> candidates() {
+  Stream<Member> candidates() {
     return roster.witnesses().stream()
         .flatMap(witness -> Stream.ofNullable(fit.get(witness.name())))
         .map(Heartbeat::worker);

@@ -173,6 +173,8 @@ final class WitnessedStore implements MetadataStore {
       witness.silentTicks = 0;
       choice.failed(witness.worker);
     }
+    // Names take a while to look up, and so must be known before a witness is needed.
+    choice.candidates().forEach(this::isBesideAHolder);
     reviewWitness();
     send();
     release();
@@ -191,12 +193,16 @@ final class WitnessedStore implements MetadataStore {
     Optional<Member> next = Optional.empty();
     if (lingerTicks > 0 || replicas.voting().size() < Replicas.COUNT) {
       next = current.filter(choice::isFit).filter(_ -> !isLagging());
-      next = next.or(() -> choice.best(current, replicas.upToDate()));
+      next = next.or(() -> choice.best(current, this::isBesideAHolder));
     }
     if (!next.equals(current)) {
       witness = next.map(Witness::new).orElse(null);
       LOG.debug("the witness is now {}", next.map(Member::name).orElse("nobody"));
     }
+  }
+
+  private boolean isBesideAHolder(Member worker) {
+    return replicas.upToDate().stream().anyMatch(holder -> replicas.isOn(holder, worker.host()));
   }
 
   private void send() {
@@ -245,7 +251,7 @@ final class WitnessedStore implements MetadataStore {
       if (isLagging() && !choice.isRequired()) {
         saved = committed;
       }
-    } else if (witness.holds > saved && choice.addsADisk(witness.worker, replicas.upToDate())) {
+    } else if (witness.holds > saved && choice.addsADisk(witness.worker, this::isBesideAHolder)) {
       saved = witness.holds;
     }
     while (!closed && !waiting.isEmpty() && waiting.element().revision <= saved) {

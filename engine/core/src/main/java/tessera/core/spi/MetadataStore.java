@@ -49,6 +49,11 @@ public interface MetadataStore {
     /** Those whose disks are known to have every write that is done. */
     Set<String> upToDate();
 
+    /** Whether a controller runs on the machine of that name, as far as is known yet. */
+    default boolean isOn(String controller, String host) {
+      return controller.startsWith(host + ":");
+    }
+
     /**
      * Runs the action on the event loop once every disk has the writes that are done by now. That
      * may not be known until a later write.

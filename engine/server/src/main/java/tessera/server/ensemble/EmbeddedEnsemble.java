@@ -42,6 +42,7 @@ public final class EmbeddedEnsemble implements Ensemble {
   private final DataDirectory data;
   private final VoteGuard guard;
   private final Acknowledgements acknowledgements;
+  private final MachineAddresses machines = new MachineAddresses();
 
   /** The last transaction that a session of this controller has seen committed. */
   private volatile long committed;
@@ -86,6 +87,7 @@ public final class EmbeddedEnsemble implements Ensemble {
     scheduler.post(new RecoveryRequester(id, cluster.ports(), guard, scheduler, network)::tick);
     tls.watch(scheduler);
     watchHandshakes(scheduler);
+    cluster.ports().forEach(each -> machines.addressesOf(each.rpc().host()));
   }
 
   private void watchHandshakes(Scheduler scheduler) {
@@ -228,6 +230,12 @@ public final class EmbeddedEnsemble implements Ensemble {
     @Override
     public Set<String> upToDate() {
       return acknowledgements.holdersOf(committed).mapToObj(addresses::get).collect(toSet());
+    }
+
+    @Override
+    public boolean isOn(String controller, String host) {
+      return machines.areOneMachine(
+          cluster.portsOf(addresses.indexOf(controller)).rpc().host(), host);
     }
 
     @Override
