@@ -11,5 +11,7 @@ such a half, so a field with one now fails the job, where it was written as `?`.
 bytes, and `Codec.ofRecord` refuses the map. `CodecTest` and `CaughtErrorsTest.halfOfASurrogatePairInAFieldFailsTheJob` show
 these.
 
+`ids().parse` also took such a half for the vertex `?`. It now finds none, as `SameAnswerTest` shows.
+
 The cost, not measured, is one more pass over each string. Earlier results may be wrong if a job cut strings in the middle of a
 character beyond the BMP, or had such keys in a map. Keys that were saved as `?` stay so.

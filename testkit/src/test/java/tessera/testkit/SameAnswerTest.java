@@ -108,6 +108,27 @@ class SameAnswerTest {
   }
 
   @Test
+  void halfOfASurrogatePairDoesNotNameTheVertexCalledQuestionMark() {
+    Job job =
+        (tables, options) -> {
+          Graph links =
+              Graph.declare(tables, "links", GraphInput.from(options, GraphInput.Use.SEND_ALONG));
+          var parse =
+              tables.kernel(
+                  "parse",
+                  partition -> {
+                    assertThat(partition.of(links).ids().parse("?")).isPresent();
+                    assertThat(partition.of(links).ids().parse(String.valueOf((char) 0xd83d)))
+                        .isEmpty();
+                  });
+          return controller -> controller.round(parse);
+        };
+    JobTester tester = new JobTester().crashRuns(0).file("links", "a ?\n");
+
+    assertThat(tester.run(() -> job, "--input", "links", "--ids", "text").rounds()).isOne();
+  }
+
+  @Test
   void tablesThatOneWorkerDeclaresInAnotherOrderFailTheJob() {
     AtomicInteger declared = new AtomicInteger();
     Job job =

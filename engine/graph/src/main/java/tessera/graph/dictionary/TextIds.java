@@ -1,7 +1,5 @@
 package tessera.graph.dictionary;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
@@ -20,6 +18,7 @@ import tessera.formats.edges.EdgeReader;
 import tessera.graph.VertexIds;
 import tessera.graph.ids.Bits;
 import tessera.graph.saved.Import;
+import tessera.internal.Wtf8;
 
 /**
  * A graph's names, as one run of a kernel uses them. Those of the partition's own vertices are read
@@ -63,7 +62,7 @@ public final class TextIds implements VertexIds, Import.Names {
   public OptionalLong parse(String id) {
     run.checkRunning();
     if (!dictionary.isNumbered()) {
-      long vertex = dictionary.idsOf(List.of(keyOf(id.getBytes(UTF_8))))[0];
+      long vertex = dictionary.idsOf(List.of(keyOf(Wtf8.encode(id))))[0];
       return vertex == Shard.ABSENT ? OptionalLong.empty() : OptionalLong.of(vertex);
     }
     // A list of vertices is in the order of their numbers, so a name is sought among this
