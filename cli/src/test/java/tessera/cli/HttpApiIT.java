@@ -168,7 +168,7 @@ class HttpApiIT {
   void leaderChecksTheRoleAndRevocationOfAForwardedRequest() throws Exception {
     grant("read", "leaving");
     Identity leaving = ClusterDirectory.open(work.resolve("leaving")).credentials().identity();
-    ProtocolClient forwarding = cluster.client().onBehalfOf(leaving);
+    ProtocolClient forwarding = cluster.client().onBehalfOf(leaving, () -> true);
     assertThat(forwarding.status().workers()).hasSize(1);
     assertThatThrownBy(() -> forwarding.cancel("any")).hasMessageContaining("permission denied");
 

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -43,6 +44,17 @@ final class LeaderConnection {
   private static final long FIRST_PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long BUSY_PAUSE_NANOS = Duration.ofMillis(20).toNanos();
 
+  /**
+   * A gap between ticks that shows a pause, and the time to notice a closed connection after it.
+   */
+  private static final long PAUSE_NANOS = Duration.ofMillis(250).toNanos();
+
+  /**
+   * The client whose request a node forwards. Once it has hung up it may have had the request done
+   * elsewhere, and given the job's name to another, so no further copy is sent.
+   */
+  record Caller(Identity identity, BooleanSupplier isWaiting) {}
+
   private final Scheduler scheduler;
   private final Network network;
   private final String addresses;
@@ -73,10 +85,10 @@ final class LeaderConnection {
    * Asks until there is an answer other than "not the leader" or "not yet". Callable from anywhere.
    * The result completes on the event loop, or fails there with a {@link RequestException}.
    *
-   * @param onBehalfOf the certificate of the client whose request a node forwards
+   * @param onBehalfOf the client whose request a node forwards
    */
   synchronized CompletableFuture<Reply> ask(
-      Request request, Duration timeout, @Nullable Identity onBehalfOf) {
+      Request request, Duration timeout, @Nullable Caller onBehalfOf) {
     if (closing != null) {
       return CompletableFuture.failedFuture(new RequestException(Reason.UNREACHABLE, CLOSED));
     }
@@ -101,6 +113,8 @@ final class LeaderConnection {
   private void begin(PendingRequest pending) {
     pending.id = ++lastId;
     pending.askedNanos = scheduler.nowNanos();
+    pending.seenNanos = pending.askedNanos;
+    pending.mutedUntilNanos = pending.askedNanos;
     open.put(pending.id, pending);
     pending.retryAfter(0);
     pending.sendIfDue();
@@ -198,15 +212,17 @@ final class LeaderConnection {
   private final class PendingRequest {
     final Request request;
     final Duration timeout;
-    final @Nullable Identity onBehalfOf;
+    final @Nullable Caller onBehalfOf;
     final CompletableFuture<Reply> reply = new CompletableFuture<>();
     long id;
     long askedNanos;
+    long seenNanos;
+    long mutedUntilNanos;
     private long dueNanos;
     private int copies;
     private int silentCopies;
 
-    PendingRequest(Request request, Duration timeout, @Nullable Identity onBehalfOf) {
+    PendingRequest(Request request, Duration timeout, @Nullable Caller onBehalfOf) {
       this.request = request;
       this.timeout = timeout;
       this.onBehalfOf = onBehalfOf;
@@ -219,12 +235,22 @@ final class LeaderConnection {
 
     void sendIfDue() {
       long now = scheduler.nowNanos();
-      if (leading == null || now - dueNanos < 0) {
+      if (onBehalfOf != null && !onBehalfOf.isWaiting().getAsBoolean()) {
+        abandon("its client has hung up");
+        return;
+      }
+      // One wait is enough for a pause, or a loop that is always late would never send.
+      if (onBehalfOf != null && now - seenNanos > PAUSE_NANOS && seenNanos - mutedUntilNanos >= 0) {
+        mutedUntilNanos = now + PAUSE_NANOS;
+      }
+      seenNanos = now;
+      if (leading == null || now - dueNanos < 0 || now - mutedUntilNanos < 0) {
         return;
       }
       Message.ClientRequest own = new Message.ClientRequest(id, request);
       ByteBuffer frame =
-          Frames.head(onBehalfOf == null ? own : new Message.ForwardedRequest(onBehalfOf, own));
+          Frames.head(
+              onBehalfOf == null ? own : new Message.ForwardedRequest(onBehalfOf.identity(), own));
       int bytes = frame.remaining();
       if (bytes > Network.MAX_FRAME_BYTES) {
         // The network would throw, and so end the tick that every other request depends on.

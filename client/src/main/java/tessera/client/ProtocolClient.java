@@ -13,6 +13,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import tessera.api.Codec;
@@ -44,14 +45,14 @@ public final class ProtocolClient extends Client {
   private final Executor callbacks;
   private final Runnable release;
   private final Duration timeout;
-  private final @Nullable Identity onBehalfOf;
+  private final LeaderConnection.@Nullable Caller onBehalfOf;
 
   private ProtocolClient(
       LeaderConnection leader,
       Executor callbacks,
       Runnable release,
       Duration timeout,
-      @Nullable Identity onBehalfOf) {
+      LeaderConnection.@Nullable Caller onBehalfOf) {
     this.onBehalfOf = onBehalfOf;
     this.leader = leader;
     this.callbacks = callbacks;
@@ -100,9 +101,12 @@ public final class ProtocolClient extends Client {
   /**
    * The same connection, with the role and limits of another certificate. Controllers use this to
    * forward the requests of the HTTP API; only a node's credentials may.
+   *
+   * @param isWaiting whether that client is still connected. Otherwise nothing more is sent
    */
-  public ProtocolClient onBehalfOf(Identity client) {
-    return new ProtocolClient(leader, callbacks, release, timeout, client);
+  public ProtocolClient onBehalfOf(Identity client, BooleanSupplier isWaiting) {
+    return new ProtocolClient(
+        leader, callbacks, release, timeout, new LeaderConnection.Caller(client, isWaiting));
   }
 
   @Override

@@ -53,10 +53,15 @@ final class FakeControllers implements Scheduler, Network {
     scripts.remove(address);
   }
 
+  /** Time passes, and none of the client's timers runs. */
+  void pauseClient(Duration time) {
+    nowNanos += time.toNanos();
+  }
+
   void advance(Duration time) {
     long end = nowNanos + time.toNanos();
     while (!timers.isEmpty() && timers.peek().nanos <= end) {
-      nowNanos = timers.peek().nanos;
+      nowNanos = Math.max(nowNanos, timers.peek().nanos);
       timers.poll().action.run();
     }
     nowNanos = end;
@@ -76,7 +81,7 @@ final class FakeControllers implements Scheduler, Network {
           throw new IllegalArgumentException("a frame is too long");
         } else if (!scripts.containsKey(address)) {
           close();
-        } else if (Frames.decode(head).message() instanceof Message.ClientRequest ask) {
+        } else if (unwrap(Frames.decode(head).message()) instanceof Message.ClientRequest ask) {
           if (!(ask.request() instanceof Request.Specify)) {
             deliveries.add(address);
           }
@@ -93,6 +98,10 @@ final class FakeControllers implements Scheduler, Network {
         receiver.closed(this);
       }
     };
+  }
+
+  private static Message unwrap(Message message) {
+    return message instanceof Message.ForwardedRequest forwarded ? forwarded.request() : message;
   }
 
   @Override

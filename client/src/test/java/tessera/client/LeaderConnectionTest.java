@@ -10,10 +10,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tessera.api.Codec;
 import tessera.client.RequestException.Reason;
+import tessera.protocol.Identity;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
 
@@ -96,6 +98,36 @@ class LeaderConnectionTest {
     cluster.leads("a", _ -> Optional.of(new Reply.Oversized()));
     assertThat(reason(ask(Duration.ofSeconds(1)))).isEqualTo(Reason.OUTCOME_UNKNOWN);
     assertThat(cluster.deliveries).hasSize(1);
+  }
+
+  @Test
+  void forwardedRequestIsNotRepeatedAfterAPauseInWhichItsClientHungUp() {
+    AtomicBoolean waiting = new AtomicBoolean(true);
+    cluster.leads("a", _ -> Optional.empty());
+    CompletableFuture<Reply> reply =
+        leader.ask(CALL, TIMEOUT, new LeaderConnection.Caller(Identity.ANY_NODE, waiting::get));
+    cluster.advance(Duration.ofSeconds(1));
+
+    cluster.pauseClient(Duration.ofSeconds(5));
+    cluster.advance(Duration.ofMillis(100));
+    waiting.set(false);
+    cluster.advance(Duration.ofSeconds(1));
+
+    assertThat(cluster.deliveries).hasSize(1);
+    assertThat(reason(reply)).isEqualTo(Reason.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void forwardedRequestIsRepeatedAfterAPauseIfItsClientStillWaits() {
+    cluster.leads("a", _ -> Optional.of(SERVED).filter(_ -> cluster.deliveries.size() > 1));
+    CompletableFuture<Reply> reply =
+        leader.ask(CALL, TIMEOUT, new LeaderConnection.Caller(Identity.ANY_NODE, () -> true));
+    cluster.advance(Duration.ofSeconds(1));
+
+    cluster.pauseClient(Duration.ofSeconds(5));
+    cluster.advance(Duration.ofSeconds(1));
+
+    assertThat(reply).isCompletedWithValue(SERVED);
   }
 
   @Test

@@ -35,7 +35,8 @@ public final class HttpApi implements HttpAcceptor {
 
   @Override
   public void accept(Channel channel, Identity peer, ConnectionLimiter limiter) {
-    Router router = new Router(leader.onBehalfOf(peer), peer, credentials, openRequests);
+    Router router =
+        new Router(leader.onBehalfOf(peer, channel::isActive), peer, credentials, openRequests);
     int bodyBytes = peer.role().includes(Role.SUBMIT) ? MAX_SUBMISSION_BYTES : MAX_BODY_BYTES;
     var limits =
         new HttpConnection.Limits("the credentials " + peer.serialText(), bodyBytes, 60, 60);
