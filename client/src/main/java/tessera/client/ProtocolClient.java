@@ -44,7 +44,7 @@ public final class ProtocolClient extends Client {
   private final LeaderConnection leader;
   private final Executor callbacks;
   private final Runnable release;
-  private final Duration timeout;
+  final Duration timeout;
   private final LeaderConnection.@Nullable Caller onBehalfOf;
 
   private ProtocolClient(

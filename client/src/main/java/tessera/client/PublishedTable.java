@@ -22,6 +22,7 @@ public final class PublishedTable extends TableLookups {
   private volatile @Nullable TableSnapshot known;
 
   PublishedTable(ProtocolClient client, String name) {
+    super(client.timeout);
     this.client = client;
     this.name = name;
   }

@@ -1,5 +1,8 @@
 package tessera.client;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,8 +12,10 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Row;
+import tessera.client.RequestException.Reason;
 
 /**
  * Reads of a published table. Each call is answered from one version. Safe for any number of
@@ -25,10 +30,15 @@ public abstract sealed class TableLookups permits PublishedTable, TableSnapshot 
 
   private static final int MOST_BATCHED_KEYS = 4096;
 
-  private record Waiting(Object key, CompletableFuture<Optional<Row>> row) {}
+  private record Waiting(Object key, long askedNanos, CompletableFuture<Optional<Row>> row) {}
 
   private final Queue<Waiting> waiting = new ArrayDeque<>();
+  private final Duration timeout;
   private int openBatches;
+
+  TableLookups(Duration timeout) {
+    this.timeout = timeout;
+  }
 
   /** Each key is a Long or a String. */
   abstract CompletableFuture<List<Optional<Row>>> lookUp(List<?> keys);
@@ -62,7 +72,8 @@ public abstract sealed class TableLookups permits PublishedTable, TableSnapshot 
   }
 
   private CompletableFuture<Optional<Row>> enqueue(Object key) {
-    Waiting lookup = new Waiting(Objects.requireNonNull(key), new CompletableFuture<>());
+    Waiting lookup =
+        new Waiting(Objects.requireNonNull(key), System.nanoTime(), new CompletableFuture<>());
     synchronized (this) {
       waiting.add(lookup);
     }
@@ -83,8 +94,31 @@ public abstract sealed class TableLookups permits PublishedTable, TableSnapshot 
         batch.add(waiting.remove());
       }
     }
+    batch.forEach(this::limitTime);
     List<?> keys = batch.stream().map(Waiting::key).toList();
     lookUp(keys).whenComplete((rows, thrown) -> answer(batch, rows, thrown));
+  }
+
+  /**
+   * A batch has the whole time limit, so a lookup that has waited long needs a timer of its own.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // The timer's only effect is on the lookup.
+  private void limitTime(Waiting lookup) {
+    long limitNanos = NANOSECONDS.convert(timeout);
+    long waitedNanos = System.nanoTime() - lookup.askedNanos;
+    if (waitedNanos > limitNanos / 20) {
+      lookup
+          .row
+          .copy()
+          .orTimeout(limitNanos - waitedNanos, NANOSECONDS)
+          .whenCompleteAsync(
+              (row, thrown) -> {
+                if (thrown instanceof TimeoutException) {
+                  lookup.row.completeExceptionally(
+                      new RequestException(Reason.UNREACHABLE, LeaderConnection.silence(timeout)));
+                }
+              });
+    }
   }
 
   private void answer(List<Waiting> batch, List<Optional<Row>> rows, @Nullable Throwable thrown) {

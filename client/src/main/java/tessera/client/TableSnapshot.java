@@ -35,6 +35,7 @@ public final class TableSnapshot extends TableLookups {
   final TableInfo info;
 
   TableSnapshot(ProtocolClient client, TableInfo info) {
+    super(client.timeout);
     this.client = client;
     this.info = info;
   }
