@@ -13,3 +13,5 @@ Date: 2027-01-06. Status: fixed.
 **Cost.** Each look at an output lists its claims too; not measured.
 
 **Affected.** Such a directory directly in a job's `--output` was deleted at the commit.
+
+**Mended after testing.** A tester of this fix found that `batch-20270105120000` still passed for a staged name (`timestamped-staging-directory-is-deleted`). Such a name must now be a file's, and end in what can be an epoch (`OutputDirectoryTest.aTimeInANameDoesNotPassForAnEpoch`).

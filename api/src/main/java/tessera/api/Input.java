@@ -1,6 +1,7 @@
 package tessera.api;
 
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A handle on an input table: one that is read from files before the program starts, never changes,
@@ -27,6 +28,14 @@ public interface Input<V> {
 
   /** The files and directories that it is read from. They are checked when the job is submitted. */
   List<String> locations();
+
+  /**
+   * The name of a file that lists a directory's content, if the input knows one. Of a directory
+   * that holds it, no subdirectory is read.
+   */
+  default Optional<String> manifestName() {
+    return Optional.empty();
+  }
 
   /** Whether it may be read from the output that the job will replace. */
   default boolean mayBeOutput() {

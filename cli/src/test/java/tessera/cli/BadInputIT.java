@@ -47,6 +47,7 @@ class BadInputIT {
     String mount = "mount --bind data hollow";
     Files.copy(
         work.resolve("good"), Files.createDirectory(work.resolve("data")).resolve("part-00000"));
+    Files.createFile(work.resolve("data/_SUCCESS"));
     List<String> probe = List.of("bash", "-c", "unshare -rm " + mount);
     assumeTrue(Command.startProgram(work, probe).status() == 0, "needs a mount namespace");
     String run =
@@ -78,6 +79,17 @@ class BadInputIT {
 
     assertThat(refused.exitsWith(2).err()).contains("would be replaced");
     assertThat(part).hasSameTextualContentAs(work.resolve("good"));
+  }
+
+  @Test
+  void anOutputBelowASavedGraphIsNoMistake() {
+    Command.start(work, "run", "import", "--input=good", "--output=graph", "--workers=1")
+        .succeeds();
+    List<String> rank = List.of("run", "pagerank", "--input=graph", "--workers=1", "--overwrite");
+
+    Command.start(work, rank, "--output=graph/ranks").succeeds();
+    Command.start(work, rank, "--output=graph/ranks").succeeds();
+    Command.start(work, rank, "--output=graph").exitsWith(2);
   }
 
   /** A worker's JVM says a few things of its own first. */

@@ -124,7 +124,7 @@ final class TableExport {
       }
       for (int shard = 0; shard < version.shards(); shard++) {
         String part = "part-" + RoundCommand.digitsOf(shard);
-        String staged = part + "-" + attempts;
+        String staged = part + "-" + Long.toHexString(attempts);
         String path = directory.staging() + "/" + staged;
         try (PartFile lines = PartFile.of(files, path, declared, Storage.output())) {
           Output.Lines checked = lines.checked();

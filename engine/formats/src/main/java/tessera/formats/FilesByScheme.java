@@ -1,6 +1,7 @@
 package tessera.formats;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -119,13 +120,23 @@ final class FilesByScheme implements FileStore {
 
   @Override
   public boolean liesIn(String location, String directory) throws IOException {
-    if (FileStore.super.liesIn(location, directory)) {
-      return true;
-    }
-    String inner = unmounted(location);
+    return anyLiesIn(List.of(location), directory);
+  }
+
+  @Override
+  public boolean anyLiesIn(List<String> locations, String directory) throws IOException {
     String outer = unmounted(directory);
-    boolean oneStore = scheme(inner).equals(scheme(outer)) && !Recipes.isRecipe(inner);
-    return oneStore ? storeOf(inner).liesIn(inner, outer) : FileStore.super.liesIn(inner, outer);
+    List<String> inOneStore = new ArrayList<>();
+    for (String location : locations) {
+      String inner = unmounted(location);
+      if (FileStore.super.liesIn(location, directory) || FileStore.super.liesIn(inner, outer)) {
+        return true;
+      }
+      if (scheme(inner).equals(scheme(outer)) && !Recipes.isRecipe(inner)) {
+        inOneStore.add(inner);
+      }
+    }
+    return !inOneStore.isEmpty() && storeOf(outer).anyLiesIn(inOneStore, outer);
   }
 
   @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,6 +76,18 @@ class InputInOutputTest {
 
     assertThat(liesIn(crawl, day)).isTrue();
     assertThat(liesIn(crawl, skipped)).isFalse();
+  }
+
+  @Test
+  void theLastOfManyInputsCountsToo() throws IOException {
+    Path out = Files.createDirectory(root.resolve("out"));
+    String beside = Files.createFile(root.resolve("beside")).toString();
+    Path link =
+        Files.createSymbolicLink(root.resolve("link"), Files.createFile(out.resolve("part")));
+
+    assertThat(Storage.files().anyLiesIn(List.of(beside, beside), out.toString())).isFalse();
+    assertThat(Storage.files().anyLiesIn(List.of(beside, link.toString()), out.toString()))
+        .isTrue();
   }
 
   @Test

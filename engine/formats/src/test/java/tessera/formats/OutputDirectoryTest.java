@@ -149,6 +149,33 @@ class OutputDirectoryTest {
     assertThat(directory.toFile().list()).containsOnly("part-00000", "_SUCCESS");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"batch-20270105120000/data.csv", "log-1799150400", "part-00000-20270105"})
+  void aTimeInANameDoesNotPassForAnEpoch(String name) throws IOException {
+    put("_staging-20270105120000/" + name);
+    assertThatThrownBy(this::claim).hasMessageContaining("not empty");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCommitIsNotFinishedOverAnOutputThatWasCopiedBack(boolean withMarker) throws IOException {
+    OutputDirectory output = claim(true);
+    Publication publication = prepare(output, "part-00000", "part-00001");
+    FILES.delete(output.staging() + "/_bin");
+    FILES.delete(output.staging() + "/" + publication.winners().get("part-00000"));
+    // With a marker, not even equal lengths hide it.
+    Files.write(directory.resolve("part-00000"), new byte[withMarker ? 1 : 2]);
+    Files.writeString(directory.resolve("part-00001"), "old");
+    if (withMarker) {
+      put("_SUCCESS");
+    }
+
+    output.finishInterruptedCommit();
+    assertThatThrownBy(() -> output.publish(publication)).hasMessageContaining("was changed");
+
+    assertThat(directory.resolve("part-00001")).hasContent("old");
+  }
+
   @Test
   void aStrayFileFailsNoJobWithoutOverwrite() throws IOException {
     OutputDirectory output = claim();

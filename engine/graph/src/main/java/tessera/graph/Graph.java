@@ -2,6 +2,7 @@ package tessera.graph;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 import java.util.function.ToDoubleFunction;
@@ -74,6 +75,11 @@ public record Graph(int index, String name, GraphInput input, Reservation reserv
     input.vertices().ifPresent(all::add);
     all.addAll(input.changes().locations());
     return List.copyOf(all);
+  }
+
+  @Override
+  public Optional<String> manifestName() {
+    return Optional.of("graph.manifest");
   }
 
   /** Which vertices take part in {@link View#sendAlong}. */

@@ -44,7 +44,7 @@ public record Admission(Environment environment) {
   /** The system's errors that Java has no class for, and Hadoop's, which the core cannot name. */
   private static final Pattern WRONG_LOCATION =
       Pattern.compile(
-          "Not a directory|Read-only file system|File name too long|Too many levels of symbolic"
+          "Not a directory|Read-only file system|Operation not permitted|File name too long|Too many levels of symbolic"
               + "|(AccessControl|ParentNotDirectory|FileAlreadyExists|UnsupportedFileSystem)Exception");
 
   /**
@@ -180,7 +180,7 @@ public record Admission(Environment environment) {
     FileStore files = environment.files();
     for (Input<?> input : job.allInputs()) {
       for (String location : input.locations()) {
-        checkInput(location, job.declaredOutput().filter(_ -> !input.mayBeOutput()), files);
+        checkInput(input, location, job.declaredOutput(), files);
       }
     }
     Optional<DatasetDirectory> checkpoints = DatasetDirectory.shared(files, spec);
@@ -196,16 +196,33 @@ public record Admission(Environment environment) {
     return job;
   }
 
-  private static void checkInput(String input, Optional<Output> output, FileStore files)
+  private static void checkInput(
+      Input<?> input, String location, Optional<Output> output, FileStore files)
       throws IOException {
-    if (input.startsWith("generated:")) {
+    if (location.startsWith("generated:")) {
       return;
     }
-    for (FileStore.Entry match : Glob.expand(files, input)) {
-      if (output.isPresent() && files.liesIn(match.location(), output.get().location())) {
-        throw wouldBeReplaced(match);
-      }
+    List<String> read =
+        whatIsRead(input, location, files).stream().map(FileStore.Entry::location).toList();
+    if (output.isPresent()
+        && !input.mayBeOutput()
+        && files.anyLiesIn(read, output.get().location())) {
+      throw wouldBeReplaced(location);
     }
+  }
+
+  /** The files that are read at a location, and the directories that are searched for more. */
+  private static List<FileStore.Entry> whatIsRead(Input<?> input, String location, FileStore files)
+      throws IOException {
+    List<FileStore.Entry> matches = Glob.expand(files, location);
+    String first = matches.getFirst().location();
+    if (matches.size() == 1
+        && matches.getFirst().directory()
+        && input.manifestName().isPresent()
+        && exists(files, first.replaceFirst("/$", "") + "/" + input.manifestName().get())) {
+      return files.list(first).stream().filter(entry -> !entry.directory()).toList();
+    }
+    return matches;
   }
 
   /**
@@ -216,19 +233,21 @@ public record Admission(Environment environment) {
       throws IOException {
     FileStore files = output.files();
     Set<String> probed = new HashSet<>();
-    List<String> inputs =
-        job.allInputs().stream()
-            .filter(input -> !input.mayBeOutput())
-            .flatMap(input -> input.locations().stream())
-            .filter(
-                input -> !input.startsWith("generated:") && !haveOneName(input, output.location()))
-            .toList();
-    for (String input : inputs) {
-      for (FileStore.Entry match : Glob.expand(files, input)) {
-        for (String place : placesOfClaim(match, output.staging())) {
+    for (Input<?> input : job.allInputs()) {
+      for (String location : input.locations()) {
+        if (input.mayBeOutput()
+            || location.startsWith("generated:")
+            || haveOneName(location, output.location())) {
+          continue;
+        }
+        List<String> places =
+            whatIsRead(input, location, files).stream()
+                .flatMap(read -> placesOfClaim(read, output.staging()).stream())
+                .toList();
+        for (String place : places) {
           if (probed.add(place) && exists(files, place)) {
             files.delete(output.staging());
-            throw wouldBeReplaced(match);
+            throw wouldBeReplaced(location);
           }
         }
       }
@@ -274,9 +293,9 @@ public record Admission(Environment environment) {
     }
   }
 
-  private static BadInputException wouldBeReplaced(FileStore.Entry input) {
+  private static BadInputException wouldBeReplaced(String input) {
     return new BadInputException(
-        input.location()
+        input
             + " lies in the output directory or holds it, so input would be replaced; choose another --output");
   }
 }

@@ -62,10 +62,15 @@ public record OutputDirectory(FileStore files, String location, long claim) {
   private static final String REPLACED = "_replaces";
   private static final String PLAN = "_plan-";
 
-  /** What may be left of a claim that was partly removed, or was written to after its removal. */
+  /** An epoch is a stamp: a term, and then a small count in 38 bits. No date looks like that. */
+  private static final String EPOCH = "[0-9a-f]*[048c]00[0-9a-f]{7}";
+
+  /** The files left of a claim that was partly removed, or was written to after its removal. */
   private static final Pattern LEFTOVER =
       Pattern.compile(
-          "_replaces|(_lease|_plan|_SUCCESS|part-\\d{5,})-[0-9a-f]+(-\\d+)?|.+-[0-9a-f]{10,16}");
+          "_replaces|(_lease|_plan|_SUCCESS)-[0-9a-f]+(-\\d+)?|part-\\d{5,}-\\d{1,3}|.+-"
+              + EPOCH
+              + "(-\\d+)?");
 
   private static final int PUBLISH_ATTEMPTS = 10;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
@@ -163,17 +168,46 @@ public record OutputDirectory(FileStore files, String location, long claim) {
     return files.describe(stagedSuccessFile(publication)).isPresent();
   }
 
-  /** Whether a publication is pending, and none of its files has been removed. */
+  /**
+   * Whether a publication is pending, and would give a whole output. It would not if somebody has
+   * removed a file of it, or has copied another output over the files that it has moved.
+   */
   public boolean canFinish(Publication publication) throws IOException {
-    // In this order, since files only move from the first to the second.
+    // In this order, since files only move from the staging directory to the output.
     Set<String> staged = OutputFiles.lengthsOf(files.list(staging())).keySet();
-    Set<String> moved =
-        files.describe(bin()).isPresent()
-            ? Set.of()
-            : OutputFiles.lengthsOf(files.list(location)).keySet();
-    return publication.winners().entrySet().stream()
-            .allMatch(file -> staged.contains(file.getValue()) || moved.contains(file.getKey()))
-        && isPending(publication);
+    List<String> moved =
+        publication.winners().entrySet().stream()
+            .filter(file -> !staged.contains(file.getValue()))
+            .map(Map.Entry::getKey)
+            .toList();
+    boolean whole =
+        files.describe(bin()).isPresent() ? moved.isEmpty() : isAsItWasLeft(publication, moved);
+    return whole && isPending(publication);
+  }
+
+  /**
+   * Once the bin is gone, so is the old marker, and each moved file has the length it was given.
+   */
+  private boolean isAsItWasLeft(Publication publication, List<String> moved) throws IOException {
+    clearAfterDiscard(publication);
+    Optional<String> present = OutputFiles.read(files, location + "/" + SUCCESS);
+    Optional<String> own = OutputFiles.read(files, stagedSuccessFile(publication));
+    if (present.isPresent() && !present.equals(own)) {
+      return false;
+    }
+    Map<String, Long> found = OutputFiles.lengthsOf(files.list(location));
+    Map<String, Long> written = own.flatMap(Marker::parse).map(Marker::lengths).orElse(Map.of());
+    return moved.stream()
+        .allMatch(
+            name ->
+                found.containsKey(name)
+                    && (!written.containsKey(name) || written.get(name).equals(found.get(name))));
+  }
+
+  private void clearAfterDiscard(Publication publication) throws IOException {
+    Set<String> replacedNext = new HashSet<>(publication.winners().keySet());
+    replacedNext.remove(SUCCESS);
+    files.clearAfterDiscard(location, replacedNext, bin());
   }
 
   /** As {@link #publish}, but waits about 20 s for a store that fails. */
@@ -251,7 +285,8 @@ public record OutputDirectory(FileStore files, String location, long claim) {
     if (isPending(publication)) {
       if (!canFinish(publication) && isPending(publication)) {
         throw new Failure.Expected(
-            "files were removed from " + staging() + " before the commit; run the job again");
+            location
+                + " was changed during the commit: files were removed or written; run the job again");
       }
       for (String name : publication.earlierStagings()) {
         revoke(location + "/" + name);
@@ -260,9 +295,7 @@ public record OutputDirectory(FileStore files, String location, long claim) {
     }
     // Asked again: if the bin was gone because of a revocation, the old files are still there.
     if (isPending(publication)) {
-      Set<String> replacedNext = new HashSet<>(publication.winners().keySet());
-      replacedNext.remove(SUCCESS);
-      files.clearAfterDiscard(location, replacedNext, bin());
+      clearAfterDiscard(publication);
       Map<String, String> parts = new TreeMap<>();
       publication
           .winners()
@@ -411,7 +444,8 @@ public record OutputDirectory(FileStore files, String location, long claim) {
     boolean ours =
         owner(staged).isPresent()
             || staged.stream().anyMatch(each -> each.name().equals(BIN))
-            || staged.stream().allMatch(each -> LEFTOVER.matcher(each.name()).matches());
+            || staged.stream()
+                .allMatch(each -> !each.directory() && LEFTOVER.matcher(each.name()).matches());
     return ours ? Optional.of(Long.parseUnsignedLong(name.group(1), 16)) : Optional.empty();
   }
 }

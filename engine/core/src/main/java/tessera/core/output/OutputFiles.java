@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -66,6 +67,14 @@ public final class OutputFiles {
       return Stream.ofNullable(json.group(group))
           .flatMap(list -> Arrays.stream(list.split("[\",]+")))
           .filter(element -> !element.isEmpty());
+    }
+
+    Map<String, Long> lengths() {
+      Map<String, Long> lengths = new TreeMap<>();
+      for (int i = 0; i < Math.min(files.size(), bytes.size()); i++) {
+        lengths.put(files.get(i), bytes.get(i));
+      }
+      return lengths;
     }
 
     /** Says which file is missing from these entries, or has another length. */

@@ -45,6 +45,16 @@ public interface FileStore {
             && !output.substring(input.length() - 1).matches("(?s).*/[_.].*"));
   }
 
+  /** Whether any of these {@link #liesIn} the directory. A glob may match very many. */
+  default boolean anyLiesIn(List<String> locations, String directory) throws IOException {
+    for (String location : locations) {
+      if (liesIn(location, directory)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private static String plainly(String location) {
     return (location + "/").replaceAll("/+", "/").replaceFirst("^s3a:", "s3:");
   }

@@ -112,8 +112,15 @@ public final class LocalFileStore implements FileStore {
 
   @Override
   public boolean liesIn(String location, String directory) throws IOException {
-    if (FileStore.super.liesIn(location, directory)) {
-      return true;
+    return anyLiesIn(List.of(location), directory);
+  }
+
+  @Override
+  public boolean anyLiesIn(List<String> locations, String directory) throws IOException {
+    for (String location : locations) {
+      if (FileStore.super.liesIn(location, directory)) {
+        return true;
+      }
     }
     Path outer = path(directory);
     if (!Files.isDirectory(outer)) {
@@ -131,7 +138,12 @@ public final class LocalFileStore implements FileStore {
         // Removed since the listing.
       }
     }
-    return leadsInto(path(location), emptied, new HashSet<>());
+    for (String location : locations) {
+      if (leadsInto(path(location), emptied, new HashSet<>())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
