@@ -43,6 +43,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.client.JobHandle;
 import tessera.net.cluster.FreePorts;
+import tessera.protocol.JobSpec;
 import tessera.protocol.Status;
 
 /** The URLFrontier API's own stubs against real processes. */
@@ -107,6 +108,32 @@ class FrontierIT {
 
       first.cancel();
       cluster.client().run("frontier", "--port=" + port).cancel();
+    }
+  }
+
+  @Test
+  void frontiersWithOneSubmissionNumberEachGetAGateway() throws Exception {
+    try (TestCluster cluster = new TestCluster(work, 1, 1)) {
+      for (int each : List.of(FreePorts.take(1).getFirst(), port)) {
+        List<String> options = List.of("--port=" + each);
+        cluster
+            .client()
+            .submit(
+                new JobSpec(
+                    "on-" + each,
+                    7,
+                    "frontier",
+                    new byte[0],
+                    options,
+                    "/",
+                    1,
+                    JobSpec.AUTOMATIC,
+                    "",
+                    0,
+                    0));
+      }
+
+      assertThat(stats(connect(InsecureChannelCredentials.create())).getSize()).isZero();
     }
   }
 

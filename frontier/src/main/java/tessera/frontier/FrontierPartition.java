@@ -126,18 +126,10 @@ final class FrontierPartition {
     };
   }
 
+  /** The queues do not rest meanwhile, or one crawler that does not read would stop all others. */
   private int extend(RoundWrites round, Command.Extend asked) {
     long millis = asked.termMillis() + asked.graceMillis();
-    List<Leases.Held> renewed = leases.renew(round, new Leases.Saved(asked.token(), millis, 0));
-    renewed.forEach(held -> rest(round, held.queue(), asked.graceMillis()));
-    return renewed.size();
-  }
-
-  /** Starts a queue's delay from the latest time at which an answer can leave the gateway. */
-  private void rest(RoundWrites round, Queue queue, long graceMillis) {
-    long delivered = round.nanos() + TimeUnit.MILLISECONDS.toNanos(graceMillis);
-    queue.restingSinceNanos = Math.max(queue.restingSinceNanos, delivered);
-    queueScheduler.file(queue);
+    return leases.renew(round, new Leases.Saved(asked.token(), millis, 0)).size();
   }
 
   private Answer ifRoom(Supplier<Answer> bulky) {
@@ -381,8 +373,9 @@ final class FrontierPartition {
     private void served(Queue queue) {
       servedQueues++;
       queue.everLeased = true;
-      rest(round, queue, asked.graceMillis());
-      queues.changed(queue);
+      long delivered = round.nanos() + TimeUnit.MILLISECONDS.toNanos(asked.graceMillis());
+      queue.restingSinceNanos = Math.max(queue.restingSinceNanos, delivered);
+      changed(queue);
     }
 
     private boolean full() {

@@ -112,8 +112,8 @@ public sealed interface Command {
   record Delivered(long token, long termMillis) implements Command {}
 
   /**
-   * Says that a token's URLs may leave the gateway for a further grace, so their terms and their
-   * queues' delays start again after that. Answered by {@link Answer.Done}.
+   * Says that a token's URLs may leave the gateway for a further grace, so their terms start again
+   * after that. Answered by {@link Answer.Done}.
    */
   record Extend(long token, long termMillis, long graceMillis) implements Command {}
 }

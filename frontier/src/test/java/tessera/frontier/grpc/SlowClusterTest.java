@@ -161,6 +161,16 @@ class SlowClusterTest {
     assertThat(lease(2, 500, 3)).containsExactly("x:3");
   }
 
+  @Test
+  void answerThatWaitsForItsCrawlerKeepsNoOtherFromItsQueues() throws InterruptedException {
+    Leasing.Handout unread = leaseOne();
+    discover("x:2");
+
+    unread.awaitDelivery(new ReadAfter(Duration.ofSeconds(5)));
+
+    assertThat(lease(1, 500, 9)).containsExactly("x:2");
+  }
+
   private Leasing.Handout leaseOne() {
     discover("x:1");
     var wanted = new Command.Wanted(Optional.empty(), Optional.empty(), 9, 10_000);

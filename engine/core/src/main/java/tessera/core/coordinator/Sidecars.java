@@ -31,7 +31,7 @@ final class Sidecars {
   private static final int TICKS_BETWEEN_STARTS = 2 * Ticks.PER_SECOND;
 
   private final ProcessPool pool;
-  private final Map<Long, Sidecar> bySubmission = new LinkedHashMap<>();
+  private final Map<String, Sidecar> byJob = new LinkedHashMap<>();
   private long term;
   private long tick;
 
@@ -53,17 +53,22 @@ final class Sidecars {
       return;
     }
     term = wanted.term();
-    List<Long> submissions = wanted.jobs().stream().map(JobSpec::submission).toList();
-    Predicate<Sidecar> isUnwanted = sidecar -> !submissions.contains(sidecar.job.submission());
-    bySubmission.values().stream().filter(isUnwanted).forEach(Sidecar::stop);
-    bySubmission.values().removeIf(isUnwanted);
-    wanted.jobs().forEach(job -> bySubmission.putIfAbsent(job.submission(), new Sidecar(job)));
+    List<String> keys = wanted.jobs().stream().map(Sidecars::keyOf).toList();
+    Predicate<Sidecar> isUnwanted = sidecar -> !keys.contains(keyOf(sidecar.job));
+    byJob.values().stream().filter(isUnwanted).forEach(Sidecar::stop);
+    byJob.values().removeIf(isUnwanted);
+    wanted.jobs().forEach(job -> byJob.putIfAbsent(keyOf(job), new Sidecar(job)));
+  }
+
+  /** A name can be used again, and clients choose the submission. */
+  private static String keyOf(JobSpec job) {
+    return job.name() + " " + job.submission();
   }
 
   void tick() {
     tick++;
     pool.tick();
-    bySubmission.values().forEach(Sidecar::startIfDue);
+    byJob.values().forEach(Sidecar::startIfDue);
   }
 
   List<Long> pids() {
