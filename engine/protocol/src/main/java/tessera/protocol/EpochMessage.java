@@ -35,7 +35,9 @@ public sealed interface EpochMessage {
     /** Sets one shared value, which is too large to go with its round's command. */
     SHARE,
     /** Digests input files, or says which have a new version and the same content. */
-    CHECK_INPUT;
+    CHECK_INPUT,
+    /** Keep what you are told: it is the beginning of what the next other step tells you alone. */
+    SEND_AHEAD;
 
     public boolean isRound() {
       return this == ROUND || this == QUIET_ROUND;

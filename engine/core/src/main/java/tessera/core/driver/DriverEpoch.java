@@ -3,6 +3,7 @@ package tessera.core.driver;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,8 @@ import tessera.protocol.Wire;
  * unwinds at its next wait.
  */
 public final class DriverEpoch {
+  /** How much a step of a load tells single workers, all together. */
+  private static final int MAX_OWN_BYTES = 8 << 20;
 
   /**
    * What the epoch starts from, copied on the event loop.
@@ -271,9 +274,32 @@ public final class DriverEpoch {
 
       @Override
       public byte[] run(byte[] common, Map<Integer, byte[]> own) {
-        return leader.run(new Step("loading", kind, input, common, own)).report();
+        return leader.run(new Step("loading", kind, input, common, sendAhead(own))).report();
       }
     };
+  }
+
+  /**
+   * What workers are told of an input grows with its files. This sends all but the last {@link
+   * #MAX_OWN_BYTES} in steps of their own, and returns the rest.
+   */
+  private Map<Integer, byte[]> sendAhead(Map<Integer, byte[]> own) {
+    Map<Integer, byte[]> parts = new TreeMap<>();
+    int room = MAX_OWN_BYTES;
+    for (var each : new TreeMap<>(own).entrySet()) {
+      byte[] bytes = each.getValue();
+      int from = 0;
+      while (bytes.length - from > room) {
+        parts.put(each.getKey(), Arrays.copyOfRange(bytes, from, from + room));
+        leader.run(new Step("loading", StepKind.SEND_AHEAD, 0, new byte[0], parts));
+        from += room;
+        parts = new TreeMap<>();
+        room = MAX_OWN_BYTES;
+      }
+      parts.put(each.getKey(), Arrays.copyOfRange(bytes, from, bytes.length));
+      room -= bytes.length - from;
+    }
+    return parts;
   }
 
   /** The step runs without a checkpoint too, and then leaves the tables empty. */

@@ -6,11 +6,14 @@ import java.lang.reflect.Array;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import tessera.core.spi.LocalDisk;
@@ -55,6 +58,10 @@ public final class LocalFile implements AutoCloseable {
   private final long poolLimitBytes;
   private long heapLimitBytes;
   private volatile LocalDisk.@Nullable File file;
+
+  /** What it and the files that it shares a limit with may still keep on the heap. */
+  private @Nullable AtomicLong sharedHeapLeft;
+
   private long heapBytes;
   private long diskBytes;
   private boolean closed;
@@ -63,6 +70,10 @@ public final class LocalFile implements AutoCloseable {
     this.poolLimitBytes = poolLimitBytes;
     this.owner = owner;
     this.heapLimitBytes = heapLimitBytes;
+  }
+
+  synchronized void share(AtomicLong heapLeft) {
+    sharedHeapLeft = heapLeft;
   }
 
   /** Appends a copy of {@code array[from, from + length)}, where the array is a primitive one. */
@@ -94,6 +105,7 @@ public final class LocalFile implements AutoCloseable {
    * disk. No other thread may use the file meanwhile.
    */
   public synchronized void limitHeap(long bytes) {
+    sharedHeapLeft = null;
     heapLimitBytes = Math.min(bytes, owner.disk.maxHeapBytes());
     while (heapBytes > bytes) {
       Block<?> block = heapBlocks.removeLast();
@@ -251,8 +263,67 @@ public final class LocalFile implements AutoCloseable {
     }
   }
 
+  /**
+   * Blocks of this file, in no particular order. Where those on the disk lie is written to the file
+   * too, so that many small ones take little of the heap. It is not safe for several threads.
+   */
+  public final class BlockList<A> {
+    /** So many blocks share one record on the heap. */
+    private static final int BLOCKS_PER_INDEX = 64;
+
+    private final List<Block<A>> inMemory = new ArrayList<>();
+    private final List<Block<long[]>> indexes = new ArrayList<>();
+
+    /** Two for each block: its position, and then its length and checksum. */
+    private long[] unwritten = {};
+
+    private int count;
+
+    public void add(Block<A> block) {
+      if (block.position < 0) {
+        inMemory.add(block);
+        return;
+      }
+      if (count == unwritten.length) {
+        unwritten = Arrays.copyOf(unwritten, Math.max(8, 2 * count));
+      }
+      unwritten[count++] = block.position;
+      unwritten[count++] = (long) block.length << 32 | Integer.toUnsignedLong(block.checksum);
+      if (count == 2 * BLOCKS_PER_INDEX) {
+        flush();
+      }
+    }
+
+    /** Frees the buffer, when no more blocks are expected. */
+    public void flush() {
+      if (count > 0) {
+        indexes.add(append(unwritten, 0, count));
+      }
+      unwritten = new long[0];
+      count = 0;
+    }
+
+    public void forEach(Consumer<Block<A>> visitor) {
+      inMemory.forEach(visitor);
+      indexes.forEach(index -> visit(index.read(new long[0]), index.length, visitor));
+      visit(unwritten, count, visitor);
+    }
+
+    private void visit(long[] index, int length, Consumer<Block<A>> visitor) {
+      for (int at = 0; at < length; at += 2) {
+        Block<A> block = new Block<>((int) (index[at + 1] >>> 32));
+        block.position = index[at];
+        block.checksum = (int) index[at + 1];
+        visitor.accept(block);
+      }
+    }
+  }
+
   private synchronized boolean reserveHeap(Block<?> block, long bytes) {
     boolean fits = heapBytes + bytes <= heapLimitBytes;
+    if (fits && sharedHeapLeft != null) {
+      fits = sharedHeapLeft.getAndUpdate(left -> left < bytes ? left : left - bytes) >= bytes;
+    }
     if (fits) {
       heapBytes += bytes;
       heapBlocks.add(block);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.core.spi.LocalDisk;
 
@@ -42,6 +43,18 @@ public final class LocalFiles implements AutoCloseable {
   /** An empty file whose first blocks stay on the heap instead, up to this many bytes. */
   public LocalFile create(long heapBytes) {
     return register(new LocalFile(this, Math.min(heapBytes, disk.maxHeapBytes()), 0));
+  }
+
+  /**
+   * As {@link #create(long)}, for so many files that may keep this many bytes on the heap between
+   * them. A file stops sharing when it is given a {@linkplain LocalFile#limitHeap limit} of its
+   * own.
+   */
+  public List<LocalFile> createSharing(int count, long heapBytes) {
+    AtomicLong left = new AtomicLong(heapBytes);
+    List<LocalFile> files = Stream.generate(() -> create(heapBytes)).limit(count).toList();
+    files.forEach(file -> file.share(left));
+    return files;
   }
 
   /**

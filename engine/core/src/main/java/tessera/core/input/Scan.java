@@ -36,6 +36,9 @@ public final class Scan {
   /** Enough for threads and partitions to come out even, whatever the sizes of the files. */
   private static final int SPLITS_EACH = 8;
 
+  /** Each split is reported and recorded, so a larger input gets larger splits, and not more. */
+  private static final int MANY_SPLITS = 1 << 17;
+
   /** A worker reads up to this many fair shares from its own disk before others read from it. */
   private static final double MAX_WORKER_SHARES = 2;
 
@@ -101,7 +104,9 @@ public final class Scan {
   /** Lists an input for the first time, in splits that give every thread several. */
   public static Scan list(Source source, Placement placement) throws IOException {
     int threads = placement.machines().stream().mapToInt(Placement.Machine::threads).sum();
-    return list(source, threads, MIN_SPLIT_BYTES);
+    Scan usual = list(source, threads, MIN_SPLIT_BYTES);
+    long splitBytes = bytesOf(usual.splits) / MANY_SPLITS;
+    return splitBytes > MAX_SPLIT_BYTES ? new Scan(source, splitBytes) : usual;
   }
 
   /** The same, for so many threads or partitions, and with another lower limit on the size. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.lang.reflect.Array;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -56,6 +57,26 @@ class LocalFileTest {
     disk.atEachCall = () -> read[1] = 0;
 
     assertThatThrownBy(() -> block.copyTo(read, 0)).hasMessageContaining("checksum");
+  }
+
+  @Test
+  void aListOfBlocksOnTheDiskKeepsNoneOfTheirRecords() {
+    LocalFile file = files.create(40);
+    LocalFile.BlockList<int[]> list = file.new BlockList<>();
+    List<LocalFile.Block<int[]>> added = new ArrayList<>();
+    for (int i = 0; i < 1000; i++) {
+      added.add(file.append(new int[] {i}, 0, 1));
+      list.add(added.getLast());
+    }
+    List<LocalFile.Block<int[]>> found = new ArrayList<>();
+
+    list.forEach(found::add);
+
+    assertThat(found.stream().map(block -> block.read(new int[0])[0]))
+        .hasSize(1000)
+        .isSorted()
+        .doesNotHaveDuplicates();
+    assertThat(found).filteredOn(added::contains).hasSize(10).allMatch(LocalFile.Block::isOnHeap);
   }
 
   @Test

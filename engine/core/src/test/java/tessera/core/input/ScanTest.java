@@ -14,6 +14,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -162,6 +163,19 @@ class ScanTest {
 
     assertThatThrownBy(() -> Scan.listAgain(_ -> List.of(frames("1", "3")), first, "in"))
         .hasMessageStartingWith("in: the input changed");
+  }
+
+  @Test
+  void aVeryLargeInputGetsLargerSplitsAndNotMore() throws IOException {
+    long bytes = 8L << 40;
+    Scan.Source source =
+        size ->
+            List.of(
+                LongStream.iterate(0, start -> start < bytes, start -> start + size)
+                    .mapToObj(start -> new Split("file", start, start + size, size, "1", List.of()))
+                    .toList());
+
+    assertThat(Scan.list(source, placement(2)).splits()).hasSize(1 << 17);
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import tessera.core.input.LocalFile;
+import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
 import tessera.graph.GraphInput;
 import tessera.graph.ids.Bits;
@@ -84,6 +85,8 @@ public final class GroupBuilder {
 
   final List<KeyBlock> keys = new ArrayList<>();
 
+  private final long[] degreeHistogram = new long[Sources.GREATEST_DEGREE + 1];
+
   /** A sum, so that the order in which threads add keys does not matter. */
   private long keyFingerprint;
 
@@ -108,8 +111,7 @@ public final class GroupBuilder {
     try {
       Sources[] sources = new Sources[rows.size()];
       threads.forEach(
-          sources.length,
-          (thread, item) -> sources[item] = new Sources(rows.get(item), this, thread));
+          sources.length, (thread, item) -> sources[item] = findSources(rows.get(item), thread));
       files = createFiles(sources, threads);
       discard = this::discard;
       fill(rows, sources, threads);
@@ -117,6 +119,16 @@ public final class GroupBuilder {
     } finally {
       discard.run();
     }
+  }
+
+  private Sources findSources(StoredRows rows, TaskThread thread) throws IOException {
+    return new Sources(
+        rows.open(StoredRows.Reading.WITHOUT_TARGETS, thread),
+        Math.clamp(rows.edges(), 1, sizes.blockVertices()),
+        hasWeights,
+        temporary,
+        degreeHistogram,
+        thread::checkAborted);
   }
 
   private GroupFiles createFiles(Sources[] sources, TaskThreads threads) {
@@ -140,7 +152,7 @@ public final class GroupBuilder {
       partitions.add(emptyDraft(rows.get(item).partition(), sources[item]));
     }
     TargetBuckets buckets = cutBuckets(rows, threads);
-    int hubDegree = leastHubDegree(sources);
+    int hubDegree = leastHubDegree();
     @Nullable SourceBlockBuilder[] builders = new SourceBlockBuilder[threads.count()];
     threads.forEach(
         partitions.size(),
@@ -198,12 +210,10 @@ public final class GroupBuilder {
   }
 
   /** The least degree that no more sources reach than there may be hubs. */
-  private int leastHubDegree(Sources[] sources) {
+  private int leastHubDegree() {
     long room = (long) sizes.hubBlocks() * sizes.blockVertices();
     for (int degree = Sources.GREATEST_DEGREE; degree > 0; degree--) {
-      for (Sources each : sources) {
-        room -= each.degreeHistogram[degree];
-      }
+      room -= degreeHistogram[degree];
       if (room < 0) {
         return degree == Sources.GREATEST_DEGREE ? Integer.MAX_VALUE : degree + 1;
       }

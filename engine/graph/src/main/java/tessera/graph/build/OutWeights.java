@@ -13,10 +13,15 @@ final class OutWeights {
   /** Keeps the scale finite. Weights so far below it that they vanish are not normal doubles. */
   private static final int LEAST_EXPONENT = -990;
 
+  /** A sum carries at this bit, which takes 2^31 edges. One row of a batch adds less than that. */
+  private static final int CARRY_BIT = 62;
+
   // By slot.
   private final double[] largest;
   private final long[] upperHalves;
   private final long[] lowerHalves;
+  private final int[] upperCarries;
+  private final int[] lowerCarries;
 
   private final boolean relative;
 
@@ -26,6 +31,8 @@ final class OutWeights {
     this.largest = largest;
     upperHalves = new long[largest.length];
     lowerHalves = new long[largest.length];
+    upperCarries = new int[largest.length];
+    lowerCarries = new int[largest.length];
   }
 
   /** The power of two that brings the source's largest weight near 1, if weights are relative. */
@@ -41,13 +48,29 @@ final class OutWeights {
       upperHalves[slot] += (long) upper;
       lowerHalves[slot] += (long) Math.rint((scaled - upper) * (1L << HALF_BITS));
     }
+    carry(upperHalves, upperCarries, slot);
+    carry(lowerHalves, lowerCarries, slot);
+  }
+
+  private static void carry(long[] sums, int[] carries, int slot) {
+    if (sums[slot] >= 1L << CARRY_BIT) {
+      carries[slot]++;
+      sums[slot] -= 1L << CARRY_BIT;
+    }
+  }
+
+  private static double total(long[] sums, int[] carries, int slot) {
+    return Math.scalb((double) carries[slot], CARRY_BIT) + (double) sums[slot];
   }
 
   LocalFile.Block<double[]> write(LocalFile file) {
     double[] sums = new double[largest.length];
     Arrays.setAll(
         sums,
-        slot -> (upperHalves[slot] + (double) lowerHalves[slot] / (1L << HALF_BITS)) / scale(slot));
+        slot ->
+            (total(upperHalves, upperCarries, slot)
+                    + total(lowerHalves, lowerCarries, slot) / (1L << HALF_BITS))
+                / scale(slot));
     return file.append(sums, 0, sums.length);
   }
 

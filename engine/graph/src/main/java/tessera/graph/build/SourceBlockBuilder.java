@@ -129,6 +129,9 @@ final class SourceBlockBuilder {
       }
     }
     block.finish();
+    if (partition.adjacency() != null) {
+      partition.adjacency().flush();
+    }
   }
 
   /** Writes the external edges that are still held. */

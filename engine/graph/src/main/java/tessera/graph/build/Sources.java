@@ -3,26 +3,33 @@ package tessera.graph.build;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tessera.core.input.LocalFile;
-import tessera.core.step.TaskThread;
 import tessera.graph.ids.IdIndex;
 import tessera.graph.layout.IdBlock;
 import tessera.graph.layout.KeyBlock;
 import tessera.graph.rows.RowBatch;
 import tessera.graph.rows.RowCursor;
-import tessera.graph.rows.StoredRows;
 
 /** The sources of one partition, in blocks, as a first pass over its rows finds them. */
 final class Sources {
   /** Hubs are chosen from a histogram, in which all degrees from this one up count alike. */
   static final int GREATEST_DEGREE = 4095;
 
-  /** One source block. The weights are each source's largest, and absent if the graph has none. */
+  /**
+   * One source block.
+   *
+   * @param degrees at most {@link Integer#MAX_VALUE}
+   * @param hugeDegrees by slot, those that are greater
+   * @param largestWeights each source's, and absent if the graph has none
+   */
   record Block(
       IdBlock ids,
       LocalFile.Block<int[]> degrees,
+      Map<Integer, Long> hugeDegrees,
       LocalFile.@Nullable Block<double[]> largestWeights) {}
 
   final List<Block> blocks = new ArrayList<>();
@@ -30,16 +37,21 @@ final class Sources {
   /** The ids of the rows that have no edges. */
   final List<IdBlock> listed = new ArrayList<>();
 
-  final long[] degreeHistogram = new long[GREATEST_DEGREE + 1];
   int count;
   long edges;
 
-  Sources(StoredRows rows, GroupBuilder group, TaskThread thread) throws IOException {
-    int capacity = Math.clamp(rows.edges(), 1, group.sizes.blockVertices());
-    Scan scan = new Scan(capacity, group.hasWeights, group.temporary);
-    for (RowCursor cursor = rows.open(StoredRows.Reading.WITHOUT_TARGETS, thread);
-        cursor.next(); ) {
-      thread.checkAborted();
+  /** Writes blocks of so many sources, and adds to a histogram that all partitions share. */
+  Sources(
+      RowCursor cursor,
+      int capacity,
+      boolean hasWeights,
+      LocalFile file,
+      long[] degreeHistogram,
+      Runnable checkAborted)
+      throws IOException {
+    Scan scan = new Scan(capacity, hasWeights, file, degreeHistogram);
+    while (cursor.next()) {
+      checkAborted.run();
       scan.add(cursor.batch());
     }
     scan.writeSources();
@@ -59,16 +71,18 @@ final class Sources {
   private final class Scan {
     private final LocalFile file;
     private final long[] ids;
-    private final int[] degrees;
+    private final long[] degrees;
+    private final long[] degreeHistogram;
     private final double @Nullable [] largestWeights;
     private int held;
     private final long[] listedIds = new long[KeyBlock.MAX_KEYS];
     private int heldListed;
 
-    Scan(int capacity, boolean hasWeights, LocalFile file) {
+    Scan(int capacity, boolean hasWeights, LocalFile file, long[] degreeHistogram) {
       this.file = file;
+      this.degreeHistogram = degreeHistogram;
       ids = new long[capacity];
-      degrees = new int[capacity];
+      degrees = new long[capacity];
       largestWeights = hasWeights ? new double[capacity] : null;
     }
 
@@ -94,7 +108,7 @@ final class Sources {
         ids[held++] = batch.sources[row];
       }
       int slot = held - 1;
-      degrees[slot] = Math.addExact(degrees[slot], batch.starts[row + 1] - batch.starts[row]);
+      degrees[slot] += batch.starts[row + 1] - batch.starts[row];
       if (largestWeights != null) {
         for (int edge = batch.starts[row]; edge < batch.starts[row + 1]; edge++) {
           largestWeights[slot] = Math.max(largestWeights[slot], batch.weights[edge]);
@@ -106,13 +120,24 @@ final class Sources {
       if (held == 0) {
         return;
       }
+      int[] clamped = new int[held];
+      Map<Integer, Long> huge = new HashMap<>();
+      for (int slot = 0; slot < held; slot++) {
+        clamped[slot] = (int) Math.min(degrees[slot], Integer.MAX_VALUE);
+        if (degrees[slot] > Integer.MAX_VALUE) {
+          huge.put(slot, degrees[slot]);
+        }
+      }
       blocks.add(
           new Block(
               IdBlock.write(ids, 0, held, file),
-              file.append(degrees, 0, held),
+              file.append(clamped, 0, held),
+              Map.copyOf(huge),
               largestWeights == null ? null : file.append(largestWeights, 0, held)));
-      for (int slot = 0; slot < held; slot++) {
-        degreeHistogram[Math.min(degrees[slot], GREATEST_DEGREE)]++;
+      synchronized (degreeHistogram) {
+        for (int degree : clamped) {
+          degreeHistogram[Math.min(degree, GREATEST_DEGREE)]++;
+        }
       }
       Arrays.fill(degrees, 0);
       if (largestWeights != null) {

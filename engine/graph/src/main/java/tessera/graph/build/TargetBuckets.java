@@ -54,7 +54,7 @@ final class TargetBuckets {
     final long most;
     final List<KeyBlock> keys = new ArrayList<>();
     int edges;
-    private final List<LocalFile.Block<int[]>> chunks = new ArrayList<>();
+    private final LocalFile.BlockList<int[]> chunks = file.new BlockList<>();
 
     private Run(int bucket) {
       least = starts[bucket];
@@ -62,18 +62,21 @@ final class TargetBuckets {
     }
 
     void read(int[] handles, long[] targets, double[] weights, ReadBuffers buffers) {
-      int edge = 0;
-      for (LocalFile.Block<int[]> chunk : chunks) {
-        int[] ints = buffers.ints(chunk);
-        for (int at = 0; at < chunk.length(); at += stride, edge++) {
-          handles[edge] = ints[at];
-          targets[edge] =
-              least + (wide ? Bits.join(ints, at + 1) : Integer.toUnsignedLong(ints[at + 1]));
-          if (weighted) {
-            weights[edge] = Double.longBitsToDouble(Bits.join(ints, at + stride - 2));
-          }
-        }
-      }
+      int[] next = {0};
+      chunks.forEach(
+          chunk -> {
+            int[] ints = buffers.ints(chunk);
+            int edge = next[0];
+            next[0] += chunk.length() / stride;
+            for (int at = 0; at < chunk.length(); at += stride, edge++) {
+              handles[edge] = ints[at];
+              targets[edge] =
+                  least + (wide ? Bits.join(ints, at + 1) : Integer.toUnsignedLong(ints[at + 1]));
+              if (weighted) {
+                weights[edge] = Double.longBitsToDouble(Bits.join(ints, at + stride - 2));
+              }
+            }
+          });
     }
   }
 
@@ -211,6 +214,9 @@ final class TargetBuckets {
     List<Run> runs = runsByBucket.get(bucket);
     int edges = chunk.length() / stride;
     if (runs.isEmpty() || runs.getLast().edges + edges > maxRunEdges) {
+      if (!runs.isEmpty()) {
+        runs.getLast().chunks.flush();
+      }
       runs.add(new Run(bucket));
     }
     runs.getLast().chunks.add(chunk);

@@ -2,7 +2,9 @@ package tessera.graph.build;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
@@ -33,6 +35,7 @@ final class VertexNumbering {
   private long[] ids = new long[KeyBlock.MAX_KEYS];
   private int[] found = new int[KeyBlock.MAX_KEYS];
   private int[] degrees = new int[0];
+  private final Map<Integer, Long> hugeDegrees = new HashMap<>();
 
   /** It sorts no more ids at once than fit in so many bytes. */
   VertexNumbering(long sortBytes) {
@@ -52,6 +55,7 @@ final class VertexNumbering {
       degrees = new int[count + count / 8];
     }
     Arrays.fill(degrees, 0, count, 0);
+    hugeDegrees.clear();
     double[] outWeights = group.hasWeights ? new double[count] : null;
     List<EdgePartition.Block> blocks = new ArrayList<>();
     for (int i = 0; i < draft.blocks().size(); i++) {
@@ -64,7 +68,7 @@ final class VertexNumbering {
         blocks.add(new EdgePartition.Block(endVertex, block.sources(), internal));
       }
     }
-    Vertices vertices = new Vertices(index, degrees, outWeights);
+    Vertices vertices = new Vertices(index, degrees, hugeDegrees, outWeights);
     if (draft.adjacency() != null) {
       draft.adjacency().complete(vertices);
     }
@@ -152,6 +156,7 @@ final class VertexNumbering {
     for (int slot = 0; slot < degreeBySlot.length; slot++) {
       degrees[vertices[slot]] = degreeBySlot[slot];
     }
+    sources.hugeDegrees().forEach((slot, degree) -> hugeDegrees.put(vertices[slot], degree));
     if (outWeights != null) {
       double[] bySlot = Objects.requireNonNull(block.outWeights()).read(new double[0]);
       for (int slot = 0; slot < bySlot.length; slot++) {

@@ -125,7 +125,15 @@ final class DictionaryWorker {
       case Command.Fetch fetch ->
           answering(
               (threads, _) ->
-                  threads.forEach(1, (thread, _) -> function = new StepFunction(fetch, thread)));
+                  threads.forEach(
+                      1,
+                      (thread, _) ->
+                          function =
+                              new StepFunction(
+                                  fetch,
+                                  newFile(),
+                                  placement.machines().get(worker).heapBytes(),
+                                  thread)));
       case Command.Release _ -> Findings.step((_, _) -> release());
       case Command.Serve _ -> answering((_, _) -> {});
       case Command.Label label -> {

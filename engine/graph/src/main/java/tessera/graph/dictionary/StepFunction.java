@@ -1,9 +1,15 @@
 package tessera.graph.dictionary;
 
 import java.nio.ByteBuffer;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import tessera.core.input.LocalFile;
 import tessera.core.step.TaskThread;
 import tessera.graph.dictionary.DictionaryLoader.Command;
 import tessera.graph.dictionary.Findings.Merged;
@@ -13,9 +19,10 @@ import tessera.internal.Varints;
 import tessera.protocol.Wire;
 
 /**
- * A function of all of a graph's numbers that is small enough for every worker to hold, because its
- * value seldom changes from one number to the next. Only the <em>breakpoints</em> where it does are
- * stored: five bytes each, with an index of four bytes for 256 numbers. It has two uses:
+ * A function of all of a graph's numbers that every worker holds. Its value seldom changes from one
+ * number to the next, and only the <em>breakpoints</em> where it does are stored: five bytes each,
+ * with an index of four bytes for 256 numbers. Those beyond an eighth of the heap are kept in a
+ * file. It has two uses:
  *
  * <ul>
  *   <li>What to add to a saved graph's number to get the id in this load. Both are in the order of
@@ -25,6 +32,14 @@ import tessera.protocol.Wire;
  */
 final class StepFunction {
   private static final int BUCKET_BITS = Byte.SIZE;
+  private static final int PAGE_BITS = 9;
+  private static final int PAGE_ENTRIES = 1 << PAGE_BITS;
+  private static final int IN_PAGE = PAGE_ENTRIES - 1;
+  private static final int PAGE_INTS = PAGE_ENTRIES + PAGE_ENTRIES / Integer.BYTES;
+  private static final int[] NO_BUFFER = {};
+
+  /** About what a breakpoint takes in a {@link Part}. */
+  private static final int SENT_BYTES = 3;
 
   /** The breakpoints in one shard, as varint differences. */
   static final class Part {
@@ -56,39 +71,79 @@ final class StepFunction {
   /** For each bucket of numbers, how many breakpoints lie before it. */
   private final int[] bucketStarts;
 
-  /** Of each breakpoint, the low bits of its number. */
-  private final byte[] lowBits;
+  private record Cached(int number, int[] page) {}
 
-  /** The value after so many breakpoints. */
-  private final int[] values;
+  /**
+   * Entry {@code i} is the value after {@code i} breakpoints, and the low bits of the next one's
+   * number. A page has the values of its entries, and then their low bits, four to an int.
+   */
+  private final List<LocalFile.Block<int[]>> pages = new ArrayList<>();
 
+  /** Direct-mapped. Its entries never change, so threads need no lock. */
+  private final @Nullable Cached[] cache;
+
+  private final LocalFile file;
+  private final int[] unwritten = new int[PAGE_INTS];
   private int size;
   private int buckets;
 
-  /** Fetches the parts. */
-  StepFunction(Command.Fetch fetch, TaskThread thread) {
-    bucketStarts = new int[Math.toIntExact((fetch.numbers() >>> BUCKET_BITS) + 2)];
-    lowBits =
-        new byte[Math.toIntExact(fetch.parts().stream().mapToLong(Merged::breakpoints).sum())];
-    values = new int[lowBits.length + 1];
-    Map<Integer, CompletableFuture<byte[]>> answers = new TreeMap<>();
-    for (Merged part : fetch.parts()) {
-      byte[] request = Wire.encode(Request.class, new Request.Breakpoints(part.shard()));
-      answers.put(part.shard(), thread.ask(part.worker(), request));
+  /** Fetches the parts into an empty file, on a worker with so much heap. */
+  StepFunction(Command.Fetch fetch, LocalFile file, long heapBytes, TaskThread thread) {
+    this(fetch.numbers(), file, heapBytes);
+    List<Merged> parts =
+        fetch.parts().stream().sorted(Comparator.comparingInt(Merged::shard)).toList();
+    Queue<CompletableFuture<byte[]>> answers = new ArrayDeque<>();
+    long awaitedBytes = 0;
+    int asked = 0;
+    for (Merged part : parts) {
+      while (asked < parts.size() && (answers.isEmpty() || awaitedBytes < heapBytes / 64)) {
+        Merged next = parts.get(asked++);
+        byte[] request = Wire.encode(Request.class, new Request.Breakpoints(next.shard()));
+        answers.add(thread.ask(next.worker(), request));
+        awaitedBytes += (long) SENT_BYTES * next.breakpoints();
+      }
+      add(ByteBuffer.wrap(thread.await(answers.remove())), fetch.offsets()[part.shard()]);
+      awaitedBytes -= (long) SENT_BYTES * part.breakpoints();
     }
-    answers.forEach(
-        (shard, part) -> add(ByteBuffer.wrap(thread.await(part)), fetch.offsets()[shard]));
-    fillBuckets(bucketStarts.length);
+    finish();
+  }
+
+  /** Empty: {@link #add} the parts in order, and then {@link #finish} it. */
+  StepFunction(long numbers, LocalFile file, long heapBytes) {
+    this.file = file;
+    file.limitHeap(heapBytes / 8);
+    bucketStarts = new int[Math.toIntExact((numbers >>> BUCKET_BITS) + 2)];
+    cache = new Cached[Math.clamp(heapBytes / 32 / (Integer.BYTES * PAGE_INTS), 1, 1 << 16)];
   }
 
   int at(long number) {
     int bucket = (int) (number >>> BUCKET_BITS);
     int passed = bucketStarts[bucket];
     int end = bucketStarts[bucket + 1];
-    while (passed < end && (lowBits[passed] & 0xff) <= (number & 0xff)) {
-      passed++;
+    int[] page = page(passed >>> PAGE_BITS);
+    while (passed < end && lowBits(page, passed & IN_PAGE) <= (number & 0xff)) {
+      if ((++passed & IN_PAGE) == 0) {
+        page = page(passed >>> PAGE_BITS);
+      }
     }
-    return values[passed];
+    return page[passed & IN_PAGE];
+  }
+
+  private static int lowBits(int[] page, int entry) {
+    return (page[PAGE_ENTRIES + (entry >>> 2)] >>> Byte.SIZE * (entry & 3)) & 0xff;
+  }
+
+  private int[] page(int number) {
+    LocalFile.Block<int[]> block = pages.get(number);
+    if (block.isOnHeap()) {
+      return block.read(NO_BUFFER);
+    }
+    Cached cached = cache[number % cache.length];
+    if (cached == null || cached.number != number) {
+      cached = new Cached(number, block.read(NO_BUFFER));
+      cache[number % cache.length] = cached;
+    }
+    return cached.page;
   }
 
   /** Adds its value to each source and each target. */
@@ -103,14 +158,29 @@ final class StepFunction {
     }
   }
 
-  private void add(ByteBuffer part, long offset) {
+  void add(ByteBuffer part, long offset) {
     for (long number = 0, value = offset; part.hasRemaining(); ) {
       number += Varints.read(part);
       value += Varints.unzigzag(Varints.read(part));
       fillBuckets((int) (number >>> BUCKET_BITS) + 1);
-      lowBits[size++] = (byte) number;
-      values[size] = Math.toIntExact(value);
+      int entry = size & IN_PAGE;
+      unwritten[PAGE_ENTRIES + (entry >>> 2)] |= ((int) number & 0xff) << Byte.SIZE * (entry & 3);
+      if (entry == IN_PAGE) {
+        writePage();
+      }
+      size = Math.incrementExact(size);
+      unwritten[size & IN_PAGE] = Math.toIntExact(value);
     }
+  }
+
+  void finish() {
+    writePage();
+    fillBuckets(bucketStarts.length);
+  }
+
+  private void writePage() {
+    pages.add(file.append(unwritten, 0, PAGE_INTS));
+    Arrays.fill(unwritten, 0);
   }
 
   private void fillBuckets(int end) {

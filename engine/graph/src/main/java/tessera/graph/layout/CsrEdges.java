@@ -2,6 +2,8 @@ package tessera.graph.layout;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tessera.core.input.LocalFile;
 import tessera.graph.Graph;
@@ -38,13 +40,12 @@ public final class CsrEdges {
 
   private final int firstEntry;
   private final LocalFile file;
-  private int[] unwritten;
+  private int[] unwritten = NO_BUFFER;
   private int unwrittenLength;
 
-  /** Where each vertex's edges begin, and where the last one's end. */
-  private int[] starts = {};
+  private Starts starts = new Starts(0, _ -> 0);
 
-  /** No edges yet: {@link #append} them, and then {@link #complete} it. */
+  /** No edges yet: {@link #append} them, {@link #flush}, and then {@link #complete} it. */
   CsrEdges(
       LocalFile file, boolean wideIds, boolean weighted, @Nullable Cached[] cache, int partition) {
     this.cache = cache;
@@ -53,7 +54,6 @@ public final class CsrEdges {
     this.wideIds = wideIds;
     this.weighted = weighted;
     stride = 1 + (wideIds ? 1 : 0) + (weighted ? 2 : 0);
-    unwritten = new int[stride << BLOCK_BITS];
   }
 
   static @Nullable Cached[] newCache(long heapBytes) {
@@ -62,6 +62,9 @@ public final class CsrEdges {
 
   /** Adds the next edges in the order of their sources. */
   public void append(long[] targets, double[] weights, int from, int to) {
+    if (unwritten.length == 0) {
+      unwritten = new int[stride << BLOCK_BITS];
+    }
     for (int edge = from; edge < to; edge++) {
       if (wideIds) {
         Bits.split(targets[edge], unwritten, unwrittenLength);
@@ -78,20 +81,23 @@ public final class CsrEdges {
     }
   }
 
-  public void complete(Vertices vertices) {
+  /** After the last edge: gives up the buffer, since a worker may have thousands of partitions. */
+  public void flush() {
     writeBlock();
     unwritten = NO_BUFFER;
-    starts = new int[vertices.count() + 1];
-    for (int vertex = 0; vertex < vertices.count(); vertex++) {
-      starts[vertex + 1] = Math.addExact(starts[vertex], vertices.outDegree(vertex));
-    }
+  }
+
+  public void complete(Vertices vertices) {
+    starts = new Starts(vertices.count(), vertices::outDegree);
   }
 
   void forEachEdge(int vertex, Graph.EdgeVisitor visitor) {
-    for (int edge = starts[vertex], end = starts[vertex + 1]; edge < end; ) {
-      int[] block = block(edge >>> BLOCK_BITS);
-      int last = Math.min(end - 1, edge | IN_BLOCK);
-      for (int at = (edge & IN_BLOCK) * stride; edge <= last; edge++, at += stride) {
+    for (long edge = starts.of(vertex), end = starts.of(vertex + 1); edge < end; ) {
+      int[] block = block((int) (edge >>> BLOCK_BITS));
+      int first = (int) edge & IN_BLOCK;
+      int count = (int) Math.min(end - edge, IN_BLOCK + 1 - first);
+      edge += count;
+      for (int at = first * stride; count > 0; count--, at += stride) {
         visitor.visit(
             wideIds ? Bits.join(block, at) : Integer.toUnsignedLong(block[at]),
             weighted ? Double.longBitsToDouble(Bits.join(block, at + stride - 2)) : 1);
@@ -116,5 +122,35 @@ public final class CsrEdges {
       cache[entry] = cached;
     }
     return cached.edges;
+  }
+
+  /** Where each vertex's edges begin, and where the last one's end, in four bytes for each. */
+  static final class Starts {
+    private final int[] lowerHalves;
+
+    /** For each multiple of 2^32 edges, the first vertex that begins there or later. */
+    private final int[] carries;
+
+    Starts(int vertices, IntToLongFunction degreeOf) {
+      lowerHalves = new int[vertices + 1];
+      IntStream.Builder found = IntStream.builder();
+      long start = 0;
+      for (int vertex = 0, upperHalf = 0; vertex < vertices; vertex++) {
+        start += degreeOf.applyAsLong(vertex);
+        lowerHalves[vertex + 1] = (int) start;
+        for (; upperHalf < start >>> Integer.SIZE; upperHalf++) {
+          found.add(vertex + 1);
+        }
+      }
+      carries = found.build().toArray();
+    }
+
+    long of(int vertex) {
+      int upperHalf = 0;
+      while (upperHalf < carries.length && carries[upperHalf] <= vertex) {
+        upperHalf++;
+      }
+      return (long) upperHalf << Integer.SIZE | Integer.toUnsignedLong(lowerHalves[vertex]);
+    }
   }
 }

@@ -14,10 +14,13 @@ import tessera.core.input.LocalFiles;
 public record GroupFiles(LocalFile routes, LocalFile edges, LocalFile seldomRead) {
   /** Empty files, of which about so many bytes may stay on the heap. */
   public static GroupFiles create(LocalFiles files, long expectedBytes, long heapBytes) {
-    return expectedBytes <= heapBytes
-        ? new GroupFiles(files.create(heapBytes), files.create(heapBytes), files.create(heapBytes))
-        : new GroupFiles(
-            files.create(heapBytes / 4), files.create(heapBytes / 4 * 3), files.create());
+    if (expectedBytes > heapBytes) {
+      return new GroupFiles(
+          files.create(heapBytes / 4), files.create(heapBytes / 4 * 3), files.create());
+    }
+    // The expectation may be far too low, if there are nearly as many keys as edges.
+    List<LocalFile> shared = files.createSharing(3, heapBytes);
+    return new GroupFiles(shared.get(0), shared.get(1), shared.get(2));
   }
 
   public LocalFile forEdges(boolean toSinks) {

@@ -1,6 +1,7 @@
 package tessera.graph.layout;
 
 import java.util.Arrays;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tessera.graph.ids.IdIndex;
@@ -16,16 +17,21 @@ public final class Vertices extends IdIndex {
   private final long[] sources;
 
   private final int[] largeVertices;
-  private final int[] largeDegrees;
-  private final int greatestDegree;
+  private final long[] largeDegrees;
+  private final long greatestDegree;
   private final double @Nullable [] outWeights;
 
   /**
    * Shares the packed ids, and packs an out-degree for each.
    *
+   * @param hugeDegrees by vertex, the true degrees of those for which an {@code int} is too small
    * @param outWeights kept as they are; without them every edge weighs 1
    */
-  public Vertices(IdIndex ids, int[] outDegrees, double @Nullable [] outWeights) {
+  public Vertices(
+      IdIndex ids,
+      int[] outDegrees,
+      Map<Integer, Long> hugeDegrees,
+      double @Nullable [] outWeights) {
     super(ids);
     int count = ids.count();
     this.outWeights = outWeights;
@@ -42,16 +48,19 @@ public final class Vertices extends IdIndex {
         large.add(i);
       }
     }
-    greatestDegree = greatest;
     largeVertices = large.build().toArray();
-    largeDegrees = Arrays.stream(largeVertices).map(vertex -> outDegrees[vertex]).toArray();
+    largeDegrees =
+        Arrays.stream(largeVertices)
+            .mapToLong(vertex -> hugeDegrees.getOrDefault(vertex, (long) outDegrees[vertex]))
+            .toArray();
+    greatestDegree = Arrays.stream(largeDegrees).max().orElse(greatest);
   }
 
-  public int greatestDegree() {
+  public long greatestDegree() {
     return greatestDegree;
   }
 
-  public int outDegree(int vertex) {
+  public long outDegree(int vertex) {
     char degree = degrees[vertex];
     return degree != LARGE ? degree : largeDegrees[Arrays.binarySearch(largeVertices, vertex)];
   }

@@ -116,8 +116,8 @@ public final class GraphTable implements KernelInput, KeyRanges {
         yield source.step(placement, worker, read.command(), own, store(machine, null));
       }
       case Command.Summarise(RowSummary.Detail detail) -> {
-        RowSummary rows = RowSummary.of(store(machine, null), placement, worker, detail);
-        yield Step.reporting(RowSummary.class, rows, (one, other) -> one.with(other, detail));
+        RowStore rows = store(machine, null);
+        yield summarise(rows, RowSummary.of(rows, placement, worker, detail), detail);
       }
       case Command.Survey survey -> {
         dropUnfinished(false);
@@ -214,6 +214,25 @@ public final class GraphTable implements KernelInput, KeyRanges {
   public long bytes() {
     LocalGraph held = graph;
     return held == null ? 0 : held.bytes();
+  }
+
+  private static Step summarise(RowStore rows, RowSummary seen, RowSummary.Detail detail) {
+    return new Step() {
+      @Override
+      public void run(TaskThreads threads) {}
+
+      @Override
+      public byte[] finish(TaskThreads threads) throws IOException {
+        return Wire.encode(
+            RowSummary.class,
+            seen.isSparserThan(detail) ? seen.resampled(rows, detail, threads) : seen);
+      }
+
+      @Override
+      public byte[] combine(byte[] report, byte[] other) {
+        return Wire.combine(RowSummary.class, report, other, (one, two) -> one.with(two, detail));
+      }
+    };
   }
 
   private long[] build(List<StoredRows> partitions, Command.Shuffle command, TaskThreads threads)

@@ -55,8 +55,8 @@ final class Loader {
    */
   private static final double OWN_ROOM = 0.75;
 
-  /** A share of the work that has few edges may hold this many even shares of the vertices. */
-  private static final double MAX_VERTEX_SKEW = 2.5;
+  /** With room for this many even shares of the vertices each, a rough count of them will do. */
+  private static final double AMPLE_SHARES = 2.5;
 
   /** The count of vertices is from a sample, and includes those that changes remove. */
   private static final double ESTIMATE_ERROR = 0.1;
@@ -106,7 +106,7 @@ final class Loader {
     }
     Optional<double[]> maxVertices = checkMemory(rows);
     if (maxVertices.isPresent()) {
-      rows = summarise(RowSummary.Detail.toDivide(rows.vertices()));
+      rows = summarise(detailFor(rows.vertices(), maxVertices.get()));
     }
     RangePartitioner.Cut cut =
         RangePartitioner.cut(rows, placement, scanned.speeds(), scanned.fingerprint(), maxVertices);
@@ -165,7 +165,10 @@ final class Loader {
         Bits.toHold(Long.divideUnsigned(rows.most() - rows.least(), Math.max(1, vertices)))
             / Byte.SIZE;
     // A load numbers one partition's vertices at a time, before there are any tables.
-    long numberingBytes = (long) NUMBERING_BYTES * placement.workers() / placement.partitions();
+    long numberingBytes =
+        (long) NUMBERING_BYTES
+            * Math.min(placement.workers(), placement.partitions())
+            / placement.partitions();
     long bytesPerVertex =
         Math.max(tableBytesPerVertex + reservation.bytesPerVertex(), numberingBytes)
             + gapBytes
@@ -182,9 +185,21 @@ final class Loader {
       double room =
           MemoryCheck.room(placement.machines().get(worker).heapBytes(), placement.workers());
       maxVertices[worker] = OWN_ROOM * room / MemoryCheck.bytesFor(1, bytesPerVertex);
-      tight |= MAX_VERTEX_SKEW * share * vertices > maxVertices[worker];
+      // Vertices without edges cost little work, so one worker could be given nearly all.
+      tight |= placement.workers() > 1 && vertices > maxVertices[worker];
     }
     return tight ? Optional.of(maxVertices) : Optional.empty();
+  }
+
+  private RowSummary.Detail detailFor(long vertices, double[] maxVertices) {
+    int[] partitions = placement.partitionCounts();
+    double perPartition = (double) vertices / placement.partitions();
+    boolean ample =
+        IntStream.range(0, partitions.length)
+            .allMatch(each -> AMPLE_SHARES * partitions[each] * perPartition <= maxVertices[each]);
+    return ample
+        ? RowSummary.Detail.toFindSkew(vertices)
+        : RowSummary.Detail.toDivide(vertices, placement.workers());
   }
 
   private RowSummary summarise(RowSummary.Detail detail) {

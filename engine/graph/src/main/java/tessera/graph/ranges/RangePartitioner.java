@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -27,6 +26,9 @@ public record RangePartitioner(
   private static final double[] KEPT_PARTS = {0.75, 0.5, 0.25, 0};
 
   private static final long[] VERTEX_COSTS = {0, 8, 32, 128, 1024};
+
+  /** If none of those leaves every worker room, nothing counts but even numbers of vertices. */
+  private static final long LAST_VERTEX_COST = 1 << 16;
 
   /** A machine that is slower still is for the job to leave out. */
   private static final double MIN_SPEED = 0.25;
@@ -70,17 +72,17 @@ public record RangePartitioner(
       Optional<double[]> maxVertices) {
     double[] fair = shares(placement, speeds);
     double[] even = shares(placement, new double[0]);
-    Cut cut = null;
     for (long vertexCost : VERTEX_COSTS) {
       CostHistogram costs = costsOf(rows, vertexCost);
       for (double[] shares : Arrays.equals(fair, even) ? List.of(even) : List.of(fair, even)) {
-        cut = new RangePartitioner(rows, placement, shares, costs).cut(input);
+        Cut cut = new RangePartitioner(rows, placement, shares, costs).cut(input, TOLERANCES);
         if (maxVertices.isEmpty() || fits(cut, rows, placement, maxVertices.get())) {
           return cut;
         }
       }
     }
-    return Objects.requireNonNull(cut);
+    return new RangePartitioner(rows, placement, even, costsOf(rows, LAST_VERTEX_COST))
+        .cut(input, TOLERANCES[0]);
   }
 
   private static boolean fits(Cut cut, RowSummary rows, Placement placement, double[] maxVertices) {
@@ -102,11 +104,11 @@ public record RangePartitioner(
     return Arrays.stream(weights).map(weight -> weight / all).toArray();
   }
 
-  private Cut cut(long input) {
+  private Cut cut(long input, double... tolerances) {
     List<Interval> held = held();
     List<Interval> best = List.of();
     double bestTime = Double.POSITIVE_INFINITY;
-    for (double tolerance : TOLERANCES) {
+    for (double tolerance : tolerances) {
       for (double keptPart : KEPT_PARTS) {
         var tried = new RangeAssignment(this, held, tolerance, keptPart);
         double time = tried.relativeTime(held);

@@ -1,13 +1,16 @@
 package tessera.graph.ranges;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import tessera.core.step.TaskThreads;
 import tessera.graph.ids.Bits;
+import tessera.graph.rows.RowBatch;
+import tessera.graph.rows.RowBlocks;
 import tessera.graph.rows.RowSample;
 import tessera.graph.rows.RowStore;
 import tessera.graph.rows.StoredBlock;
@@ -48,14 +51,28 @@ public record RowSummary(
 
   /**
    * How many vertices to sample at most, and at what rate at most: one in {@code 1 << minShift}.
+   *
+   * @param rereads whether a worker whose threads kept a sparser sample reads its rows again
    */
-  public record Detail(int maxVertices, int minShift) {
+  public record Detail(int maxVertices, int minShift, boolean rereads) {
+    /** Half as many at least are sampled, so a worker's count has an error of about 2%. */
+    private static final int SAMPLED_PER_WORKER = 4096;
+
+    /** So many fit in a report, whatever their ids. */
+    private static final int MAX_SAMPLED = 3 << 20;
+
     /** Enough to count them to within about 3%. */
-    public static final Detail COUNT = new Detail(2048, 0);
+    public static final Detail COUNT = new Detail(2048, 0, false);
+
+    /** Enough to see that a worker has far more than its share of so many. */
+    public static Detail toFindSkew(long vertices) {
+      return new Detail(1 << 18, Bits.toHold(vertices >> 17), false);
+    }
 
     /** Enough to count each worker's, among so many in all. */
-    public static Detail toDivide(long vertices) {
-      return new Detail(1 << 18, Bits.toHold(vertices >> 17));
+    public static Detail toDivide(long vertices, int workers) {
+      int sampled = Math.clamp((long) SAMPLED_PER_WORKER * workers, 1 << 17, MAX_SAMPLED);
+      return new Detail(sampled + sampled / 4, Bits.toHold(vertices / sampled), true);
     }
   }
 
@@ -102,6 +119,35 @@ public record RowSummary(
         .thinned(Math.max(shift, detail.minShift), detail);
   }
 
+  /** Whether {@link #resampled} is needed for this detail. */
+  public boolean isSparserThan(Detail detail) {
+    return detail.rereads && vertexShift > detail.minShift;
+  }
+
+  /** The same with a sample of the vertices that is drawn anew from a worker's rows. */
+  public RowSummary resampled(RowStore store, Detail detail, TaskThreads all) throws IOException {
+    TaskThreads threads = all.atMost(store.maxThreads());
+    List<StoredBlock> blocks = store.blocks();
+    List<Sampler> samplers = Stream.generate(Sampler::new).limit(threads.count()).toList();
+    List<RowBatch> batches =
+        Stream.generate(() -> new RowBatch(store.weighted())).limit(threads.count()).toList();
+    threads.forEach(
+        blocks.size(),
+        (thread, item) -> {
+          thread.checkAborted();
+          if (blocks.get(item).precedence() != StoredBlock.REMOVAL) {
+            Sampler sampler = samplers.get(thread.index());
+            RowBatch batch = batches.get(thread.index());
+            blocks.get(item).read(sampler.codec, batch);
+            sampler.add(batch.sources, batch.rows, detail.minShift);
+            sampler.add(batch.targets, batch.edges(), detail.minShift);
+          }
+        });
+    long[] ids = samplers.stream().flatMapToLong(s -> Arrays.stream(s.ids, 0, s.count)).toArray();
+    return new RowSummary(workers, least, most, edges, hasWeights, detail.minShift, ids)
+        .thinned(detail.minShift, detail);
+  }
+
   public RowSummary with(RowSummary other, Detail detail) {
     return new RowSummary(
             Stream.concat(workers.stream(), other.workers.stream()).toList(),
@@ -141,9 +187,40 @@ public record RowSummary(
 
   /** The same with vertices sampled by this shift, or by a greater one if they are too many. */
   private RowSummary thinned(int shift, Detail detail) {
-    LongStream sampled = Arrays.stream(vertexSample).filter(id -> RowSample.isSampled(id, shift));
-    long[] kept = sampled.distinct().toArray();
+    long[] ids = Arrays.stream(vertexSample).filter(id -> RowSample.isSampled(id, shift)).toArray();
+    long[] kept = Arrays.copyOf(ids, sortDistinct(ids, ids.length));
     RowSummary thinned = new RowSummary(workers, least, most, edges, hasWeights, shift, kept);
     return kept.length > detail.maxVertices ? thinned.thinned(shift + 1, detail) : thinned;
+  }
+
+  /** Moves the distinct ones among so many ids to the front, and returns how many they are. */
+  private static int sortDistinct(long[] ids, int count) {
+    Arrays.sort(ids, 0, count);
+    int distinct = 0;
+    for (int i = 0; i < count; i++) {
+      if (distinct == 0 || ids[distinct - 1] != ids[i]) {
+        ids[distinct++] = ids[i];
+      }
+    }
+    return distinct;
+  }
+
+  /** The sampled ids that one thread has seen. It drops repeated ones whenever it is full. */
+  private static final class Sampler {
+    final RowBlocks codec = new RowBlocks();
+    long[] ids = new long[1024];
+    int count;
+
+    void add(long[] seen, int length, int shift) {
+      for (int i = 0; i < length; i++) {
+        if (RowSample.isSampled(seen[i], shift)) {
+          if (count == ids.length) {
+            count = sortDistinct(ids, count);
+            ids = Arrays.copyOf(ids, Math.max(ids.length, 2 * count));
+          }
+          ids[count++] = seen[i];
+        }
+      }
+    }
   }
 }

@@ -84,14 +84,17 @@ public final class RowSample {
     return vertexShift;
   }
 
-  /** Takes a sorted batch. */
-  void add(RowBatch batch) {
+  /** Takes a sorted batch. Ids that are to be removed need not be vertices, and are not sampled. */
+  void add(RowBatch batch, int precedence) {
     int edges = batch.edges();
     least = Bits.minUnsigned(least, batch.sources[0]);
     least = Bits.minUnsigned(least, Bits.minUnsigned(batch.targets, 0, edges));
     most = Bits.maxUnsigned(most, batch.sources[batch.rows - 1]);
     most = Bits.maxUnsigned(most, Bits.maxUnsigned(batch.targets, 0, edges));
     hasWeights = hasWeights || RowBlocks.hasWeights(batch);
+    if (precedence == StoredBlock.REMOVAL) {
+      return;
+    }
 
     long edge = edgesToSkip;
     for (; edge < edges; edge += stepToNextEdge()) {

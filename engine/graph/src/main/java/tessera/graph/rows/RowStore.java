@@ -213,7 +213,7 @@ public final class RowStore implements AutoCloseable {
         addRows(buffers.given);
       } else {
         thread.checkAborted();
-        buffers.sample.add(buffers.given);
+        buffers.sample.add(buffers.given, precedence);
         forward.add(block);
       }
     }
@@ -247,7 +247,7 @@ public final class RowStore implements AutoCloseable {
     }
 
     private StoredBlock store(RowBatch block) {
-      buffers.sample.add(block);
+      buffers.sample.add(block, precedence);
       return StoredBlock.write(block, precedence, buffers.codec, buffers.file);
     }
   }

@@ -37,14 +37,21 @@ public final class GraphProvider implements InputProvider {
         // Workers would otherwise be idle while the driver lists the input.
         environment.files().prepare(graph.input().files().locations().getFirst());
         BiFunction<GraphInput, RowSource, GraphTable> numeric =
-            (input, edges) ->
-                new GraphTable(
-                    graph,
-                    input,
-                    edges,
-                    BlockSizes.DEFAULT,
-                    localFiles,
-                    job.denseBytesPerKey(graph));
+            (input, edges) -> {
+              // Pages that are loaded only to be grouped by host bear none of the job's tables.
+              boolean ungrouped =
+                  graph.input().edgeOptions().grouping().isPresent()
+                      && input.edgeOptions().grouping().isEmpty();
+              return new GraphTable(
+                  ungrouped
+                      ? new Graph(graph.index(), graph.name(), input, Graph.Reservation.NONE)
+                      : graph,
+                  input,
+                  edges,
+                  BlockSizes.DEFAULT,
+                  localFiles,
+                  ungrouped ? 0 : job.denseBytesPerKey(graph));
+            };
         yield Optional.of(
             new AnyIdGraphTable(graph, graph.input(), environment.files(), localFiles, numeric));
       }

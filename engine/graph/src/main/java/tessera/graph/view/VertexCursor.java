@@ -20,7 +20,7 @@ final class VertexCursor implements Graph.Vertex, AutoCloseable {
   private final KernelRun run;
   private final @Nullable VertexColumn[] byTable;
   private int vertex;
-  private int outDegree;
+  private long outDegree;
   private boolean closed;
 
   VertexCursor(Graph graph, EdgePartition partition, KernelRun run) {
@@ -55,7 +55,7 @@ final class VertexCursor implements Graph.Vertex, AutoCloseable {
     return at(number, 0);
   }
 
-  private VertexCursor at(int number, int degree) {
+  private VertexCursor at(int number, long degree) {
     vertex = number;
     outDegree = degree;
     return this;

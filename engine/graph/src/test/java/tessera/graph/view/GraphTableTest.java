@@ -388,6 +388,53 @@ class GraphTableTest {
   }
 
   @Test
+  void verticesWithoutEdgesAreSharedOutIfOneWorkerHasNoRoomForThem() throws IOException {
+    int sources = 2000;
+    for (int id = 0; id < sources; id++) {
+      for (int edge = 0; edge < 300; edge++) {
+        source.add(id, (id + 7 * edge) % sources);
+      }
+      for (int edge = 0; edge < 27; edge++) {
+        source.add(id, sources + 27 * id + edge);
+      }
+    }
+    Collections.shuffle(source.edges, random);
+
+    assertTablesFit(8, 28 * sources, 0.27);
+  }
+
+  @Test
+  void anEvenGraphFitsManyWorkersThatHaveLittleRoomToSpare() throws IOException {
+    IntStream.range(0, 600_000).forEach(i -> source.add(i, (i + 1) % 600_000));
+
+    assertTablesFit(200, 600_000, 0.9);
+  }
+
+  /** Loads a graph whose tables take this part of all the workers' room. */
+  private void assertTablesFit(int count, int vertices, double part) throws IOException {
+    FakeSteps steps = new FakeSteps(workers(count), evenly(4 * count, count), random);
+    double room = MemoryCheck.room(steps.heapBytes, count);
+    long bytesPerVertex = (long) (part * room * count / vertices);
+
+    table(bytesPerVertex).load(steps, Optional.empty());
+
+    for (GraphTable worker : steps.workers) {
+      long own =
+          worker.local().partitions().stream().mapToLong(each -> each.vertices().count()).sum();
+      assertThat(own * bytesPerVertex).isLessThan((long) room);
+    }
+  }
+
+  @Test
+  void workersWithoutPartitionsDoNotMakeAGraphNeedMore() throws IOException {
+    IntStream.range(0, 10_000).forEach(i -> source.add(i, i + 1));
+    FakeSteps steps = new FakeSteps(workers(8), evenly(1, 8), random);
+    steps.heapBytes = 1 << 20;
+
+    assertThat(table(21).load(steps, Optional.empty()).counts()).containsEntry("vertices", 10_001L);
+  }
+
+  @Test
   void anInputWithoutEdgesIsRefused() {
     FakeSteps steps = new FakeSteps(workers(2), evenly(4, 2), random);
     assertThatThrownBy(() -> table().load(steps, Optional.empty()))

@@ -3,6 +3,7 @@ package tessera.simulation.formats;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import tessera.api.Codec;
 import tessera.api.Lifetime;
@@ -53,7 +54,10 @@ public final class EveryTable {
           @Override
           public Vertices keysOf(int partition) {
             return new Vertices(
-                new IdIndex(LongStream.range(0, pages).toArray(), pages), new int[pages], null);
+                new IdIndex(LongStream.range(0, pages).toArray(), pages),
+                new int[pages],
+                Map.of(),
+                null);
           }
         };
     return new OwnedTables(JOB.allTables(), PLACEMENT, 0, _ -> ranges).all();

@@ -1,5 +1,6 @@
 package tessera.core.worker.epoch;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -294,6 +295,7 @@ public final class WorkerEpoch {
     private volatile @Nullable RoundRunner runner;
     private Optional<RowCollector> published = Optional.empty();
     private boolean inputsWereKept;
+    private ByteArrayOutputStream sentAhead = new ByteArrayOutputStream();
 
     /** Waits for the previous epoch to let go, and keeps what this one can use. */
     void takeOver() throws IOException {
@@ -305,8 +307,9 @@ public final class WorkerEpoch {
     }
 
     Step stepFor(EpochMessage.Command command) throws IOException {
-      byte[] own = command.own().getOrDefault(context.self(), new byte[0]);
+      byte[] own = ownBytes(command);
       return switch (command.kind()) {
+        case SEND_AHEAD -> Step.reporting(Boolean.class, true, Boolean::logicalAnd);
         case LOAD -> {
           // The step before goes on answering meanwhile: a request may have overtaken this command.
           Step step =
@@ -327,6 +330,19 @@ public final class WorkerEpoch {
       };
     }
 
+    /** What a command tells this worker alone, after whatever was sent ahead of it. */
+    private byte[] ownBytes(EpochMessage.Command command) {
+      byte[] own = command.own().getOrDefault(context.self(), new byte[0]);
+      if (command.kind() == EpochMessage.StepKind.SEND_AHEAD) {
+        sentAhead.writeBytes(own);
+      } else if (sentAhead.size() > 0) {
+        sentAhead.writeBytes(own);
+        own = sentAhead.toByteArray();
+        sentAhead = new ByteArrayOutputStream();
+      }
+      return own;
+    }
+
     /** How one of the inputs' local files has failed, if any has. */
     Optional<LocalFile.DiskException> diskFailure() {
       return Optional.ofNullable(cached).flatMap(held -> held.localFiles().failure());
@@ -337,6 +353,7 @@ public final class WorkerEpoch {
       return Activity.of(
           switch (command.kind()) {
             case LOAD -> "loading " + inputs().get(command.input()).name();
+            case SEND_AHEAD -> "loading";
             case RESTORE -> "restoring";
             case ROUND, QUIET_ROUND, SHARE -> "starting";
             case CHECK_INPUT -> "checking input";
