@@ -143,6 +143,50 @@ class ControllerDisksTest {
   }
 
   @Test
+  void aWitnessThatTheSurvivorNeverKnewIsFoundHoweverLateItReturns() {
+    start(1, 3, 0);
+    Machine survivor = standby();
+    survivor.kill();
+    for (int i = 0; i < 3; i++) {
+      cluster.addWorker();
+    }
+    serve(0);
+    world.eventQueue().runFor(3 * SECOND);
+    Machine witness = witness();
+    cluster.machines().forEach(Machine::cutPower);
+    loseDisksExcept(survivor, true);
+
+    cluster.controllers().forEach(this::revive);
+    world.eventQueue().runFor(60 * SECOND);
+    cluster.workers().stream().filter(each -> !each.equals(witness)).forEach(this::revive);
+    assertThat(ask(new Request.ListJobs()).toString()).contains("has seen a later record");
+    revive(witness);
+    world.eventQueue().runFor(20 * SECOND);
+
+    assertThat(read()).isEqualTo(acknowledged);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aWorkerThatFollowedABlankStoreDoesNotStopTheTrueOne(int controllers) {
+    start(1, controllers, 3);
+    serve(0);
+    cluster.machines().forEach(Machine::kill);
+    Map<String, byte[]> state = new HashMap<>(cluster.ensemble().metadata());
+    cluster.ensemble().erase();
+    cluster.controllers().forEach(this::revive);
+    cluster.addWorker();
+    world.eventQueue().runFor(10 * SECOND);
+
+    cluster.controllers().forEach(Machine::kill);
+    cluster.ensemble().restore(state);
+    cluster.machines().forEach(this::revive);
+
+    assertThat(read()).isEqualTo(acknowledged);
+    assertThat(ask(new Request.Describe()).toString()).doesNotContain("later record");
+  }
+
+  @Test
   void aWorkerWithAnEmptyDiskAnswersForTheOneThatWasInItsPlace() {
     start(1, 3, 3);
     serve(0);

@@ -299,6 +299,14 @@ public final class ControllerNode {
     }
 
     @Override
+    public void end() {
+      if (leader != null) {
+        leader.close();
+        leader = null;
+      }
+    }
+
+    @Override
     public void begin(Term term) {
       leader = new Leader(ControllerNode.this, term);
       releaseHeld();

@@ -63,6 +63,11 @@ final class CopySearch {
     return search != null && search.parts != null && search.parts.isEmpty();
   }
 
+  /** How many worker processes have ever answered. */
+  long answers() {
+    return searches.keySet().stream().filter(this::hasAnswered).count();
+  }
+
   boolean isFetchingFrom(Member worker) {
     Search search = searches.get(worker);
     return search != null && search.parts != null && !search.parts.isEmpty();

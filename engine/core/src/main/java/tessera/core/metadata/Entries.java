@@ -1,6 +1,6 @@
 package tessera.core.metadata;
 
-import java.util.List;
+import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
 import tessera.protocol.Message.MetadataVersion;
@@ -31,9 +31,10 @@ record Entries(Map<String, byte[]> byKey) {
   }
 
   /** Whether these entries descend from every one of the versions. */
-  boolean include(List<MetadataVersion> versions) {
+  boolean include(Collection<MetadataVersion> versions) {
     Lineage lineage = lineage();
     long revision = head().revision();
-    return versions.stream().allMatch(version -> lineage.includes(version, revision));
+    return versions.stream()
+        .allMatch(version -> version.revision() == 0 || lineage.includes(version, revision));
   }
 }

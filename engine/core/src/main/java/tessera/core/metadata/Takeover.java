@@ -2,6 +2,7 @@ package tessera.core.metadata;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,17 +36,20 @@ import tessera.protocol.Wire;
  * </pre>
  *
  * <p>If two controllers have new disks, it waits for every witness on the {@link Roster}, however
- * long that takes. If they have only restarted, as after a loss of power, it waits for ten seconds,
- * unless a worker has seen more than the store has: a dead worker must not stop the cluster then.
+ * long that takes, and until some workers have answered and no more are arriving. If they have only
+ * restarted, as after a loss of power, it waits for ten seconds, unless a worker has seen more than
+ * the store has: a dead worker must not stop the cluster then.
  *
  * <p>A store that is in another format, or older than a worker has seen even with the witnesses'
- * copies, is not written to. Its leader begins at once, and only tells clients why it does nothing.
+ * copies, is not written to. Its leader only tells clients why it does nothing.
  */
 public final class Takeover {
   private static final Logger LOG = LoggerFactory.getLogger(Takeover.class);
   private static final int RESTART_TICKS = 10 * Ticks.PER_SECOND;
 
-  /** For a witness that joined the roster after this store was last written. */
+  /**
+   * After each worker's answer, for a witness that joined the roster since this store was written.
+   */
   private static final int UNLISTED_TICKS = 5 * Ticks.PER_SECOND;
 
   private static final int KEYS_AT_ONCE = 500;
@@ -60,6 +64,9 @@ public final class Takeover {
     boolean isDrained(Member worker);
 
     void begin(Term term);
+
+    /** Closes the leader, if one has begun. */
+    void end();
   }
 
   private final MetadataStore store;
@@ -69,7 +76,11 @@ public final class Takeover {
   private final Entries own;
   private @Nullable CopySearch search;
   private @Nullable Witnessing witnessing;
+  private final Set<MetadataVersion> everSeen = new HashSet<>();
   private String awaited = "";
+  private long answers;
+  private int answeredTick;
+  private boolean halted;
   private int ticks;
   private boolean closed;
 
@@ -115,7 +126,8 @@ public final class Takeover {
       lead(own);
       return;
     }
-    boolean behind = !open.latest().include(seenByWorkers());
+    everSeen.addAll(seenByWorkers());
+    boolean behind = !open.latest().include(everSeen);
     boolean suspect =
         behind
             || open.sawLater
@@ -135,18 +147,41 @@ public final class Takeover {
     if (suspect && ticks > 2) {
       workers.forEach(open::ask);
     }
+    if (open.answers() > answers) {
+      answers = open.answers();
+      answeredTick = ticks;
+    }
     boolean found = open.holder().isPresent() && !behind;
-    if (suspect ? !unheard.isEmpty() : !unheard.isEmpty() && ticks < RESTART_TICKS) {
+    if (!unheard.isEmpty() && (suspect || ticks < RESTART_TICKS)) {
       await(behind, unheard);
     } else if (own.roster().partial() && !found) {
       await(behind, own.roster().witnesses().stream().map(Witness::name).toList());
-    } else if ((!suspect || ticks >= UNLISTED_TICKS)
-        && workers.stream().noneMatch(worker -> open.isFetchingFrom(worker.worker()))) {
+    } else if (suspect && answers == 0) {
+      await(behind, List.of("the workers"));
+    } else if ((suspect && ticks - answeredTick < UNLISTED_TICKS)
+        || workers.stream().anyMatch(worker -> open.isFetchingFrom(worker.worker()))) {
+      awaited = "";
+    } else if (behind) {
+      await(true, List.of("more workers"));
+      halt();
+    } else {
       search = null;
+      controller.end();
       if (found) {
         adopt(open.latest(), open.holder().orElseThrow());
       } else {
         lead(own);
+      }
+    }
+  }
+
+  /** Begins a leader that only says what is wrong. The search goes on, and may yet replace it. */
+  private void halt() {
+    if (!halted) {
+      Term term = new Term(store, author);
+      halted = seenByWorkers().stream().anyMatch(term::isBehind);
+      if (halted) {
+        controller.begin(term);
       }
     }
   }

@@ -29,11 +29,16 @@ public final class Term {
   private static final int COUNTER_BITS = 38;
   static final String HEAD = "head";
 
+  /** Is in the store until that first holds anything but {@link #OWN_KEYS}. */
+  private static final String BLANK = "blank";
+
+  private static final Set<String> OWN_KEYS = Set.of(HEAD, BLANK, Lineage.KEY, Roster.KEY);
+
   /** Every release must be able to read this, so it never changes. */
   record Head(int format, long revision) {}
 
   private final MetadataStore metadata;
-  private final Confirmations afterWrites = new Confirmations(this::writeHead);
+  private final Confirmations afterWrites;
   private final Confirmations ofLeadership;
   private final long author;
   private final Head inherited;
@@ -47,17 +52,23 @@ public final class Term {
   /** The revision of the last write that is known to be durable. Only this is told to workers. */
   private long written;
 
+  /** The last revision at which the store had never held a job, a table or the like. */
+  private long blankUntil;
+
   private boolean over;
 
   /** The author is a number that no other term has had. */
   public Term(MetadataStore metadata, long author) {
     this.author = author;
     this.metadata = metadata;
+    afterWrites = new Confirmations(done -> metadata.write(Map.of(), Set.of(), done));
     ofLeadership = new Confirmations(metadata::checkFence);
     metadata.initial().forEach((key, value) -> sizes.put(key, value.length));
     inherited = inherited(HEAD, Head.class).orElse(new Head(FORMAT, 0));
     issued = inherited.revision;
     written = issued;
+    boolean blank = metadata.initial().isEmpty() || metadata.initial().containsKey(BLANK);
+    blankUntil = blank ? Long.MAX_VALUE : -1;
     stamp = firstStampOf(metadata.term());
     Optional<Lineage> earlier =
         incompatibility().isEmpty() ? inherited(Lineage.KEY, Lineage.class) : Optional.empty();
@@ -78,9 +89,12 @@ public final class Term {
     return ++stamp;
   }
 
-  /** The store's current version, which workers remember so that a rollback can be detected. */
+  /**
+   * The store's current version, which workers remember so that a rollback can be detected. A blank
+   * store has revision 0, since nothing is lost with it.
+   */
   public Message.MetadataVersion version() {
-    return new Message.MetadataVersion(metadata.term(), written, author);
+    return new Message.MetadataVersion(metadata.term(), written > blankUntil ? written : 0, author);
   }
 
   /** Whether this release reads what was stored in that format. */
@@ -99,7 +113,8 @@ public final class Term {
 
   /** Whether a worker has seen a version that this store does not descend from. */
   public boolean isBehind(Message.MetadataVersion seen) {
-    return !lineage.includes(seen, issued);
+    boolean ofAnEarlierBlankStore = seen.revision() == 0 && seen.term() < metadata.term();
+    return !ofAnEarlierBlankStore && !lineage.includes(seen, issued);
   }
 
   /** Adds this term to the store's lineage. Some worker has followed the term that is given. */
@@ -140,6 +155,14 @@ public final class Term {
   /** The same, running only the actions that the changes carry. */
   public void write(Changes changes) {
     long revision = ++issued;
+    if (blankUntil == Long.MAX_VALUE) {
+      if (OWN_KEYS.containsAll(changes.puts.keySet())) {
+        changes.put(BLANK, Boolean.class, true);
+      } else {
+        changes.delete(BLANK);
+        blankUntil = revision - 1;
+      }
+    }
     changes.put(HEAD, Head.class, new Head(FORMAT, revision));
     changes.puts.forEach((key, value) -> sizes.put(key, value.length));
     changes.deletes.forEach(sizes::remove);
@@ -166,11 +189,6 @@ public final class Term {
   /** The same, but without waiting for earlier writes to find their third disk. */
   public void confirmLeadership(Runnable done) {
     ofLeadership.add(done);
-  }
-
-  private void writeHead(Runnable done) {
-    Head head = new Head(inherited.format, issued);
-    metadata.write(Map.of(HEAD, Wire.encode(Head.class, head)), Set.of(), done);
   }
 
   /** This leader must act on nothing more, though writes that it began may still land. */

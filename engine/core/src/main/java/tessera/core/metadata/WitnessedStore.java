@@ -126,7 +126,7 @@ final class WitnessedStore implements MetadataStore {
 
   /** A write that only confirms the leadership has no new revision, and needs no third disk. */
   private void committed(Map<String, byte[]> puts, Set<String> deletes, Runnable done) {
-    long revision = new Entries(puts).head().revision();
+    long revision = Math.max(committed, new Entries(puts).head().revision());
     waiting.add(new Committed(revision, done));
     if (revision > committed) {
       committed = revision;
