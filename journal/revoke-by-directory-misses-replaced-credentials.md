@@ -6,9 +6,10 @@ Date: 2027-01-06. Status: fixed.
 
 **Cause.** `revoke` took only the serial that was in the directory, although granting to it again leaves the earlier ones valid.
 
-**Fix.** `grant` notes in `replaced/` what it replaces, and `revoke` revokes those too. For a directory of an earlier release it takes all credentials of that name, if it has the authority's list. Names alone would not do, since two holders can have one.
+**Fix.** `grant` notes in `replaced/` what it replaces, and `revoke` revokes those too. A directory of an earlier release has no notes. There `revoke` takes the present credentials, and exits with 1 and their serials if the authority's list has earlier ones of that name.
+The first fix revoked all of that name, which shut out other holders (`revoke-by-directory-shuts-out-namesake`). A word that is both a directory and a name that it has had now means both (`revoke-takes-directory-for-a-name`). A tester of the fix found these two.
 
-**Test.** `ExitStatusIT.revokingADirectoryRevokesAllThatItHasHeld`, and `CredentialsTest`.
+**Test.** Three tests in `ExitStatusIT`, and `CredentialsTest`.
 
 **Cost.** A granted directory has one more folder.
 

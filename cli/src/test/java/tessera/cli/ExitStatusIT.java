@@ -104,6 +104,32 @@ class ExitStatusIT {
     assertThat(cluster.client().revoked()).containsExactlyInAnyOrderElementsOf(serials);
   }
 
+  @Test
+  void aWordThatIsADirectoryAndItsEarlierNameMeansBoth() {
+    List<String> grant = List.of("cluster", "grant", "cluster", "--role=read", "--output=billing");
+    Command.start(work, grant).succeeds();
+    Command.start(work, grant, "--name=renamed").succeeds();
+
+    Command.start(work, "cluster", "revoke", "cluster", "billing").succeeds();
+
+    assertThat(cluster.client().revoked()).hasSize(2);
+  }
+
+  @Test
+  void revokingADirectoryOfAnEarlierReleaseShutsOutNoNamesake() throws IOException {
+    List<String> grant = List.of("cluster", "grant", "cluster", "--role=read", "--output");
+    String other = Command.start(work, grant, "alice/prod").succeeds().out().strip();
+    Command.start(work, grant, "bob/prod").succeeds();
+    Files.delete(work.resolve("bob/prod/replaced"));
+
+    Command revoke = Command.start(work, "cluster", "revoke", "cluster", "bob/prod");
+
+    assertThat(revoke.exitsWith(1).err()).contains("may also have held " + other);
+    assertThat(cluster.client().revoked())
+        .hasSize(1)
+        .doesNotContain(HexFormat.fromHexDigitsToLong(other));
+  }
+
   private Command night(Path directory) {
     return Command.start(
         directory,

@@ -4,21 +4,25 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tessera.api.BadInputException;
 import tessera.cli.command.Action;
+import tessera.cli.command.CommandFailure;
 import tessera.client.ProtocolClient;
 import tessera.client.RequestException;
 import tessera.net.cluster.Authority;
 import tessera.net.cluster.ClusterDirectory;
+import tessera.net.cluster.ClusterDirectory.Held;
 import tessera.protocol.Identity;
+import tessera.protocol.Role;
 
 /** {@code tessera cluster revoke}. */
 @Command(
@@ -47,7 +51,9 @@ final class RevokeCommand implements Action {
   @Override
   public void perform() throws IOException {
     ClusterDirectory cluster = ClusterDirectory.open(directory);
-    List<Long> serials = serials(cluster);
+    List<Held> meant = meant(cluster);
+    List<Long> serials =
+        meant.stream().filter(Held::certain).map(RevokeCommand::serialOf).distinct().toList();
     if (serials.contains(cluster.credentials().identity().serial())) {
       throw new BadInputException(
           directory + " itself has these credentials; renew them, then give the old ones' serial");
@@ -56,6 +62,19 @@ final class RevokeCommand implements Action {
       for (long serial : serials) {
         revoke(client, serial);
         System.err.println("Revoked " + HexFormat.of().toHexDigits(serial) + ".");
+      }
+      List<Long> doubtful =
+          meant.stream()
+              .map(RevokeCommand::serialOf)
+              .filter(each -> !client.revoked().contains(each) && !serials.contains(each))
+              .toList();
+      if (!doubtful.isEmpty()) {
+        throw new CommandFailure(
+            "%s may also have held %s, issued earlier under its name; revoke by serial any that are not another holder's"
+                .formatted(
+                    which,
+                    String.join(
+                        ", ", doubtful.stream().map(HexFormat.of()::toHexDigits).toList())));
       }
     }
   }
@@ -72,7 +91,7 @@ final class RevokeCommand implements Action {
     }
   }
 
-  private List<Long> serials(ClusterDirectory cluster) throws IOException {
+  private List<Held> meant(ClusterDirectory cluster) throws IOException {
     Optional<Authority> authority = cluster.authority();
     List<Authority.Grant> issued = authority.isPresent() ? authority.get().issued() : List.of();
     if (which.matches("\\p{XDigit}{16}")) {
@@ -80,28 +99,44 @@ final class RevokeCommand implements Action {
       if (issued.stream().noneMatch(grant -> grant.identity().serial() == serial)) {
         System.err.println(directory + " has no note of issuing " + which + "; check the serial.");
       }
-      return List.of(serial);
+      // Only the serial is used.
+      return List.of(new Held(new Identity(Role.READ, serial, 0), true));
     }
-    List<Long> named =
+    List<Held> named =
         issued.stream()
             .filter(grant -> grant.name().equals(which))
             .filter(grant -> !grant.identity().hasExpired(Instant.now()))
-            .map(grant -> grant.identity().serial())
+            .map(grant -> new Held(grant.identity(), true))
             .toList();
-    if (!named.isEmpty()) {
+    if (!ClusterDirectory.exists(Path.of(which))) {
+      if (named.isEmpty()) {
+        throw new BadInputException(
+            which + " names no valid credentials; \"tessera cluster credentials\" lists them");
+      }
       return named;
     }
-    if (!ClusterDirectory.exists(Path.of(which))) {
-      throw new BadInputException(
-          which + " names no valid credentials; \"tessera cluster credentials\" lists them");
-    }
     ClusterDirectory granted = ClusterDirectory.open(Path.of(which));
-    if (!granted.id().equals(cluster.id())) {
+    boolean ours = granted.id().equals(cluster.id());
+    if (!named.isEmpty() && (!ours || granted.authority().isPresent())) {
+      return named;
+    }
+    if (!ours) {
       throw new BadInputException(which + " is for another cluster");
     }
-    long current = granted.credentials().identity().serial();
-    return Stream.concat(Stream.of(current), cluster.heldBy(granted).stream().map(Identity::serial))
-        .distinct()
-        .toList();
+    List<Held> held = new ArrayList<>(cluster.heldBy(granted));
+    if (named.isEmpty()) {
+      // Refuses credentials that cannot be read.
+      held.add(new Held(granted.credentials().identity(), true));
+    } else if (Collections.disjoint(named, held)) {
+      throw new BadInputException(
+          "%s is both a name and another holder's directory; give a serial, or %s/ for the directory"
+              .formatted(which, which));
+    }
+    held.addAll(named);
+    return held;
+  }
+
+  private static long serialOf(Held held) {
+    return held.identity().serial();
   }
 }

@@ -78,8 +78,7 @@ public record Authority(Path folder, String clusterId) {
 
     // The copy comes first, so that there is no certificate that cannot be found and revoked.
     DurableFiles.createPrivateDirectory(folder.resolve(ISSUED));
-    String copy = HexFormat.of().toHexDigits(content.serial()) + ".pem";
-    Pem.write(folder.resolve(ISSUED).resolve(copy), Pem.CERTIFICATE, certificate);
+    Pem.write(copyOf(content.serial()), Pem.CERTIFICATE, certificate);
     DurableFiles.createPrivateDirectory(credentials);
     Pem.write(credentials.resolve(KeyMaterial.AUTHORITY_FILE), Pem.CERTIFICATE, Pem.read(ownFile));
     Pem.write(credentials.resolve(KeyMaterial.KEY_FILE), Pem.KEY, keys.getPrivate().getEncoded());
@@ -99,6 +98,30 @@ public record Authority(Path folder, String clusterId) {
     }
     grants.sort(Comparator.comparing(grant -> grant.identity().expiry()));
     return grants;
+  }
+
+  /** What may have been issued under a certificate's name before it. */
+  List<Identity> earlierNamesakes(X509Certificate certificate) throws IOException {
+    Path own = copyOf(certificate.getSerialNumber().longValue());
+    List<Identity> earlier = new ArrayList<>();
+    for (Grant grant : issued()) {
+      Path copy = copyOf(grant.identity().serial());
+      if (grant.name().equals(Certificates.name(certificate)) && !copy.equals(own)) {
+        // No certificate says when it was issued, and copying the folder may change files' times.
+        boolean later =
+            Files.exists(own)
+                && Files.getLastModifiedTime(copy).compareTo(Files.getLastModifiedTime(own)) > 0
+                && !grant.identity().expiry().isBefore(certificate.getNotAfter().toInstant());
+        if (!later) {
+          earlier.add(grant.identity());
+        }
+      }
+    }
+    return earlier;
+  }
+
+  private Path copyOf(long serial) {
+    return folder.resolve(ISSUED).resolve(HexFormat.of().toHexDigits(serial) + ".pem");
   }
 
   private static long newSerial() {

@@ -218,7 +218,7 @@ public final class ClusterDirectory {
     Authority authority = requireAuthority();
     checkGrantable(output, role);
     // First, so that there are no credentials that revoking the directory would miss.
-    List<Identity> replaced = exists(output) ? heldBy(open(output)) : List.of();
+    List<Held> replaced = exists(output) ? heldBy(open(output)) : List.of();
     DurableFiles.createDirectoryForOwner(output);
     if (exists(output)) {
       noteReplaced(output, replaced);
@@ -236,20 +236,29 @@ public final class ClusterDirectory {
     return grant;
   }
 
-  private static void noteReplaced(Path granted, List<Identity> replaced) throws IOException {
+  private static void noteReplaced(Path granted, List<Held> replaced) throws IOException {
     Path folder = Files.createDirectories(granted.resolve(REPLACED));
-    for (Identity each : replaced) {
+    for (Held each : replaced) {
+      Identity identity = each.identity();
       DurableFiles.write(
-          folder.resolve(each.serialText()), each.role() + " " + each.expiryEpochSecond() + "\n");
+          folder.resolve(identity.serialText()),
+          identity.role() + " " + identity.expiryEpochSecond() + " " + each.certain() + "\n");
     }
   }
 
   /**
-   * The credentials in a granted directory, and those that they replaced and that have not expired.
-   * Earlier releases kept no note of those, so there it is all that were issued under its name.
+   * Credentials that a granted directory has held.
+   *
+   * @param certain false if they were only issued earlier under its name, perhaps to another holder
    */
-  public List<Identity> heldBy(ClusterDirectory granted) throws IOException {
-    List<Identity> held = new ArrayList<>();
+  public record Held(Identity identity, boolean certain) {}
+
+  /**
+   * The credentials in a granted directory, and those that they replaced and that have not expired.
+   * Earlier releases kept no note of those.
+   */
+  public List<Held> heldBy(ClusterDirectory granted) throws IOException {
+    List<Held> held = new ArrayList<>();
     Path file = granted.path.resolve(CREDENTIALS).resolve(KeyMaterial.CERTIFICATE_FILE);
     Optional<X509Certificate> current = readIfSound(file);
     Path folder = granted.path.resolve(REPLACED);
@@ -260,13 +269,12 @@ public final class ClusterDirectory {
         }
       }
     } else if (current.isPresent() && authority().isPresent()) {
-      String name = Certificates.name(current.get());
-      requireAuthority().issued().stream()
-          .filter(grant -> grant.name().equals(name))
-          .forEach(grant -> held.add(grant.identity()));
+      for (Identity namesake : requireAuthority().earlierNamesakes(current.get())) {
+        held.add(new Held(namesake, false));
+      }
     }
-    held.removeIf(each -> each.hasExpired(Instant.now()));
-    current.flatMap(Certificates::identity).ifPresent(held::add);
+    held.removeIf(each -> each.identity().hasExpired(Instant.now()));
+    current.flatMap(Certificates::identity).ifPresent(own -> held.add(new Held(own, true)));
     return held.stream().distinct().toList();
   }
 
@@ -279,11 +287,15 @@ public final class ClusterDirectory {
     }
   }
 
-  private static Identity parseNote(Path note) throws IOException {
+  private static Held parseNote(Path note) throws IOException {
     String[] words = Files.readString(note).strip().split(" ", -1);
+    if (words.length != 3) {
+      throw Pem.damaged(note);
+    }
     try {
       long serial = HexFormat.fromHexDigitsToLong(String.valueOf(note.getFileName()));
-      return new Identity(Role.valueOf(words[0]), serial, Long.parseLong(words[words.length - 1]));
+      Identity identity = new Identity(Role.valueOf(words[0]), serial, Long.parseLong(words[1]));
+      return new Held(identity, Boolean.parseBoolean(words[2]));
     } catch (IllegalArgumentException e) {
       throw Pem.damaged(note);
     }

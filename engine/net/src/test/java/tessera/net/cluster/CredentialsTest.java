@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tessera.net.cluster.ClusterDirectory.Held;
 import tessera.protocol.Identity;
 import tessera.protocol.Role;
 
@@ -49,16 +50,18 @@ class CredentialsTest {
   }
 
   @Test
-  void aDirectoryOfAnEarlierReleaseHasHeldAllCredentialsOfItsName() throws IOException {
+  void aDirectoryOfAnEarlierReleaseMayHaveHeldEarlierCredentialsOfItsName() throws IOException {
     Path billing = work.resolve("billing");
     Identity first = cluster.grant("billing", Role.READ, DAY, work.resolve("moved")).identity();
     Identity second = cluster.grant("billing", Role.READ, DAY, billing).identity();
-    assertThat(cluster.heldBy(ClusterDirectory.open(billing))).containsExactly(second);
+    assertThat(cluster.heldBy(ClusterDirectory.open(billing)))
+        .containsExactly(new Held(second, true));
 
     Files.delete(billing.resolve("replaced"));
     Identity third = cluster.grant("renamed", Role.READ, DAY, billing).identity();
 
-    assertThat(cluster.heldBy(ClusterDirectory.open(billing))).containsOnly(first, second, third);
+    assertThat(cluster.heldBy(ClusterDirectory.open(billing)))
+        .containsOnly(new Held(first, false), new Held(second, true), new Held(third, true));
   }
 
   @Test
