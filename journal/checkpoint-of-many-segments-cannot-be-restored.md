@@ -6,10 +6,10 @@ The independent review of 13fc7636 found it: `checkpoint-of-many-segments-cannot
 
 **Cause.** One command listed every segment, and a message holds at most 48 MiB.
 
-**Fix.** A restore takes as many steps as it needs. Each gives every worker its next segments, 65,536 in all. Long runs of tiny segments are read at once, and each is still checked by itself: one at a time, the case's segments took over three minutes. A checkpoint also rewrites at most 131,072 old segments, which bounds the messages of the first one after a recovery.
+**Fix.** A restore takes as many steps as it needs, and the leader runs them, so the manifest no longer has to fit in the driver's pipe or heap. Each gives every worker its next segments, 65,536 in all. Long runs of tiny segments are read at once, and each is still checked by itself: one at a time, the case's segments took over three minutes. A checkpoint also rewrites at most 131,072 old segments, which bounds the messages of the first one after a recovery.
 
 **Tests.** `RestorePlanTest`, and `CopiesTest.checkpointWithMoreSegmentsThanOneStepTakesIsRestoredPastACorruptCopy`.
 
-**Cost.** One more barrier for every 65,536 segments; not measured. The leader and the driver still hold the whole manifest.
+**Cost.** One more barrier for every 65,536 segments; not measured. The leader still holds the whole manifest, as it did to save it.
 
 **Earlier data.** Nothing was lost. A job that failed this way can be resumed.

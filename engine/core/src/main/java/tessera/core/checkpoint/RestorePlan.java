@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import tessera.core.store.Manifest;
 import tessera.core.store.SegmentSearch.BadCopy;
@@ -17,7 +16,10 @@ import tessera.protocol.Placement;
 import tessera.protocol.SavedFileName;
 import tessera.protocol.Wire;
 
-/** The driver's side of the steps that fill every worker's tables from a checkpoint. */
+/**
+ * The leader's side of a restore: as many steps as keep the messages small, each of which gives
+ * every worker its next segments.
+ */
 public final class RestorePlan {
   /** One worker's chains, and the addresses of the live holders of their checkpoint files. */
   record Command(
@@ -51,37 +53,34 @@ public final class RestorePlan {
    */
   private static final int SEGMENTS_PER_STEP = 1 << 16;
 
-  private RestorePlan() {}
+  private final Map<SavedFileName, Manifest.SavedFile> files = new HashMap<>();
+  private final Map<Integer, Deque<Manifest.Chain>> left = new TreeMap<>();
+  private final Map<String, String> addresses;
+  private Result result = new Result(List.of(), List.of(), List.of());
 
-  /**
-   * Restores a checkpoint in as many steps as keep the messages small, and stops after one that
-   * fails. Each step gives every worker its next segments.
-   *
-   * @param addresses of the workers that are alive, by name, whether or not they are in the epoch
-   * @param step runs a step with these commands, by worker
-   */
-  public static Result run(
-      Manifest manifest,
-      Placement placement,
-      Map<String, String> addresses,
-      Function<Map<Integer, byte[]>, Result> step) {
-    Map<SavedFileName, Manifest.SavedFile> files = new HashMap<>();
+  /** The addresses are those of all live workers, by name, whether or not they are in the epoch. */
+  public RestorePlan(Manifest manifest, Placement placement, Map<String, String> addresses) {
+    this.addresses = addresses;
     manifest.files().forEach(file -> files.put(file.name(), file));
-    Map<Integer, Deque<Manifest.Chain>> left = new TreeMap<>();
     for (Manifest.Chain chain : manifest.chains()) {
       left.computeIfAbsent(placement.ownerOf(chain.partition()), _ -> new ArrayDeque<>())
           .add(chain);
     }
-    Result result = new Result(List.of(), List.of(), List.of());
-    do {
-      int share = Math.ceilDiv(SEGMENTS_PER_STEP, Math.max(1, left.size()));
-      Map<Integer, byte[]> commands = new TreeMap<>();
-      left.forEach(
-          (owner, chains) -> commands.put(owner, command(take(chains, share), files, addresses)));
-      left.values().removeIf(Deque::isEmpty);
-      result = result.plus(step.apply(commands));
-    } while (result.isWhole() && !left.isEmpty());
-    return result;
+  }
+
+  /** What to tell each worker in the next step. */
+  public Map<Integer, byte[]> nextCommands() {
+    int share = Math.ceilDiv(SEGMENTS_PER_STEP, Math.max(1, left.size()));
+    Map<Integer, byte[]> commands = new TreeMap<>();
+    left.forEach((owner, chains) -> commands.put(owner, command(take(chains, share))));
+    left.values().removeIf(Deque::isEmpty);
+    return commands;
+  }
+
+  /** Returns the result of the whole restore, if that step was the last or has failed. */
+  public Optional<Result> stepDone(Result step) {
+    result = result.plus(step);
+    return result.isWhole() && !left.isEmpty() ? Optional.empty() : Optional.of(result);
   }
 
   /** Removes so many segments from the front, cutting a chain in two if need be. */
@@ -104,10 +103,7 @@ public final class RestorePlan {
         chain.table(), chain.partition(), chain.lasting(), chain.segments().subList(from, to));
   }
 
-  private static byte[] command(
-      List<Manifest.Chain> chains,
-      Map<SavedFileName, Manifest.SavedFile> files,
-      Map<String, String> addresses) {
+  private byte[] command(List<Manifest.Chain> chains) {
     List<Manifest.SavedFile> needed =
         chains.stream()
             .flatMap(chain -> chain.segments().stream())

@@ -10,7 +10,8 @@
  * makes the next {@link tessera.core.store.Manifest}.
  *
  * <p><b>Restoring.</b> {@link tessera.core.checkpoint.RestorePlan} tells each worker its part of
- * the manifest. Its {@link tessera.core.checkpoint.RestoreStep} runs a {@code SegmentSearch} for
- * each segment. Reading, repairing and deleting files belong to {@link tessera.core.store}.
+ * the manifest, a bounded number of segments at a time. Its {@link
+ * tessera.core.checkpoint.RestoreStep} runs a {@code SegmentSearch} for each segment. Reading,
+ * repairing and deleting files belong to {@link tessera.core.store}.
  */
 package tessera.core.checkpoint;

@@ -31,7 +31,6 @@ import tessera.core.spi.Environment;
 import tessera.core.step.InputTable;
 import tessera.core.step.Steps;
 import tessera.core.store.DatasetDirectory;
-import tessera.core.store.Manifest;
 import tessera.protocol.EpochMessage.Report;
 import tessera.protocol.EpochMessage.StepKind;
 import tessera.protocol.EpochPlan;
@@ -54,17 +53,8 @@ public final class DriverEpoch {
   /** How much a step of a load tells single workers, all together. */
   private static final int MAX_OWN_BYTES = 8 << 20;
 
-  /**
-   * What the epoch starts from, copied on the event loop.
-   *
-   * @param checkpoint without its history, which the driver reads as it replays
-   * @param addresses of all live workers by name, since any of them may hold a checkpoint file
-   */
-  public record Start(
-      Optional<JobMetadata.Inputs> inputs,
-      Optional<Manifest> checkpoint,
-      int historyEntries,
-      Map<String, String> addresses) {}
+  /** What the epoch starts from, copied on the event loop. */
+  public record Start(Optional<JobMetadata.Inputs> inputs, int historyEntries) {}
 
   /**
    * A round's event fields, and its replies to outside calls.
@@ -111,7 +101,8 @@ public final class DriverEpoch {
 
     leader.tell(new DriverMessage.Loaded(load(start.inputs.map(JobMetadata.Inputs::loaded))));
 
-    RestorePlan.Result result = restore(start);
+    RestorePlan.Result result =
+        ((DriverMessage.RestoreDone) leader.ask(new DriverMessage.Restore())).result();
     leader.tell(new DriverMessage.Restored(result));
     if (!result.isWhole()) {
       return;
@@ -300,18 +291,6 @@ public final class DriverEpoch {
       room -= bytes.length - from;
     }
     return parts;
-  }
-
-  /** The step runs without a checkpoint too, and then leaves the tables empty. */
-  private RestorePlan.Result restore(Start start) {
-    return RestorePlan.run(
-        start.checkpoint.orElse(Manifest.EMPTY),
-        placement,
-        start.addresses,
-        commands -> {
-          Step step = new Step("restoring", StepKind.RESTORE, 0, new byte[0], commands);
-          return Wire.decode(RestorePlan.Result.class, leader.run(step).report());
-        });
   }
 
   private Publication prepare(OutputDirectory directory, History.Products products)

@@ -25,14 +25,15 @@ import tessera.protocol.TableInfo;
  *
  * <pre>
  * Admit    is answered by [Claiming...,] Admitted.
- * RunEpoch is answered by Begin, Step..., Loaded, Step, Restored, then for each round
+ * RunEpoch is answered by Begin, Step..., Loaded, Restore, Restored, then for each round
  *          [TakeCalls,] [AboutToPass,] Step, Reached, and at last Finished.
  * </pre>
  *
  * <p>The driver waits for a {@link StepDone} after Begin and each Step, and for {@link CallsTaken}
- * after TakeCalls, and for {@link ClaimRecorded} after Claiming. OpenTable, while loading, is
- * answered by {@link TableOpened}, ReadHistory, during the replay, by {@link HistoryRead}, and
- * WriteTable, before Finished, by StepDone. It may send a Note or Failed at any time.
+ * after TakeCalls, for {@link RestoreDone} after Restore, and for {@link ClaimRecorded} after
+ * Claiming. OpenTable, while loading, is answered by {@link TableOpened}, ReadHistory, during the
+ * replay, by {@link HistoryRead}, and WriteTable, before Finished, by StepDone. It may send a Note
+ * or Failed at any time.
  */
 public final class DriverMessage {
   /** How every driver is started. */
@@ -79,6 +80,8 @@ public final class DriverMessage {
   /** The workers' combined report on the open step. */
   public record StepDone(EpochMessage.Report report) implements ToDriver {}
 
+  public record RestoreDone(RestorePlan.Result result) implements ToDriver {}
+
   /** The outside requests that the next round is to handle. */
   public record CallsTaken(List<Request.Call> calls, boolean tablesChanged) implements ToDriver {}
 
@@ -111,6 +114,9 @@ public final class DriverMessage {
 
   /** What is to be recorded: an entry for each input table, and then the job's {@link Origin}. */
   public record Loaded(List<InputTable.Loaded> inputs) implements ToLeader {}
+
+  /** Fill the tables from the checkpoint. Its manifest may be large, and stays with the leader. */
+  public record Restore() implements ToLeader {}
 
   public record Restored(RestorePlan.Result result) implements ToLeader {}
 

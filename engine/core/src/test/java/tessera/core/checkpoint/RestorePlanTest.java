@@ -2,7 +2,6 @@ package tessera.core.checkpoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -39,42 +38,29 @@ class RestorePlanTest {
               .toList(),
           0);
 
+  private final RestorePlan plan = new RestorePlan(manifest, placement, Map.of());
+
   @Test
   void everySegmentGoesToItsOwnerOnceAndInOrderInMessagesThatStaySmall() {
     int[] restored = new int[PARTITIONS];
 
-    RestorePlan.Result result =
-        RestorePlan.run(
-            manifest,
-            placement,
-            Map.of(),
-            commands -> {
-              assertThat(commands.values().stream().mapToLong(each -> each.length).sum())
-                  .isLessThan(Frames.MAX_VALUE_BYTES / 10);
-              commands.forEach((worker, command) -> follow(worker, command, restored));
-              return new RestorePlan.Result(List.of(), List.of(), List.of());
-            });
+    do {
+      Map<Integer, byte[]> commands = plan.nextCommands();
+      assertThat(commands.values().stream().mapToLong(each -> each.length).sum())
+          .isLessThan(Frames.MAX_VALUE_BYTES / 10);
+      commands.forEach((worker, command) -> follow(worker, command, restored));
+    } while (plan.stepDone(new RestorePlan.Result(List.of(), List.of(), List.of())).isEmpty());
 
-    assertThat(result.isWhole()).isTrue();
     assertThat(restored).containsOnly(CHAIN.size());
   }
 
   @Test
   void nothingIsAppliedOnTopOfASegmentThatWasNotFound() {
-    List<Integer> steps = new ArrayList<>();
+    var failed = new RestorePlan.Result(List.of(), List.of(FILE), List.of());
 
-    RestorePlan.Result result =
-        RestorePlan.run(
-            manifest,
-            placement,
-            Map.of(),
-            commands -> {
-              steps.add(commands.size());
-              return new RestorePlan.Result(List.of(), List.of(FILE), List.of());
-            });
+    assertThat(plan.nextCommands()).hasSize(WORKERS);
 
-    assertThat(result.lost()).containsExactly(FILE);
-    assertThat(steps).containsExactly(WORKERS);
+    assertThat(plan.stepDone(failed)).contains(failed);
   }
 
   private void follow(int worker, byte[] command, int[] restored) {

@@ -113,6 +113,11 @@ public final class CheckpointState {
     unpinRestoring = dataset.pin(restoring.orElse(Manifest.EMPTY));
   }
 
+  /** What that epoch is to restore. */
+  public Manifest restoring() {
+    return restoring.orElse(Manifest.EMPTY);
+  }
+
   /**
    * Whether checkpoint files have been relocated since the present epoch was told where they are.
    */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -134,9 +135,7 @@ final class Epoch {
     checkpoints.epochBegan(barrier);
     history = checkpoints.restoredHistory();
     unreplayed.addAll(history.entries());
-    var saved = metadata.checkpoint.get().map(each -> each.withHistory(new byte[0]));
-    var start =
-        new DriverEpoch.Start(metadata.inputs.get(), saved, history.size(), executors.addresses());
+    var start = new DriverEpoch.Start(metadata.inputs.get(), history.size());
     send(new DriverMessage.RunEpoch(barrier.epoch, plan, start));
   }
 
@@ -182,6 +181,10 @@ final class Epoch {
       case DriverMessage.OpenTable open ->
           send(new DriverMessage.TableOpened(tables.open(open.name(), open.latest())));
       case DriverMessage.Loaded loaded -> loaded(loaded.inputs());
+      case DriverMessage.Restore _ ->
+          restore(
+              new RestorePlan(
+                  checkpoints.state.restoring(), plan.placement(), executors.addresses()));
       case DriverMessage.Restored(RestorePlan.Result result) -> {
         driverPlace = "the program";
         if (result.isWhole()) {
@@ -228,7 +231,7 @@ final class Epoch {
 
   private void requested(DriverMessage.Step step) {
     stepPlace = step.place();
-    restoring = step.kind() == EpochMessage.StepKind.RESTORE;
+
     if (step.kind().isRound()) {
       driverPlace = "the program, after " + stepPlace;
       rebalancing.beginning(false);
@@ -237,6 +240,23 @@ final class Epoch {
     } else {
       run(step);
     }
+  }
+
+  /** A step runs without a checkpoint too, and then leaves the tables empty. */
+  private void restore(RestorePlan steps) {
+    stepPlace = "restoring";
+    restoring = true;
+    run(
+        new DriverMessage.Step(
+            stepPlace, EpochMessage.StepKind.RESTORE, 0, new byte[0], steps.nextCommands()),
+        report -> {
+          Optional<RestorePlan.Result> result =
+              steps.stepDone(Wire.decode(RestorePlan.Result.class, report.report()));
+          restoring = false;
+          driverBusySinceNanos = now();
+          result.ifPresentOrElse(
+              whole -> send(new DriverMessage.RestoreDone(whole)), () -> restore(steps));
+        });
   }
 
   /** Lets the next round begin, unless a move is waiting for this barrier to be saved. */
@@ -251,8 +271,12 @@ final class Epoch {
     }
   }
 
-  /** Logs where the time of a load or a recovery goes. Rounds have events of their own. */
   private void run(DriverMessage.Step step) {
+    run(step, this::stepDone);
+  }
+
+  /** Logs where the time of a load or a recovery goes. Rounds have events of their own. */
+  private void run(DriverMessage.Step step, Consumer<EpochMessage.Report> done) {
     long orderedNanos = now();
     barrier.run(
         step.kind(),
@@ -270,7 +294,7 @@ final class Epoch {
                 plan.nameOf(report.slowest()),
                 report.computeMicros() / 1000);
           }
-          stepDone(report);
+          done.accept(report);
         });
   }
 
@@ -349,10 +373,7 @@ final class Epoch {
 
   /** Whether the open step restores a checkpoint from the job's {@code --checkpoints}. */
   boolean isReadingSharedCheckpoint() {
-    return restoring
-        && barrier.isOpen()
-        && metadata.checkpoint.get().isPresent()
-        && !metadata.spec().savesOnWorkers();
+    return restoring && metadata.checkpoint.get().isPresent() && !metadata.spec().savesOnWorkers();
   }
 
   String driverPlace() {
