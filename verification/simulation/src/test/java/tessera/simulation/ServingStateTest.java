@@ -22,6 +22,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Codec;
 import tessera.api.Controller;
 import tessera.api.FileInput;
@@ -85,6 +87,22 @@ class ServingStateTest {
 
     assertThat(get("job")).isEqualTo(100);
     assertThat(get("copy")).isEqualTo(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".", "part-"})
+  void inputWithTooManyFilesToDigestIsStillServed(String prefix) {
+    // Long names stand in for many files. The hidden ones alone would outgrow a message.
+    int files = prefix.equals(".") ? 1300 : 450;
+    for (int file = 0; file < files; file++) {
+      String name = prefix + file + "x".repeat(40_000);
+      world.shared().put(World.SHARED + "/input/" + name, "1 2\n".getBytes(UTF_8));
+    }
+
+    Submission job = serveWithInput(ServingStateTest::onGraph);
+
+    assertThat(get("job")).isEqualTo(100);
+    assertThat(job.events().toString().contains("too many files")).isEqualTo(!prefix.equals("."));
   }
 
   @Test

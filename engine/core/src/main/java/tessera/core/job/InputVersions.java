@@ -49,6 +49,11 @@ public final class InputVersions {
   private static final int PIECE_BYTES = 64 << 20;
 
   private static final int READ_BYTES = 1 << 20;
+  private static final int DIGEST_BYTES = 64;
+
+  /** The controllers keep the record, and one step must hold each of its entries twice. */
+  private static final int MAX_RECORD_BYTES = 16 << 20;
+
   private static final int DEEPEST_DIRECTORY = 64;
 
   /** One version of a file, and a digest of its content. */
@@ -115,15 +120,27 @@ public final class InputVersions {
         }
       }
     }
+    long bytes =
+        found.values().stream()
+            .mapToLong(file -> Wire.encode(Entry.class, file).length + DIGEST_BYTES)
+            .sum();
+    if (bytes > MAX_RECORD_BYTES) {
+      steps.note(
+          "the input has too many files to record their digests, so they must keep their times for as long as this job or a backup of it is needed");
+      return List.of();
+    }
     return digest(List.copyOf(found.values()), steps);
   }
 
   private void addFiles(List<Entry> entries, int depth, Map<String, Entry> found)
       throws IOException {
     for (Entry entry : entries) {
+      if (depth > 0 && Glob.isHidden(entry.name())) {
+        continue;
+      }
       if (!entry.directory()) {
         found.put(entry.location(), entry);
-      } else if (depth == 0 || (depth <= DEEPEST_DIRECTORY && !Glob.isHidden(entry.name()))) {
+      } else if (depth <= DEEPEST_DIRECTORY) {
         addFiles(files.list(entry.location()), depth + 1, found);
       }
     }
