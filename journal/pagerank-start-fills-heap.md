@@ -1,17 +1,10 @@
-# `pagerank --start` filled the heap
+# `pagerank --start` fills the heap
 
-Date: 2027-01-06. Status: fixed.
+Date: 2027-01-06. Status: open.
 
-Found by the independent review of 13fc7636, in the case `pagerank-start-fills-heap`: the job ran out of heap at two thirds of the stated
-limit.
+**Found by** the independent review of 13fc7636, as `pagerank-start-fills-heap`. The job runs out of heap at two thirds of the stated limit, and writes nothing.
 
-**Cause.** The earlier ranks are read into a hash table that nothing reserved.
+**Cause.** The earlier ranks are read into a hash table that nothing reserves.
 
-**Fix.** With `--start` or `--start-table`, PageRank reserves 64 bytes a vertex. `plan` counts them, edges leave room for them, and a job
-that does not fit is told what it needs. Earlier ranks of far more pages than tonight's are still not counted.
-
-**Test.** `LimitsTest.earlierRanksAreCountedAmongTheTables`.
-
-**Cost.** A job that only just fitted may now be refused, or keep more of its edges in files.
-
-**Earlier results affected.** None: the job failed, and wrote nothing.
+**Tried, and undone.** Reserving 64 bytes a vertex made the case hold, by a clear refusal. A tester of that fix then found `pagerank-start-refuses-jobs-that-ran`:
+2 million pages with 1,000 earlier ranks no longer ran in 400 MiB. The reservation must follow the number of earlier ranks, or those must go to a dense table.

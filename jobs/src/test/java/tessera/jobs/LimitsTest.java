@@ -9,8 +9,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tessera.api.Job;
-import tessera.core.job.Arguments;
-import tessera.core.job.Declarations;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
 import tessera.graph.saved.Import;
@@ -61,16 +59,6 @@ class LimitsTest {
     tester.file("links", "1 2\n2 3\n").file("gone", lines(5000, id -> "" + (10 + id)));
 
     tester.run(() -> GREEDY, "--input=links", "--removed=gone");
-  }
-
-  @Test
-  void earlierRanksAreCountedAmongTheTables() {
-    for (String option : List.of("--start=earlier", "--start-table=earlier")) {
-      var arguments = new Arguments(List.of("--input=links", "--output=ranks", option), "/");
-      Graph links = (Graph) Declarations.of(new PageRank(), arguments).allInputs().getFirst();
-
-      assertThat(links.reservation().bytesPerVertex()).isGreaterThanOrEqualTo(4 * Long.BYTES);
-    }
   }
 
   private static String lines(int count, IntFunction<String> line) {

@@ -30,9 +30,6 @@ final class EarlierRanks {
   /** The sum rounds each rank by up to 2^-61, which above this is under a millionth of it. */
   private static final double LEAST_MEAN_RANK = 0x1p-40;
 
-  /** The ranks are read into a hash table, since not all are of tonight's pages. */
-  private static final Graph.Reservation HASH_TABLE = new Graph.Reservation(64, 0, 0);
-
   private final String location;
 
   // The ranks are in one of these.
@@ -48,14 +45,6 @@ final class EarlierRanks {
   private final Kernel<Codec.Nothing> read;
   private final Kernel<Double> match;
   private final Kernel<Double> normalise;
-
-  /** What the graph must leave free for earlier ranks, if there are any. */
-  static Graph.Reservation reservation(Options options) {
-    return options.optionalLocation("--start").isPresent()
-            || options.optionalText("--start-table").isPresent()
-        ? HASH_TABLE
-        : Graph.Reservation.NONE;
-  }
 
   /**
    * Reads {@code --start} and {@code --start-table}. The ranks will be put into {@code received}.

@@ -34,12 +34,7 @@ public final class PageRank implements Job {
     options.describe("--damping", "The probability of following a link.");
     boolean weighted = options.flag("--weighted");
     GraphInput input = GraphInput.from(options, GraphInput.Use.SEND_ALONG);
-    Graph links =
-        Graph.declare(
-            tables,
-            "links",
-            weighted ? input.withRelativeWeights() : input,
-            EarlierRanks.reservation(options));
+    Graph links = Graph.declare(tables, "links", weighted ? input.withRelativeWeights() : input);
     DoubleTable received =
         tables.doubles("received", links.vertices(), Merge.exactSum(1), Lifetime.ROUND);
     DoubleAggregate passedOn = tables.doubleAggregate("passed-on", Merge.exactSum(1));
