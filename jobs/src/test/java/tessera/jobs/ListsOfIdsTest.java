@@ -53,6 +53,13 @@ class ListsOfIdsTest {
   }
 
   @Test
+  void earlierRanksMayBePaddedAsTheEdgesAre() {
+    tester.file("links.tsv", "a \tb\n").file("ranks.tsv", "a \t0.9\n b\t0.1\n");
+    assertThat(rank("links.tsv --ids text --start ranks.tsv").notes())
+        .anyMatch(note -> note.contains("0 of 2 pages are new"));
+  }
+
+  @Test
   void aSeedOrAnEarlierRankMayLookLikeAComment() {
     tester.file("links", "a #top\n").file("seeds", "# the seeds\n#top\n");
     tester.file("ranks", "#id rank\n#top 0.9\na 0.1\n");

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -14,6 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
 import tessera.core.input.Split;
+import tessera.core.spi.FileStore;
 import tessera.formats.edges.EdgeFiles;
 import tessera.formats.edges.EdgeOptions;
 import tessera.formats.edges.EdgeReader;
@@ -134,6 +137,40 @@ class TabsTest {
     OneFile text = file("a>b~c>d~e>f~");
     assertThat(Read.texts(text, Read.input(name), 100).summary().checksum())
         .isEqualTo(Read.texts(text, Read.input("a"), 100).summary().checksum());
+  }
+
+  /** Each expectation is what release 0.1.0 read. */
+  @ParameterizedTest
+  @CsvSource({
+    "--header, from>to~1>2>5~2>3>5, 1|2~2|3",
+    "'', 1>>2~2>>3, 1|2~2|3",
+    "'', 1>2 2~>3>4, 1|2~3|4"
+  })
+  void servingJobOfTheFirstReleaseKeepsItsRules(String options, String text, String edges)
+      throws IOException {
+    FileStore store = keepingFirstRules(file(text));
+    FileInput input = Read.input("a.tsv", options);
+    assertThat(Read.numbers(store, input, 100, Columns.LINKS).lines())
+        .containsExactly(edges.replace('|', ' ').split("~", -1));
+  }
+
+  @Test
+  void servingJobOfTheFirstReleaseKeepsItsTextIdsAndNames() throws IOException {
+    assertThat(Read.texts(keepingFirstRules(file("a>b 2")), Read.input("a.tsv"), 100).lines())
+        .containsExactly("a|b|2.0");
+    Optional<FileInput> list = Optional.of(Read.input("list", "--columns", "0"));
+    assertThat(
+            new NamedVertexFiles(keepingFirstRules(file("1>boston")))
+                .detect(Read.input("edges"), list))
+        .isPresent();
+  }
+
+  private static FileStore keepingFirstRules(FileStore store) {
+    InvocationHandler handler =
+        (_, method, arguments) ->
+            method.getName().equals("keepsFirstRules") ? true : method.invoke(store, arguments);
+    Class<?>[] types = {FileStore.class};
+    return (FileStore) Proxy.newProxyInstance(FileStore.class.getClassLoader(), types, handler);
   }
 
   private static long badRecords(String text, EdgeOptions options) throws IOException {

@@ -127,7 +127,12 @@ public final class DriverEpoch {
     InputVersions versions = new InputVersions(environment.files());
     Steps checking = stepsOf(StepKind.CHECK_INPUT, 0);
     List<InputVersions.Digested> known = origin.map(Origin::files).orElse(List.of());
-    versions.recognise(known, checking);
+    boolean firstRules =
+        origin
+            .map(Origin::firstRules)
+            .orElse(
+                recorded.isPresent() && !job.allServices().isEmpty() && !job.allInputs().isEmpty());
+    versions.recognise(known, firstRules, checking);
 
     LocalFiles localFiles = new LocalFiles(environment.disk());
     tables.addAll(InputProvider.openAll(job, versions.applyTo(environment, job), localFiles));
@@ -135,7 +140,8 @@ public final class DriverEpoch {
       int index = inputs.size();
       inputs.add(table.load(stepsOf(index), recorded.map(all -> all.get(index))));
     }
-    return new Origin(outline, known.isEmpty() ? versions.digestInputs(job, checking) : known)
+    return new Origin(
+            outline, known.isEmpty() ? versions.digestInputs(job, checking) : known, firstRules)
         .after(inputs);
   }
 

@@ -16,8 +16,10 @@ import tessera.protocol.Wire;
  * What a job's checkpoints were made from: its declarations, and the content of a serving job's
  * input files. It is recorded after the layouts of the input tables, as one more of them, so that
  * it goes wherever they go. Earlier releases recorded none.
+ *
+ * @param firstRules see {@link tessera.core.spi.FileStore#keepsFirstRules}
  */
-public record Origin(Outline outline, List<InputVersions.Digested> files) {
+public record Origin(Outline outline, List<InputVersions.Digested> files, boolean firstRules) {
   /** No table's layout starts with this. */
   private static final byte[] SIGNATURE = "Tessera origin\n".getBytes(StandardCharsets.US_ASCII);
 

@@ -34,6 +34,9 @@ public final class Glob {
   public static List<Entry> expand(
       FileStore files, String location, BiConsumer<String, List<Entry>> searched)
       throws IOException {
+    if (files.keepsFirstRules() && matchesOnlyDirectories(location)) {
+      return expand(files, location.replaceFirst("/+$", ""), searched);
+    }
     Entry literal = files.describe(location).orElse(null);
     if (literal != null) {
       return matchesOnlyDirectories(location)
@@ -79,6 +82,7 @@ public final class Glob {
     for (int next = from; wildcard.find(next); ) {
       next = location.indexOf('/', wildcard.start());
       if (next < 0
+          || files.keepsFirstRules()
           || files.describe(location.substring(0, next)).filter(Entry::directory).isEmpty()) {
         return location.lastIndexOf('/', wildcard.start());
       }
@@ -95,7 +99,9 @@ public final class Glob {
       throws IOException {
     Pattern pattern;
     try {
-      pattern = Pattern.compile(toRegex(part), Pattern.DOTALL);
+      pattern =
+          Pattern.compile(
+              files.keepsFirstRules() ? toFirstRegex(part) : toRegex(part), Pattern.DOTALL);
     } catch (PatternSyntaxException _) {
       throw new BadInputException(
           "%s: no such file or directory, and \"%s\" is not a valid glob"
@@ -116,6 +122,16 @@ public final class Glob {
       matches.addAll(found);
     }
     return matches;
+  }
+
+  /** Only a part that starts as a hidden name does matches any. */
+  private static String toFirstRegex(String glob) {
+    String any =
+        toRegex(glob)
+            .replace(NOT_HIDDEN, "")
+            .replace(unlessWrittenIn("."), "")
+            .replace(unlessWrittenIn("_"), "");
+    return isHidden(glob) ? any : NOT_HIDDEN + "(?:" + any + ")";
   }
 
   private static String toRegex(String glob) {

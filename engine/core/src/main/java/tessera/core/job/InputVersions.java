@@ -62,7 +62,7 @@ public final class InputVersions {
   /** A file as it is now, and as it was when the job first read the same content. */
   private record Alias(Entry now, Entry recorded) {}
 
-  private record Aliases(List<Alias> all) {}
+  private record Aliases(List<Alias> all, boolean firstRules) {}
 
   private record Piece(int number, Entry file, long start) {}
 
@@ -73,6 +73,7 @@ public final class InputVersions {
 
   private final FileStore files;
   private final Map<Entry, Entry> aliases = new ConcurrentHashMap<>();
+  private volatile boolean firstRules;
 
   public InputVersions(FileStore files) {
     this.files = files;
@@ -86,6 +87,9 @@ public final class InputVersions {
     // A proxy, so that no default method of the interface can hide the store's own.
     InvocationHandler handler =
         (_, method, arguments) -> {
+          if (method.getName().equals("keepsFirstRules")) {
+            return firstRules;
+          }
           try {
             return asRecorded(method.invoke(files, arguments));
           } catch (InvocationTargetException e) {
@@ -147,7 +151,9 @@ public final class InputVersions {
   }
 
   /** In the driver, before the inputs are loaded again. */
-  public void recognise(List<Digested> recorded, Steps steps) throws IOException {
+  public void recognise(List<Digested> recorded, boolean keepsFirstRules, Steps steps)
+      throws IOException {
+    firstRules = keepsFirstRules;
     Map<String, Digested> byLocation = new TreeMap<>();
     List<Entry> suspects = new ArrayList<>();
     for (Digested earlier : recorded) {
@@ -166,8 +172,8 @@ public final class InputVersions {
         aliases.put(now.file, earlier.file);
       }
     }
-    if (!found.isEmpty()) {
-      steps.run(Wire.encode(Aliases.class, new Aliases(found)), Map.of());
+    if (!found.isEmpty() || firstRules) {
+      steps.run(Wire.encode(Aliases.class, new Aliases(found, firstRules)), Map.of());
     }
   }
 
@@ -184,7 +190,7 @@ public final class InputVersions {
     }
     Map<Integer, byte[]> own = new TreeMap<>();
     byWorker.forEach((worker, all) -> own.put(worker, Wire.encode(Pieces.class, new Pieces(all))));
-    byte[] common = Wire.encode(Aliases.class, new Aliases(List.of()));
+    byte[] common = Wire.encode(Aliases.class, new Aliases(List.of(), firstRules));
     Map<Integer, String> byPiece =
         own.isEmpty() ? Map.of() : Wire.decode(Digests.class, steps.run(common, own)).byPiece;
 
@@ -204,7 +210,9 @@ public final class InputVersions {
 
   /** A worker's part: it takes note of the aliases, and digests its pieces. */
   public Step step(byte[] common, byte[] own) {
-    Wire.decode(Aliases.class, common).all.forEach(each -> aliases.put(each.now, each.recorded));
+    Aliases told = Wire.decode(Aliases.class, common);
+    firstRules = told.firstRules;
+    told.all.forEach(each -> aliases.put(each.now, each.recorded));
     List<Piece> pieces = own.length == 0 ? List.of() : Wire.decode(Pieces.class, own).all;
     Map<Integer, String> digests = new ConcurrentSkipListMap<>();
     return new Step() {

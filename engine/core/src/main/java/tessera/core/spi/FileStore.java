@@ -64,6 +64,15 @@ public interface FileStore {
     return location;
   }
 
+  /**
+   * Whether input from this store is to be listed and parsed by the rules of release 0.1.0. A
+   * serving job that began then must get the same input at every recovery, or its updates are out
+   * of reach.
+   */
+  default boolean keepsFirstRules() {
+    return false;
+  }
+
   /** The same for all the names that a file has by way of symbolic links, mounts or spelling. */
   default String identityOf(Entry file) throws IOException {
     return plainly(resolveLinks(file.location()));

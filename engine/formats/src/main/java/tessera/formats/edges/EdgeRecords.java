@@ -36,6 +36,7 @@ abstract sealed class EdgeRecords implements RecordSink {
 
   private List<String> names = List.of();
   boolean hasNumber;
+  boolean firstRules;
 
   /** Whether the weight is only saved, and a job that uses none would not even read its column. */
   private boolean weightMayBeAnything;
@@ -110,10 +111,16 @@ abstract sealed class EdgeRecords implements RecordSink {
     return options.rows() && kind.areEdges() ? TextLayout.ROWS : TextLayout.WORDS;
   }
 
+  @Override
+  public final void keepFirstRules() {
+    firstRules = true;
+  }
+
   /** A column that is chosen by its name needs the header. */
   @Override
   public final boolean mayLackHeader() {
     return !kind.areEdges()
+        && !firstRules
         && split.settings().columns().stream().allMatch(name -> name.matches("[0-9]+"));
   }
 
@@ -147,7 +154,7 @@ abstract sealed class EdgeRecords implements RecordSink {
         batch.reject(record, column, String.valueOf(e.getMessage()));
         // A bad link in a row costs only itself. So does any link to a page without a group,
         // because a saved graph, which is grouped later, does not know how its input was laid out.
-        listed |= !takeRejectedTarget() && (badSource || !batch.exploded);
+        listed |= (!takeRejectedTarget() || firstRules) && (badSource || !batch.exploded);
       }
       if (!listed) {
         addVertex();
@@ -260,12 +267,19 @@ abstract sealed class EdgeRecords implements RecordSink {
       return usualLayout
           ? Optional.of(
               new NumericLines(
-                  kind, emptyFields(separators), hasNumber, sink, split.bytes(), fields, seen, log))
+                  kind,
+                  emptyFields(separators),
+                  hasNumber || firstRules,
+                  sink,
+                  split.bytes(),
+                  fields,
+                  seen,
+                  log))
           : Optional.empty();
     }
 
     private NumericLines.EmptyFields emptyFields(Separators separators) {
-      if (separators == Separators.BLANKS) {
+      if (separators == Separators.BLANKS || firstRules) {
         return NumericLines.EmptyFields.NONE;
       }
       return options.relativeWeights() && hasNumber && kind.areEdges()
@@ -385,7 +399,7 @@ abstract sealed class EdgeRecords implements RecordSink {
 
     @Override
     public boolean keepsSpaces() {
-      return kind == Columns.VALUES;
+      return kind == Columns.VALUES && !firstRules;
     }
 
     /** An id that is only looked up does no harm if the line was meant as a comment. */

@@ -59,7 +59,7 @@ public record NamedVertexFiles(FileStore files) {
    */
   public Optional<Layout> detect(FileInput input, Optional<FileInput> vertices) throws IOException {
     if (vertices.isPresent()) {
-      return vertices.get().columns().isEmpty()
+      return vertices.get().columns().isEmpty() || files.keepsFirstRules()
           ? ifNamed(input, vertices.get().name())
           : Optional.empty();
     }

@@ -59,7 +59,12 @@ final class ColumnChunkReader {
     }
   }
 
-  ColumnChunkReader(ColumnDescriptor column, int elementLevel, PageReadStore rowGroup) {
+  /** Release 0.1.0 read a decimal as a double, even for its text. */
+  private final boolean firstRules;
+
+  ColumnChunkReader(
+      ColumnDescriptor column, int elementLevel, PageReadStore rowGroup, boolean firstRules) {
+    this.firstRules = firstRules;
     this.elementLevel = elementLevel;
     // A file need not give its writer's version. Without it, the library reads as safely as it can.
     reader =
@@ -149,6 +154,8 @@ final class ColumnChunkReader {
         case REAL -> {
           if (scale < 0) {
             into.reals[index] = real();
+          } else if (firstRules) {
+            into.reals[index] = decimal().doubleValue();
           } else {
             into.setDecimal(index, decimal());
           }

@@ -37,7 +37,7 @@ public final class ParquetRecords implements RecordFormat {
         open(input, options().withRange(input.split.start(), input.split.end()))) {
       ParquetColumns columns = columnsOf(input, reader);
       // Once for each file is enough, since a job reads all its splits.
-      if (input.split.start() == 0) {
+      if (input.split.start() == 0 && !input.firstRules) {
         checkedRows(input, reader);
       }
       Selection selection = sink.select(columns.schema());
@@ -58,7 +58,8 @@ public final class ParquetRecords implements RecordFormat {
           continue;
         }
         try (PageReadStore group = decode(input, reader::readNextRowGroup)) {
-          RowGroup rows = decode(input, () -> new RowGroup(group, leaves, wanted, range));
+          RowGroup rows =
+              decode(input, () -> new RowGroup(group, leaves, wanted, range, input.firstRules));
           // Flushed apart from the decoding, so that what the sink throws is not taken for damage.
           while (decode(input, () -> rows.fill(batch))) {
             batch.flush();
@@ -82,7 +83,11 @@ public final class ParquetRecords implements RecordFormat {
           IntStream.range(0, schema.fields().size() + schema.nested().size())
               .mapToObj(column -> countValues(first, columns.get(column).path()::equals) / rows)
               .toList();
-      return Optional.of(new Footer(schema, checkedRows(input, reader), valuesPerRow));
+      return Optional.of(
+          new Footer(
+              schema,
+              input.firstRules ? reader.getRecordCount() : checkedRows(input, reader),
+              valuesPerRow));
     }
   }
 
@@ -112,13 +117,15 @@ public final class ParquetRecords implements RecordFormat {
         PageReadStore group,
         List<ColumnDescriptor> leaves,
         List<ParquetColumns.Column> wanted,
-        RecordSink.RowRange range) {
+        RecordSink.RowRange range,
+        boolean firstRules) {
       long first = group.getRowIndexOffset().orElse(0L);
       row = Math.max(first, range.first());
       lastRow = Math.min(first + group.getRowCount(), range.end());
       columns = new ColumnChunkReader[leaves.size()];
       for (int i = 0; i < columns.length; i++) {
-        columns[i] = new ColumnChunkReader(leaves.get(i), wanted.get(i).elementLevel(), group);
+        columns[i] =
+            new ColumnChunkReader(leaves.get(i), wanted.get(i).elementLevel(), group, firstRules);
         columns[i].skip(row - first);
       }
     }

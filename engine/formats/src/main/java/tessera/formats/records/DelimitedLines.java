@@ -65,6 +65,10 @@ final class DelimitedLines implements LineParser {
       return fields.splitAtBlanks(text, start);
     }
     int next = fields.splitAtTabs(text, start, trim);
+    if (separators == Separators.TABS_IF_ENOUGH) {
+      boolean enough = fields.count > 1 && selection.accepts(fields.count) && !isBlank(text, start);
+      return enough ? next : fields.splitAtBlanks(text, start);
+    }
     if (isBlank(text, start) || (fields.count == 1 && separators == Separators.TABS_IF_ANY)) {
       return fields.splitAtBlanks(text, start);
     }

@@ -80,11 +80,14 @@ final class FormatDetection {
     if (compression != Compression.NONE && innerName.endsWith(".parquet")) {
       throw unsupported(location, "Parquet inside " + compression);
     }
-    if (compression != Compression.NONE) {
+    if (compression != Compression.NONE && !input.firstRules) {
       refuseBinaryContent(input, compression);
     }
     Optional<String> named = binaryFormatNamedBy(name);
-    if (compression == Compression.NONE && named.isPresent() && !startsAsText(input)) {
+    if (compression == Compression.NONE
+        && named.isPresent()
+        && !input.firstRules
+        && !startsAsText(input)) {
       throw new BadInputException(
           "%s: damaged %s file: it does not begin as one".formatted(location, named.get()));
     }

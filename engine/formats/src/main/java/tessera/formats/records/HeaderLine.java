@@ -18,8 +18,10 @@ record HeaderLine(List<String> names, boolean tabSeparated) {
 
   /** Reads any header at the window's cursor, and leaves the cursor at the first record. */
   static HeaderLine read(
-      TextWindow window, boolean csv, boolean namedTsv, Split split, RecordSink sink)
+      TextWindow window, boolean csv, boolean tsvByName, OpenSplit input, RecordSink sink)
       throws IOException {
+    Split split = input.split;
+    boolean namedTsv = tsvByName && !input.firstRules;
     if (sink.textLayout() != RecordSink.TextLayout.LINES && window.lineHasCarriageReturn()) {
       throw new BadInputException(
           split.location() + ": its lines end in CR alone; convert them to LF or CRLF");
@@ -42,11 +44,13 @@ record HeaderLine(List<String> names, boolean tabSeparated) {
         HeaderLine line =
             csv
                 ? new HeaderLine(new CsvReader(window, split).peekNames(), false)
-                : ofText(window.buffer, window.cursor, namedTsv, onlyTabs);
+                : ofText(window.buffer, window.cursor, namedTsv, onlyTabs, input.firstRules);
         return chooseHeader(window, csv, split, line, lastComment, sink);
       }
       lastComment =
-          comment ? ofText(window.buffer, window.cursor + 1, namedTsv, onlyTabs) : lastComment;
+          comment
+              ? ofText(window.buffer, window.cursor + 1, namedTsv, onlyTabs, input.firstRules)
+              : lastComment;
       window.skipLine(Long.MAX_VALUE);
     }
     return NONE;
@@ -90,10 +94,11 @@ record HeaderLine(List<String> names, boolean tabSeparated) {
     return line;
   }
 
-  private static HeaderLine ofText(byte[] text, int start, boolean namedTsv, boolean onlyTabs) {
+  private static HeaderLine ofText(
+      byte[] text, int start, boolean namedTsv, boolean onlyTabs, boolean firstRules) {
     FieldRanges fields = new FieldRanges();
     fields.splitAtTabs(text, start, /* trim= */ true);
-    fields.dropEmptyBeyond(0);
+    fields.dropEmptyBeyond(firstRules ? Integer.MAX_VALUE : 0);
     List<String> names = fields.toStrings(text);
     if (onlyTabs
         || (names.size() > 1 && (namedTsv || !names.subList(1, names.size()).contains("")))) {

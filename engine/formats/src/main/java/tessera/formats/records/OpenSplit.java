@@ -16,12 +16,17 @@ import tessera.formats.compression.BulkInput;
 public final class OpenSplit implements Closeable {
   public final Split split;
   public final long fileBytes;
+
+  /** See {@link FileStore#keepsFirstRules}. */
+  public final boolean firstRules;
+
   private final FileStore.Reader reader;
   private final CRC32C checksum = new CRC32C();
   private final boolean summed;
   private @Nullable IOException storeFailure;
 
-  OpenSplit(Split split, FileStore.Reader reader, long fileBytes) {
+  OpenSplit(Split split, FileStore.Reader reader, long fileBytes, boolean firstRules) {
+    this.firstRules = firstRules;
     this.split = split;
     this.reader = reader;
     this.fileBytes = fileBytes;

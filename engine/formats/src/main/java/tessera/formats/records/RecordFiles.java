@@ -53,6 +53,9 @@ public record RecordFiles(FileStore files) {
    * bad records of all splits, and checks the total.
    */
   public Result read(Split split, RecordSink sink) throws IOException {
+    if (files.keepsFirstRules()) {
+      sink.keepFirstRules();
+    }
     BadRecordLog log = new BadRecordLog(split);
     int checksum;
     try (OpenSplit input = open(split)) {
@@ -103,7 +106,7 @@ public record RecordFiles(FileStore files) {
   OpenSplit open(Split split) throws IOException {
     long fileBytes = unchanged(split).bytes();
     try {
-      return new OpenSplit(split, files.open(split.location()), fileBytes);
+      return new OpenSplit(split, files.open(split.location()), fileBytes, files.keepsFirstRules());
     } catch (NoSuchFileException _) {
       throw missing(split);
     } catch (AccessDeniedException _) {

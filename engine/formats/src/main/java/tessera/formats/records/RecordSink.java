@@ -24,7 +24,9 @@ public interface RecordSink {
     /** Single tabs, so that a field may be empty or have spaces in it. */
     TABS,
     /** Single tabs in a line that has any, and otherwise spaces. */
-    TABS_IF_ANY
+    TABS_IF_ANY,
+    /** As in release 0.1.0: single tabs in a line that has enough, and otherwise blanks. */
+    TABS_IF_ENOUGH
   }
 
   /** Rows of a file, numbered from 0, up to but not including the end. */
@@ -43,6 +45,9 @@ public interface RecordSink {
   default boolean hasNumericIds() {
     return false;
   }
+
+  /** Called first, if the store {@linkplain tessera.core.spi.FileStore#keepsFirstRules says so}. */
+  default void keepFirstRules() {}
 
   /** Whether the file goes with another, whose options it has but whose header it may lack. */
   default boolean mayLackHeader() {

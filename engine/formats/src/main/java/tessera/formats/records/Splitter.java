@@ -45,11 +45,16 @@ final class Splitter {
   List<Split> split(boolean mayBeEmpty) throws IOException {
     boolean hasDirectory = false;
     for (String location : input.locations()) {
-      List<Entry> matches = Glob.expand(files, location, TableFormats::refuseIfUncommitted);
+      List<Entry> matches =
+          files.keepsFirstRules()
+              ? Glob.expand(files, location)
+              : Glob.expand(files, location, TableFormats::refuseIfUncommitted);
       // A glob may match thousands of files, so their blocks are asked for by directory.
       Map<String, Map<String, List<Block>>> blocksByPlace = new HashMap<>();
       for (Entry match : matches) {
-        match.requireReadable();
+        if (isSkipped(match)) {
+          continue;
+        }
         String place =
             match.directory() || matches.size() == 1
                 ? match.location()
@@ -84,10 +89,9 @@ final class Splitter {
     List<Entry> children = files.list(directory);
     tables.refuseIfRoot(directory, children);
     for (Entry child : children) {
-      if (Glob.isHidden(child.name())) {
+      if (Glob.isHidden(child.name()) || isSkipped(child)) {
         continue;
       }
-      child.requireReadable();
       if (child.directory()) {
         addDirectory(child.location(), depth + 1);
       } else {
@@ -96,9 +100,25 @@ final class Splitter {
     }
   }
 
+  /**
+   * Refuses what cannot be read, such as a pipe. The first rules left that out, and empty files.
+   */
+  private boolean isSkipped(Entry entry) {
+    try {
+      entry.requireReadable();
+    } catch (BadInputException e) {
+      if (files.keepsFirstRules()) {
+        return true;
+      }
+      throw e;
+    }
+    return files.keepsFirstRules() && !entry.directory() && entry.bytes() == 0;
+  }
+
   private void addFile(Entry file, Map<String, List<Block>> blocksByFile) throws IOException {
     String resolved = files.resolveLinks(file.location());
-    String earlier = added.put(files.identityOf(file), file.location());
+    String earlier =
+        added.put(files.keepsFirstRules() ? resolved : files.identityOf(file), file.location());
     if (earlier != null) {
       throw new BadInputException(
           earlier.equals(file.location())
@@ -110,7 +130,9 @@ final class Splitter {
       tables.refuseIfInside(resolved);
     }
     List<Block> blocks = blocksByFile.getOrDefault(file.location(), List.of());
-    if (blocks.contains(Block.UNCLOSED)) {
+    if (blocks.contains(Block.UNCLOSED) && files.keepsFirstRules()) {
+      blocks = blocks.stream().filter(block -> !block.equals(Block.UNCLOSED)).toList();
+    } else if (blocks.contains(Block.UNCLOSED)) {
       throw new BadInputException(
           file.location()
               + ": its writer has not closed it, so its length is not known; let the writer finish, or if that has died, run hdfs debug recoverLease");

@@ -49,7 +49,7 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
     HeaderLine header = HeaderLine.NONE;
     if (split.start() == 0 || split.settings().header() != FileInput.Header.ABSENT) {
       TextWindow head = new TextWindow(input.bytesFrom(first), first, first);
-      header = HeaderLine.read(head, csv, namedTsv, split, sink);
+      header = HeaderLine.read(head, csv, namedTsv, input, sink);
       first = head.position();
     }
     // Starting a byte early tells whether a line begins exactly at the split's start.
@@ -70,7 +70,7 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
     try (InputStream text = compression.decompress(input.bytesFrom(0))) {
       TextWindow window = new TextWindow(text, 0, Long.MAX_VALUE);
       window.skipByteOrderMark();
-      HeaderLine header = HeaderLine.read(window, csv, namedTsv, input.split, sink);
+      HeaderLine header = HeaderLine.read(window, csv, namedTsv, input, sink);
       readRecords(window, header, input, sink, log);
     } catch (IOException e) {
       throw input.damaged(compression.toString(), e);
@@ -95,14 +95,26 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
     } else if (sink.textLayout() == TextLayout.LINES) {
       window.parseLines(end, wholeLines(sink, log), log);
     } else if (sink.textLayout() == TextLayout.ROWS) {
-      new TextRows(window, tabs, sink, log).read(end);
+      new TextRows(window, tabs && !input.firstRules, sink, log).read(end);
     } else {
-      Separators separators = tabs ? separatorsWithTabs(input, selection, sink) : Separators.BLANKS;
+      Separators separators =
+          input.firstRules
+              ? firstSeparators(header, selection, sink)
+              : tabs ? separatorsWithTabs(input, selection, sink) : Separators.BLANKS;
       LineParser parser =
           sink.lineParser(separators, log)
               .orElseGet(() -> new DelimitedLines(selection, separators, sink, log));
       window.parseLines(end, parser, log);
     }
+  }
+
+  /** Release 0.1.0 honoured tabs among words only where there were unread columns. */
+  private Separators firstSeparators(HeaderLine header, Selection selection, RecordSink sink) {
+    boolean unread = selection.mostFields() > selection.columns().size();
+    return (header.tabSeparated() || namedTsv)
+            && (sink.textLayout() == TextLayout.PHRASES || unread)
+        ? Separators.TABS_IF_ENOUGH
+        : Separators.BLANKS;
   }
 
   /**

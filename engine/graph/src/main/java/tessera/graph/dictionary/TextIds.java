@@ -5,7 +5,9 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import tessera.api.BadInputException;
 import tessera.api.DoubleTable;
@@ -88,12 +90,17 @@ public final class TextIds implements VertexIds, Import.Names {
       EdgeReader source, Split split, EdgeReader.Columns columns, DoubleTable.Visitor visitor)
       throws IOException {
     ValueBatch batch = new ValueBatch(visitor);
+    // Spaces beside a tab are part of an id that a job wrote, but no part of one among the edges.
+    boolean mayBePadded = columns == EdgeReader.Columns.VALUES;
     source.readText(
         split,
         columns,
         records -> {
           run.thread().checkAborted();
           for (int i = 0; i < records.count(); i++) {
+            if (mayBePadded) {
+              batch.orElseTrimmed(records.bytes(), records.sourceStarts[i], records.sourceEnds[i]);
+            }
             ByteString key =
                 sortKeys.toKey(records.bytes(), records.sourceStarts[i], records.sourceEnds[i]);
             batch.add(
@@ -149,12 +156,30 @@ public final class TextIds implements VertexIds, Import.Names {
     private final List<Double> values = new ArrayList<>();
     private int keyBytes;
 
+    /** By the place of a key that has spaces around it, the key without them. */
+    private final Map<Integer, byte[]> trimmed = new TreeMap<>();
+
     ValueBatch(DoubleTable.Visitor visitor) {
       if (dictionary.isNumbered()) {
         throw new BadInputException(
             "seeds and earlier results cannot be read when the list of vertices gives them names");
       }
       this.visitor = visitor;
+    }
+
+    /** If the graph lacks the next name, tries it without the spaces around it. */
+    void orElseTrimmed(byte[] text, int start, int end) {
+      int from = start;
+      int to = end;
+      while (from < to && text[from] == ' ') {
+        from++;
+      }
+      while (from < to && text[to - 1] == ' ') {
+        to--;
+      }
+      if (from < to && to - from < end - start) {
+        trimmed.put(keys.size(), sortKeys.toKey(text, from, to).toArray());
+      }
     }
 
     void add(byte[] key, double value) {
@@ -168,6 +193,13 @@ public final class TextIds implements VertexIds, Import.Names {
 
     void flush() {
       long[] ids = dictionary.idsOf(keys);
+      trimmed.keySet().removeIf(place -> ids[place] != Shard.ABSENT);
+      long[] others = dictionary.idsOf(List.copyOf(trimmed.values()));
+      int next = 0;
+      for (int place : trimmed.keySet()) {
+        ids[place] = others[next++];
+      }
+      trimmed.clear();
       for (int i = 0; i < ids.length; i++) {
         visitor.visit(ids[i], values.get(i));
       }

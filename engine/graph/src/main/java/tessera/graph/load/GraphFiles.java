@@ -116,7 +116,9 @@ public record GraphFiles(
       return split(input, splitBytes);
     }
     // A file may also have no bytes because it was cut, or is a pipe, or is still being written.
-    new RecordFiles(store).checkFiles(input);
+    if (!store.keepsFirstRules()) {
+      new RecordFiles(store).checkFiles(input);
+    }
     return List.of();
   }
 
