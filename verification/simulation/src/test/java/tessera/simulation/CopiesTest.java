@@ -43,7 +43,7 @@ import tessera.testkit.world.SeededRandom;
 import tessera.testkit.world.World;
 
 /** A copy counts only if it can be read, and any worker with a good disk may hold one. */
-class CopiesTest {
+public class CopiesTest {
   private static final int KEYS = 40;
   private static final long PATIENCE = 120 * SECOND;
   private static final long FOR_GOOD = 100 * PATIENCE;
@@ -83,11 +83,26 @@ class CopiesTest {
   }
 
   @Test
-  void tableOfAJobOnOneWorkerIsOnThreeDisksWhenItIsPublished() {
+  public void tableOfAJobOnOneWorkerIsOnThreeDisksWhenItIsPublished() {
     start(1, 3, 0);
 
     publish();
 
+    assertThat(holdersOf("table-manifest-")).allMatch(holders -> holders.size() == 3);
+  }
+
+  @Test
+  void publishingWaitsForAThirdDiskAndStatusSaysWhy() {
+    start(2, 1, 0);
+    Runnable freeSpace = worker(2).disk().health().fill();
+
+    submit(PUBLISHER, List.of("--publish=table"), "", 0);
+    world.eventQueue().runFor(30 * SECOND);
+
+    assertThat(status().jobs().getFirst().detail())
+        .contains("publishing is delayed", "worker-2", "No space left");
+    freeSpace.run();
+    await(() -> job.state() == JobState.DONE);
     assertThat(holdersOf("table-manifest-")).allMatch(holders -> holders.size() == 3);
   }
 
@@ -285,7 +300,7 @@ class CopiesTest {
   }
 
   @Test
-  void tableThatGotItsThirdCopyLaterIsNotDrainedDownToOneByAnyLeader() {
+  public void tableThatGotItsThirdCopyLaterIsNotDrainedDownToOneByAnyLeader() {
     start(2, 0, 0);
     publish();
     cluster.addWorker();

@@ -3,7 +3,9 @@ package tessera.core.health;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import tessera.core.store.Store;
 import tessera.core.task.TickClock;
 import tessera.core.task.Ticks;
 import tessera.protocol.Activity;
@@ -15,7 +17,7 @@ import tessera.protocol.Message;
 import tessera.protocol.Processes;
 
 /** A ledger that is fed by hand, with the samples of one job. */
-final class FakeCluster {
+public final class FakeCluster {
   static final long HEAP_BYTES = 1000;
   static final long SAMPLE_NANOS = 500_000_000;
   static final int SAMPLE_TICKS = 5;
@@ -45,6 +47,12 @@ final class FakeCluster {
         roundTripMillis * 1_000_000,
         0,
         0);
+  }
+
+  /** A store on these workers, all alive. */
+  public Store storeOn(List<String> names) {
+    names.forEach(name -> report(worker(name), Health.UNKNOWN, false, 0));
+    return new Store(clock, failureDetector, ledger, new AtomicLong()::incrementAndGet, 64);
   }
 
   JobHealth newJob(boolean serves) {

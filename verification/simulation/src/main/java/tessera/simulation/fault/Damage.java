@@ -12,14 +12,15 @@ public final class Damage {
   final Set<Machine> goneForGood = new HashSet<>();
   final Set<Machine> drained = new HashSet<>();
   final Set<Machine> stopped = new HashSet<>();
-  final Set<Machine> diskDied = new HashSet<>();
+  final Map<Machine, Long> diskDiedNanos = new HashMap<>();
   final Map<Machine, String> slowForLong = new HashMap<>();
   int childrenAffected;
   int childrenCrashed;
   int temporaryFilesDamaged;
   boolean answersDelayed;
   boolean storeFailed;
-  boolean storeWasDown;
+  int storeOutages;
+  long storeBackNanos = -1;
   boolean pathBrokenForGood;
 
   public boolean isGoneForGood(Machine machine) {
@@ -36,9 +37,9 @@ public final class Damage {
     return answersDelayed || stopped.contains(machine);
   }
 
-  /** Whether its disk has refused all reads for a time, whatever it held. */
-  public boolean diskHasDied(Machine worker) {
-    return diskDied.contains(worker);
+  /** Whether its disk has died since a time, refusing all reads whatever it held. */
+  public boolean diskHasDiedSince(Machine worker, long nanos) {
+    return diskDiedNanos.getOrDefault(worker, -1L) >= nanos;
   }
 
   /** Which of a machine's resources has turned slow for long, if any. */
@@ -51,9 +52,9 @@ public final class Damage {
     return storeFailed;
   }
 
-  /** Whether, besides, it could not be read. */
-  public boolean storeWasDown() {
-    return storeWasDown;
+  /** Whether it could not be read at some moment since a time. */
+  public boolean storeWasDownSince(long nanos) {
+    return storeOutages > 0 || storeBackNanos >= nanos;
   }
 
   /** Whether two workers can never reach each other, so that one of them is of no use. */

@@ -38,8 +38,18 @@ final class DiskFaults {
   }
 
   private static void takeStoreDown(FaultInstance fault) {
-    fault.damage().storeWasDown = true;
-    failStore(fault, DiskHealth::takeDown);
+    Damage damage = fault.damage();
+    damage.storeOutages++;
+    failStore(
+        fault,
+        store -> {
+          Runnable bringBack = store.takeDown();
+          return () -> {
+            bringBack.run();
+            damage.storeOutages--;
+            damage.storeBackNanos = fault.world().eventQueue().now();
+          };
+        });
   }
 
   private static void slowDown(FaultInstance fault) {

@@ -20,7 +20,7 @@ final class FailingDiskFaults {
   /** An empty one takes its place later. */
   private static void killDisk(FaultInstance fault) {
     Machine worker = fault.worker();
-    fault.damage().diskDied.add(worker);
+    fault.damage().diskDiedNanos.put(worker, fault.world().eventQueue().now());
     Disk disk = worker.disk();
     // Files that are open cannot be finished on the next disk.
     disk.losePower();

@@ -87,15 +87,18 @@ final class DurableCopies implements Observer {
         .isPresent();
   }
 
-  boolean mayHaveBeenSilent(Place place) {
+  /** For shared storage, only an outage since the given time counts. */
+  boolean mayHaveBeenSilent(Place place, long sinceNanos) {
     return place.holder.equals(STORE)
-        ? damage.storeWasDown()
+        ? damage.storeWasDownSince(sinceNanos)
         : reachable(place).filter(copy -> damage.mayHaveBeenSilent(copy.machine)).isPresent();
   }
 
   boolean mayHaveBeenUnreadable(Place place) {
     return !place.holder.equals(STORE)
-        && reachable(place).filter(copy -> damage.diskHasDied(copy.machine)).isPresent();
+        && reachable(place)
+            .filter(copy -> damage.diskHasDiedSince(copy.machine, copy.committedNanos))
+            .isPresent();
   }
 
   private Optional<Copy> reachable(Place place) {

@@ -2,6 +2,7 @@ package tessera.simulation.invariant;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -38,6 +39,9 @@ public final class SavedMeansDurable extends Invariant implements Observer {
   private final Map<String, Saved> byJob = new TreeMap<>();
   private final Map<String, Set<Long>> roundsRecorded = new HashMap<>();
   private final Map<String, Long> roundsAnnounced = new HashMap<>();
+
+  /** By the key under which a job's epochs are recorded. */
+  private final Map<String, List<Long>> epochsBegunNanos = new HashMap<>();
 
   /**
    * Checkpoint files that at some time had no intact copy. They excuse only checkpoints that need
@@ -141,7 +145,11 @@ public final class SavedMeansDurable extends Invariant implements Observer {
     }
     puts.forEach(
         (key, value) -> {
-          if (key.startsWith(CHECKPOINT)) {
+          if (key.startsWith("owners-")) {
+            epochsBegunNanos
+                .computeIfAbsent(key, _ -> new ArrayList<>())
+                .add(world.eventQueue().now());
+          } else if (key.startsWith(CHECKPOINT)) {
             checkSaved(leader, Long.parseLong(key.substring(CHECKPOINT.length())), value);
           }
         });
@@ -277,12 +285,18 @@ public final class SavedMeansDurable extends Invariant implements Observer {
    * enough.
    */
   private void checkGivingUp(Saved saved) {
+    // The last attempt to restore may have failed before its epoch was recorded, so one more
+    // counts.
+    List<Long> begun = epochsBegunNanos.getOrDefault("owners-" + saved.job, List.of());
+    long sinceNanos = begun.size() < 2 ? 0 : begun.get(begun.size() - 2);
     boolean excused =
         saved.checkpointFiles.stream()
             .anyMatch(
                 checkpointFile ->
                     checkpointFile.lossesThatDestroyIt(
-                            place -> copies.isIntact(place) && !copies.mayHaveBeenSilent(place))
+                            place ->
+                                copies.isIntact(place)
+                                    && !copies.mayHaveBeenSilent(place, sinceNanos))
                         == 0);
     if (!excused && !isUnrecoverable(saved)) {
       broken("%s gave up round %d, which could be restored", saved.spec.name(), saved.round());

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
+import tessera.simulation.CopiesTest;
 import tessera.simulation.DrainAfterRestartTest;
 import tessera.simulation.Simulation;
 import tessera.simulation.SimulationTest;
@@ -176,12 +177,6 @@ class PlantedBugsTest {
               "Math.min(2, candidates.size())",
               "SavedMeansDurable"),
           new PlantedBug(
-              "copies that are counted among a job's own workers",
-              "core/store/Dataset",
-              "Math.max(needed, owner.map(Owner::leastCopies).orElse(1))",
-              "owner.map(Owner::leastCopies).orElse(1)",
-              "SavedMeansDurable"),
-          new PlantedBug(
               "a new leader that forgets drains",
               "core/coordinator/Leader",
               "drains.inherit();",
@@ -273,14 +268,7 @@ class PlantedBugsTest {
               "core/store/WorkerStore",
               "job < horizon",
               "false",
-              "OldCheckpointFilesAreRemoved"),
-          new PlantedBug(
-              "no copies on a worker that replaces a lost one",
-              "core/store/Repair",
-              "!file.holders().isEmpty() && census.sound(file) < possibleCopies",
-              "!file.holders().isEmpty() && census.sound(file) < Math.min(file.holders().size(), possibleCopies)",
-              "PublishedMeansDurable",
-              Simulation.FIRST_PUBLISHING_SEED));
+              "OldCheckpointFilesAreRemoved"));
 
   /** Runs with steady workers must catch it by one invariant, and the rest by another. */
   private static PlantedBug pauseCountsAsTime(String caughtBy, long firstSeed) {
@@ -335,6 +323,46 @@ scheduler.schedule(LENGTH, () -> {
       assertThatThrownBy(() -> test.invoke(type.getConstructor().newInstance(), 1L))
           .cause()
           .hasMessageStartingWith(bug.caughtBy());
+    }
+  }
+
+  /** Few seeds publish a table on two workers and then add one. */
+  @Test
+  void newWorkerThatGetsNoCopiesIsCaught(@TempDir Path classes) throws Exception {
+    assertCaughtByCopiesTest(
+        new PlantedBug(
+            "no copies on a worker that replaces a lost one",
+            "core/store/Repair",
+            "census.isLost(file) || lacksCopies(file) || isCrowded(file)",
+            "census.isLost(file) || isOnDrainedWorker(file) || census.sound(file) < file.holders().size()",
+            "in time"),
+        "tableThatGotItsThirdCopyLaterIsNotDrainedDownToOneByAnyLeader",
+        classes);
+  }
+
+  /** Few seeds save while a live worker is outside a job of under three. */
+  @Test
+  void countingOnlyAJobsOwnWorkersIsCaught(@TempDir Path classes) throws Exception {
+    assertCaughtByCopiesTest(
+        new PlantedBug(
+            "copies that are counted among a job's own workers",
+            "core/store/Dataset",
+            "Math.max(needed, owner.map(Owner::leastCopies).orElse(1))",
+            "owner.map(Owner::leastCopies).orElse(1)",
+            "to match given predicate"),
+        "tableOfAJobOnOneWorkerIsOnThreeDisksWhenItIsPublished",
+        classes);
+  }
+
+  private static void assertCaughtByCopiesTest(PlantedBug bug, String name, Path classes)
+      throws Exception {
+    try (URLClassLoader sabotaged = bug.plant(classes)) {
+      Class<?> type = sabotaged.loadClass(CopiesTest.class.getName());
+      Method test = type.getMethod(name);
+
+      assertThatThrownBy(() -> test.invoke(type.getConstructor().newInstance()))
+          .cause()
+          .hasMessageContaining(bug.caughtBy());
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import tessera.core.health.FakeCluster;
 import tessera.core.store.Manifest;
 import tessera.protocol.EpochMessage.ChainChange;
 import tessera.protocol.EpochMessage.SavedFileReport;
@@ -19,8 +20,8 @@ class ChainCompactionTest {
   private static final long MB = 1 << 20;
   private static final List<String> HERE = List.of("a", "b", "c");
 
-  private static final Predicate<Manifest.SavedFile> SAFE =
-      file -> file.holders().isEmpty() || file.holders().size() >= 3;
+  private final Predicate<Manifest.SavedFile> isSafe =
+      new FakeCluster().storeOn(HERE).create().safeFiles();
 
   private Manifest manifest = Manifest.EMPTY;
 
@@ -31,11 +32,11 @@ class ChainCompactionTest {
     }
     ChainCompaction compaction = epoch(true);
     int checkpoints = 0;
-    for (; !compaction.choose(manifest, SAFE).isEmpty(); checkpoints++) {
+    for (; !compaction.choose(manifest, isSafe).isEmpty(); checkpoints++) {
       assertThat(
               manifest.files().stream().mapToInt(file -> file.copiesAmong(Set.copyOf(HERE))).min())
           .hasValue(checkpoints < 2 ? 2 : 3);
-      save(HERE, compaction.choose(manifest, SAFE).get(0), 0, 0);
+      save(HERE, compaction.choose(manifest, isSafe).get(0), 0, 0);
     }
     assertThat(checkpoints).isEqualTo(6);
     assertThat(onDisk()).isEqualTo(30 * MB);
@@ -46,7 +47,7 @@ class ChainCompactionTest {
     for (int i = 0; i < 30; i++) {
       save(List.of("a"), List.of(), MB, 0);
     }
-    assertThat(epoch(true).choose(manifest, SAFE).get(0)).hasSize(30);
+    assertThat(epoch(true).choose(manifest, isSafe).get(0)).hasSize(30);
   }
 
   @Test
@@ -58,14 +59,14 @@ class ChainCompactionTest {
     manifest =
         manifest.relocated(List.of(Manifest.Relocation.of(segments, later, List.of("a", "b"))));
 
-    assertThat(compaction.choose(manifest, SAFE).get(0))
+    assertThat(compaction.choose(manifest, isSafe).get(0))
         .containsExactly(new SegmentRewrite(0, 0, 0));
   }
 
   @Test
   void sharedStorageNeedsNothingWrittenAgain() {
     save(List.of(), List.of(), MB, 0);
-    assertThat(epoch(false).choose(manifest, SAFE)).isEmpty();
+    assertThat(epoch(false).choose(manifest, isSafe)).isEmpty();
   }
 
   @Test
@@ -73,7 +74,7 @@ class ChainCompactionTest {
     ChainCompaction compaction = epoch(true);
     long written = 0;
     for (int i = 0; i < 1000; i++) {
-      save(HERE, compaction.choose(manifest, SAFE).getOrDefault(0, List.of()), MB, MB / 2);
+      save(HERE, compaction.choose(manifest, isSafe).getOrDefault(0, List.of()), MB, MB / 2);
       written += manifest.bytes();
     }
     assertThat(onDisk()).isLessThan(1250 * MB);
