@@ -101,13 +101,28 @@ class EmbeddedEnsembleIT {
   }
 
   @Test
-  void leaderThatResignsStandsByAndLosesNothing() throws IOException {
+  void leaderThatResignsCausesAnElectionAndLosesNothing() throws IOException {
     try (EnsembleProcesses ensemble = new EnsembleProcesses(directory, 3)) {
       Member first = ensemble.leader();
       first.write("kept", 10);
+      long epochs = first.timesSaid(" in epoch ");
       first.tell("resign");
-      ensemble.await(() -> first.said("standby"));
+      // Its disk works, so it may win again, and its term then goes on.
+      ensemble.await(() -> first.timesSaid(" in epoch ") > epochs);
+      ensemble.leader().kill();
       assertThat(ensemble.leader().keys()).containsExactly("kept");
+    }
+  }
+
+  @Test
+  void leaderThatResignsStillMakesAMajorityWithOneOther() throws IOException {
+    try (EnsembleProcesses ensemble = new EnsembleProcesses(directory, 3)) {
+      Member first = ensemble.leader();
+      ensemble.except(first).getFirst().pause();
+      long epochs = first.timesSaid(" in epoch ");
+      first.tell("resign");
+      ensemble.await(() -> first.timesSaid(" in epoch ") > epochs);
+      ensemble.leader().write("after", 10);
     }
   }
 

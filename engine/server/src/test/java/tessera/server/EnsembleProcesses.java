@@ -209,6 +209,10 @@ final class EnsembleProcesses implements AutoCloseable {
       return said.stream().anyMatch(line -> line.contains(text));
     }
 
+    long timesSaid(String text) {
+      return said.stream().filter(line -> line.contains(text)).count();
+    }
+
     boolean leads() {
       return last("lead ", "standby").startsWith("lead ");
     }

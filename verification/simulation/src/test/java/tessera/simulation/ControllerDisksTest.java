@@ -112,6 +112,31 @@ class ControllerDisksTest {
   }
 
   @Test
+  void aJarThatTheMetadataHasNoRoomForIsRefusedAloneUntilTheThirdControllerIsBack() {
+    start(1, 3, 3);
+    Machine absent = standby();
+    absent.kill();
+    List<Submission> jobs = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      byte[] jar = new byte[(43 << 20) + i];
+      Submission job =
+          new Submission(
+              cluster, new JobSpec("job" + i, 1, "counters", jar, List.of(), "/", 4, 1, "", 4, 0));
+      jobs.add(job);
+      job.submit();
+      await(() -> job.accepted() || job.failure().isPresent());
+    }
+    assertThat(jobs.getLast().failure().toString()).contains("bring the other controller back");
+    serve(0);
+
+    revive(absent);
+    await(
+        () -> cluster.ensemble().metadata().keySet().stream().noneMatch(k -> k.startsWith("jar")));
+    jobs.getLast().resume();
+    await(jobs.getLast()::accepted);
+  }
+
+  @Test
   void twoRolledBackDisksAreCaughtUpToo() {
     Machine survivor = updateWithout();
 

@@ -151,9 +151,11 @@ public final class ControllerNode {
     return settings.controllers().size() > 1;
   }
 
-  /** Whether a majority of the controllers is answering, even without this one. */
+  /**
+   * Whether a majority of the controllers is answering and has no problem, even without this one.
+   */
   public boolean isReplaceable() {
-    return controllers.answering() > controllers.majority();
+    return controllers.soundOthers() >= controllers.majority();
   }
 
   /** What keeps it from saving records, in words that follow its name; or empty. */

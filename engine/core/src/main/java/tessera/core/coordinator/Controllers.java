@@ -95,6 +95,10 @@ final class Controllers {
     return 1 + others.size();
   }
 
+  long soundOthers() {
+    return others.values().stream().filter(heard -> heard.controller.problem().isEmpty()).count();
+  }
+
   int majority() {
     return settings.controllers().size() / 2 + 1;
   }

@@ -51,6 +51,9 @@ final class JarRetention {
     @Nullable PartialJar upload;
     long uploadTick;
     int unreplicatedTicks;
+
+    /** Known once it has been read. */
+    int bytes;
   }
 
   private final Term term;
@@ -154,6 +157,11 @@ final class JarRetention {
         jar.unreplicatedTicks > THIRD_COPY_TICKS
             || controllers.answering() < controllers.enoughDisks();
     if (overdue && jar.stored == Stored.NO && copiesOf(digest) >= controllers.majority()) {
+      if (!fitsInMetadata(jar)) {
+        return Optional.of(
+            Reply.error(
+                "only two controllers have the job's jar, and their metadata has no room for a third copy; bring the other controller back, or cancel jobs with large jars"));
+      }
       putInMetadata(digest, jar);
     }
     if (jar.stored == Stored.READING || jar.stored == Stored.WRITING) {
@@ -165,13 +173,18 @@ final class JarRetention {
         jar.unreplicatedTicks > REPLICATION_TICKS ? Reply.error(why) : new Reply.Busy());
   }
 
+  private boolean fitsInMetadata(Jar jar) {
+    return term.storedBytes() + jar.bytes <= Submissions.MAX_METADATA_BYTES;
+  }
+
   /** The metadata store finds a third disk for it, as for any record. */
   private void putInMetadata(String digest, Jar jar) {
     jar.stored = Stored.READING;
     store.read(
         digest,
         content -> {
-          if (content.isEmpty() || term.isOver()) {
+          jar.bytes = content.map(bytes -> bytes.length).orElse(0);
+          if (content.isEmpty() || term.isOver() || !fitsInMetadata(jar)) {
             jar.stored = Stored.NO;
           } else {
             jar.stored = Stored.WRITING;

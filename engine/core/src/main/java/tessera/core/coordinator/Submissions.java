@@ -58,7 +58,7 @@ final class Submissions {
   private static final int MAX_OPEN = 32;
 
   private static final int MAX_SPEC_BYTES = 256 << 10;
-  private static final long MAX_METADATA_BYTES = 128 << 20;
+  static final long MAX_METADATA_BYTES = 128 << 20;
 
   /** With more metadata than this, stopped jobs lose their older events. */
   private static final long TRIM_EVENTS_BYTES = 16 << 20;

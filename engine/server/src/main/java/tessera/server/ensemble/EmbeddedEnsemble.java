@@ -105,7 +105,7 @@ public final class EmbeddedEnsemble implements Ensemble {
 
   @Override
   public void resign() {
-    if (member instanceof QuorumMember leading) {
+    if (member instanceof QuorumMember leading && leading.role() == Role.LEADER) {
       leading.resign();
     }
   }

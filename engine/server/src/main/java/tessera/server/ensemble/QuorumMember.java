@@ -63,7 +63,7 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
   private final PortReservation quorumPort;
   private final Handshakes electionHandshakes = new Handshakes(System::nanoTime);
   private final Handshakes quorumHandshakes = new Handshakes(System::nanoTime);
-  private volatile boolean resigned;
+  private volatile @Nullable Leader resigned;
   private volatile @Nullable EpochFile current;
   private volatile @Nullable EpochFile accepted;
   private volatile boolean writeFailed;
@@ -239,6 +239,7 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
   /** ZooKeeper holds another election if this throws. */
   private Vote elect(Election election) throws IOException, InterruptedException {
     lookingSinceNanos = System.nanoTime();
+    resigned = null;
     settle();
     allowForSnapshots();
     try {
@@ -298,7 +299,7 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
 
   @Override
   public Ensemble.Role role() {
-    return resigned ? Ensemble.Role.UNKNOWN : role;
+    return role;
   }
 
   @Override
@@ -324,24 +325,17 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
     if (role != Ensemble.Role.UNKNOWN) {
       allowForSnapshots();
     }
-    return isAlive() && !writeFailed && !portLost && !resigned;
+    return isAlive() && !writeFailed && !portLost;
   }
 
-  /** Leaves the ensemble. ZooKeeper's own shutdown would first wait for the disk. */
+  /**
+   * Has the leader find itself without a quorum, so that an ordinary election follows. Stopping the
+   * member would make it distrust its disk, and then need both of the others.
+   */
   void resign() {
-    resigned = true;
-    LOG.warn("giving up the leadership until this controller's disk answers");
-    Thread.ofPlatform()
-        .daemon()
-        .name("resign")
-        .start(
-            () -> {
-              getElectionAlg().shutdown();
-              Leader leading = leader;
-              if (leading != null) {
-                leading.getLearners().forEach(LearnerHandler::shutdown);
-              }
-            });
+    LOG.warn("giving up the leadership, since this controller's disk does not answer");
+    resigned = leader;
+    role = Ensemble.Role.UNKNOWN;
   }
 
   @Override
@@ -430,7 +424,9 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
 
     @Override
     public boolean containsQuorum(Set<Long> members) {
+      Leader leaving = resigned;
       return super.containsQuorum(members)
+          && (leaving == null || !leaving.equals(leader))
           && guard.constraint().stream()
               .allMatch(given -> members.contains((long) given.partner()));
     }
