@@ -123,6 +123,7 @@ public record ControllerProcess(
       }
       // It could still record through the others' disks, but not take a jar or start a driver.
       disk.tick();
+      ensemble.setDiskHung(disk.isHung());
       if (disk.isHung()
           && ensemble.role() == Ensemble.Role.LEADER
           && node.resultNow().isReplaceable()) {

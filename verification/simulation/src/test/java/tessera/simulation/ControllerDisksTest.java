@@ -247,6 +247,7 @@ class ControllerDisksTest {
     client.ask(new Request.Revoke(77, false), replies::add);
     world.eventQueue().runFor(30 * SECOND);
     assertThat(replies).isEmpty();
+    assertThat(ask(new Request.Specify(""))).isInstanceOf(Reply.Refused.class);
     assertThat(ask(new Request.Describe()).toString()).contains("waits for a third disk");
 
     revive(absent);

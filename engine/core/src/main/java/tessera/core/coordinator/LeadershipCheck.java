@@ -26,8 +26,9 @@ final class LeadershipCheck {
   Consumer<Reply> guard(Request request, Consumer<Reply> client) {
     waiting.add(client);
     return reply -> {
-      if (reply instanceof Reply.Described) {
-        // It must be able to say what the writes are waiting for.
+      if (reply instanceof Reply.Described || request.equals(new Request.Specify(""))) {
+        // Status must say what the writes are waiting for. A client first asks for no job, to find
+        // the leader.
         term.confirmLeadership(() -> answer(client, reply));
       } else if (mayBeStale(request, reply)) {
         term.confirm(() -> answer(client, reply));

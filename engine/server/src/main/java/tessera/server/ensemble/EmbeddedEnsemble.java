@@ -104,6 +104,11 @@ public final class EmbeddedEnsemble implements Ensemble {
   }
 
   @Override
+  public void setDiskHung(boolean hung) {
+    guard.diskHung = hung;
+  }
+
+  @Override
   public void resign() {
     if (member instanceof QuorumMember leading && leading.role() == Role.LEADER) {
       leading.resign();

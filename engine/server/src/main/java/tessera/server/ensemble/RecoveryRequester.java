@@ -30,6 +30,9 @@ final class RecoveryRequester {
    */
   private static final Duration LONG_SILENCE = Duration.ofMinutes(1);
 
+  /** The same for one that answers without its state, as it does once its disk has hung a while. */
+  private static final Duration LONG_WITHOUT_DISK = Duration.ofSeconds(40);
+
   private final int self;
   private final VoteGuard guard;
   private final Scheduler scheduler;
@@ -92,13 +95,17 @@ final class RecoveryRequester {
     /** Whether its last connection was refused. */
     private boolean refusing;
 
+    /** Whether its last answer lacked its state. */
+    private boolean diskless;
+
     Other(int id, String address) {
       this.id = id;
       this.address = address;
     }
 
     boolean gone() {
-      return !answering && (refusing || olderThan(LONG_SILENCE, heardNanos));
+      return !answering
+          && (refusing || olderThan(diskless ? LONG_WITHOUT_DISK : LONG_SILENCE, heardNanos));
     }
 
     void tick() {
@@ -126,6 +133,7 @@ final class RecoveryRequester {
       token = answer.token();
       refusing = false;
       answering = answer.memberState().isPresent();
+      diskless = !answering;
       // Before the state, which may be all that the guard still waits for.
       answer.held().ifPresent(position -> guard.inherit(new QuorumConstraint(id, position)));
       if (answering) {

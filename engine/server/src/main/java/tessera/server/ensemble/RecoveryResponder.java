@@ -50,7 +50,10 @@ final class RecoveryResponder implements Network.Receiver {
     // The state and the replica must be those of one start.
     synchronized (guard) {
       return new RecoveryMessage.Reply(
-          token, guard.memberState(), guard.replica(), Optional.ofNullable(constraints.get(asker)));
+          token,
+          guard.memberState().filter(_ -> !guard.diskHung),
+          guard.replica(),
+          Optional.ofNullable(constraints.get(asker)));
     }
   }
 }

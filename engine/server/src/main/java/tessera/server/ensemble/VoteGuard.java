@@ -43,6 +43,9 @@ final class VoteGuard {
   private final Map<Integer, Replica> replicas = new TreeMap<>();
   private @Nullable MemberState own;
 
+  /** The member then tells nobody its state, so that the others take it for absent. */
+  volatile boolean diskHung;
+
   /** Whether this member has served since it started, and so can trust its own history. */
   private boolean caughtUp;
 

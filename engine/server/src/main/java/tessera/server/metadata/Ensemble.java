@@ -29,6 +29,9 @@ public interface Ensemble extends QuorumParticipant {
     standAside();
   }
 
+  /** Says, at every tick, whether this controller's disk hangs. */
+  default void setDiskHung(boolean hung) {}
+
   /** Opens a session. Only the leader needs one. */
   Session connect() throws IOException;
 

@@ -12,6 +12,21 @@ class VoteGuardTest {
   private final VoteGuard guard = new VoteGuard(0, 3);
 
   @Test
+  void aMemberWhoseDiskHangsGivesNoStateUntilItAnswers() {
+    VoteGuard hung = new VoteGuard(0, 3);
+    hung.setState(MemberState.atRest(1, LogPosition.START));
+    RecoveryResponder responder = new RecoveryResponder(hung);
+    var request =
+        new RecoveryMessage.Request(
+            1, RecoveryMessage.ConstraintAction.NOTHING, 0, LogPosition.START);
+
+    hung.diskHung = true;
+    assertThat(responder.answer(request).memberState()).isEmpty();
+    hung.diskHung = false;
+    assertThat(responder.answer(request).memberState()).isPresent();
+  }
+
+  @Test
   void aRestartedMemberFollowsOnlyALeaderThatHasAllThatAnyOtherHas() throws Exception {
     guard.setState(atRest(1, 5));
     guard.hear(1, atRest(1, 7));
