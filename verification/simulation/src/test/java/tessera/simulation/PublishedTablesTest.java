@@ -54,7 +54,7 @@ import tessera.testkit.world.SeededRandom;
 import tessera.testkit.world.World;
 
 /** Published tables in situations that random faults seldom reach. */
-class PublishedTablesTest {
+public class PublishedTablesTest {
   private static final long PATIENCE = 120 * SECOND;
   private static final int PARTITIONS = 4;
   private static final List<String> KEYS =
@@ -178,7 +178,7 @@ class PublishedTablesTest {
   }
 
   @Test
-  void deposedLeaderDoesNotPassOffAReplacedVersionAsTheLatest() {
+  public void deposedLeaderDoesNotPassOffAReplacedVersionAsTheLatest() {
     publish(linesWith(1));
     TableInfo first = describe();
     Machine old = cluster.ensemble().leader();

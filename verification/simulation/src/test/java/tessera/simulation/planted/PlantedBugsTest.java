@@ -18,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 import tessera.simulation.CopiesTest;
 import tessera.simulation.DrainAfterRestartTest;
+import tessera.simulation.PublishedTablesTest;
 import tessera.simulation.Simulation;
 import tessera.simulation.SimulationTest;
 import tessera.simulation.SlowMachinesTest;
@@ -129,13 +130,6 @@ class PlantedBugsTest {
               "throw new IOException(\"a block fails its checksum\");",
               "",
               "PublishedRowsAreExact",
-              Simulation.FIRST_PUBLISHING_SEED),
-          new PlantedBug(
-              "a lookup that does not confirm its leader",
-              "core/coordinator/catalog/TableRequests",
-              "term.confirm(() -> leading.complete(true));",
-              "leading.complete(true);",
-              "LatestIsNeverStale",
               Simulation.FIRST_PUBLISHING_SEED),
           new PlantedBug(
               "a backup that overlooks the checkpoint of a job that is not running",
@@ -329,13 +323,14 @@ scheduler.schedule(LENGTH, () -> {
   /** Few seeds publish a table on two workers and then add one. */
   @Test
   void newWorkerThatGetsNoCopiesIsCaught(@TempDir Path classes) throws Exception {
-    assertCaughtByCopiesTest(
+    assertCaught(
         new PlantedBug(
             "no copies on a worker that replaces a lost one",
             "core/store/Repair",
             "census.isLost(file) || lacksCopies(file) || isCrowded(file)",
             "census.isLost(file) || isOnDrainedWorker(file) || census.sound(file) < file.holders().size()",
             "in time"),
+        CopiesTest.class,
         "tableThatGotItsThirdCopyLaterIsNotDrainedDownToOneByAnyLeader",
         classes);
   }
@@ -343,21 +338,37 @@ scheduler.schedule(LENGTH, () -> {
   /** Few seeds save while a live worker is outside a job of under three. */
   @Test
   void countingOnlyAJobsOwnWorkersIsCaught(@TempDir Path classes) throws Exception {
-    assertCaughtByCopiesTest(
+    assertCaught(
         new PlantedBug(
             "copies that are counted among a job's own workers",
             "core/store/Dataset",
             "Math.max(needed, owner.map(Owner::leastCopies).orElse(1))",
             "owner.map(Owner::leastCopies).orElse(1)",
             "to match given predicate"),
+        CopiesTest.class,
         "tableOfAJobOnOneWorkerIsOnThreeDisksWhenItIsPublished",
         classes);
   }
 
-  private static void assertCaughtByCopiesTest(PlantedBug bug, String name, Path classes)
+  /** About one seed in a thousand has a deposed leader answer a lookup. */
+  @Test
+  void lookupThatDoesNotConfirmItsLeaderIsCaught(@TempDir Path classes) throws Exception {
+    assertCaught(
+        new PlantedBug(
+            "a lookup that does not confirm its leader",
+            "core/coordinator/catalog/TableRequests",
+            "term.confirm(() -> leading.complete(true));",
+            "leading.complete(true);",
+            "VersionGone"),
+        PublishedTablesTest.class,
+        "deposedLeaderDoesNotPassOffAReplacedVersionAsTheLatest",
+        classes);
+  }
+
+  private static void assertCaught(PlantedBug bug, Class<?> tests, String name, Path classes)
       throws Exception {
     try (URLClassLoader sabotaged = bug.plant(classes)) {
-      Class<?> type = sabotaged.loadClass(CopiesTest.class.getName());
+      Class<?> type = sabotaged.loadClass(tests.getName());
       Method test = type.getMethod(name);
 
       assertThatThrownBy(() -> test.invoke(type.getConstructor().newInstance()))
