@@ -53,7 +53,8 @@ public final class Cluster {
   private int names;
   private long controllersStarted;
 
-  private record Identity(String name, String rack, int threads, long memoryBytes) {}
+  private record Identity(
+      String name, String rack, int threads, long memoryBytes, long heapBytes) {}
 
   /** Starts every node. */
   public Cluster(World world, ClusterShape shape) {
@@ -153,12 +154,18 @@ public final class Cluster {
 
   /** Adds one that has this much memory for its jobs. */
   public void addWorker(long memoryBytes) {
+    addWorker(memoryBytes, 4L << 30);
+  }
+
+  /** The same, with this much heap for the executor of a job that has no budget. */
+  public void addWorker(long memoryBytes, long heapBytes) {
     String name = "worker-" + names++;
     String rack = shape.racks() == 0 ? "" : "rack-" + names % shape.racks();
     Machine machine = world.addMachine(name);
     workers.put(
         machine,
-        new Identity(name, rack, world.random().between(1, shape.mostThreads()), memoryBytes));
+        new Identity(
+            name, rack, world.random().between(1, shape.mostThreads()), memoryBytes, heapBytes));
     start(machine);
   }
 
@@ -166,7 +173,9 @@ public final class Cluster {
   public void rename(Machine worker) {
     Identity old = identityOf(worker);
     workers.put(
-        worker, new Identity("worker-" + names++, old.rack(), old.threads(), old.memoryBytes()));
+        worker,
+        new Identity(
+            "worker-" + names++, old.rack(), old.threads(), old.memoryBytes(), old.heapBytes()));
   }
 
   private Identity identityOf(Machine worker) {
@@ -194,7 +203,7 @@ public final class Cluster {
               machine.address(),
               identity.rack,
               identity.threads,
-              4L << 30);
+              identity.heapBytes);
       WorkerSettings settings =
           new WorkerSettings(member, 1, STATE, identity.memoryBytes, member.threads(), addresses());
       process.post(() -> new WorkerNode(environment, launcher, settings).start());

@@ -30,6 +30,7 @@ public final class SimulatedProcess implements Scheduler {
   boolean alive = true;
   private boolean loopAwake;
   private int pauses;
+  private boolean runnableInPauses = true;
 
   // What the machine's counters are made from. They are brought up to date before each change.
   private int computingTasks;
@@ -95,6 +96,11 @@ public final class SimulatedProcess implements Scheduler {
     if (alive) {
       machine.stepClock(-nanos);
     }
+  }
+
+  /** From now on its pauses and its present children's leave no trace in their counters. */
+  public void hidePauses() {
+    withChildren().forEach(each -> each.runnableInPauses = false);
   }
 
   public void resume() {
@@ -211,7 +217,7 @@ public final class SimulatedProcess implements Scheduler {
       runnableNanos += computingTasks * elapsed;
       processorNanos += computingTasks * elapsed / machine.slowed(1);
       diskWaitNanos += diskWaiters > 0 ? elapsed : 0;
-    } else {
+    } else if (runnableInPauses) {
       runnableNanos += Math.max(1, computingTasks) * elapsed;
     }
   }

@@ -188,6 +188,12 @@ class StripesTest {
           stage.cluster().world().eventQueue().runFor(EventQueue.SECOND);
           for (Machine worker : stage.cluster().workers().subList(from, to)) {
             var _ = worker.disk().health().fill();
+            // Or it would need no disk, and the job could finish on it.
+            worker
+                .process()
+                .orElseThrow()
+                .children()
+                .forEach(child -> child.process().localDisk().keepNothingOnTheHeap());
           }
         });
   }

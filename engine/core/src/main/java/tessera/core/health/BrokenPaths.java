@@ -25,6 +25,9 @@ public final class BrokenPaths {
   /** The same for a worker whose own processes fill its cores, so that handshakes take seconds. */
   private static final int CONTENDED_CONFIRMING_TICKS = 30 * Ticks.PER_SECOND;
 
+  /** If many workers would have to go, the network is at fault, and gets this long to recover. */
+  private static final int OUTAGE_TICKS = 30 * Ticks.PER_SECOND;
+
   /** The controller's end of a path has the empty name. */
   private record Path(String from, String to) {}
 
@@ -33,6 +36,7 @@ public final class BrokenPaths {
   private final List<Member> members;
   private final long epoch;
   private int reportedTicks;
+  private boolean outage;
 
   public BrokenPaths(HealthLedger health, List<Member> members, long epoch) {
     failureDetector = health.failureDetector;
@@ -59,13 +63,22 @@ public final class BrokenPaths {
     if (reportedTicks <= CONTENDED_CONFIRMING_TICKS && hasContendedEnd(paths)) {
       return List.of();
     }
+    // In an outage of a large cluster, the search is too dear to repeat at every tick.
+    if (outage && reportedTicks % Ticks.PER_SECOND != 0) {
+      return List.of();
+    }
     List<Member> culprits = new ArrayList<>();
     while (reportedTicks > CONFIRMING_TICKS && !paths.isEmpty()) {
       Member culprit = mostToBlame(paths);
       culprits.add(culprit);
-      health.suspend(culprit);
       paths.removeIf(path -> path.from.equals(culprit.name()) || path.to.equals(culprit.name()));
     }
+    outage =
+        culprits.size() > Math.max(2, members.size() / 4) || 2 * culprits.size() > members.size();
+    if (outage && reportedTicks <= OUTAGE_TICKS) {
+      return List.of();
+    }
+    culprits.forEach(culprit -> health.suspend(culprit, outage));
     return culprits;
   }
 

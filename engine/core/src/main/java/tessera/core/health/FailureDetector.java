@@ -219,6 +219,11 @@ public final class FailureDetector {
     return entryOf(member).map(entry -> tick - entry.joinedTick).orElse(0L);
   }
 
+  /** Whether a live worker's heartbeat is over half a second late. */
+  boolean isLate(Member member) {
+    return entryOf(member).filter(entry -> lateTicks(entry) > OVERDUE_TICKS / 2).isPresent();
+  }
+
   /** What a live worker last said about its executors. */
   public Processes processes(Member member) {
     return entryOf(member).map(entry -> entry.heartbeat.processes()).orElse(Processes.NONE);

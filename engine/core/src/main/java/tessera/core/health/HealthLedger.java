@@ -189,8 +189,9 @@ public final class HealthLedger {
     return find(worker).map(machine -> machine.named);
   }
 
-  void suspend(Member worker) {
-    machine(worker).suspension.failed(now(), firstBackoffTicks());
+  /** One of many is suspended only briefly, since the fault is probably the network's. */
+  void suspend(Member worker, boolean oneOfMany) {
+    machine(worker).suspension.failed(now(), oneOfMany ? FIRST_BACKOFF_TICKS : firstBackoffTicks());
   }
 
   int suspensions(Member worker) {

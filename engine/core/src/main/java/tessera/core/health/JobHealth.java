@@ -39,8 +39,11 @@ public final class JobHealth {
   /** Room is left for buffers, for reloading, and for partitions that do not divide evenly. */
   private static final double MAX_MEMORY_SHARE = 0.7;
 
-  /** Two failures this close together point at their machine. */
+  /** Two failures this close together, or with no new round between, point at their machine. */
   private static final int REPEATED_TICKS = 60 * Ticks.PER_SECOND;
+
+  /** Twice the longest pause that is not taken for a death, so that it takes several. */
+  private static final double MAX_PAUSED_SECONDS = 6;
 
   private static final int BATCH_EXCLUSION_TICKS = 600 * Ticks.PER_SECOND;
 
@@ -56,10 +59,29 @@ public final class JobHealth {
    */
   public record Activity(boolean firstLoad, boolean active, Predicate<Member> awaited) {}
 
+  /** How a job has failed on a machine. */
+  public enum Evidence {
+    /** Its executor ended, which is unlikely to pass while a batch job runs. */
+    EXIT,
+    /** Its own disk failed. */
+    DISK,
+    /** It could not use a store, which may be the store's fault. */
+    STORE,
+    /** It died, or stood still. It harms the job only while it does so again. */
+    ABSENCE
+  }
+
   private static final class Failures {
     final Backoff exclusion = new Backoff();
+    Evidence evidence = Evidence.EXIT;
     String reason = "";
     long lastTick = -REPEATED_TICKS;
+
+    /** Whether the job has reached no new round since the latest. */
+    boolean unanswered;
+
+    /** Whether an epoch began without the machine for them, and no move has taken it back. */
+    boolean stayingOut;
   }
 
   private final HealthLedger ledger;
@@ -69,7 +91,13 @@ public final class JobHealth {
   private final boolean serves;
   private final long begunTick;
   private final Map<Member, Suspect> suspects = new LinkedHashMap<>();
-  private final Map<Member, Failures> failures = new LinkedHashMap<>();
+
+  /** By the worker's name, which outlasts a restart. */
+  private final Map<String, Failures> failures = new LinkedHashMap<>();
+
+  /** For how long each member has stood still while the job had work, less what is tolerated. */
+  private final Map<Member, Double> pausedSeconds = new LinkedHashMap<>();
+
   private final Set<Finding> announced = new HashSet<>();
 
   private Backoff removals = new Backoff();
@@ -111,6 +139,7 @@ public final class JobHealth {
    * @return the part of the tick that was lost to the worst of them
    */
   public double charge(List<Member> members, Activity activity) {
+    chargePauses(members, activity);
     double worst = 0;
     for (Finding outlier : activity.active ? ledger.outliers(members) : List.<Finding>of()) {
       double share = waitingShare(outlier, members, activity);
@@ -124,6 +153,35 @@ public final class JobHealth {
     suspects.values().removeIf(suspect -> suspect.waitedSeconds() <= 0);
     suspects.keySet().removeIf(worker -> !members.contains(worker) || ledger.hasRecovered(worker));
     return worst;
+  }
+
+  /** A paused machine sends no samples, so its late heartbeats are the evidence. */
+  private void chargePauses(List<Member> members, Activity activity) {
+    List<Member> late = members.stream().filter(failureDetector::isLate).toList();
+    if (activity.active && members.size() - late.size() >= Judge.fewestKept(members.size())) {
+      late.stream()
+          .filter(each -> !failureDetector.processes(each).contended())
+          .forEach(each -> pausedSeconds.merge(each, TICK_SECONDS, Double::sum));
+    }
+    pausedSeconds.replaceAll((_, seconds) -> seconds - TOLERATED_SHARE * TICK_SECONDS);
+    pausedSeconds.values().removeIf(seconds -> seconds <= 0);
+  }
+
+  /** Excludes and returns the members whose pauses have cost more than doing without them would. */
+  public List<Member> excludePausing(List<Member> available, int least, Judge.Costs costs) {
+    List<Member> pausing =
+        available.stream()
+            .filter(
+                each ->
+                    pausedSeconds.getOrDefault(each, 0.0)
+                        > MAX_PAUSED_SECONDS + costs.reloadSeconds())
+            .toList();
+    for (Member worker : pausing) {
+      pausedSeconds.remove(worker);
+      failedOn(worker, "it keeps pausing", Evidence.ABSENCE, true);
+    }
+    List<Member> kept = pausing.isEmpty() ? available : choose(available, least);
+    return pausing.stream().filter(each -> !kept.contains(each)).toList();
   }
 
   private double waitingShare(Finding outlier, List<Member> members, Activity activity) {
@@ -173,6 +231,11 @@ public final class JobHealth {
     startTick = -1;
   }
 
+  /** How long it took until half of the executors were ready. */
+  public double medianStartSeconds() {
+    return medianStartSeconds;
+  }
+
   public boolean isLateToStart(Member worker) {
     return Judge.isLateToStart(startSeconds.getOrDefault(worker, 0.0), medianStartSeconds);
   }
@@ -211,24 +274,66 @@ public final class JobHealth {
    * The job has failed on a worker, which may exclude the worker from it.
    *
    * @param conclusive whether one such failure is enough, or it may have an outside cause
-   * @param lasting whether the fault is unlikely to pass while a batch job runs
    */
-  public void failedOn(Member worker, String reason, boolean conclusive, boolean lasting) {
-    Failures earlier = failures.computeIfAbsent(worker, _ -> new Failures());
-    boolean excluded = conclusive || ledger.now() - earlier.lastTick < REPEATED_TICKS;
-    earlier.lastTick = ledger.now();
-    if (excluded) {
-      earlier.reason = reason;
-      earlier.exclusion.failed(
-          ledger.now(), lasting && !serves ? BATCH_EXCLUSION_TICKS : ledger.firstBackoffTicks());
+  public void failedOn(Member worker, String reason, Evidence evidence, boolean conclusive) {
+    Failures earlier = failures.computeIfAbsent(worker.name(), _ -> new Failures());
+    // A death says nothing of a machine's disk or executors, nor they of its deaths.
+    boolean absence = evidence == Evidence.ABSENCE;
+    if (absence != (earlier.evidence == Evidence.ABSENCE)) {
+      if (absence && isExcluded(earlier)) {
+        return;
+      }
+      earlier = new Failures();
+      failures.put(worker.name(), earlier);
     }
+    boolean repeated = earlier.unanswered || ledger.now() - earlier.lastTick < REPEATED_TICKS;
+    earlier.lastTick = ledger.now();
+    earlier.unanswered = true;
+    earlier.evidence = evidence;
+    if (conclusive || repeated) {
+      earlier.reason = reason;
+      boolean lasting = evidence == Evidence.EXIT && !serves;
+      earlier.exclusion.failed(
+          ledger.now(), lasting ? BATCH_EXCLUSION_TICKS : ledger.firstBackoffTicks());
+    }
+  }
+
+  /** The job has reached a new round. */
+  public void progressed() {
+    failures.values().forEach(each -> each.unanswered = false);
+  }
+
+  /**
+   * Clears the record of machines that could not use a store, if they are most of them, or of those
+   * whose disks failed, if they are all. Returns whether it has.
+   */
+  public boolean pardonIfOutage() {
+    List<Member> all = eligible();
+    List<Member> cutOff = having(all, each -> each.unanswered && each.evidence == Evidence.STORE);
+    List<Member> diskless = having(all, each -> each.unanswered && each.evidence == Evidence.DISK);
+    List<Member> pardoned =
+        2 * cutOff.size() > all.size()
+            ? cutOff
+            : diskless.size() == all.size() ? diskless : List.of();
+    pardoned.forEach(worker -> failures.remove(worker.name()));
+    return !pardoned.isEmpty();
   }
 
   /** Why the job would rather not run on a worker, if it has failed there. */
   public Optional<String> exclusionOf(Member worker) {
-    return Optional.ofNullable(failures.get(worker))
-        .filter(each -> each.exclusion.isActive(ledger.now()))
-        .map(each -> each.reason);
+    return failuresOn(worker).filter(this::isExcluded).map(each -> each.reason);
+  }
+
+  private Optional<Failures> failuresOn(Member worker) {
+    return Optional.ofNullable(failures.get(worker.name()));
+  }
+
+  private boolean isExcluded(Failures machine) {
+    return machine.stayingOut || isBackingOff(machine);
+  }
+
+  private boolean isBackingOff(Failures machine) {
+    return machine.exclusion.isActive(ledger.now());
   }
 
   /**
@@ -238,39 +343,55 @@ public final class JobHealth {
    * @param least how many workers the job cannot run without
    */
   public List<Member> choose(List<Member> workers, int least) {
-    return choose(workers, least, leftOut.stream());
+    return choose(workers, least, leftOut.stream(), this::isExcluded);
   }
 
-  /** The same, but with the slow workers whose back-off has ended. */
+  /** The same, but with the workers whose back-off has ended. */
   public List<Member> chooseAgain(List<Member> workers, int least) {
-    return choose(workers, least, leftOut.stream().filter(named()::contains));
+    return choose(workers, least, leftOut.stream().filter(named()::contains), this::isBackingOff);
   }
 
   /** The next epoch is to try these workers again. */
   public void takeBack(List<Member> workers) {
     workers.forEach(leftOut::remove);
+    workers.forEach(worker -> failuresOn(worker).ifPresent(each -> each.stayingOut = false));
   }
 
-  private List<Member> choose(List<Member> workers, int least, Stream<Member> stayingOut) {
-    List<Member> failed = workers.stream().filter(each -> exclusionOf(each).isPresent()).toList();
-    List<Member> unusable =
-        failed.stream()
-            .filter(each -> Objects.requireNonNull(failures.get(each)).exclusion.failures() > 1)
-            .toList();
+  private List<Member> choose(
+      List<Member> workers, int least, Stream<Member> stayingOut, Predicate<Failures> excluded) {
+    List<Member> failed = having(workers, excluded.and(each -> each.evidence != Evidence.ABSENCE));
+    List<Member> unusable = having(failed, each -> each.exclusion.failures() > 1);
     List<Member> usable = Judge.without(unusable, workers, rest -> rest.size() >= least);
     if (needsEveryone) {
       return usable;
     }
-    int fewest = Math.max(serves ? 3 : 2, Judge.fewestKept(workers.size()));
-    List<Member> working = Judge.without(failed, usable, rest -> rest.size() >= fewest);
+    int forCopies = serves ? 3 : 2;
+    int fewest = Math.max(forCopies, Judge.fewestKept(workers.size()));
+    List<Member> working =
+        Judge.without(
+            having(workers, excluded.and(each -> each.evidence == Evidence.ABSENCE)),
+            Judge.without(failed, usable, rest -> rest.size() >= fewest),
+            rest ->
+                rest.size() >= Math.max(forCopies, Math.ceilDiv(workers.size(), 2))
+                    && fitsOn(rest));
     List<Member> slow = Stream.concat(stayingOut, named().stream()).toList();
     return Judge.without(slow, working, rest -> rest.size() >= fewest && fitsOn(rest));
+  }
+
+  /** The latest to fail first, so that a job which must keep some of them tries each in turn. */
+  private List<Member> having(List<Member> workers, Predicate<Failures> record) {
+    return workers.stream()
+        .filter(each -> failuresOn(each).filter(record).isPresent())
+        .sorted(Comparator.comparingLong(each -> -failuresOn(each).orElseThrow().lastTick))
+        .toList();
   }
 
   /** Chooses the workers of an epoch that begins now. */
   public List<Member> begin(List<Member> workers, int least) {
     List<Member> chosen = choose(workers, least);
     leftAnyOut = chosen.size() < workers.size();
+    failures.values().forEach(each -> each.stayingOut = isExcluded(each));
+    chosen.forEach(worker -> failuresOn(worker).ifPresent(each -> each.stayingOut = false));
     leftOut.removeIf(each -> chosen.contains(each) || !failureDetector.isAlive(each));
     if (leftOut.addAll(spared(workers, least))) {
       removals = removals.isActive(ledger.now()) ? removals : new Backoff();
@@ -328,7 +449,8 @@ public final class JobHealth {
     return peakTableBytes <= MAX_MEMORY_SHARE * workers.stream().mapToLong(this::heapBytesOf).sum();
   }
 
-  private long heapBytesOf(Member worker) {
+  /** The heap of the job's executor on a worker. */
+  public long heapBytesOf(Member worker) {
     return budgetBytes == JobSpec.DEFAULT_MEMORY
         ? worker.heapBytes()
         : new ExecutorMemory(budgetBytes, worker.threads()).heapBytes();

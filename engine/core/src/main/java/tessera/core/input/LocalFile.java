@@ -46,9 +46,14 @@ public final class LocalFile implements AutoCloseable {
           cause);
     }
 
-    /** Whether a failure's message, which is all that reaches the leader, tells of damage. */
-    public static boolean isFailedRead(String message) {
-      return message.contains("cannot read a temporary file in ");
+    /** Whether a failure's message, which is all that reaches the leader, tells of one of these. */
+    public static boolean isIn(String message) {
+      return isFailedWrite(message) || message.contains("cannot read a temporary file in ");
+    }
+
+    /** Whether it tells of a disk that is full or hung, rather than of damage. */
+    public static boolean isFailedWrite(String message) {
+      return message.contains("cannot write a temporary file in ");
     }
   }
 

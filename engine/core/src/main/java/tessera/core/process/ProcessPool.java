@@ -157,6 +157,11 @@ public final class ProcessPool {
       return entry.resetting ? entry.stoppedTicks > LATE_TICKS / 2 : entry.silentTicks > LATE_TICKS;
     }
 
+    /** Whether its process has ever been ready, and so may have run any of the job's code. */
+    public boolean hasStarted() {
+      return entry.started;
+    }
+
     public long residentBytes() {
       return entry.residentBytes;
     }

@@ -19,6 +19,10 @@ public record Environment(
     return new Environment(scheduler, network, other, disk, output, jobs);
   }
 
+  public Environment withDisk(LocalDisk other) {
+    return new Environment(scheduler, network, files, other, output, jobs);
+  }
+
   /** The same, for jobs that name their jars by digest. The function may block. */
   public Environment withJars(Function<String, byte[]> byDigest) {
     UnaryOperator<byte[]> resolve = jar -> JobSpec.digestIn(jar).map(byDigest).orElse(jar);

@@ -251,8 +251,8 @@ class PlantedBugsTest {
           new PlantedBug(
               "a slow worker left out although it is needed for copies",
               "core/health/JobHealth",
-              "serves ? 3 : 2,",
-              "1,",
+              "serves ? 3 : 2;",
+              "1;",
               "EnoughWorkersStay",
               Simulation.FIRST_SLOW_MACHINE_SEED),
           pauseCountsAsTime("NobodyIsEvicted", Simulation.FIRST_STEADY_SEED),

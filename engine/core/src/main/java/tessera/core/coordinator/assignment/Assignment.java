@@ -51,16 +51,34 @@ public final class Assignment {
    *
    * @param members in rank order
    * @param moving whether the last epoch ended by choice, so that newcomers may take a full share
+   * @param room how many bytes of tables each worker has room for
    */
   public static Owners of(
-      JobMetadata metadata, List<Member> members, boolean moving, ToDoubleFunction<Member> pace) {
+      JobMetadata metadata,
+      List<Member> members,
+      boolean moving,
+      ToDoubleFunction<Member> pace,
+      ToDoubleFunction<Member> room) {
     // Before anything is loaded, the partitions can be assigned afresh at no cost.
     if (metadata.owners.get().isEmpty() || metadata.inputs.get().isEmpty()) {
       return first(members, metadata.spec().partitions());
     }
     Owners before = metadata.owners.get().get();
     double[] sizes = sizes(metadata.inputs.get().get(), before.owners().length);
-    return next(before, members, moving && !before.members().containsAll(members), pace, sizes);
+    if (!moving || before.members().containsAll(members)) {
+      return next(before, members, false, pace, sizes);
+    }
+    // A worker with less memory than most gets less. Those with more do no more work.
+    double median = members.stream().mapToDouble(room).sorted().toArray()[members.size() / 2];
+    return spread(before, members, worker -> Math.min(median, room.applyAsDouble(worker)));
+  }
+
+  /** Gives each member partitions in proportion to its weight, moving as few as it can. */
+  public static Owners spread(
+      Owners before, List<Member> members, ToDoubleFunction<Member> weight) {
+    int[] owners = survivingOwners(before, members);
+    evenOut(owners, members.stream().mapToDouble(weight).toArray());
+    return new Owners(members, owners, Math.max(before.mostWorkers(), members.size()));
   }
 
   /** Consecutive partitions for each worker, in equal numbers. */
@@ -85,6 +103,16 @@ public final class Assignment {
       boolean even,
       ToDoubleFunction<Member> pace,
       double[] sizes) {
+    if (even) {
+      return spread(before, members, _ -> 1);
+    }
+    int[] owners = survivingOwners(before, members);
+    placeOrphans(owners, sizes, members.stream().mapToDouble(pace).toArray());
+    return new Owners(members, owners, Math.max(before.mostWorkers(), members.size()));
+  }
+
+  /** Each partition's owner among the members, or -1 if it is not one of them. */
+  private static int[] survivingOwners(Owners before, List<Member> members) {
     // After a restart of every worker, each takes the partitions that it saved on its own disk.
     Function<Member, Object> identity =
         Collections.disjoint(Set.copyOf(members), before.members())
@@ -92,16 +120,9 @@ public final class Assignment {
             : member -> member;
     Map<Object, Integer> numbers = new HashMap<>();
     members.forEach(member -> numbers.put(identity.apply(member), numbers.size()));
-    int[] owners =
-        Arrays.stream(before.owners())
-            .map(owner -> numbers.getOrDefault(identity.apply(before.members().get(owner)), -1))
-            .toArray();
-    if (even) {
-      evenOut(owners, members.size());
-    } else {
-      placeOrphans(owners, sizes, members.stream().mapToDouble(pace).toArray());
-    }
-    return new Owners(members, owners, Math.max(before.mostWorkers(), members.size()));
+    return Arrays.stream(before.owners())
+        .map(owner -> numbers.getOrDefault(identity.apply(before.members().get(owner)), -1))
+        .toArray();
   }
 
   /**
@@ -160,10 +181,10 @@ public final class Assignment {
     }
   }
 
-  private static void evenOut(int[] owners, int workers) {
-    int[] loads = new int[workers];
+  private static void evenOut(int[] owners, double[] weights) {
+    int[] loads = new int[weights.length];
     Arrays.stream(owners).filter(owner -> owner >= 0).forEach(owner -> loads[owner]++);
-    int[] quotas = evenQuotas(loads, owners.length);
+    int[] quotas = quotas(loads, weights, owners.length);
     int receiver = 0;
     for (int partition = owners.length - 1; partition >= 0; partition--) {
       int owner = owners[partition];
@@ -180,15 +201,20 @@ public final class Assignment {
     }
   }
 
-  /** An even share for each. Those who have most now keep the odd ones, so that fewest move. */
-  private static int[] evenQuotas(int[] loads, int partitions) {
+  /**
+   * A share for each, by its weight. The odd ones go where they weigh least, and among equals to
+   * those who have most now, so that fewest move.
+   */
+  private static int[] quotas(int[] loads, double[] weights, int partitions) {
+    double all = Arrays.stream(weights).sum();
     int[] quotas = new int[loads.length];
-    Arrays.fill(quotas, partitions / loads.length);
-    IntStream.range(0, loads.length)
-        .boxed()
-        .sorted(Comparator.comparingInt(worker -> -loads[worker]))
-        .limit(partitions % loads.length)
-        .forEach(worker -> quotas[worker]++);
+    Arrays.setAll(quotas, worker -> (int) (partitions * weights[worker] / all));
+    Comparator<Integer> bestFirst =
+        Comparator.comparingDouble((Integer worker) -> (quotas[worker] + 1) / weights[worker])
+            .thenComparingInt(worker -> -loads[worker]);
+    for (int given = Arrays.stream(quotas).sum(); given < partitions; given++) {
+      quotas[IntStream.range(0, loads.length).boxed().min(bestFirst).orElseThrow()]++;
+    }
     return quotas;
   }
 }

@@ -50,7 +50,10 @@ final class Epoch {
 
   record Restored(RestorePlan.Result result, String slowestWorker) implements Outcome {}
 
-  /** A member is dead, out of reach or too slow. Whatever was not saved is lost. */
+  /** Members have died. Whatever was not saved is lost. */
+  record Deaths(List<Member> workers) implements Outcome {}
+
+  /** A member is out of reach or too slow. Whatever was not saved is lost. */
   record Fault(String cause) implements Outcome {}
 
   /** All is saved, so the next epoch loses nothing. */
@@ -63,6 +66,8 @@ final class Epoch {
   record Finished(Optional<Publication> publication) implements Outcome {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Epoch.class);
+
+  private static final long IDLE_NANOS = 1_000_000_000;
 
   private static final long WORTH_LOGGING_NANOS = 100_000_000;
 
@@ -143,7 +148,7 @@ final class Epoch {
     barrier.streams.tick();
     List<Member> gone = plan.members().stream().filter(each -> !executors.isAlive(each)).toList();
     if (!gone.isEmpty()) {
-      return Optional.of(new Fault(names(gone) + " stopped answering"));
+      return Optional.of(new Deaths(gone));
     }
     Map<Member, ProcessExit> exits = new LinkedHashMap<>();
     for (int rank = 0; rank < plan.members().size(); rank++) {
@@ -374,6 +379,19 @@ final class Epoch {
   /** Whether the open step restores a checkpoint from the job's {@code --checkpoints}. */
   boolean isReadingSharedCheckpoint() {
     return restoring && metadata.checkpoint.get().isPresent() && !metadata.spec().savesOnWorkers();
+  }
+
+  /** Whether the job serves, and has answered every call. None of its code is running. */
+  boolean isIdle() {
+    return awaitsCalls && !barrier.isOpen() && now() - driverBusySinceNanos > IDLE_NANOS;
+  }
+
+  boolean hasDriverStarted() {
+    return driver.hasStarted();
+  }
+
+  List<Member> members() {
+    return plan.members();
   }
 
   String driverPlace() {

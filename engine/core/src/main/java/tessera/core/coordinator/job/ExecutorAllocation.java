@@ -32,6 +32,11 @@ final class ExecutorAllocation {
   /** From this size, a recovery can do without workers that have just started. */
   private static final int MIN_WORKERS_WITHOUT_NEWCOMERS = 16;
 
+  /** Once half of the executors are ready, a recovery waits at least this long for the others. */
+  private static final int SERVING_PATIENCE_TICKS = 4 * Ticks.PER_SECOND;
+
+  private static final int BATCH_PATIENCE_TICKS = 15 * Ticks.PER_SECOND;
+
   private static final long NOT_WAITING = -1;
 
   private final FailureDetector failureDetector;
@@ -43,6 +48,7 @@ final class ExecutorAllocation {
   private boolean requested;
 
   private long shortOfRoomSinceTick = NOT_WAITING;
+  private long halfReadySinceTick = NOT_WAITING;
 
   ExecutorAllocation(
       FailureDetector failureDetector, TickClock clock, JobMetadata metadata, JobHealth health) {
@@ -107,6 +113,7 @@ final class ExecutorAllocation {
   /** The job is waiting for something else. */
   void suspend() {
     requested = hasRun();
+    halfReadySinceTick = NOT_WAITING;
     health.endStart();
   }
 
@@ -135,11 +142,32 @@ final class ExecutorAllocation {
         2 * ready.size() >= eligible.size()
             ? Readiness.leastWorkers(metadata)
             : Readiness.neededWorkers(metadata);
-    if (ready.size() < needed || !starting.stream().allMatch(health::isLateToStart)) {
+    if (ready.size() < needed || ready.size() < starting.size()) {
+      halfReadySinceTick = NOT_WAITING;
+    } else if (halfReadySinceTick == NOT_WAITING) {
+      halfReadySinceTick = clock.now();
+    }
+    if (ready.size() < needed
+        || !(hasWaitedEnough() || starting.stream().allMatch(health::isLateToStart))) {
       return Optional.empty();
     }
+    halfReadySinceTick = NOT_WAITING;
     health.endStart();
     return Optional.of(ready);
+  }
+
+  /**
+   * A recovery does not wait for the slowest, who join later by a move. The time is the job's, so
+   * workers that keep restarting cannot renew it.
+   */
+  private boolean hasWaitedEnough() {
+    double patience =
+        Math.max(
+            metadata.job().serves() ? SERVING_PATIENCE_TICKS : BATCH_PATIENCE_TICKS,
+            health.medianStartSeconds() * Ticks.PER_SECOND);
+    return hasRun()
+        && halfReadySinceTick != NOT_WAITING
+        && clock.now() - halfReadySinceTick > patience;
   }
 
   /**

@@ -1,5 +1,6 @@
 package tessera.core.coordinator.job;
 
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -15,8 +16,13 @@ import tessera.core.coordinator.assignment.MemberRanks;
 import tessera.core.coordinator.catalog.Catalog;
 import tessera.core.health.HealthLedger;
 import tessera.core.health.JobHealth;
+import tessera.core.health.JobHealth.Evidence;
+import tessera.core.health.Judge;
 import tessera.core.health.Retries;
+import tessera.core.health.Room;
+import tessera.core.health.Symptom;
 import tessera.core.input.LocalFile;
+import tessera.core.input.MemoryCheck;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.output.Publication;
@@ -51,10 +57,10 @@ import tessera.protocol.spi.Network.Connection;
  *       `---a death, an exit, a broken path, a storage failure, a missing checkpoint file, or a move
  * </pre>
  *
- * <p>A failure that another epoch would not cure, or a cancel, leads from any state to "over", and
- * the rest is its {@link JobCompletion}. Every epoch starts from the job's metadata, and needs
- * nothing else from the last epoch, so a fault in the middle of a recovery is just another fault,
- * and a new leader simply starts between epochs.
+ * <p>A failure that ends the job, by the rules in {@link Retries}, or a cancel, leads from any
+ * state to "over", and the rest is its {@link JobCompletion}. Every epoch starts from the job's
+ * metadata, and needs nothing else from the last epoch, so a fault in the middle of a recovery is
+ * just another fault, and a new leader simply starts between epochs.
  *
  * <p>A fault goes through {@link #epochFailed}, {@link #tryStartEpoch}, {@link #begin} and {@link
  * #restored}, which appear below in that order, before what clients and workers see of the job.
@@ -75,7 +81,7 @@ public final class JobRun implements Launcher.Listener {
   /** On a large cluster an epoch outlives a storage failure by this long, to hear of others. */
   private static final int GATHERING_TICKS = 2 * Ticks.PER_SECOND;
 
-  /** If storage fails on more than one worker in this many, the store is at fault. */
+  /** If storage fails on more than one worker in this many, the store may be at fault. */
   private static final int WORKERS_PER_CULPRIT = 8;
 
   private final CheckpointCoordinator checkpoints;
@@ -90,6 +96,7 @@ public final class JobRun implements Launcher.Listener {
   private final Readiness readiness;
   private final EpochFactory epochs;
   private final Retries retries;
+  private final Room room;
   private final Map<Member, Failure> storageFailures = new LinkedHashMap<>();
   private long gatheredTick;
 
@@ -98,8 +105,8 @@ public final class JobRun implements Launcher.Listener {
 
   private Map<Member, Double> computeTimes = Map.of();
 
-  /** Whether the next epoch evens out the partitions, although it follows a fault. */
-  private boolean evenOut;
+  /** Whether it has run out of memory, so that every epoch spreads its partitions by memory. */
+  private boolean tight;
 
   private @Nullable Epoch epoch;
   private JobState state = JobState.WAITING;
@@ -139,6 +146,14 @@ public final class JobRun implements Launcher.Listener {
     this.readiness = readiness;
     this.epochs = epochs;
     retries = new Retries(metadata.job().serves());
+    room = new Room(health::heapBytesOf);
+    metadata
+        .owners
+        .get()
+        .ifPresent(
+            last ->
+                room.had(
+                    last.members(), Math.max(last.mostWorkers(), metadata.spec().minWorkers())));
     lastEpochsRound = metadata.lastRound();
     over = metadata.ending.get().isPresent();
     invalidateEpoch();
@@ -155,6 +170,10 @@ public final class JobRun implements Launcher.Listener {
       checkpoints.calls.refuseAll(notRunning());
     }
     if (epoch != null) {
+      if (epoch.isIdle()) {
+        retries.progressed();
+        room.progressed();
+      }
       epoch.tick().ifPresent(this::handle);
       failIfGathered();
     } else {
@@ -171,12 +190,24 @@ public final class JobRun implements Launcher.Listener {
   private void handle(Epoch.Outcome outcome) {
     switch (outcome) {
       case Epoch.Restored(var result, String slowestWorker) -> restored(result, slowestWorker);
+      case Epoch.Deaths(var workers) -> died(workers);
       case Epoch.Fault(String cause) -> epochFailed(cause);
       case Epoch.Move(String cause) -> replaceEpoch(cause, false);
       case Epoch.ExecutorsExited(String place, var exits) -> executorsExited(place, exits);
       case Epoch.Failed(Failure failure) -> failed(failure);
       case Epoch.Finished(var publication) -> finished(publication);
     }
+  }
+
+  /** Deaths of many at once are no evidence against any of them. */
+  private void died(List<Member> workers) {
+    int members = epoch().orElseThrow().members().size();
+    endEpoch();
+    if (members - workers.size() >= Judge.fewestKept(members)) {
+      workers.forEach(
+          each -> health.failedOn(each, "it keeps dying or pausing", Evidence.ABSENCE, false));
+    }
+    epochFailed(Epoch.names(workers) + " stopped answering");
   }
 
   private void epochFailed(String cause) {
@@ -203,7 +234,10 @@ public final class JobRun implements Launcher.Listener {
     }
     List<Member> eligible = health.eligible();
     Optional<String> waitReason =
-        readiness.waitReason(eligible.size(), !hadEpoch).or(() -> executors.lackOfMemory(eligible));
+        readiness
+            .waitReason(eligible.size(), !hadEpoch)
+            .or(() -> executors.lackOfMemory(eligible))
+            .or(() -> lackOfRoom(eligible));
     blocked = waitReason.isPresent();
     if (blocked) {
       executors.suspend();
@@ -214,11 +248,23 @@ public final class JobRun implements Launcher.Listener {
       waitingFor = waitReason.get();
     } else if (clock.now() >= notBeforeTick && !readiness.yieldsToServingJob()) {
       List<Member> usable =
-          downtime.isRebalancing() ? eligible : executors.withoutBusyNewcomers(eligible);
+          downtime.isRebalancing() || tight ? eligible : executors.withoutBusyNewcomers(eligible);
+      int least = Readiness.leastWorkers(metadata);
       executors
-          .acquire(usable, health.choose(usable, Readiness.leastWorkers(metadata)))
+          .acquire(usable, health.choose(usable, least))
+          .filter(ready -> room.mayFit(health.choose(ready, least), clock.now()))
           .ifPresentOrElse(this::begin, () -> waitingFor = executors.describeWait(eligible));
     }
+  }
+
+  /** Without them the job cannot run, so it risks nothing in trying excluded workers again. */
+  private Optional<String> lackOfRoom(List<Member> eligible) {
+    int least = Readiness.leastWorkers(metadata);
+    if (!tight || room.mayFit(health.choose(eligible, least), clock.now())) {
+      return Optional.empty();
+    }
+    health.takeBack(health.chooseAgain(eligible, least));
+    return Optional.of(room.describeWait());
   }
 
   /** Whether it serves, has been interrupted, and is not waiting for workers or for memory. */
@@ -231,21 +277,29 @@ public final class JobRun implements Launcher.Listener {
     noteExcluded(chosen);
     List<Member> members =
         ranks.rank(chosen, metadata.owners.get().map(JobMetadata.Owners::members));
-    Term.Changes changes =
-        metadata.owners.changeTo(
-            Assignment.of(
-                metadata,
-                members,
-                downtime.isRebalancing() || evenOut,
-                worker -> computeTimes.getOrDefault(worker, 1.0)));
-    evenOut = false;
-    metadata.term.write(changes);
+    JobMetadata.Owners owners =
+        Assignment.of(
+            metadata,
+            members,
+            downtime.isRebalancing(),
+            worker -> computeTimes.getOrDefault(worker, 1.0),
+            this::tableRoom);
+    metadata.term.write(metadata.owners.changeTo(tight ? spreadByMemory(owners) : owners));
+    room.had(members, members.size());
     state = downtime.isOn() ? JobState.RECOVERING : JobState.RUNNING;
     waitingFor = "";
     hadEpoch = true;
     epoch = epochs.create(this, this::failed);
     endedBefore = epoch.barrier.epoch;
     epoch.start();
+  }
+
+  private JobMetadata.Owners spreadByMemory(JobMetadata.Owners owners) {
+    return Assignment.spread(owners, owners.members(), this::tableRoom);
+  }
+
+  private double tableRoom(Member worker) {
+    return Math.max(1, MemoryCheck.room(health.heapBytesOf(worker), 2));
   }
 
   private void restored(RestorePlan.Result result, String slowestWorker) {
@@ -272,6 +326,7 @@ public final class JobRun implements Launcher.Listener {
 
   private void checkpointOutOfReach(String why) {
     endEpoch();
+    waitingFor = "waiting for its checkpoint: " + why;
     notBeforeTick = clock.now() + (readiness.keepWaitingOrDiscard(why) ? RESTORE_PAUSE_TICKS : 0);
     epochFailed(why);
   }
@@ -306,27 +361,30 @@ public final class JobRun implements Launcher.Listener {
    */
   public void reported(Member worker, long failedEpoch, Failure failure) {
     boolean counts = (epoch != null && epoch.barrier.epoch == failedEpoch) || failure.isViolation();
-    if (counts && failure.kind() == Failure.Kind.STORAGE) {
-      if (storageFailures.isEmpty()) {
-        gatheredTick = clock.now() + (isLargeCluster() ? GATHERING_TICKS : 0);
-      }
-      storageFailures.putIfAbsent(worker, failure);
-      failIfGathered();
-    } else if (counts) {
-      failed(failure);
+    if (!counts || over) {
+      return;
     }
-  }
-
-  private List<Member> workersWithDamagedFiles() {
-    return storageFailures.entrySet().stream()
-        .filter(each -> LocalFile.DiskException.isFailedRead(each.getValue().message()))
-        .map(Map.Entry::getKey)
-        .toList();
+    switch (Symptom.of(failure, true)) {
+      case OWN -> failed(failure);
+      case MEMORY -> {
+        if (!retryInMoreRoom(List.of(worker), failure.message())) {
+          stop(JobState.FAILED, Optional.of(failure));
+        }
+      }
+      case LOCAL_DISK, UNREACHABLE, UNKNOWN_STORE, REFUSED, OWN_IO -> {
+        if (storageFailures.isEmpty()) {
+          gatheredTick = clock.now() + (isLargeCluster() ? GATHERING_TICKS : 0);
+        }
+        storageFailures.putIfAbsent(worker, failure);
+        failIfGathered();
+      }
+    }
   }
 
   private void failIfGathered() {
     if (!storageFailures.isEmpty() && clock.now() >= gatheredTick) {
-      failed(storageFailures.values().iterator().next());
+      Failure first = storageFailures.values().iterator().next();
+      storageFailed(first, Symptom.of(first, true));
     }
   }
 
@@ -336,9 +394,20 @@ public final class JobRun implements Launcher.Listener {
 
   @Override
   public void exited(ProcessExit exit) {
-    String place = epoch().orElseThrow().driverPlace();
-    retryOrFail(
-        Retries.describe(place, "the driver", exit), exit, retries.mayRetry(exit.cause(), round()));
+    Epoch ended = epoch().orElseThrow();
+    String description = Retries.describe(ended.driverPlace(), "the driver", exit);
+    noteProgress();
+    if (!ended.hasDriverStarted() && mayWait()) {
+      retryLater("waiting for its driver to start", description);
+    } else if (isIdleCrash(exit) || retries.mayRetry(exit.cause(), round())) {
+      epochFailed(description);
+    } else {
+      stop(JobState.FAILED, Optional.of(Retries.failure(description, exit)));
+    }
+  }
+
+  private boolean isIdleCrash(ProcessExit exit) {
+    return exit.cause() == ProcessExit.Cause.CRASHED && epoch().orElseThrow().isIdle();
   }
 
   /** A crash is first its machine's fault, and the job's if a second machine crashes alike. */
@@ -346,51 +415,132 @@ public final class JobRun implements Launcher.Listener {
     var worst =
         Collections.max(exits.entrySet(), Comparator.comparing(each -> each.getValue().cause()));
     ProcessExit worstExit = worst.getValue();
-    boolean mayRetry = retries.mayRetry(worstExit.cause(), round());
+    String description =
+        Retries.describe(place, "the executor on " + worst.getKey().name(), worstExit);
+    noteProgress();
+    boolean fullHeap = worstExit.cause() == ProcessExit.Cause.FULL_HEAP;
+    if ((worstExit.cause() == ProcessExit.Cause.OUT_OF_MEMORY
+            || (fullHeap && !retries.hadFullHeap()))
+        && retryInMoreRoom(List.of(worst.getKey()), description)) {
+      return;
+    }
+    boolean idle = isIdleCrash(worstExit);
+    boolean sameMachines =
+        worstExit.cause() == ProcessExit.Cause.CRASHED
+            && retries.haveCrashedBefore(exits.keySet())
+            && epoch().orElseThrow().members().size() > exits.size();
+    boolean mayRetry = idle || sameMachines || retries.mayRetry(worstExit.cause(), round());
     for (Member worker : exits.keySet()) {
       ProcessExit exit = exits.get(worker);
       boolean crashed = exit.cause() != ProcessExit.Cause.KILLED;
-      mayRetry &= !(crashed && retries.isSecondMachine(worker, place + exit.description()));
-      health.failedOn(worker, "its executor " + exit.description(), crashed, true);
+      mayRetry &= idle || !(crashed && retries.isSecondMachine(worker, place + exit.description()));
+      health.failedOn(worker, "its executor " + exit.description(), Evidence.EXIT, crashed);
     }
-    retryOrFail(
-        Retries.describe(place, "the executor on " + worst.getKey().name(), worstExit),
-        worstExit,
-        mayRetry);
-  }
-
-  private void retryOrFail(String description, ProcessExit exit, boolean mayRetry) {
-    boolean fullHeap = exit.cause() == ProcessExit.Cause.FULL_HEAP;
     if (mayRetry) {
-      evenOut |= fullHeap && health.takeBackWorkers();
       epochFailed(description);
-    } else if (fullHeap) {
-      stop(JobState.FAILED, Optional.of(Retries.failure(description, exit)));
     } else {
-      failed(Retries.failure(description, exit));
+      stop(JobState.FAILED, Optional.of(Retries.failure(description, worstExit)));
     }
   }
 
-  /** Storage may recover, so its failures are retried for a while. Any other stops the job. */
+  /** A failure in the driver or on the leader, or one that is the job's own wherever it was. */
   private void failed(Failure failure) {
     if (over) {
       return;
     }
-    if (failure.kind() == Failure.Kind.STORAGE
-        && epoch != null
-        && epoch.isReadingSharedCheckpoint()) {
-      checkpointOutOfReach(failure.message());
-    } else if (failure.kind() == Failure.Kind.STORAGE
-        && epoch != null
-        && retries.mayRetryStorage(epoch.round(), workersWithDamagedFiles())) {
-      notBeforeTick = clock.now() + retries.storagePauseTicks();
-      epochFailed(failure.message());
-    } else if (failure.kind() == Failure.Kind.MEMORY && health.takeBackWorkers()) {
+    Symptom symptom = epoch == null ? Symptom.OWN : Symptom.of(failure, false);
+    if (symptom != Symptom.OWN && symptom != Symptom.MEMORY) {
+      storageFailed(failure, symptom);
+      return;
+    }
+    // The driver's own heap is the same on any workers, but its check of theirs has no stack.
+    boolean tooLarge = symptom == Symptom.MEMORY && failure.stack().isEmpty();
+    if (!(tooLarge && retryInMoreRoom(List.of(), failure.message()))) {
+      stop(JobState.FAILED, Optional.of(failure));
+    }
+  }
 
-      evenOut = true;
-      epochFailed(failure.message() + "; taking back the workers that were left out");
+  /**
+   * Workers have run out of memory. Ends the epoch and returns true, unless the job had all the
+   * room that it can hope for.
+   *
+   * @param full the workers on which that showed, if they are known
+   */
+  private boolean retryInMoreRoom(List<Member> full, String cause) {
+    JobMetadata.Owners owners = metadata.owners.get().orElseThrow();
+    List<Member> members = owners.members();
+    boolean repeating = state != JobState.RUNNING || retries.hasPassed(round());
+    noteProgress();
+    boolean uneven = !tight && !Arrays.equals(owners.owners(), spreadByMemory(owners).owners());
+    double largest = members.stream().mapToDouble(this::tableRoom).max().orElseThrow();
+    List<Member> small = full.stream().filter(each -> 2 * tableRoom(each) < largest).toList();
+    if (health.takeBackWorkers()) {
+      cause += "; taking back the workers that were left out";
+    } else if (uneven) {
+      cause += "; spreading its partitions by memory";
+    } else if (room.isShort(members, repeating)) {
+      if (!mayWait()) {
+        return false;
+      }
+      room.didNotFit(members, clock.now());
+    } else if (!small.isEmpty() && retries.mayRetryStorage(round(), small)) {
+      small.forEach(each -> health.failedOn(each, "it has too little memory", Evidence.EXIT, true));
+    } else {
+      return false;
+    }
+    tight = true;
+    epochFailed(cause);
+    return true;
+  }
+
+  /** Storage has failed in the driver, or on the workers that have reported so. */
+  private void storageFailed(Failure failure, Symptom symptom) {
+    List<Member> suspects = List.copyOf(storageFailures.keySet());
+    boolean restoring = epoch().orElseThrow().isReadingSharedCheckpoint();
+    endEpoch();
+    boolean everywhere = health.pardonIfOutage() || suspects.isEmpty();
+    if (restoring && failure.kind() == Failure.Kind.STORAGE) {
+      checkpointOutOfReach(failure.message());
+      return;
+    }
+    boolean attemptsLeft = retries.mayRetryStorage(round(), suspects);
+    boolean patient = mayWait();
+    boolean serves = metadata.job().serves();
+    boolean mayRetry =
+        switch (symptom) {
+          case LOCAL_DISK, UNREACHABLE -> attemptsLeft || patient;
+          case UNKNOWN_STORE -> (hasLoaded() || !everywhere) && (attemptsLeft || patient);
+          case REFUSED ->
+              (failure.kind() == Failure.Kind.STORAGE || !everywhere) && (attemptsLeft || serves);
+          case OWN_IO -> attemptsLeft;
+          case OWN, MEMORY -> false;
+        };
+    if (mayRetry) {
+      retryLater("waiting for storage", failure.message());
     } else {
       stop(JobState.FAILED, Optional.of(failure));
+    }
+  }
+
+  private void retryLater(String wait, String cause) {
+    endEpoch();
+    notBeforeTick = clock.now() + retries.nextPauseTicks();
+    waitingFor = wait + ": " + cause;
+    epochFailed(cause);
+  }
+
+  private boolean mayWait() {
+    return retries.mayWait(clock.now(), hasLoaded());
+  }
+
+  private boolean hasLoaded() {
+    return metadata.inputs.get().isPresent() || metadata.checkpoint.get().isPresent();
+  }
+
+  private void noteProgress() {
+    if (retries.reached(round())) {
+      health.progressed();
+      room.progressed();
     }
   }
 
@@ -465,18 +615,23 @@ public final class JobRun implements Launcher.Listener {
       health.takeFindings().forEach(this::announce);
       lastEpochsRound = epoch.round();
       computeTimes = epoch.relativeComputeTimes();
-      int members = epoch.barrier.plan.members().size();
-      if (storageFailures.size() <= Math.max(1, members / WORKERS_PER_CULPRIT)) {
-        // On a small cluster the others had no time to fail too, so one failure proves little.
-        storageFailures.forEach(
-            (worker, failure) ->
-                health.failedOn(worker, failure.message(), isLargeCluster(), false));
-      }
+      noteProgress();
+      boolean few =
+          storageFailures.size() <= Math.max(1, epoch.members().size() / WORKERS_PER_CULPRIT);
+      // On a small cluster the others had no time to fail too, so one failure proves little.
+      storageFailures.forEach((worker, failure) -> blame(worker, failure, few && isLargeCluster()));
       storageFailures.clear();
       epoch.close(over);
       epoch = null;
       invalidateEpoch();
     }
+  }
+
+  private void blame(Member worker, Failure failure, boolean alone) {
+    String why = failure.message();
+    Evidence evidence =
+        Symptom.of(failure, true) == Symptom.LOCAL_DISK ? Evidence.DISK : Evidence.STORE;
+    health.failedOn(worker, why, evidence, alone || LocalFile.DiskException.isFailedWrite(why));
   }
 
   /** Nothing that an epoch has begun so far will be recorded. */

@@ -35,9 +35,6 @@ final class Rebalancing {
   /** Reloading one worker's partitions takes about an eighth as long as loading them all. */
   private static final int RELOADS_PER_LOAD = 8;
 
-  /** Newcomers are worth a move if they add one worker to this many. */
-  private static final int WORKERS_PER_NEWCOMER = 20;
-
   /** However much newcomers would add, they first show for this many set-ups that they stay. */
   private static final int SET_UPS_OF_PROOF = 4;
 
@@ -216,6 +213,11 @@ final class Rebalancing {
         return Optional.of(new PendingMove(cause, now, slow));
       }
     }
+    List<Member> pausing =
+        mayCheckpoint || !restored ? health.excludePausing(available, least, costs()) : List.of();
+    if (pausing.stream().anyMatch(members::contains)) {
+      return Optional.of(new PendingMove(Epoch.names(pausing) + " kept pausing", now, List.of()));
+    }
     return restored
         ? leavers()
             .or(() -> newcomers(health.chooseAgain(available, least)))
@@ -239,7 +241,7 @@ final class Rebalancing {
   private Optional<String> newcomers(List<Member> chosen) {
     List<Member> newcomers = new ArrayList<>(chosen);
     newcomers.removeAll(Set.copyOf(members));
-    if (newcomers.size() * WORKERS_PER_NEWCOMER < members.size()) {
+    if (newcomers.isEmpty()) {
       newcomersSinceTick = now;
       return Optional.empty();
     }

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.core.input.WatchedDisk;
 import tessera.core.jar.ExecutorJar;
 import tessera.core.metadata.Term;
 import tessera.core.process.ChildEndpoint;
@@ -53,6 +54,7 @@ public final class ExecutorNode implements ChildEndpoint.Role {
 
   private final WorkerStore store;
   private final ExecutorJar jar;
+  private final WatchedDisk disk;
   private @Nullable Job job;
   private long term;
 
@@ -62,7 +64,8 @@ public final class ExecutorNode implements ChildEndpoint.Role {
     peers = new Peers(environment.scheduler(), environment.network(), new Listener());
 
     jar = new ExecutorJar(environment.scheduler(), peers.requests, settings.controllers);
-    this.environment = environment.withJars(_ -> jar.await());
+    disk = new WatchedDisk(environment.disk());
+    this.environment = environment.withJars(_ -> jar.await()).withDisk(disk);
     store = new WorkerStore(environment, peers.requests, settings.stateDirectory());
   }
 
@@ -100,6 +103,10 @@ public final class ExecutorNode implements ChildEndpoint.Role {
     peers.tick(settings.controllers);
     peers.requests.tick();
     epoch().ifPresent(WorkerEpoch::tick);
+    var hung = disk.tick();
+    if (hung.isPresent() && job != null && job.current != null) {
+      job.failed(Failure.of(hung.get()));
+    }
     report();
   }
 

@@ -1,0 +1,471 @@
+package tessera.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.testkit.world.EventQueue.MILLISECOND;
+import static tessera.testkit.world.EventQueue.SECOND;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.BadInputException;
+import tessera.api.Codec;
+import tessera.api.FileInput;
+import tessera.api.Job;
+import tessera.api.Merge;
+import tessera.api.Partition;
+import tessera.api.Records;
+import tessera.core.input.MemoryCheck;
+import tessera.graph.Graph;
+import tessera.graph.GraphInput;
+import tessera.jobs.counters.Counters;
+import tessera.protocol.Event;
+import tessera.protocol.Failure;
+import tessera.protocol.JobSpec;
+import tessera.protocol.JobState;
+import tessera.protocol.ProcessExit;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.protocol.Status;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.ClusterShape;
+import tessera.testkit.cluster.SimulatedClient;
+import tessera.testkit.cluster.Submission;
+import tessera.testkit.world.Latencies;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.SeededRandom;
+import tessera.testkit.world.SimulatedLauncher.SimulatedChild;
+import tessera.testkit.world.SimulatedProcess;
+import tessera.testkit.world.World;
+
+/** The rules of {@link tessera.core.health.Retries}: what ends a job, and what only delays it. */
+class JobFateTest {
+  private static final String INPUT = World.SHARED + "/input";
+  private static final int VERTICES = 20_000;
+  private static final long HEAP_BYTES = 4L << 30;
+  private static final long MINUTE = 60 * SECOND;
+
+  @AutoClose private final World world = new World(new SeededRandom(1), Latencies.USUAL);
+
+  private Cluster cluster;
+  private SimulatedClient client;
+  private Submission job;
+  private boolean mayEnd;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void jobThatFittedWaitsForItsWorkers(boolean leaderRestarts) {
+    start(4);
+    run(filling(0.7), "--input", INPUT);
+    await(() -> count("checkpoint") > 0);
+
+    workers(2, 4).forEach(Machine::kill);
+    if (leaderRestarts) {
+      cluster.controllers().getFirst().kill();
+      cluster.start(cluster.controllers().getFirst());
+    }
+    world.eventQueue().runFor(30 * SECOND);
+    assertThat(status().jobs().getFirst().detail()).startsWith("waiting for memory");
+    world.eventQueue().runFor(5 * MINUTE);
+    workers(2, 4).forEach(cluster::start);
+
+    finishes();
+  }
+
+  @Test
+  void batchJobWhoseWorkersStayAwayFailsInTheEndAndResumesOnOthers() {
+    start(4);
+    run(filling(0.7), "--input", INPUT);
+    await(() -> count("checkpoint") > 0);
+    workers(2, 4).forEach(Machine::kill);
+    world.eventQueue().runFor(35 * MINUTE);
+    assertThat(job.failure().map(Failure::kind)).contains(Failure.Kind.MEMORY);
+
+    cluster.addWorker();
+    cluster.addWorker();
+    world.eventQueue().runFor(5 * SECOND);
+    job.resume();
+    await(() -> !job.state().stopped());
+
+    finishes();
+  }
+
+  @Test
+  void smallWorkerGetsAShareThatFitsIt() {
+    start(3);
+    run(filling(0.6), "--input", INPUT);
+    await(() -> count("checkpoint") > 0);
+
+    cluster.addWorker(Cluster.MEMORY_BYTES, HEAP_BYTES / 4);
+    await(() -> count("moved") > 0 || job.state().stopped());
+
+    assertThat(count("fault")).isZero();
+    finishes();
+  }
+
+  @Test
+  void shortNetworkOutageSuspendsNobody() {
+    start(12);
+    run(rounds(_ -> {}));
+    await(() -> count("checkpoint") > 0);
+
+    Runnable heal = world.cut((from, to) -> cluster.isWorker(from) && cluster.isWorker(to));
+    world.eventQueue().runFor(15 * SECOND);
+    heal.run();
+
+    finishes();
+    assertThat(count("fault")).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, 2", "8, 4", "20, 6"})
+  void jobGoesOnWithoutSeveralFullDisks(int workers, int full) {
+    start(workers);
+    // Only every second worker keeps its input on its disk.
+    for (int i = 0; i < full; i++) {
+      var _ = cluster.workers().get(2 * i + 1).disk().health().fill();
+    }
+    run(readingLines());
+
+    finishes();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void afterAllDisksWereFullTheJobFindsTheOneWithRoom(int freed) {
+    start(4);
+    List<Runnable> makeRoom = new ArrayList<>();
+    for (Machine worker : cluster.workers()) {
+      makeRoom.add(worker.disk().health().fill());
+      children(worker).forEach(child -> child.process().localDisk().keepNothingOnTheHeap());
+    }
+    run(readingLines());
+    world.eventQueue().runFor(MINUTE);
+
+    makeRoom.get(freed).run();
+
+    finishes();
+  }
+
+  @Test
+  void leakOnUnequalWorkersIsNotTakenForALackOfRoom() {
+    start(2);
+    cluster.addWorker(Cluster.MEMORY_BYTES, HEAP_BYTES / 3);
+    run(
+        rounds(
+            _ -> {
+              if (!world.currentMachine().equals(cluster.workers().getLast())) {
+                sleep(SECOND);
+              }
+              throw new OutOfMemoryError("a leak");
+            }));
+
+    world.eventQueue().runUntil(() -> job.state().stopped(), 30 * SECOND);
+    assertThat(job.failure().map(Failure::kind)).contains(Failure.Kind.MEMORY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"name", "input", "library"})
+  void machineThatFailsOnlyAfterMinutesIsLeftOut(String fault) {
+    start(4);
+    world.keepKernelsSteady();
+    mayEnd = true;
+    run(
+        rounds(
+            partition -> {
+              sleep(70 * SECOND);
+              if (world.currentMachine().equals(cluster.workers().getLast())) {
+                switch (fault) {
+                  case "name" -> throw new BadInputException("hdfs://a: not a known NameNode: a");
+                  case "input" -> throw new BadInputException("/a: no such file or directory");
+                  default -> throw new UnsatisfiedLinkError("No space left on device");
+                }
+              }
+            }));
+
+    world.eventQueue().runUntil(() -> job.state().stopped(), 60 * MINUTE);
+    assertThat(job.failure()).isEmpty();
+    assertThat(job.state()).isEqualTo(JobState.DONE);
+    assertThat(count("fault")).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"own", "name", "input", "library"})
+  void faultThatEveryMachineHasEndsTheJobSoon(String fault) {
+    start(6);
+    run(
+        (tables, options) -> {
+          if (cluster.isWorker(world.currentMachine())) {
+            switch (fault) {
+              case "own" -> throw new UncheckedIOException(new IOException("my own"));
+              case "name" -> throw new BadInputException("hdfs://a: not a known NameNode: a");
+              case "input" -> throw new BadInputException("/a: no such file or directory");
+              default -> throw new UnsatisfiedLinkError("no such library");
+            }
+          }
+          return _ -> {};
+        });
+
+    world.eventQueue().runUntil(() -> job.state().stopped(), 30 * SECOND);
+    assertThat(job.state()).isEqualTo(JobState.FAILED);
+  }
+
+  @Test
+  void storeThatIsDownForMinutesIsWaitedFor() {
+    start(4);
+    run(readingLines());
+    await(() -> count("checkpoint") > 0);
+
+    Runnable storeReturns = world.shared().health().takeDown();
+    cluster.workers().getFirst().kill();
+    world.eventQueue().runFor(10 * MINUTE);
+    await(() -> job.state() != JobState.RUNNING);
+    assertThat(status().jobs().getFirst().detail()).startsWith("waiting for storage");
+    storeReturns.run();
+
+    finishes();
+  }
+
+  @Test
+  void idleServingJobOutlastsAnyNumberOfCrashes() {
+    start(4);
+    serve();
+    for (int crash = 0; crash < 8; crash++) {
+      int number = crash < 4 ? 3 : crash % 4;
+      for (int second = 0; second < 600 && partitionsOf(number) == 0; second++) {
+        world.eventQueue().runFor(SECOND);
+      }
+      world.eventQueue().runFor(2 * SECOND);
+      endChildren(cluster.workers().get(number), "crashed");
+      world.eventQueue().runFor(5 * SECOND);
+      assertThat(job.state()).isEqualTo(JobState.RUNNING);
+    }
+  }
+
+  @Test
+  void servingJobWaitsForADriverThatCannotStart() {
+    start(3);
+    serve();
+
+    for (int i = 0; i < 3000; i++) {
+      endChildren(cluster.controllers().getFirst(), "could not be started");
+      world.eventQueue().runFor(MILLISECOND);
+    }
+
+    await(() -> count("recovery") > 0 || job.state().stopped());
+    assertThat(job.failure()).isEmpty();
+  }
+
+  @Test
+  void recoveryDoesNotWaitForWorkersThatKeepRestarting() {
+    start(5);
+    serve();
+
+    for (int turn = 0; turn < 10; turn++) {
+      Machine worker = cluster.workers().get(3 + turn % 2);
+      worker.kill();
+      cluster.start(worker);
+      if (turn == 0) {
+        // The recovery needs a new executor here too.
+        cluster.workers().getLast().kill();
+        cluster.start(cluster.workers().getLast());
+        endChildren(cluster.controllers().getFirst(), "crashed");
+        cluster.controllers().getFirst().process().orElseThrow().pause();
+        world
+            .eventQueue()
+            .after(SECOND, cluster.controllers().getFirst().process().orElseThrow()::resume);
+      }
+      for (int i = 0; i < 2000; i++) {
+        workers(3, 5)
+            .forEach(each -> children(each).forEach(child -> child.process().pauseAlone()));
+        world.eventQueue().runFor(MILLISECOND);
+      }
+    }
+
+    assertThat(count("recovery")).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void workersThatKeepGoingAreLeftOut(boolean restart) {
+    start(8);
+    mayEnd = true;
+    run(rounds(partition -> sleep(partition.index() == 0 ? 15 * SECOND : 0)));
+    world.eventQueue().runFor(2 * SECOND);
+
+    for (int turn = 0; turn < 10 && !job.state().stopped(); turn++) {
+      Machine worker = cluster.workers().get(6 + turn % 2);
+      SimulatedProcess process = worker.process().orElseThrow();
+      if (restart) {
+        worker.kill();
+        world.eventQueue().after(4 * SECOND, () -> cluster.start(worker));
+      } else {
+        process.pause();
+        world.eventQueue().after(4 * SECOND, process::resume);
+      }
+      world.eventQueue().runFor(10 * SECOND);
+    }
+
+    assertThat(job.state()).isEqualTo(JobState.DONE);
+  }
+
+  @Test
+  void workerThatKeepsPausingIsLeftOut() {
+    start(6);
+    run(rounds(_ -> {}));
+    await(() -> count("checkpoint") > 0);
+    SimulatedProcess process = cluster.workers().getLast().process().orElseThrow();
+    // A real process is not runnable while it is stopped, so its samples show nothing.
+    process.hidePauses();
+
+    for (int turn = 0; turn < 8; turn++) {
+      process.pause();
+      world.eventQueue().runFor(2500 * MILLISECOND);
+      process.resume();
+      world.eventQueue().runFor(1500 * MILLISECOND);
+    }
+
+    assertThat(job.events())
+        .anyMatch(event -> event.get("cause").orElse("").equals("worker-5 kept pausing"));
+  }
+
+  @Test
+  void oneReturningWorkerIsTakenInOnALargeCluster() {
+    start(24);
+    serve();
+    Machine worker = cluster.workers().getLast();
+    worker.kill();
+    await(() -> count("recovery") > 0);
+
+    cluster.start(worker);
+
+    await(() -> count("moved") > 0);
+  }
+
+  private void start(int workers) {
+    cluster = new Cluster(world, ClusterShape.plain(workers));
+    client = new SimulatedClient(cluster, "client", 2 * SECOND);
+    StringBuilder ring = new StringBuilder();
+    for (int page = 0; page < VERTICES; page++) {
+      ring.append(page).append(' ').append((page + 1) % VERTICES).append('\n');
+    }
+    world.shared().put(INPUT, ring.toString().getBytes(StandardCharsets.UTF_8));
+    world.eventQueue().runFor(SECOND);
+  }
+
+  private void run(Job code, String... arguments) {
+    cluster.offer("job", () -> code);
+    int workers = cluster.workers().size();
+    var spec =
+        new JobSpec(
+            "job", 1, "job", new byte[0], List.of(arguments), "/", workers, 5, "", 4 * workers, 0);
+    job = new Submission(cluster, spec);
+    job.submit();
+  }
+
+  private void serve() {
+    run(new Counters());
+    world.eventQueue().runFor(10 * SECOND);
+  }
+
+  private void finishes() {
+    mayEnd = true;
+    await(() -> job.state().stopped());
+    assertThat(job.failure()).isEmpty();
+  }
+
+  /** Runs a kernel once, and then for as long as it may not end. */
+  private Job rounds(Consumer<Partition> body) {
+    return (tables, _) -> {
+      var ended = tables.longAggregate("ended", Merge.sum());
+      var work =
+          tables.kernel(
+              "work",
+              partition -> {
+                body.accept(partition);
+                partition.update(ended, mayEnd ? 1 : 0);
+              });
+      return controller ->
+          controller.loop(
+              Codec.LONG,
+              0L,
+              seen -> seen == 0,
+              _ -> {
+                controller.round(work);
+                return controller.get(ended);
+              });
+    };
+  }
+
+  /** Reserves this share of the room that the workers have now. */
+  private Job filling(double share) {
+    int workers = cluster.workers().size();
+    long bytes = (long) (share * MemoryCheck.room(HEAP_BYTES, workers) * workers / VERTICES);
+    return (tables, options) -> {
+      GraphInput input = GraphInput.from(options, GraphInput.Use.SEND_ALONG);
+      var _ = Graph.declare(tables, "links", input, new Graph.Reservation(bytes, 0, 0));
+      return rounds(_ -> {}).declare(tables, options);
+    };
+  }
+
+  private Job readingLines() {
+    return (tables, options) -> {
+      Records<String> lines =
+          Records.declare(
+              tables,
+              "lines",
+              Records.lines(FileInput.of(INPUT), line -> line.getString(0)).cached(Codec.STRING));
+      return rounds(partition -> partition.of(lines).forEach(_ -> {})).declare(tables, options);
+    };
+  }
+
+  /** In a kernel. */
+  private void sleep(long nanos) {
+    for (long until = world.eventQueue().now() + nanos; world.eventQueue().now() < until; ) {
+      world.compute();
+    }
+  }
+
+  private List<Machine> workers(int from, int to) {
+    return cluster.workers().subList(from, to);
+  }
+
+  private static List<SimulatedChild> children(Machine machine) {
+    return machine.process().orElseThrow().children().stream()
+        .filter(child -> child.process().running())
+        .toList();
+  }
+
+  private static void endChildren(Machine machine, String how) {
+    children(machine).forEach(child -> child.end(new ProcessExit(ProcessExit.Cause.CRASHED, how)));
+  }
+
+  private int partitionsOf(int worker) {
+    return status().workers().get(worker).partitions();
+  }
+
+  private Status status() {
+    List<Reply> replies = new ArrayList<>();
+    client.ask(new Request.Describe(), replies::add);
+    await(() -> !replies.isEmpty());
+    return ((Reply.Described) replies.getFirst()).status();
+  }
+
+  private long count(String kind) {
+    return job.events().stream().map(Event::kind).filter(kind::equals).count();
+  }
+
+  private void await(BooleanSupplier condition) {
+    assertThat(world.eventQueue().runUntil(condition, 5 * MINUTE))
+        .as(() -> "in time; the job is " + job.state() + " " + job.failure())
+        .isTrue();
+  }
+}
