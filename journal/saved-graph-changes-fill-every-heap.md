@@ -7,11 +7,11 @@ heap, however many there were.
 
 **Cause.** Every worker held the whole renumbering of the saved names on its heap, and fetched all its parts at once.
 
-**Fix.** `StepFunction` keeps its breakpoints in pages of a temporary file, of which an eighth of the heap stays in memory, and fetches a
+**Fix.** `StepFunction` keeps its breakpoints in pages of a temporary file, of which a third of the heap stays in memory, and fetches a
 few parts at a time. Its index, of 4 bytes for 256 names, stays on the heap.
 
 **Test.** `StepFunctionTest`.
 
-**Cost.** Beyond that eighth, renumbering an id may read from a file. Not measured.
+**Cost.** Beyond that third, renumbering an id may read from a file, [which can be very slow](renumbering-reads-disk-for-each-link.md).
 
 **Earlier results affected.** None: the job failed, and wrote nothing.

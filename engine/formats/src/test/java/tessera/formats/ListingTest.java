@@ -120,6 +120,15 @@ class ListingTest {
     assertThat(Read.links(directory + "/" + input, 100)).hasSize(2);
   }
 
+  @Test
+  void globIsRefusedForStagedOutputOnlyIfItCouldMatchItsParts() throws IOException {
+    write("data/links/a.txt", "1 2\n");
+    write("data/ranks/_staging-1f/part-0", "3 4\n");
+    assertThat(Read.links(directory + "/data/*/*.txt", 100)).hasSize(1);
+    assertThatThrownBy(() -> Read.links(directory + "/data/*/*", 100))
+        .hasMessageContaining("no _SUCCESS");
+  }
+
   @ParameterizedTest
   @CsvSource({"b.gz", "b.parquet", "b.zst", "b.bz2", "b.lz4", "b.snappy", "b.npy"})
   void aCompressedOrParquetFileOfNoBytesIsDamaged(String name) throws IOException {

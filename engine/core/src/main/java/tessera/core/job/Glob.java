@@ -7,6 +7,7 @@ import java.util.function.BiConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
+import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.FileStore.Entry;
@@ -90,6 +91,12 @@ public final class Glob {
     return -1;
   }
 
+  private static boolean matchesAPart(Pattern pattern) {
+    return Stream.of("", ".tsv", ".parquet", ".bin")
+        .flatMap(format -> Stream.of(format, format + ".gz", format + ".zst"))
+        .anyMatch(extension -> pattern.matcher("part-00000" + extension).matches());
+  }
+
   private static List<Entry> children(
       FileStore files,
       List<Entry> parents,
@@ -116,8 +123,16 @@ public final class Glob {
       List<Entry> children = files.list(parent.location());
       List<Entry> found =
           children.stream().filter(child -> pattern.matcher(child.name()).matches()).toList();
-      if (!found.isEmpty() || WILDCARD.matcher(part).find()) {
+      if (!found.isEmpty()) {
         searched.accept(parent.location(), children);
+      } else if (WILDCARD.matcher(part).find()) {
+        // What a Tessera job has staged, perhaps this very job, matters only if it could match.
+        boolean couldMatch = part.contains("part") || matchesAPart(pattern);
+        searched.accept(
+            parent.location(),
+            children.stream()
+                .filter(child -> couldMatch || !child.name().startsWith("_staging-"))
+                .toList());
       }
       matches.addAll(found);
     }

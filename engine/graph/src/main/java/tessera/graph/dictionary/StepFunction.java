@@ -21,8 +21,8 @@ import tessera.protocol.Wire;
 /**
  * A function of all of a graph's numbers that every worker holds. Its value seldom changes from one
  * number to the next, and only the <em>breakpoints</em> where it does are stored: five bytes each,
- * with an index of four bytes for 256 numbers. Those beyond an eighth of the heap are kept in a
- * file. It has two uses:
+ * with an index of four bytes for 256 numbers. Those beyond a third of the heap are kept in a file.
+ * It has two uses:
  *
  * <ul>
  *   <li>What to add to a saved graph's number to get the id in this load. Both are in the order of
@@ -111,7 +111,7 @@ final class StepFunction {
   /** Empty: {@link #add} the parts in order, and then {@link #finish} it. */
   StepFunction(long numbers, LocalFile file, long heapBytes) {
     this.file = file;
-    file.limitHeap(heapBytes / 8);
+    file.limitHeap(heapBytes / 3);
     bucketStarts = new int[Math.toIntExact((numbers >>> BUCKET_BITS) + 2)];
     cache = new Cached[Math.clamp(heapBytes / 32 / (Integer.BYTES * PAGE_INTS), 1, 1 << 16)];
   }

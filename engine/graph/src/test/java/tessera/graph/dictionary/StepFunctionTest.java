@@ -31,7 +31,7 @@ class StepFunctionTest {
     function.add(ByteBuffer.wrap(part.encoded()), 0);
     function.finish();
 
-    assertThat(files.heapBytes()).isBetween(1L, heapBytes / 8L);
+    assertThat(files.heapBytes()).isBetween(heapBytes / 4L, heapBytes / 3L);
     assertThat(IntStream.range(0, values.length).map(function::at).toArray()).isEqualTo(values);
   }
 }
