@@ -97,7 +97,7 @@ counted when its row was last changed, over the mechanism's own classes. They le
 - [direct-io](direct-io.md): temporary files that bypass a page cache which is too small for them.
 - [totals-as-differences](totals-as-differences.md): fewer bytes in a round, measured by switching the coding in alternate rounds.
 - [main-job-on-vms](main-job-on-vms.md): the main job after the move to files: it finishes on a crawl, and is no faster on `web`; a load that failed.
-- [open-failures](open-failures.md): the simulator seeds and the checks that still fail, and what is known of each.
+- [open-failures](open-failures.md): the leads, simulator seeds and checks that are still open, and what is known of each.
 - [scale-first-results](scale-first-results.md) (replaced): the first figures on 8 to 600 machines, against the aims of the time.
 - [cluster-benchmarks](cluster-benchmarks.md): unattended tables of faults on many machines, and the run beside Spark on eight.
 
@@ -161,3 +161,160 @@ counted when its row was last changed, over the mechanism's own classes. They le
 - [vocabulary-and-layout](vocabulary-and-layout.md): standard terms in place of invented ones, the modules, and lines of code before and after.
 - [core-duplicates](core-duplicates.md): what the store, the coordinator and the network had twice, and the near-duplicates that were kept.
 - [release](release.md): Maven artifacts before publication, the rule for stored state, and what a new reader found in the guides.
+
+## Bugs
+
+One entry for each bug since 13fc7636: who found it, its cause, the fix, its test and its cost. They are fixed unless marked. [What they cost together](cost-of-the-fixes.md) has the measurements.
+The names in the entries are those of cases that show the bugs on real processes. [`verification/cases`](../verification/cases/README.md) keeps those of open bugs, and of all that testers have found since that review.
+
+- [Almost sorted input loaded for ever](almost-sorted-input-loads-forever.md)
+- [`--attach` guessed which arguments are relative paths](attach-depends-on-files-in-working-directory.md)
+- [`--attach` succeeded although the table was lost](attach-succeeds-for-lost-table.md)
+- [The backup of a long history killed the controllers](backup-of-long-history-kills-controllers.md)
+- [A backup turned to a later job of the same name](backup-switches-to-later-job-of-the-name.md)
+- [A batch job failed when its checkpoint could not be read from its store](batch-job-fails-without-its-checkpoint-store.md)
+- [`--by host` gave other hosts and counts on a saved graph](by-host-bad-records-differ.md)
+- [`--by host` on a saved graph counted tables for every page](by-host-of-saved-graph-is-refused.md)
+- [A job could not be cancelled while its output store hung](cancel-hangs-on-hung-output-store.md)
+- [A job that caught an error went on to a wrong answer](caught-exact-sum-overflow-gives-wrong-sum.md)
+- [Files that only seemed empty were taken for no data](changes-cut-to-no-bytes-are-ignored.md)
+- [A checkpoint of many segments could not be restored](checkpoint-of-many-segments-cannot-be-restored.md)
+- [Cluster directories were readable by every user](cluster-directory-is-readable-by-everyone.md)
+- [`cluster init` and `cluster up` overwrote keys](cluster-init-overwrites-keys.md)
+- [What is not text was read as text if it was compressed](compressed-utf16-is-read-as-garbage.md)
+- [A disk that failed under a live worker was never repaired](dead-disk-is-never-repaired.md)
+- [A folder beside `--state` opened a debugger port](debug-folder-beside-state-opens-debugger.md)
+- [Declarations that differed between nodes went unnoticed](declarations-differ-between-nodes-unnoticed.md)
+- [An update that waited at a paused controller counted in a later job](delayed-update-counts-in-later-job.md)
+- [`link/../x` named another file than it does to the system](dot-dot-after-symlink-names-another-directory.md)
+- [A drain took a published table from three copies to one](drain-takes-table-down-to-one-copy.md)
+- [An export lost the names of columns](export-loses-column-names.md)
+- [An export wrote line breaks in ids as they were](export-writes-line-breaks-of-ids.md)
+- [A commit that stopped half way left neither output](failed-commit-destroys-old-output.md)
+- [A failed job could not be backed up after its controllers had lost its jar](failed-job-cannot-be-backed-up-after-disk-loss.md)
+- [`file://localhost/dir` was taken for a relative path](file-uri-with-host-names-another-directory.md)
+- [A file whose name is not UTF-8 was skipped](file-with-non-utf8-name-is-skipped.md)
+- [One answer had more than `max_urls_per_queue`](frontier-answer-exceeds-max-urls-per-queue.md)
+- [One bad URL ended a stream](frontier-bad-url-ends-the-stream.md) (fixed in part)
+- [A late checkpoint broke a queue's delay](frontier-delay-broken-by-late-checkpoint.md)
+- [A lease can end while its extension waits](frontier-lease-ends-while-extension-waits.md) (open)
+- [A lease ran out while its URL waited in the gateway](frontier-lease-runs-out-inside-gateway.md)
+- [A repeated completion undid a later one](frontier-repeat-undoes-later-completion.md)
+- [A repeat with its metadata in another order was taken as new](frontier-repeat-with-reordered-metadata.md)
+- [Two frontiers with one submission number had one gateway](frontiers-with-one-submission-share-a-gateway.md)
+- [`generate --part` deleted other programs' files](generate-part-deletes-spark-file.md)
+- [A glob was refused because of the job's own output](glob-is-refused-for-the-jobs-own-output.md)
+- [Globs read other files than they named](glob-matches-other-files.md)
+- [A glob with a final slash also read plain files](glob-with-final-slash-reads-files.md)
+- [Going back a release failed every job with a jar](going-back-a-release-fails-jar-jobs.md)
+- [A checkpoint on HDFS was saved with one copy](hdfs-checkpoint-is-saved-with-one-copy.md)
+- [One file under two names counted twice](hdfs-file-under-two-names-counts-twice.md)
+- [A lagging Observer NameNode failed commits](hdfs-observer-namenode-fails-commit.md)
+- [A silent DataNode stalled erasure-coded input again and again](hdfs-silent-datanode-stalls-erasure-coded-input.md)
+- [An HDFS file that was never closed was read in part](hdfs-unclosed-file-is-read-in-part.md)
+- [An HTTP drop ignored a version in its body](http-drop-ignores-version-in-body.md)
+- [A hung disk held up a load for ever](hung-disk-in-load-hangs-job.md)
+- [A leader whose disk hung stopped the cluster](hung-disk-of-leader-stops-cluster.md)
+- [With a standby's disk hung, restarting the leader stopped the cluster](hung-standby-blocks-election-after-leader-restart.md)
+- [Import dropped links for weights that no job used](import-drops-links-for-unused-weights.md)
+- [After a cluster was erased, a running client read another table](java-client-reads-other-table-after-restore.md)
+- [Single lookups outlasted the client's time limit](java-lookups-outlast-their-timeout.md)
+- [Different ids and keys were taken for one in the Java client](java-update-ids-collide-on-surrogates.md)
+- [A kept part no longer matched the kernel's other output](kept-part-misaligns-two-outputs.md)
+- [`forEachChanged` visited the unchanged entries of a kept table](kept-table-shows-unchanged-entries.md)
+- [A kernel's argument leaked between partitions](kernel-argument-leaks-between-partitions.md)
+- [k-means crashed on vectors in a struct](kmeans-crashes-on-vector-in-struct.md)
+- [The sums of k-means outgrew a message](kmeans-fails-on-widely-spread-values.md)
+- [A file of vectors that was added before a recovery went unnoticed](kmeans-misses-file-added-before-recovery.md)
+- [Nothing could be saved where a file system has large blocks](large-block-file-system-saves-nothing.md)
+- [A large cluster refused a graph that `plan` accepted](large-cluster-refuses-what-plan-accepts.md)
+- [A large input had too many splits for one message](large-input-has-too-many-splits.md)
+- [With a controller down, a jar that did not fit in the metadata had other jobs refused too](large-jars-fill-metadata-while-a-controller-is-down.md) (fixed in part)
+- [A large lookup failed on healthy disks](large-lookup-fails-on-healthy-disks.md)
+- [With much metadata and a slow network, no leader was ever established](large-metadata-never-elects.md)
+- [A short outage used up a job's attempts](late-hdfs-after-power-loss-fails-job.md)
+- [A layout that seemed to fit filled the heap](layout-that-seems-to-fit-fills-heap.md)
+- [A recovery needed more room than the run](long-history-fails-job-after-recovery.md)
+- [A long job was forgotten as soon as it stopped](long-job-is-forgotten-as-it-stops.md)
+- [A long vector could not be read from another worker](long-vector-cannot-be-read-remotely.md)
+- [A loop's state differed after a recovery](loop-state-differs-after-recovery.md)
+- [Records of small blocks filled the heap](many-edges-fill-heap-with-block-records.md)
+- [Many partitions filled the heap while loading](many-partitions-fill-heap-while-loading.md)
+- [The first check of memory refused graphs that fit](memory-check-refuses-graphs-that-fit.md)
+- [A move waited for a checkpoint that needed the move](move-waits-for-stuck-checkpoint.md)
+- [The nightly example failed on one `mailto:` link](nightly-example-fails-on-mailto.md)
+- [A .npy file of no bytes was skipped](npy-cut-to-no-bytes-is-skipped.md)
+- [An old Python `Job` read and updated a later job of its name](old-python-job-stands-for-a-later-one.md)
+- [Copies went only to a job's own workers](one-copy-on-four-workers.md)
+- [A user's directory named `_staging-20270105` was deleted](output-deletes-users-staging-directory.md)
+- [More than 2^31 edges of one vertex or partition overflowed](over-two-billion-edges-overflow.md)
+- [`--overwrite` replaced an input that was named through another connector](overwrite-replaces-input-through-viewfs-fallback.md)
+- [`--overwrite` replaced files that the job had read](overwrite-replaces-subdirectory-of-input.md)
+- [`./tessera package DIR` deleted what any `lib/files.txt` listed](package-deletes-listed-files.md)
+- [A `--start` file with spaces beside its tabs was ignored](padded-start-file-is-ignored.md)
+- [`pagerank --start` fills the heap](pagerank-start-fills-heap.md) (open)
+- [`--start` took a tiny rank for a missing one](pagerank-start-revives-untrusted-pages.md)
+- [Parquet decimals lost digits when read as text](parquet-decimals-lose-digits-as-text.md)
+- [Damage to a Parquet footer dropped rows](parquet-footer-damage-drops-rows.md)
+- [Parquet output held strings that are not UTF-8](parquet-output-with-invalid-utf8.md)
+- [A process could die at its start, while two threads set up logging](process-dies-at-start-in-logger-race.md)
+- [On three workers, publishing waits for a full disk](publishing-waits-for-a-left-out-full-disk.md) (open)
+- [A run that Python reported as refused started later](python-refused-run-starts-later.md)
+- [Copies were left on one machine or in one rack](rack-label-puts-copies-on-one-machine.md)
+- [A reader could fail a serving job with long names](read-role-fails-serving-job-with-long-service-names.md)
+- [Lines with more fields than the header were read in the wrong columns](record-wider-than-header-shifts-columns.md)
+- [Updates were refused, and yet were in the output](refused-update-counts-when-serving-job-ends.md)
+- [Renumbering a saved graph read the disk for each link](renumbering-reads-disk-for-each-link.md)
+- [A Slurm job that was requeued failed as bad input](requeued-slurm-job-fails-as-bad-input.md)
+- [A leader that resigned beside a standby with a hung disk was never replaced](resigned-leader-is-never-replaced.md)
+- [Restarts hid an old metadata store, and three controllers hid the reason for stopping](restarts-defeat-rollback-check.md)
+- [A restore hung after a worker's pause](restore-hangs-after-worker-pause.md)
+- [A restore never gave up while one disk hung](restore-never-gives-up-on-hung-disk.md)
+- [`resume` replaced a later job's output](resume-replaces-later-jobs-output.md)
+- [On over 20 workers, one that returned stayed idle](returning-worker-is-never-taken-in.md)
+- [Revoking a directory left its earlier credentials valid](revoke-by-directory-misses-replaced-credentials.md)
+- [Revoking left HTTP connections open](revoke-leaves-http-connections-open.md)
+- [An empty or cut answer from S3 counted as success](s3-empty-answer-is-taken-for-success.md)
+- [A directory on S3 was missed](s3-empty-object-hides-directory.md)
+- [The start of an S3 object was taken for any range of it](s3-ignored-range-gives-wrong-bytes.md)
+- [On S3, a late request left a tombstone among the parts](s3-late-copy-leaves-tombstone-in-output.md)
+- [A late delete could remove a saved checkpoint file](s3-late-delete-removes-saved-checkpoint.md)
+- [Changes to a saved graph with names filled every heap](saved-graph-changes-fill-every-heap.md)
+- [A load gave one saved graph's names another's links](saved-graph-replaced-during-load-mixes-graphs.md)
+- [A recovery mixed a saved graph with its replacement](saved-graph-replaced-under-a-job.md)
+- [Checkpoints were saved on top of a file that was gone](saves-on-top-of-lost-file.md)
+- [A second frontier took the first one's port](second-frontier-takes-the-port.md)
+- [A serving job over many files failed as it digested them](serving-job-on-many-files-fails-to-digest.md)
+- [A short network outage suspended most workers](short-network-outage-suspends-most-workers.md)
+- [A job that had fitted failed for memory when workers were away](short-pause-fails-job-that-fills-memory.md)
+- [Small temporary blocks came back with zeroed words](small-blocks-are-read-with-zeroed-words.md)
+- [The controllers' true state was refused once a new worker had followed an empty one](state-put-back-is-refused-for-a-new-worker.md)
+- [While records waited for a third disk, `status` said that no controller was leading](status-fails-while-records-wait-for-a-third-disk.md)
+- [A store's failure at submission was reported as bad input](store-outage-at-submit-is-bad-input.md)
+- [One slow connection without credentials kept a controller out of the ensemble](stranger-blocks-election-port.md)
+- [A stranger could exhaust an executor's memory](stranger-exhausts-executor-memory.md)
+- [A stray file failed a job at its end](stray-file-fails-finished-job.md)
+- [Codecs merged different keys](string-codec-merges-different-keys.md)
+- [An aggregate failed on `Map.of`](sum-by-key-aggregate-fails-on-map-of.md)
+- [Commands exited with 0 although their standard output had failed](table-top-ignores-failed-write.md)
+- [A new time on an input file stranded a serving job's updates](touched-input-strands-serving-job.md)
+- [Tab-separated files were split at spaces](tsv-empty-field-shifts-columns.md)
+- [Workers that kept restarting or pausing starved a job](two-flapping-workers-starve-job.md)
+- [One machine's fault ended a job](two-full-disks-fail-job.md)
+- [Two hung disks stopped a serving job](two-hung-disks-stop-service.md)
+- [Two lost controllers' disks undid an acknowledged update, or stopped the cluster](two-lost-controller-disks.md)
+- [More memory made a graph with uneven vertices fail](uneven-vertices-refused-with-more-memory.md)
+- [After two lost disks, a witness that the surviving controller never knew was passed over](unlisted-witness-is-never-asked-again.md)
+- [One unread answer kept other crawlers from its queues](unread-answer-stalls-other-crawlers.md)
+- [An update of vertex 0 from an empty partition failed the job](update-of-vertex-zero-from-empty-partition.md)
+- [Stricter readers stranded the serving jobs of an earlier release](upgrade-strands-serving-job-on-stricter-input.md)
+- [An upgrade stranded a serving job on text ids](upgrade-strands-serving-job-on-text-ids.md)
+- [A jar that no longer linked stranded a serving job](upgrade-strands-serving-job.md)
+- [A value that starts with `-h` printed the help, and exited with 0](value-starting-with-dash-h-prints-help.md)
+- [A list of vertices was misread](vertex-list-is-misread.md)
+- [Weights that --columns left out got no note](weighted-run-ignores-weight-column-silently.md)
+- [A leader that woke from a pause said that a running job was done](woken-leader-says-running-job-is-done.md)
+- [A standby that woke repeated an update or a cancel in a later job](woken-standby-repeats-update-in-later-job.md)
+- [`yarn down` deleted the keys of a running cluster](yarn-down-with-other-hadoop-deletes-keys.md)
+- [A zeroed compressed file was taken for empty, or for one bad record](zeroed-compressed-file-is-skipped.md)
+- [Another user of a shared ZooKeeper could take over the metadata](zookeeper-neighbour-takes-over-metadata.md)

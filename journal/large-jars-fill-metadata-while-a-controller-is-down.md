@@ -1,6 +1,6 @@
 # With a controller down, a jar that did not fit in the metadata had other jobs refused too
 
-Date: 2027-01-06. Status: fixed, but the limit stays.
+Date: 2027-01-06. Status: fixed in part.
 
 **Found by** a tester of the [fix for two lost disks](two-lost-controller-disks.md), which caused it, as `large-jars-fill-metadata-while-a-controller-is-down`. The third job with a jar of 45 MiB was refused as bad input, and so was every job for the next 10 s.
 

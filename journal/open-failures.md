@@ -1,24 +1,49 @@
-# Failures that are still open
+# Failures and leads that are still open
 
-Date: 2027-01-05. Status: standing.
+Date: 2027-01-06. Status: standing.
 
-190,000 new simulator seeds ran on e0dbc5b0, in six ranges. **Fifteen failed.** None gave a wrong result, but one showed a way to get one.
-A seed replays exactly on that commit (`verification/simulation/simulate --trace SEED`). Any later change to a message's length shifts the timing, and may hide the failure.
+The bugs that have a test are in [the README's known issues](../README.md#known-issues). Those here have none yet. Most come from reading the code, so confirm each first.
 
-| Seeds | What broke | What is known |
-|---|---|---|
-| 6002815015 | A lookup's reply did not decode | **Fixed.** A reply from a slow worker came late, by a detour, to an address that a new executor had taken, and every process numbered its requests from 1. Another reply could have decoded, with wrong values. The cause is read from the trace; the seed no longer fails, but that proves nothing, since the ids' length changed. `RequestClientTest` fails without the fix |
-| 2812962, 2817894, 2869694, 2890082, 2903016, 2929974, 2932120 | `SavedMeansDurable`, `LostCopiesAreMadeAgain` | **Fixed.** See [under-replicated-files](under-replicated-files.md) |
-| 5002805617, 5002813576 and two more of 5002800001 to 5002820000 | `JobsFinish`: a job failed, saying that a disk was full, though others had room | In the first, workers with full disks were taken back in turn, and the attempts for one round ran out |
-| 2854725, 2897738, 8002801432 | `SlowWorkerIsLeftOut` | Not looked into |
+## Leads that could lose data or give a wrong answer
 
-On c9cf7c36, 10,000 seeds with text ids gave four more jobs that failed on a full disk (2002801998, 2002804148, 2002807487, 2002807794), and the 20,000 with backups passed.
+- Two controllers' disks are put back from backups while the third is behind, and [the witness](two-lost-controller-disks.md) stays away for 10 s. Only the workers' marks then show it, and they lag by up to a second, so a read could be stale.
+- If the surviving controller never knew the witness, and only new workers return first, the leader can start on the old state. Two controllers whose logs were cut keep their disks' ids, and so wait only 10 s.
+- A serving job that never had three members remembers that it must not go down to one copy only in the leader's memory.
+- A corrupt file in `--checkpoints` is found only by a restore. HDFS is made to keep two copies, not three, and one is accepted if `dfs.replication` is unset and the NameNode knows one DataNode. Other Hadoop connectors get no check.
+- A failed job that an earlier build admitted can be resumed over a later job's output, and any resumed job may publish over a later version of its table.
+- `resume`, Java's `client.table` and `cancel` by name repeat their requests by name alone, so a paused client could reach a later job. A cancel during admission is not recorded.
+- A serving job of an earlier build with `link/..` or `file://host` in an input's path is resolved by the new rules, and may be stranded. Backups of format 5 have no digests, so their inputs still need their old times.
+- `restore --jar` accepts a jar that declares a new aggregate or shared value before the old ones, which shifts their numbers. With other tables it exits with 0, and the job then fails.
+- `restore` under the name of a failed batch job discards its checkpoint. Two `yarn up` commands at once in one directory can delete each other's keys. `StateDirectory.lock` shortens `link/../x` by name.
+- `webhdfs://` fails for want of a class, and an input named so would escape the check of `--overwrite`.
+- After a cluster is erased and restored, a scan of an old `TableSnapshot` is checked only by its number and columns.
 
-On real processes:
+## Progress
 
-- [One load of 40B links failed](main-job-on-vms.md#a-load-that-failed) on ids that could not be decoded.
-- [The independent check](../verification/faults/results/e0dbc5b0.md) fails on progress, in `nights_under_load` and on real machines. Jobs on text ids [recover slowly](recovery-after-power-loss.md) when starved.
-- Under bursts of faults on 38 saturated one-core VMs, a serving job saved nothing for 116 s, and in a second run for 169 s. Its recoveries took 11 to 30 s, and the bursts left it about 15.
-- With six jobs at once on 100 VMs and no fault, a6a222aa left out healthy workers 16 times because "the NameNode does not answer". That is [mended](silent-datanode.md#a-starved-client) and held on 38 VMs, but was not run again on 100. `PatienceTest` holds its rule.
-  The six jobs also took over two minutes to start.
-- A graph with hashed ids in one partition, with `--memory 320m`, ran out of heap in `IdIndex` while loading, instead of being refused.
+- The check of [79020be4](../verification/faults/results/79020be4.md) missed two time limits in one run, and that of [13fc7636](../verification/faults/results/13fc7636.md) some in `children_alone`. Both were on overloaded cores, and held with less load. Overload was not proved to be the cause.
+- [The check of e0dbc5b0](../verification/faults/results/e0dbc5b0.md) failed in `nights_under_load`, and on real machines: under bursts of faults a serving job saved nothing for 169 s. Jobs on text ids [recover slowly](recovery-after-power-loss.md) when starved.
+  None of this has been run again since [the rules for a job's failures](two-full-disks-fail-job.md) changed, and the idle timers still cost as much.
+- `GetURLs` begins every call with a grace of 500 ms, so on a slow cluster it takes three round trips, and a crawler with a short deadline could starve.
+- A job's record of bad machines is lost when the leader changes, and a restart clears the marks for slow and suspended workers. A leader that can never start a driver, or that reaches no worker, does not step down.
+- If over half of the workers lack a mount, the job waits instead of using the rest. A mount that the leader lacks is reported as bad input.
+- A serving job on two workers whose own code crashes one executor tries for ever. A job whose members' disks all fail cannot save until it moves. Draining waits while a batch job's checkpoint is stuck.
+- A glob is checked for uncommitted output at every recovery, so another job that writes beside the input just then could fail this one.
+- With 60 MB of shared values, an update of a serving job takes tens of seconds.
+
+## Limits
+
+- The reports of a load's splits come back in one message, which about a million files could exceed. `cdlp` and `lcc` cannot serve one vertex with 2^31 edges. The tables of `--seeds` are not reserved.
+- [Renumbering a saved graph](renumbering-reads-disk-for-each-link.md) is very slow beyond a third of the heap.
+- A graph with hashed ids in one partition once ran out of heap in `IdIndex`, with `--memory 320m`. That could not be repeated with 1.0 to 2.8 million ids.
+- [One load of 40B links failed](main-job-on-vms.md#a-load-that-failed) on ids that could not be decoded. [The damaged blocks](small-blocks-are-read-with-zeroed-words.md) would explain it, but that is not shown.
+
+## The simulator
+
+A seed replays exactly on one commit (`verification/simulation/simulate --trace SEED`). Any later change to a message's length shifts the timing, and may hide a failure.
+
+- Seeds 2897738, 8002801432 and 3103261 broke an invariant on 13fc7636 or e0dbc5b0, and look like errors of the invariant. Nobody has shown which side is wrong.
+- Seed 17000000272 broke `JobsFinish` on 30034203 or soon after: a job without checkpoints crawled beside a slow link.
+- No planted bug shows that `LatestIsNeverStale` can fail, since 3a6d7c65 gave its only one a directed test. It needs a range of seeds that deposes leaders often.
+
+The other seeds that failed on e0dbc5b0 have been mended: [too few copies](under-replicated-files.md), [full disks](two-full-disks-fail-job.md), [a move that waited](move-waits-for-stuck-checkpoint.md), and a late reply to an earlier process (`RequestClientTest`).
+The false verdict of [a silent NameNode](silent-datanode.md#a-starved-client) held on 38 VMs, but was not run again on 100.

@@ -1,0 +1,19 @@
+# What the fixes since 13fc7636 cost
+
+Date: 2027-01-06. Status: standing.
+
+**The main job is no slower, within the noise.** These are PageRank's 30 rounds on 500M `web` links from files, with a checkpoint every 5 rounds. Four workers of four threads and three controllers
+shared 16 cores of a quiet machine. The builds took turns, and each run had a new cluster.
+
+| Seconds | 13fc7636 | 6f2db5b6 |
+|---|--:|--:|
+| The job | 15.1, 12.0, 12.6 | 12.2, 12.2, 12.3 |
+| The load | 7.6, 4.7, 5.1 | 4.9, 4.8, 4.8 |
+| The median round | 0.14, 0.15, 0.16 | 0.14, 0.15, 0.15 |
+| The median checkpoint | 0.31, 0.32, 0.34 | 0.32, 0.34, 0.33 |
+
+The first run of all was on a cold machine. This graph fits in memory, so the figures leave out the added checksum on edges that are read from files in every round. That was not measured, and nor was anything on several machines.
+
+**A serving job's update** took 24 to 25 ms against 21 to 22, in two noisy runs of each build; see [the records on three disks](two-lost-controller-disks.md#costs).
+
+**Availability.** Each bug's entry has its own costs. The two largest come from waiting for a third copy: [of a controller's record](two-lost-controller-disks.md#costs), and [of a checkpoint or table](one-copy-on-four-workers.md).
