@@ -182,6 +182,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [Cluster directories were readable by every user](cluster-directory-is-readable-by-everyone.md)
 - [`cluster init` and `cluster up` overwrote keys](cluster-init-overwrites-keys.md)
 - [What is not text was read as text if it was compressed](compressed-utf16-is-read-as-garbage.md)
+- [A serving job on two workers never failed of its own bug](crashing-service-on-two-workers-never-fails.md)
 - [A disk that failed under a live worker was never repaired](dead-disk-is-never-repaired.md)
 - [A folder beside `--state` opened a debugger port](debug-folder-beside-state-opens-debugger.md)
 - [Declarations that differed between nodes went unnoticed](declarations-differ-between-nodes-unnoticed.md)
@@ -236,6 +237,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A layout that seemed to fit filled the heap](layout-that-seems-to-fit-fills-heap.md)
 - [A recovery needed more room than the run](long-history-fails-job-after-recovery.md)
 - [A long job was forgotten as soon as it stopped](long-job-is-forgotten-as-it-stops.md)
+- [A file name that was too long was waited for as an outage](long-output-name-is-waited-for.md)
 - [A long vector could not be read from another worker](long-vector-cannot-be-read-remotely.md)
 - [A loop's state differed after a recovery](loop-state-differs-after-recovery.md)
 - [Records of small blocks filled the heap](many-edges-fill-heap-with-block-records.md)
@@ -250,6 +252,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [More than 2^31 edges of one vertex or partition overflowed](over-two-billion-edges-overflow.md)
 - [`--overwrite` replaced an input that was named through another connector](overwrite-replaces-input-through-viewfs-fallback.md)
 - [`--overwrite` replaced files that the job had read](overwrite-replaces-subdirectory-of-input.md)
+- [After a drain, a job's own lack of memory is waited for](own-memory-bug-waits-after-a-drain.md) (open)
 - [`./tessera package DIR` deleted what any `lib/files.txt` listed](package-deletes-listed-files.md)
 - [A `--start` file with spaces beside its tabs was ignored](padded-start-file-is-ignored.md)
 - [`pagerank --start` fills the heap](pagerank-start-fills-heap.md) (open)

@@ -26,7 +26,7 @@ The bugs that have a test are in [the README's known issues](../README.md#known-
 - `GetURLs` begins every call with a grace of 500 ms, so on a slow cluster it takes three round trips, and a crawler with a short deadline could starve.
 - A job's record of bad machines is lost when the leader changes, and a restart clears the marks for slow and suspended workers. A leader that can never start a driver, or that reaches no worker, does not step down.
 - If over half of the workers lack a mount, the job waits instead of using the rest. A mount that the leader lacks is reported as bad input.
-- A serving job on two workers whose own code crashes one executor tries for ever. A job whose members' disks all fail cannot save until it moves. Draining waits while a batch job's checkpoint is stuck.
+- A job whose members' disks all fail cannot save until it moves. Draining waits while a batch job's checkpoint is stuck.
 - A glob is checked for uncommitted output at every recovery, so another job that writes beside the input just then could fail this one.
 - With 60 MB of shared values, an update of a serving job takes tens of seconds.
 

@@ -22,7 +22,10 @@ import tessera.api.FileInput;
 import tessera.api.Job;
 import tessera.api.Merge;
 import tessera.api.Partition;
+import tessera.api.Partitioner;
 import tessera.api.Records;
+import tessera.api.ServedTable;
+import tessera.core.health.Symptom;
 import tessera.core.input.MemoryCheck;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
@@ -216,6 +219,47 @@ class JobFateTest {
 
     world.eventQueue().runUntil(() -> job.state().stopped(), 30 * SECOND);
     assertThat(job.state()).isEqualTo(JobState.FAILED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void servingJobThatCanSpareNoWorkerFailsOfItsOwnBug(boolean crashes) {
+    start(3);
+    run(
+        (tables, _) -> {
+          ServedTable.declare(tables, tables.longs("counts", Partitioner.hash(), Merge.sum()));
+          var work =
+              tables.kernel(
+                  "work",
+                  partition -> {
+                    if (mayEnd && partition.index() == 0 && crashes) {
+                      Machine machine = world.currentMachine();
+                      world.eventQueue().after(0, () -> endChildren(machine, "crashed"));
+                      sleep(MINUTE);
+                    } else if (mayEnd && partition.index() == 0) {
+                      throw new UnsatisfiedLinkError("no such library");
+                    }
+                    sleep(SECOND / 10);
+                  });
+          return controller -> {
+            while (true) {
+              controller.round(work);
+            }
+          };
+        });
+    await(() -> count("checkpoint") > 0);
+    cluster.workers().getLast().kill();
+    await(() -> count("recovery") > 0);
+
+    mayEnd = true;
+
+    await(() -> job.state() == JobState.FAILED);
+  }
+
+  @Test
+  void nameThatIsTooLongIsNoOutage() {
+    Failure failure = new Failure(Failure.Kind.STORAGE, "/out/a: File name too long", "");
+    assertThat(Symptom.of(failure, false)).isEqualTo(Symptom.REFUSED);
   }
 
   @Test

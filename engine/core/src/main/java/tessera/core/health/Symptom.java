@@ -29,7 +29,8 @@ public enum Symptom {
           " is not the same directory on |: not a known NameNode: |: name the NameNode");
   private static final Pattern NOT_THERE = Pattern.compile(": no such file|: permission denied");
   private static final Pattern DEFINITE =
-      Pattern.compile("(NoSuchFile|FileNotFound|AccessDenied|AccessControl)Exception");
+      Pattern.compile(
+          "(NoSuchFile|FileNotFound|AccessDenied|AccessControl)Exception|File name too long");
   private static final Pattern NATIVE_LIBRARY =
       Pattern.compile(
           "UnsatisfiedLinkError|zstd\\.util\\.Native|SnappyLoader|initialize class \\S*(zstd|snappy)");

@@ -406,6 +406,11 @@ public final class JobRun implements Launcher.Listener {
     }
   }
 
+  /** Otherwise no other machine will get their partitions, and show whose fault it was. */
+  private boolean canDoWithout(int workers) {
+    return health.eligible().size() - workers >= Readiness.leastWorkers(metadata);
+  }
+
   private boolean isIdleCrash(ProcessExit exit) {
     return exit.cause() == ProcessExit.Cause.CRASHED && epoch().orElseThrow().isIdle();
   }
@@ -428,7 +433,8 @@ public final class JobRun implements Launcher.Listener {
     boolean sameMachines =
         worstExit.cause() == ProcessExit.Cause.CRASHED
             && retries.haveCrashedBefore(exits.keySet())
-            && epoch().orElseThrow().members().size() > exits.size();
+            && epoch().orElseThrow().members().size() > exits.size()
+            && canDoWithout(exits.size());
     boolean mayRetry = idle || sameMachines || retries.mayRetry(worstExit.cause(), round());
     for (Member worker : exits.keySet()) {
       ProcessExit exit = exits.get(worker);
@@ -497,6 +503,7 @@ public final class JobRun implements Launcher.Listener {
   private void storageFailed(Failure failure, Symptom symptom) {
     List<Member> suspects = List.copyOf(storageFailures.keySet());
     boolean restoring = epoch().orElseThrow().isReadingSharedCheckpoint();
+    boolean avoidable = failure.kind() == Failure.Kind.STORAGE || canDoWithout(suspects.size());
     endEpoch();
     boolean everywhere = health.pardonIfOutage() || suspects.isEmpty();
     if (restoring && failure.kind() == Failure.Kind.STORAGE) {
@@ -511,7 +518,8 @@ public final class JobRun implements Launcher.Listener {
           case LOCAL_DISK, UNREACHABLE -> attemptsLeft || patient;
           case UNKNOWN_STORE -> (hasLoaded() || !everywhere) && (attemptsLeft || patient);
           case REFUSED ->
-              (failure.kind() == Failure.Kind.STORAGE || !everywhere) && (attemptsLeft || serves);
+              (failure.kind() == Failure.Kind.STORAGE || !everywhere)
+                  && (attemptsLeft || (serves && avoidable));
           case OWN_IO -> attemptsLeft;
           case OWN, MEMORY -> false;
         };
