@@ -203,6 +203,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A repeated completion undid a later one](frontier-repeat-undoes-later-completion.md)
 - [A repeat with its metadata in another order was taken as new](frontier-repeat-with-reordered-metadata.md)
 - [Two frontiers with one submission number had one gateway](frontiers-with-one-submission-share-a-gateway.md)
+- [With every disk full, a job that could not load took too long to say so](full-disks-are-reported-too-late.md)
 - [`generate --part` deleted other programs' files](generate-part-deletes-spark-file.md)
 - [A glob was refused because of the job's own output](glob-is-refused-for-the-jobs-own-output.md)
 - [Globs read other files than they named](glob-matches-other-files.md)
@@ -218,6 +219,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A leader whose disk hung stopped the cluster](hung-disk-of-leader-stops-cluster.md)
 - [With a standby's disk hung, restarting the leader stopped the cluster](hung-standby-blocks-election-after-leader-restart.md)
 - [Import dropped links for weights that no job used](import-drops-links-for-unused-weights.md)
+- [An interrupted fault check filled the machine's own disk](interrupted-check-fills-the-machines-disk.md)
 - [After a cluster was erased, a running client read another table](java-client-reads-other-table-after-restore.md)
 - [Single lookups outlasted the client's time limit](java-lookups-outlast-their-timeout.md)
 - [Different ids and keys were taken for one in the Java client](java-update-ids-collide-on-surrogates.md)

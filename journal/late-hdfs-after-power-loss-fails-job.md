@@ -6,7 +6,7 @@ Date: 2027-01-06. Status: fixed.
 
 **Cause.** Attempts were counted, and followed each other within seconds.
 
-**Fix.** An outage is measured in time. A batch job waits 30 minutes, or 3 before its first load is done, and a serving job without end. A driver that ends before it is ready is an outage. An `IOException` from the job's own code is still counted.
+**Fix.** An outage is measured in time. A batch job waits 30 minutes, or 150 s before its first load is done, and a serving job without end. A driver that ends before it is ready is an outage. An `IOException` from the job's own code is still counted.
 
 **Test.** `JobFateTest`: `storeThatIsDownForMinutesIsWaitedFor` and `servingJobWaitsForADriverThatCannotStart`.
 

@@ -28,6 +28,8 @@ The bugs that have a test are in [the README's known issues](../README.md#known-
 - If over half of the workers lack a mount, the job waits instead of using the rest. A mount that the leader lacks is reported as bad input.
 - A job whose members' disks all fail cannot save until it moves. Draining waits while a batch job's checkpoint is stuck.
 - A glob is checked for uncommitted output at every recovery, so another job that writes beside the input just then could fail this one.
+- `Symptom` goes by an error's text. A bad record that contains ": no such file" is tried three times, and "Not a directory" may be waited for as an outage. "Waiting for memory" does not say how many workers the job needs.
+- The review's case `serving-job-starves-while-two-workers-restart` twice could not be set up on a starved machine, so only a simulator test shows [that fix](two-flapping-workers-starve-job.md).
 - With 60 MB of shared values, an update of a serving job takes tens of seconds.
 
 ## Limits

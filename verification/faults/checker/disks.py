@@ -117,6 +117,11 @@ class OwnDisk(Disk):
         shell("mkfs.ext4", "-q", "-m0", self._image)
         self._mount()
 
+    def fill(self):
+        # An interrupted check unmounts the disk first, and would then fill the machine's own.
+        if os.path.ismount(self.root):
+            super().fill()
+
     def freeze(self):
         shell("fsfreeze", "--freeze", self.root)
 

@@ -38,7 +38,7 @@ public final class Retries {
   private static final int OUTAGE_TICKS = 30 * 60 * Ticks.PER_SECOND;
 
   /** A job that has yet to load its input has little to lose, and may just be set up wrongly. */
-  private static final int FIRST_LOAD_OUTAGE_TICKS = 3 * 60 * Ticks.PER_SECOND;
+  private static final int FIRST_LOAD_OUTAGE_TICKS = 150 * Ticks.PER_SECOND;
 
   /** Of a longer time between two failures, the rest was work and not outage. */
   private static final int MAX_GAP_TICKS = 60 * Ticks.PER_SECOND;
