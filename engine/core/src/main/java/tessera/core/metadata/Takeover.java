@@ -32,7 +32,7 @@ import tessera.protocol.Wire;
  * elected --two controllers have run on since the store last named them-----------> recording
  *    `--otherwise--> asking the witnesses --none has more---------------------------^    |
  *                       `--one has a later copy--> writing that over the store------'    |
- *                                                    leading <--its first write is done--'
+ *                                                    leading &lt;--its first write is done--'
  * </pre>
  *
  * <p>If two controllers have new disks, it waits for every witness on the {@link Roster}, however

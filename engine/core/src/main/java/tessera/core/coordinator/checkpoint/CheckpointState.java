@@ -17,7 +17,7 @@ import tessera.protocol.Wire;
  *
  * <pre>
  * idle --begin--> saving --the workers' files are durable--> topping up --every file is safe--> recording
- *  ^ ^              `--the epoch ends--> idle <--the epoch ends--'  |                               |
+ *  ^ ^              `--the epoch ends--> idle &lt;--the epoch ends--'  |                               |
  *  | `----------------refused: an earlier file is not safe----------'                               |
  *  `--------------------------------------------------------------the manifest is written-----------'
  * </pre>
