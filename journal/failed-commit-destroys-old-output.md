@@ -25,4 +25,4 @@ A job that failed in its commit cannot be cancelled while its store is down.
 **Affected.** An output directory without `_SUCCESS`, after a failed or interrupted run with `--overwrite`, may hold parts of two runs. Run the job again. No command reported success for it.
 
 **Mended after testing.** A tester of this fix copied the old output back after a failed commit, and the commit was later finished over it (`forgotten-commit-mixes-restored-output`). In 13fc7636 `resume` did the same, with exit 0.
-A commit is now given up if another `_SUCCESS` has appeared, or a moved file has another length (`OutputDirectoryTest.aCommitIsNotFinishedOverAnOutputThatWasCopiedBack`). Parts of equal lengths that are copied back without their `_SUCCESS` are still not noticed.
+A commit is now given up if another `_SUCCESS` has appeared, or a moved file has another length (`OutputDirectoryTest.aCommitIsNotFinishedOverAnOutputThatWasCopiedBack`). Parts of equal lengths that are copied back without their `_SUCCESS` took [another fix](commit-mixes-parts-copied-back-without-marker.md).

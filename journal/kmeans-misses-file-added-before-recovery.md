@@ -6,6 +6,6 @@ A tester of the clients and connectors found it. Vectors were loaded again from 
 (`kmeans-misses-file-added-before-recovery`).
 
 A batch job now lists its input again, and fails if a file has changed, come or gone. `VectorInputTest` shows it. It costs one listing at
-each recovery. A serving job still goes on with its recorded files, since failing would strand its updates.
+each recovery. Serving jobs [followed later](serving-job-on-vectors-misses-added-file.md).
 
 Earlier results are those of the input as it was at the start.

@@ -8,6 +8,6 @@ Date: 2027-01-06. Status: fixed.
 
 **Fix.** Hidden files are left out. If the record would exceed 16 MiB, which takes about 70,000 files, the job records no digests and says so.
 
-**Test.** `ServingStateTest.inputWithTooManyFilesToDigestIsStillServed`.
+**Test.** `ServingStateTest.inputOfVeryManyFilesIsServedAndKnownByItsContent`.
 
-**Cost.** Such a job knows its files by their times, as 13fc7636 did, so the earlier bug remains for it. **Affected:** 13fc7636 did not have this one.
+**Cost.** Such a job knows its files by their times, as 13fc7636 did, so the earlier bug remained for it [until the record was made smaller](touched-file-among-many-strands-serving-job.md). **Affected:** 13fc7636 did not have this one.

@@ -24,9 +24,7 @@ public final class FileInputs implements InputProvider {
     return switch (handle) {
       case Records<?> records ->
           Optional.of(new RecordTable<>(records, environment.files(), local));
-      case Points points ->
-          Optional.of(
-              new PointTable(points, environment.files(), local, !job.allServices().isEmpty()));
+      case Points points -> Optional.of(new PointTable(points, environment.files(), local));
       default -> Optional.empty();
     };
   }

@@ -207,6 +207,12 @@ final class FilesByScheme implements FileStore {
   }
 
   @Override
+  public boolean mayBeMovedFrom(Entry file, String version) throws IOException {
+    String target = unmounted(file.location());
+    return storeOf(target).mayBeMovedFrom(renamed(file, target), version);
+  }
+
+  @Override
   public void move(Map<String, String> targets) throws IOException {
     Map<String, String> moves = new LinkedHashMap<>();
     String first = null;

@@ -9,6 +9,7 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -174,6 +175,24 @@ class OutputDirectoryTest {
     assertThatThrownBy(() -> output.publish(publication)).hasMessageContaining("was changed");
 
     assertThat(directory.resolve("part-00001")).hasContent("old");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"part-00000", "part-00002"})
+  void aCommitIsNotFinishedWithAnOldPartOfTheSameLength(String copiedBack) throws IOException {
+    OutputDirectory output = claim(true);
+    Publication publication = prepare(output, "part-00000", "part-00001");
+    FILES.delete(output.staging() + "/_bin");
+    String staged = output.staging() + "/" + publication.winners().get("part-00000");
+    FILES.move(Map.of(staged, location() + "/part-00000"));
+    assertThat(output.canFinish(publication)).isTrue();
+    Files.setLastModifiedTime(
+        Files.writeString(directory.resolve(copiedBack), "x"), FileTime.fromMillis(0));
+
+    output.finishInterruptedCommit();
+    assertThatThrownBy(() -> output.publish(publication)).hasMessageContaining("was changed");
+
+    assertThat(directory.resolve("_SUCCESS")).doesNotExist();
   }
 
   @Test

@@ -93,6 +93,21 @@ class FileStoreIT {
   }
 
   @Test
+  void aMovedFileIsToldFromAnotherOfItsLength() throws IOException {
+    String directory = store.freshDirectory();
+    // Large enough to be uploaded to S3 in parts, so that its copy has another tag.
+    Store.write(directory + "/old", new byte[17_000_001]);
+    Store.write(directory + "/staged", Store.randomBytes(17_000_001));
+    String version = FILES.describe(directory + "/staged").orElseThrow().version();
+    for (String source : new String[] {"staged", "old"}) {
+      FILES.move(Map.of(directory + "/" + source, directory + "/part"));
+      Entry part = FILES.describe(directory + "/part").orElseThrow();
+      assertThat(FILES.mayBeMovedFrom(part, version)).isEqualTo(source.equals("staged"));
+    }
+    FILES.delete(directory);
+  }
+
+  @Test
   void deletingADirectoryLeavesSimilarNamesAlone() throws IOException {
     String directory = store.freshDirectory();
     FILES.makeDirectory(directory + "/job/inner");

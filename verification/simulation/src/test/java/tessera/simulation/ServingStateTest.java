@@ -32,6 +32,7 @@ import tessera.api.LongTable;
 import tessera.api.Merge;
 import tessera.api.Options;
 import tessera.api.Partitioner;
+import tessera.api.Points;
 import tessera.api.Program;
 import tessera.api.Records;
 import tessera.api.ServedTable;
@@ -91,7 +92,7 @@ class ServingStateTest {
 
   @ParameterizedTest
   @ValueSource(strings = {".", "part-"})
-  void inputWithTooManyFilesToDigestIsStillServed(String prefix) {
+  void inputOfVeryManyFilesIsServedAndKnownByItsContent(String prefix) {
     // Long names stand in for many files. The hidden ones alone would outgrow a message.
     int files = prefix.equals(".") ? 1300 : 450;
     for (int file = 0; file < files; file++) {
@@ -102,7 +103,33 @@ class ServingStateTest {
     Submission job = serveWithInput(ServingStateTest::onGraph);
 
     assertThat(get("job")).isEqualTo(100);
-    assertThat(job.events().toString().contains("too many files")).isEqualTo(!prefix.equals("."));
+    assertThat(job.events().toString()).doesNotContain("too many files");
+
+    world.shared().put(INPUT, LINKS.getBytes(UTF_8));
+    restart();
+    assertThat(get("job")).isEqualTo(100);
+  }
+
+  @Test
+  void addedFileOfVectorsFailsTheJobUntilItIsRemoved() {
+    byte[] vector = {1, 0, 0, 0, 0, 0, 0, 0};
+    world.shared().put(INPUT + ".fvecs", vector);
+    Job onVectors =
+        (tables, options) -> {
+          var _ = Points.declare(tables, "vectors", FileInput.from(options));
+          serveCounts(tables);
+          return Controller::serveForever;
+        };
+    Submission job = serve(onVectors, List.of("--input", "input"));
+    world.shared().put(INPUT + "1.fvecs", vector);
+    restart();
+    await(() -> job.state() == JobState.FAILED);
+    assertThat(job.failure().orElseThrow().message()).contains("1.fvecs: the input changed");
+
+    world.shared().lose(INPUT + "1.fvecs");
+    job.resume();
+    await(() -> job.state() == JobState.RUNNING);
+    assertThat(get("job")).isEqualTo(100);
   }
 
   @Test

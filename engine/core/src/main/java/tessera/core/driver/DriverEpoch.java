@@ -132,7 +132,7 @@ public final class DriverEpoch {
             .map(Origin::firstRules)
             .orElse(
                 recorded.isPresent() && !job.allServices().isEmpty() && !job.allInputs().isEmpty());
-    versions.recognise(known, firstRules, checking);
+    versions.recognise(job, known, firstRules, checking);
 
     LocalFiles localFiles = new LocalFiles(environment.disk());
     tables.addAll(InputProvider.openAll(job, versions.applyTo(environment, job), localFiles));

@@ -170,7 +170,8 @@ public final class Scan {
   /** The error for an input, or one file of it, that is not as it was when the job began. */
   public static BadInputException changed(String location) {
     return new BadInputException(
-        location + ": the input changed after the job started; run the job again");
+        location
+            + ": the input changed after the job started; put it back and resume the job, or run the job again");
   }
 
   /** Depends neither on how the files were split, nor on where the store keeps their replicas. */

@@ -9,6 +9,9 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -49,20 +52,36 @@ public final class InputVersions {
   private static final int PIECE_BYTES = 64 << 20;
 
   private static final int READ_BYTES = 1 << 20;
-  private static final int DIGEST_BYTES = 64;
 
-  /** The controllers keep the record, and one step must hold each of its entries twice. */
-  private static final int MAX_RECORD_BYTES = 16 << 20;
+  /** Of the hashes that stand for a file's name and content. They guard against accidents only. */
+  private static final int HASH_BYTES = 8;
+
+  /** The controllers keep the record, and it travels in one message with the inputs' layouts. */
+  private static final int MAX_RECORD_BYTES = 32 << 20;
+
+  /** So many digests or aliases fit in a message with room to spare. */
+  private static final int MAX_PER_STEP = 100_000;
 
   private static final int DEEPEST_DIRECTORY = 64;
 
-  /** One version of a file, and a digest of its content. */
-  public record Digested(Entry file, String digest) {}
+  /**
+   * One version of a file, and a digest of its content. So that very many fit in the record, short
+   * hashes stand for both the location and the digest. The first release that recorded digests
+   * wrote both in full.
+   */
+  public record Digested(Entry file, String digest) {
+    private static Digested of(Entry file, String digest) {
+      return new Digested(
+          new Entry(hashOf(file.location()), false, file.bytes(), file.version()), hashOf(digest));
+    }
 
-  /** A file as it is now, and as it was when the job first read the same content. */
-  private record Alias(Entry now, Entry recorded) {}
+    private Digested shortened() {
+      return digest.length() > 2 * HASH_BYTES ? of(file, digest) : this;
+    }
+  }
 
-  private record Aliases(List<Alias> all, boolean firstRules) {}
+  /** The versions under which files were first read, by the {@link #keyOf} what they are now. */
+  private record Aliases(Map<String, String> versions, boolean firstRules) {}
 
   private record Piece(int number, Entry file, long start) {}
 
@@ -72,7 +91,7 @@ public final class InputVersions {
   private record Digests(Map<Integer, String> byPiece) {}
 
   private final FileStore files;
-  private final Map<Entry, Entry> aliases = new ConcurrentHashMap<>();
+  private final Map<String, String> aliases = new ConcurrentHashMap<>();
   private volatile boolean firstRules;
 
   public InputVersions(FileStore files) {
@@ -103,7 +122,10 @@ public final class InputVersions {
 
   private @Nullable Object asRecorded(@Nullable Object result) {
     return switch (result) {
-      case Entry entry -> aliases.getOrDefault(entry, entry);
+      case Entry entry when !aliases.isEmpty() -> {
+        String version = aliases.getOrDefault(keyOf(entry), entry.version());
+        yield new Entry(entry.location(), entry.directory(), entry.bytes(), version);
+      }
       case Optional<?> one -> one.map(this::asRecorded);
       case List<?> all -> all.stream().map(this::asRecorded).toList();
       case null, default -> result;
@@ -112,28 +134,33 @@ public final class InputVersions {
 
   /** In the driver, once the inputs are loaded: what is to be recorded. Nothing for a batch job. */
   public List<Digested> digestInputs(Declarations job, Steps steps) throws IOException {
-    Map<String, Entry> found = new TreeMap<>();
-    for (Input<?> input : job.allServices().isEmpty() ? List.<Input<?>>of() : job.allInputs()) {
-      for (String location : input.locations()) {
-        try {
-          if (!location.startsWith("generated:")) {
-            addFiles(Glob.expand(files, location), 0, found);
-          }
-        } catch (BadInputException _) {
-          // It has gone since it was loaded. That matters only if it is needed again.
-        }
-      }
-    }
+    List<Entry> found = job.allServices().isEmpty() ? List.of() : filesOf(job);
     long bytes =
-        found.values().stream()
-            .mapToLong(file -> Wire.encode(Entry.class, file).length + DIGEST_BYTES)
+        found.stream()
+            .mapToLong(file -> Wire.encode(Digested.class, Digested.of(file, "")).length)
             .sum();
     if (bytes > MAX_RECORD_BYTES) {
       steps.note(
           "the input has too many files to record their digests, so they must keep their times for as long as this job or a backup of it is needed");
       return List.of();
     }
-    return digest(List.copyOf(found.values()), steps);
+    return List.copyOf(digest(found, steps).values());
+  }
+
+  private List<Entry> filesOf(Declarations job) throws IOException {
+    Map<String, Entry> found = new TreeMap<>();
+    for (Input<?> input : job.allInputs()) {
+      for (String location : input.locations()) {
+        try {
+          if (!location.startsWith("generated:")) {
+            addFiles(Glob.expand(files, location), 0, found);
+          }
+        } catch (BadInputException | AccessDeniedException _) {
+          // That matters only if a table needs it, and then the table says so.
+        }
+      }
+    }
+    return List.copyOf(found.values());
   }
 
   private void addFiles(List<Entry> entries, int depth, Map<String, Entry> found)
@@ -145,40 +172,65 @@ public final class InputVersions {
       if (!entry.directory()) {
         found.put(entry.location(), entry);
       } else if (depth <= DEEPEST_DIRECTORY) {
-        addFiles(files.list(entry.location()), depth + 1, found);
+        try {
+          addFiles(files.list(entry.location()), depth + 1, found);
+        } catch (AccessDeniedException _) {
+          // Not every table reads the directories below its own.
+        }
       }
     }
   }
 
   /** In the driver, before the inputs are loaded again. */
-  public void recognise(List<Digested> recorded, boolean keepsFirstRules, Steps steps)
+  public void recognise(
+      Declarations job, List<Digested> recorded, boolean keepsFirstRules, Steps steps)
       throws IOException {
     firstRules = keepsFirstRules;
-    Map<String, Digested> byLocation = new TreeMap<>();
+    Map<String, Digested> byName = new TreeMap<>();
+    recorded.stream()
+        .map(Digested::shortened)
+        .forEach(each -> byName.put(each.file.location(), each));
     List<Entry> suspects = new ArrayList<>();
-    for (Digested earlier : recorded) {
-      Entry then = earlier.file;
-      byLocation.put(then.location(), earlier);
-      files
-          .describe(then.location())
-          .filter(now -> !now.equals(then) && !now.directory() && now.bytes() == then.bytes())
-          .ifPresent(suspects::add);
+    for (Entry now : recorded.isEmpty() ? List.<Entry>of() : filesOf(job)) {
+      Digested then = byName.get(hashOf(now.location()));
+      if (then != null
+          && then.file.bytes() == now.bytes()
+          && !then.file.version().equals(now.version())) {
+        suspects.add(now);
+      }
     }
-    List<Alias> found = new ArrayList<>();
-    for (Digested now : digest(suspects, steps)) {
-      Digested earlier = byLocation.get(now.file.location());
-      if (earlier != null && earlier.digest.equals(now.digest)) {
-        found.add(new Alias(now.file, earlier.file));
-        aliases.put(now.file, earlier.file);
+    Map<String, String> found = new TreeMap<>();
+    for (Map.Entry<Entry, Digested> now : digest(suspects, steps).entrySet()) {
+      Digested then = byName.get(now.getValue().file.location());
+      if (then != null && then.digest.equals(now.getValue().digest)) {
+        found.put(keyOf(now.getKey()), then.file.version());
+      }
+      if (found.size() == MAX_PER_STEP) {
+        announce(found, steps);
+        found.clear();
       }
     }
     if (!found.isEmpty() || firstRules) {
-      steps.run(Wire.encode(Aliases.class, new Aliases(found, firstRules)), Map.of());
+      announce(found, steps);
     }
   }
 
-  /** Leaves out the files that have changed or gone meanwhile. */
-  private List<Digested> digest(List<Entry> wanted, Steps steps) {
+  private void announce(Map<String, String> versions, Steps steps) {
+    aliases.putAll(versions);
+    steps.run(Wire.encode(Aliases.class, new Aliases(versions, firstRules)), Map.of());
+  }
+
+  /** In the order given. Leaves out the files that have changed or gone meanwhile. */
+  private Map<Entry, Digested> digest(List<Entry> wanted, Steps steps) {
+    Map<Entry, Digested> digested = new LinkedHashMap<>();
+    for (int from = 0; from < wanted.size(); from += MAX_PER_STEP) {
+      digestInOneStep(
+          wanted.subList(from, Math.min(wanted.size(), from + MAX_PER_STEP)), steps, digested);
+    }
+    return digested;
+  }
+
+  private void digestInOneStep(List<Entry> wanted, Steps steps, Map<Entry, Digested> digested) {
     Map<Integer, List<Piece>> byWorker = new TreeMap<>();
     int number = 0;
     for (Entry file : wanted) {
@@ -190,11 +242,10 @@ public final class InputVersions {
     }
     Map<Integer, byte[]> own = new TreeMap<>();
     byWorker.forEach((worker, all) -> own.put(worker, Wire.encode(Pieces.class, new Pieces(all))));
-    byte[] common = Wire.encode(Aliases.class, new Aliases(List.of(), firstRules));
+    byte[] common = Wire.encode(Aliases.class, new Aliases(Map.of(), firstRules));
     Map<Integer, String> byPiece =
         own.isEmpty() ? Map.of() : Wire.decode(Digests.class, steps.run(common, own)).byPiece;
 
-    List<Digested> digested = new ArrayList<>();
     number = 0;
     for (Entry file : wanted) {
       List<@Nullable String> pieces = new ArrayList<>();
@@ -202,17 +253,16 @@ public final class InputVersions {
         pieces.add(byPiece.get(number++));
       }
       if (!pieces.contains(null)) {
-        digested.add(new Digested(file, digestOf(String.join("", pieces))));
+        digested.put(file, Digested.of(file, digestOf(String.join("", pieces))));
       }
     }
-    return digested;
   }
 
   /** A worker's part: it takes note of the aliases, and digests its pieces. */
   public Step step(byte[] common, byte[] own) {
     Aliases told = Wire.decode(Aliases.class, common);
     firstRules = told.firstRules;
-    told.all.forEach(each -> aliases.put(each.now, each.recorded));
+    aliases.putAll(told.versions);
     List<Piece> pieces = own.length == 0 ? List.of() : Wire.decode(Pieces.class, own).all;
     Map<Integer, String> digests = new ConcurrentSkipListMap<>();
     return new Step() {
@@ -258,6 +308,16 @@ public final class InputVersions {
         .describe(piece.file.location())
         .filter(piece.file::equals)
         .map(_ -> digestOf(digests.toString()));
+  }
+
+  private static String keyOf(Entry file) {
+    return hashOf(file.location()) + file.version();
+  }
+
+  private static String hashOf(String text) {
+    String digest = Bytes.sha256(text.getBytes(StandardCharsets.UTF_8));
+    byte[] start = HexFormat.of().parseHex(digest, 0, 2 * HASH_BYTES);
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(start);
   }
 
   private static String digestOf(String digests) {

@@ -22,6 +22,7 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.BadInputException;
+import tessera.core.job.Glob;
 import tessera.core.output.OutputFiles.Marker;
 import tessera.core.spi.FileStore;
 import tessera.protocol.Failure;
@@ -61,6 +62,7 @@ public record OutputDirectory(FileStore files, String location, long claim) {
   private static final String OWNER = "_owner-";
   private static final String REPLACED = "_replaces";
   private static final String PLAN = "_plan-";
+  private static final String VERSIONS = "_versions-";
 
   /** An epoch is a stamp: a term, and then a small count in 38 bits. No date looks like that. */
   private static final String EPOCH = "[0-9a-f]*[048c]00[0-9a-f]{7}";
@@ -68,7 +70,7 @@ public record OutputDirectory(FileStore files, String location, long claim) {
   /** The files left of a claim that was partly removed, or was written to after its removal. */
   private static final Pattern LEFTOVER =
       Pattern.compile(
-          "_replaces|(_lease|_plan|_SUCCESS)-[0-9a-f]+(-\\d+)?|part-\\d{5,}-\\d{1,3}|.+-"
+          "_replaces|(_lease|_plan|_versions|_SUCCESS)-[0-9a-f]+(-\\d+)?|part-\\d{5,}-\\d{1,3}|.+-"
               + EPOCH
               + "(-\\d+)?");
 
@@ -155,8 +157,36 @@ public record OutputDirectory(FileStore files, String location, long claim) {
             .map(other -> STAGING + Long.toHexString(other))
             .toList();
     Publication publication = new Publication(location, all, overwrite, BIN, lower);
+    recordVersions(publication, staged);
     files.write(staging() + "/" + PLAN + Long.toHexString(epoch), publication.encode());
     return publication;
+  }
+
+  /** Keeps the winners' versions, by which they are known once they have been moved. */
+  private void recordVersions(Publication publication, List<FileStore.Entry> staged)
+      throws IOException {
+    Set<String> winners = Set.copyOf(publication.winners().values());
+    String lines =
+        staged.stream()
+            .filter(entry -> winners.contains(entry.name()))
+            .map(entry -> entry.name() + "/" + entry.version() + "\n")
+            .collect(Collectors.joining());
+    files.write(versionsFile(publication), lines.getBytes(UTF_8));
+  }
+
+  /** By staged name. Empty for a publication that an earlier release prepared. */
+  private Map<String, String> recordedVersions(Publication publication) throws IOException {
+    Map<String, String> versions = new TreeMap<>();
+    OutputFiles.read(files, versionsFile(publication)).stream()
+        .flatMap(String::lines)
+        .map(line -> line.split("/", 2))
+        .forEach(fields -> versions.put(fields[0], fields[fields.length - 1]));
+    return versions;
+  }
+
+  /** Its name ends with the epoch, as that of the staged marker does. */
+  private String versionsFile(Publication publication) {
+    return staging() + "/" + VERSIONS + stagedSuccessFile(publication).replaceFirst("(?s).*-", "");
   }
 
   private boolean isHigherThan(long other) {
@@ -186,22 +216,38 @@ public record OutputDirectory(FileStore files, String location, long claim) {
   }
 
   /**
-   * Once the bin is gone, so is the old marker, and each moved file has the length it was given.
+   * Once the bin is gone, so are the old marker and the old parts that no new one replaces, and
+   * each moved file is the one that was staged.
    */
   private boolean isAsItWasLeft(Publication publication, List<String> moved) throws IOException {
+    // What a late discard leaves is cleared next, so only a file in both listings counts.
+    Set<String> others =
+        files.list(location).stream()
+            .filter(OutputFiles.in(files, location))
+            .map(FileStore.Entry::name)
+            .filter(name -> !Glob.isHidden(name) && !publication.winners().containsKey(name))
+            .collect(Collectors.toSet());
     clearAfterDiscard(publication);
     Optional<String> present = OutputFiles.read(files, location + "/" + SUCCESS);
     Optional<String> own = OutputFiles.read(files, stagedSuccessFile(publication));
-    if (present.isPresent() && !present.equals(own)) {
+    Map<String, FileStore.Entry> found = new TreeMap<>();
+    files.list(location).forEach(entry -> found.put(entry.name(), entry));
+    if ((present.isPresent() && !present.equals(own))
+        || others.stream().anyMatch(found::containsKey)) {
       return false;
     }
-    Map<String, Long> found = OutputFiles.lengthsOf(files.list(location));
-    Map<String, Long> written = own.flatMap(Marker::parse).map(Marker::lengths).orElse(Map.of());
-    return moved.stream()
-        .allMatch(
-            name ->
-                found.containsKey(name)
-                    && (!written.containsKey(name) || written.get(name).equals(found.get(name))));
+    Map<String, Long> lengths = own.flatMap(Marker::parse).map(Marker::lengths).orElse(Map.of());
+    Map<String, String> versions = recordedVersions(publication);
+    for (String name : moved) {
+      FileStore.Entry file = found.get(name);
+      String version = versions.get(publication.winners().get(name));
+      if (file == null
+          || lengths.getOrDefault(name, file.bytes()) != file.bytes()
+          || (version != null && !files.mayBeMovedFrom(file, version))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void clearAfterDiscard(Publication publication) throws IOException {

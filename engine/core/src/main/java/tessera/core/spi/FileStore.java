@@ -153,6 +153,14 @@ public interface FileStore {
    */
   void move(Map<String, String> targets) throws IOException;
 
+  /**
+   * Whether a file can be the one that had this version before it was moved. A store whose moves
+   * change versions must tell in another way, and says yes if it cannot.
+   */
+  default boolean mayBeMovedFrom(Entry file, String version) throws IOException {
+    return file.version().equals(version);
+  }
+
   /** Removes a file, or a directory and all in it. It may be gone already. */
   void delete(String location) throws IOException;
 

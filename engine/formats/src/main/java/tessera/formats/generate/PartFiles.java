@@ -4,10 +4,14 @@ import static tessera.formats.generate.Recipes.require;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import tessera.api.BadInputException;
@@ -27,10 +31,20 @@ record PartFiles(FileStore store, String location, int part, int parts) {
   static final int MOST = 100_000;
 
   private static final String SUCCESS = "_SUCCESS";
+  private static final int SWAP_ATTEMPTS = 10;
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
+
+  /** The thread that holds up the end of the process during a swap. */
+  static final String SHUTDOWN_HOOK = "finish-swap";
 
   /** What the files hold. They are numbered from 0 within the part. */
   interface Content {
     void writeTo(OutputStream out, int file) throws IOException;
+  }
+
+  /** A request to the store that can be repeated. */
+  private interface Change {
+    void make() throws IOException;
   }
 
   static void check(int part, int parts) {
@@ -43,7 +57,10 @@ record PartFiles(FileStore store, String location, int part, int parts) {
     return count / parts * part + Math.min(part, count % parts);
   }
 
-  /** Has hidden files filled, on all cores, and then gives them their names. */
+  /**
+   * Has hidden files filled, on all cores, and then gives them their names. Once that has begun, a
+   * signal waits for it.
+   */
   void write(int files, String suffix, boolean overwrite, Content content) throws IOException {
     String directory = location.replaceFirst("(?<=[^/])/+$", "");
     String prefix = parts == 1 ? "part-" : "part-" + padded(part) + "-";
@@ -58,17 +75,62 @@ record PartFiles(FileStore store, String location, int part, int parts) {
       finalNames.put(directory + "/." + name, directory + "/" + name);
     }
     fill(List.copyOf(finalNames.keySet()), content);
+    CountDownLatch swapped = new CountDownLatch(1);
+    Thread hook = new Thread(() -> await(swapped), SHUTDOWN_HOOK);
+    // Throws if the process is ending already, and then the old files stay.
+    Runtime.getRuntime().addShutdownHook(hook);
+    try {
+      swap(directory, replaced, finalNames);
+    } finally {
+      swapped.countDown();
+      try {
+        Runtime.getRuntime().removeShutdownHook(hook);
+      } catch (IllegalStateException _) {
+        // The process is ending, and has waited for the swap.
+      }
+    }
+  }
+
+  private static void await(CountDownLatch latch) {
+    try {
+      latch.await();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void swap(
+      String directory, List<FileStore.Entry> replaced, Map<String, String> finalNames)
+      throws IOException {
     if (parts == 1) {
-      store.delete(directory + "/" + SUCCESS);
+      patiently(() -> store.delete(directory + "/" + SUCCESS));
     }
     for (FileStore.Entry old : replaced) {
       if (!finalNames.containsKey(old.location())) {
-        store.delete(old.location());
+        patiently(() -> store.delete(old.location()));
       }
     }
-    store.move(finalNames);
+    patiently(() -> store.move(finalNames));
     if (parts == 1) {
-      store.write(directory + "/" + SUCCESS, new byte[0]);
+      patiently(() -> store.write(directory + "/" + SUCCESS, new byte[0]));
+    }
+  }
+
+  /** Waits about 20 s for a store that fails, as a job's commit does. */
+  private void patiently(Change change) throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        change.make();
+        return;
+      } catch (IOException | UncheckedIOException e) {
+        if (attempt == SWAP_ATTEMPTS) {
+          throw new IOException(
+              "cannot move the new files into %s (%s); repeat the command with --overwrite"
+                  .formatted(location, e),
+              e);
+        }
+        LockSupport.parkNanos(RETRY_DELAY.toNanos());
+      }
     }
   }
 

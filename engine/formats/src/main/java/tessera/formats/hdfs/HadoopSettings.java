@@ -37,6 +37,8 @@ public final class HadoopSettings {
           entry("dfs.client.write.byte-array-manager.enabled", "true"),
           entry("dfs.client.write.byte-array-manager.count-threshold", "1"),
           entry("dfs.client.write.byte-array-manager.count-limit", "2000000000"),
+          // A signal waits for a commit, which must still reach its store.
+          entry("fs.automatic.close", "false"),
           entry("dfs.client.retry.window.base", "500"),
           entry("dfs.client.max.block.acquire.failures", "6"),
           // Finding a user's groups would start a shell, and only servers use them.

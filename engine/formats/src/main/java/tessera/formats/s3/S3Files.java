@@ -29,6 +29,9 @@ public final class S3Files implements FileStore {
   /** One request can copy at most 5 GiB. */
   private static final long COPY_PART_BYTES = 1L << 30;
 
+  /** Metadata that holds the version of a moved object's source. A copy may get another tag. */
+  private static final String MOVED_FROM = "tessera-moved-from";
+
   @Override
   public Optional<Entry> describe(String location) throws IOException {
     S3Key at = S3Key.of(location);
@@ -123,6 +126,15 @@ public final class S3Files implements FileStore {
   }
 
   @Override
+  public boolean mayBeMovedFrom(Entry file, String version) throws IOException {
+    return file.version().equals(version)
+        || S3Key.of(file.location())
+            .headIfPresent()
+            .filter(head -> version.equals(head.metadata().get(MOVED_FROM)))
+            .isPresent();
+  }
+
+  @Override
   public void delete(String location) throws IOException {
     S3Key at = S3Key.of(location);
     remove(at, keysBelow(at), S3Key::delete);
@@ -189,7 +201,7 @@ public final class S3Files implements FileStore {
 
   private static void move(S3Key source, S3Key target) throws IOException {
     try {
-      copy(source, target, source.head().contentLength());
+      copy(source, target, source.head());
     } catch (NoSuchFileException e) {
       // What is missing may also be the upload, and then the target is not the copy.
       if (source.headIfPresent().isPresent() || target.headIfPresent().isEmpty()) {
@@ -199,12 +211,14 @@ public final class S3Files implements FileStore {
     source.delete();
   }
 
-  private static void copy(S3Key source, S3Key target, long bytes) throws IOException {
+  private static void copy(S3Key source, S3Key target, HeadObjectResponse head) throws IOException {
+    long bytes = head.contentLength();
+    var metadata = Map.of(MOVED_FROM, file(source.location(), bytes, head.eTag()).version());
     if (bytes <= COPY_PART_BYTES) {
-      source.copyTo(target);
+      source.copyTo(target, metadata);
       return;
     }
-    try (Upload upload = Upload.start(target)) {
+    try (Upload upload = Upload.start(target, metadata)) {
       for (long start = 0; start < bytes; start += COPY_PART_BYTES) {
         upload.copyPart(source, start, Math.min(bytes, start + COPY_PART_BYTES));
       }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -11,6 +12,7 @@ import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CopyObjectRequest;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.MetadataDirective;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import tessera.api.BadInputException;
 import tessera.formats.remote.InterruptibleCall;
@@ -47,9 +49,12 @@ record S3Key(String location, String bucket, String key) {
   }
 
   /** Copies in one request, which fails if this object is gone, and returns the copy's tag. */
-  String copyTo(S3Key target) throws IOException {
+  String copyTo(S3Key target, Map<String, String> metadata) throws IOException {
     var copy = CopyObjectRequest.builder().sourceBucket(bucket).sourceKey(key);
     copy.destinationBucket(target.bucket).destinationKey(target.key);
+    if (!metadata.isEmpty()) {
+      copy.metadataDirective(MetadataDirective.REPLACE).metadata(metadata);
+    }
     return requireTag(send(s3 -> s3.copyObject(copy.build())).copyObjectResult().eTag());
   }
 

@@ -3,6 +3,7 @@ package tessera.formats.s3;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.sync.RequestBody;
 import tessera.core.spi.FileStore;
@@ -63,7 +64,7 @@ final class S3Writer extends FileStore.Writer {
   }
 
   private Upload sendPart() throws IOException {
-    Upload started = upload == null ? Upload.start(at) : upload;
+    Upload started = upload == null ? Upload.start(at, Map.of()) : upload;
     upload = started;
     started.addPart(body());
     partsSent++;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.Map;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
@@ -26,7 +27,7 @@ record Tombstone(String bin) {
   }
 
   void bury(S3Key target) throws IOException {
-    String tag = at().copyTo(target);
+    String tag = at().copyTo(target, Map.of());
     target.sendRemoval(s3 -> deleteIf(s3, target, tag));
   }
 

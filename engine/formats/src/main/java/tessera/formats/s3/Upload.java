@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadRequest;
@@ -25,9 +26,12 @@ final class Upload implements AutoCloseable {
     this.id = id;
   }
 
-  static Upload start(S3Key at) throws IOException {
+  static Upload start(S3Key at, Map<String, String> metadata) throws IOException {
     var started =
-        at.send(s3 -> s3.createMultipartUpload(in -> in.bucket(at.bucket()).key(at.key())));
+        at.send(
+            s3 ->
+                s3.createMultipartUpload(
+                    in -> in.bucket(at.bucket()).key(at.key()).metadata(metadata)));
     return new Upload(at, started.uploadId());
   }
 

@@ -45,22 +45,11 @@ public final class PointTable implements KernelInput {
   private final FileStore store;
   private final LocalFiles localFiles;
 
-  /**
-   * A serving job goes on with its recorded files: failing for a new one would strand its updates.
-   */
-  private final boolean serves;
-
   // On a worker.
   private final OwnedSplits<PointPartition> runs = new OwnedSplits<>();
   private volatile @Nullable LocalFile cache;
 
-  /** For a batch job. */
   public PointTable(Points points, FileStore store, LocalFiles localFiles) {
-    this(points, store, localFiles, /* serves= */ false);
-  }
-
-  public PointTable(Points points, FileStore store, LocalFiles localFiles, boolean serves) {
-    this.serves = serves;
     this.points = points;
     this.store = store;
     this.localFiles = localFiles;
@@ -100,7 +89,7 @@ public final class PointTable implements KernelInput {
       byte[] bytes = recorded.get().layout();
       Layout layout = Layout.decode(bytes).orElseGet(() -> upgrade(bytes, count));
       PointFiles input = Wire.decode(PointFiles.class, layout.description());
-      if (!serves) {
+      if (!store.keepsFirstRules()) {
         input.requireSameFiles(store, points);
       }
       List<Split> all = input.runs(points.location(), count, List.of());

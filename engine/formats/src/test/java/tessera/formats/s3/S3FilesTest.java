@@ -9,6 +9,7 @@ import com.sun.net.httpserver.HttpHandler;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -69,6 +70,25 @@ class S3FilesTest {
   void uploadThatIsNeverConfirmedFails(String body) {
     always(Operation.COMPLETE, request -> answer(request, 200, body));
     assertThatIOException().isThrownBy(() -> files.write(FILE, new byte[9 << 20]));
+  }
+
+  @Test
+  void movedObjectIsKnownThoughItsCopyHasAnotherTag() throws IOException {
+    String header = "x-amz-meta-tessera-moved-from";
+    String version = files.describe(FILE).orElseThrow().version();
+    FileStore.Entry moved = new FileStore.Entry("s3://bucket/moved", false, 10, "10-other");
+    List<String> kept = new CopyOnWriteArrayList<>();
+    store.fault =
+        (_, request) -> {
+          kept.addAll(request.getRequestHeaders().getOrDefault(header, List.of()));
+          kept.forEach(value -> request.getResponseHeaders().set(header, value));
+          return false;
+        };
+    files.move(Map.of(FILE, moved.location()));
+    assertThat(files.mayBeMovedFrom(moved, version)).isTrue();
+
+    kept.clear();
+    assertThat(files.mayBeMovedFrom(moved, version)).isFalse();
   }
 
   @Test
