@@ -8,7 +8,7 @@ The independent review of 13fc7636 found it: `saves-on-top-of-lost-file`. A serv
 
 **Fix.** A checkpoint is recorded only if every file that it names is safe by the rule in `CopyCount`. Otherwise it is refused, and the next one writes that data again from memory. The epoch no longer ends for this, and no move ends it while its memory has the only copy. An idle job saves again as soon as a file is known to be lost. `--checkpoints` is listed every 5 s. Hashed and dense chains can now start afresh within an epoch.
 
-A deletion is noticed within a few seconds. Updates that are acknowledged before that are saved with the rest, unless a worker dies first.
+A deletion is noticed within a few seconds, and [a serving job acknowledges nothing on top of it meanwhile](update-on-top-of-just-deleted-file-is-lost.md).
 
 **Tests.** `CopiesTest.idleJobSavesAgainWhatWasInAFileThatIsGone` and `checkpointThatWasBegunOnTopOfALostFileIsRefusedAndTheEpochGoesOn`.
 

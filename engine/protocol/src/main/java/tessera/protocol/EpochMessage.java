@@ -86,9 +86,22 @@ public sealed interface EpochMessage {
   /** The reply to a {@link RemoteRead}. */
   record RemoteReadReply(int to, long id, byte[] reply) implements EpochMessage {}
 
-  /** Down the tree, between steps: save the frozen version, and write some segments again. */
-  record Save(long checkpoint, Map<Integer, List<SegmentRewrite>> rewrites)
+  /**
+   * Down the tree, between steps: save the frozen version, and write some segments again.
+   *
+   * @param earlier the copies on each worker's disk that the checkpoint builds on
+   */
+  record Save(
+      long checkpoint,
+      Map<Integer, List<SegmentRewrite>> rewrites,
+      Map<Integer, List<ExpectedFile>> earlier)
       implements EpochMessage {}
+
+  /** A copy or stripe that a holder should have, and its length. */
+  record ExpectedFile(SavedFileName name, long bytes) {}
+
+  /** One that a worker lacks, or has too little of. */
+  record MissingCopy(int holder, SavedFileName file) {}
 
   /**
    * Down the tree: this many workers outside the epoch have a good disk. A writer may leave that
@@ -110,8 +123,10 @@ public sealed interface EpochMessage {
    *
    * @param reports each worker's {@link SavedFileReport}, encoded, so that no other worker need
    *     read it
+   * @param missing of the earlier copies that {@link Save} named
    */
-  record FilesDurable(long checkpoint, List<byte[]> reports) implements EpochMessage {
+  record FilesDurable(long checkpoint, List<byte[]> reports, List<MissingCopy> missing)
+      implements EpochMessage {
     /** The rank of the worker whose report came last. */
     public int lastWriter(int members) {
       SavedFileReport last = Wire.decode(SavedFileReport.class, reports.get(reports.size() - 1));

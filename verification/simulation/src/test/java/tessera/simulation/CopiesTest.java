@@ -5,12 +5,14 @@ import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Job;
 import tessera.api.LongAggregate;
@@ -255,15 +257,95 @@ public class CopiesTest {
     checkCounts();
   }
 
+  @ParameterizedTest
+  @CsvSource({"3,false,false", "3,false,true", "1,false,false", "3,true,false", "3,true,true"})
+  void updateRightAfterFilesAreLostIsNotAcknowledgedOnTopOfThem(
+      int members, boolean shared, boolean emptied) {
+    start(members, 4 - members, 0);
+    serve(shared ? Cluster.CHECKPOINTS : "");
+
+    if (emptied) {
+      forEveryFile((disk, file) -> disk.put(file, new byte[0]));
+    } else {
+      loseEveryFile();
+    }
+    assertThat(ask(updateOfAnotherKey())).isInstanceOf(Reply.Served.class);
+    worker(0).kill();
+    cluster.start(worker(0));
+
+    checkCounts();
+  }
+
+  @Test
+  void updateIsNotAcknowledgedOnTopOfALostFileThatNoMemberHeld() {
+    start(1, 3, 0);
+    serve("");
+    worker(0).kill();
+    cluster.addWorker();
+    Machine successor = cluster.workers().getLast();
+    checkCounts();
+
+    loseEveryFile();
+    assertThat(ask(updateOfAnotherKey())).isInstanceOf(Reply.Served.class);
+    successor.kill();
+    cluster.start(successor);
+
+    checkCounts();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void servingJobSavesAgainWhatWasInACorruptFileOfItsCheckpointStore(boolean busy) {
+    start(3, 0, 0);
+    serve(Cluster.CHECKPOINTS);
+    world.eventQueue().runFor(30 * SECOND);
+
+    forEveryFile((disk, file) -> disk.put(file, new byte[disk.read(file).orElseThrow().length]));
+    for (int second = 0; second < 30; second++) {
+      if (busy) {
+        var _ = ask(updateOfAnotherKey());
+      }
+      world.eventQueue().runFor(SECOND);
+    }
+
+    worker(0).kill();
+    checkCounts();
+  }
+
+  @Test
+  void servingJobThatHadThreeCopiesIsNotSavedOnOneDiskByAnyLeader() {
+    start(1, 2, 0);
+    serve("");
+    worker(2).kill();
+    world.eventQueue().runFor(10 * SECOND);
+    // The files that name three holders are written anew.
+    loseEveryFile();
+    world.eventQueue().runFor(30 * SECOND);
+    assertThat(holdersOf("checkpoint-")).allMatch(holders -> holders.size() == 2);
+    Machine leader = cluster.ensemble().leader();
+    leader.kill();
+    cluster.start(leader);
+    world.eventQueue().runFor(30 * SECOND);
+    worker(1).kill();
+    world.eventQueue().runFor(10 * SECOND);
+    List<Reply> replies = new ArrayList<>();
+
+    client.ask(updates(), replies::add);
+    world.eventQueue().runFor(PATIENCE);
+
+    assertThat(replies).isEmpty();
+    cluster.start(worker(1));
+    await(() -> !replies.isEmpty());
+    checkCounts();
+  }
+
   @Test
   void checkpointThatWasBegunOnTopOfALostFileIsRefusedAndTheEpochGoesOn() {
     start(3, 0, 0);
     serve("");
     Runnable freeSpace = worker(2).disk().health().fill();
     List<Reply> replies = new ArrayList<>();
-    client.ask(
-        call(Stream.of(new TableRequest.Update(KEYS, 1, new TableRequest.NamedId("another key")))),
-        replies::add);
+    client.ask(updateOfAnotherKey(), replies::add);
     world.eventQueue().runFor(SECOND);
 
     loseEveryFile();
@@ -499,10 +581,15 @@ public class CopiesTest {
   }
 
   private void loseEveryFile() {
-    world.shared().filesUnder(Cluster.CHECKPOINTS).forEach(world.shared()::lose);
-    cluster
-        .workers()
-        .forEach(worker -> worker.disk().filesUnder(FILES).forEach(worker.disk()::lose));
+    forEveryFile(Disk::lose);
+  }
+
+  private void forEveryFile(BiConsumer<Disk, String> action) {
+    Disk shared = world.shared();
+    shared.filesUnder(Cluster.CHECKPOINTS).forEach(file -> action.accept(shared, file));
+    for (Machine worker : cluster.workers()) {
+      worker.disk().filesUnder(FILES).forEach(file -> action.accept(worker.disk(), file));
+    }
   }
 
   private void replaceDisks(Machine... workers) {
@@ -543,6 +630,11 @@ public class CopiesTest {
             .mapToObj(
                 key ->
                     new TableRequest.Update(key, 1, new TableRequest.NamedId(key + "-" + update))));
+  }
+
+  private static Request updateOfAnotherKey() {
+    return call(
+        Stream.of(new TableRequest.Update(KEYS, 1, new TableRequest.NamedId("another key"))));
   }
 
   private static Request call(Stream<TableRequest> requests) {

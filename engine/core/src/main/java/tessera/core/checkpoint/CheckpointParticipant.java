@@ -16,6 +16,7 @@ import tessera.core.store.WorkerStore;
 import tessera.core.task.Scope;
 import tessera.core.task.TaskQueue;
 import tessera.protocol.EpochMessage;
+import tessera.protocol.EpochMessage.MissingCopy;
 import tessera.protocol.EpochMessage.SavedFileReport;
 import tessera.protocol.Failure;
 import tessera.protocol.Payload;
@@ -45,8 +46,10 @@ public final class CheckpointParticipant {
   private final Scheduler scheduler;
   private final UploadChannel uploads;
   private final SpareHolders spares;
+  private final EarlierFiles earlier;
   private final TaskQueue packing;
   private final List<byte[]> reports = new ArrayList<>();
+  private final List<MissingCopy> missing = new ArrayList<>();
   private int reporters;
 
   /** The write that no step has yielded to yet. Belongs to the steps' task. */
@@ -62,6 +65,7 @@ public final class CheckpointParticipant {
     scope = new Scope(scheduler, onFailure);
     uploads = new UploadChannel(scope, context, store);
     spares = new SpareHolders(context, context.plan().spec().savesOnWorkers(), () -> otherHolders);
+    earlier = new EarlierFiles(scope, scheduler, store.onDisk(context.plan().job()));
     packing = new TaskQueue(scope, "pack", context.member().threads());
   }
 
@@ -85,7 +89,8 @@ public final class CheckpointParticipant {
    * @param replaceable whether they could be computed again. If not they are never striped, since a
    *     third lost disk is ten times as likely to destroy stripes as copies
    */
-  public void save(long checkpoint, List<Snapshot> snapshots, boolean replaceable) {
+  public void save(EpochMessage.Save save, List<Snapshot> snapshots, boolean replaceable) {
+    long checkpoint = save.checkpoint();
     // A serving job saves a little at a time, and more tasks would only delay it.
     if (replaceable && context.member().threads() > 1) {
       snapshots.forEach(snapshot -> packing.add(_ -> snapshot.content().prepare()));
@@ -95,11 +100,17 @@ public final class CheckpointParticipant {
     scope.start(
         "save",
         () -> {
+          var listing = earlier.lookFor(save.earlier().getOrDefault(context.self(), List.of()));
           SavedFileReport report = writeUntilDurable(checkpoint, replaceable, snapshots);
           snapshots.forEach(each -> each.unpin().run());
           written.complete(true);
           byte[] encoded = Wire.encode(SavedFileReport.class, report);
-          scope.post(() -> received(new EpochMessage.FilesDurable(checkpoint, List.of(encoded))));
+          List<MissingCopy> gone =
+              earlier.awaitMissing(listing).stream()
+                  .map(file -> new MissingCopy(context.self(), file))
+                  .toList();
+          scope.post(
+              () -> received(new EpochMessage.FilesDurable(checkpoint, List.of(encoded), gone)));
         });
   }
 
@@ -147,10 +158,14 @@ public final class CheckpointParticipant {
   /** Takes the report of a child's subtree, or this worker's own. */
   public void received(EpochMessage.FilesDurable durable) {
     reports.addAll(durable.reports());
+    missing.addAll(durable.missing());
     if (++reporters > context.children().length) {
-      var subtree = new EpochMessage.FilesDurable(durable.checkpoint(), List.copyOf(reports));
+      var subtree =
+          new EpochMessage.FilesDurable(
+              durable.checkpoint(), List.copyOf(reports), List.copyOf(missing));
       context.streams().send(context.parent(), subtree);
       reports.clear();
+      missing.clear();
       reporters = 0;
     }
   }

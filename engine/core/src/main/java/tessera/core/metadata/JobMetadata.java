@@ -29,6 +29,9 @@ public final class JobMetadata {
 
   private static final String SUBMITTED = "job-";
 
+  /** Has no content: see {@link #hadAllCopies}. */
+  private static final String ALL_COPIES = "all-copies-";
+
   /**
    * A job that was accepted.
    *
@@ -97,6 +100,8 @@ public final class JobMetadata {
   public final EventLog events;
   public final HistoryPages historyPages;
 
+  private boolean hadAllCopies;
+
   /** Reads what the term inherited of a job, which is nothing if the job is new. */
   public JobMetadata(Term term, Scheduler scheduler, long id) {
     this.id = id;
@@ -110,6 +115,7 @@ public final class JobMetadata {
     publication = new MetadataEntry<>(term, "publication-" + id, Publication.class);
     ending = new MetadataEntry<>(term, "ending-" + id, Ending.class);
     pins = new MetadataEntry<>(term, "pins-" + id, Pins.class);
+    hadAllCopies = term.inherited(ALL_COPIES + id, byte[].class).isPresent();
     historyPages = new HistoryPages(term, "history-" + id + "-");
     events = new EventLog(term, scheduler, "events-" + id + "-", this::log);
   }
@@ -155,6 +161,18 @@ public final class JobMetadata {
     return new Reply.Specified(spec(), context.get().map(Context::hasRelativePaths));
   }
 
+  /** Whether a checkpoint of this serving job is known to have had three copies. */
+  public boolean hadAllCopies() {
+    return hadAllCopies;
+  }
+
+  public void noteAllCopies(Term.Changes changes) {
+    if (!hadAllCopies) {
+      hadAllCopies = true;
+      changes.put(ALL_COPIES + id, byte[].class, new byte[0]);
+    }
+  }
+
   public boolean hasPinned(long version) {
     return pins.get().filter(each -> each.versions.containsValue(version)).isPresent();
   }
@@ -172,6 +190,10 @@ public final class JobMetadata {
   public void strip(Term.Changes changes) {
     Stream.of(owners, inputs, pins, checkpoint, publication).forEach(entry -> entry.clear(changes));
     historyPages.retain(List.of(), changes);
+    if (hadAllCopies) {
+      hadAllCopies = false;
+      changes.delete(ALL_COPIES + id);
+    }
     submitted.set(job().mapSpec(JobSpec::withJarDigest), changes);
   }
 

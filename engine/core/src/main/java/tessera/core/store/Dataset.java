@@ -206,8 +206,13 @@ public final class Dataset {
         .anyMatch(repair.census()::isLost);
   }
 
-  /** A listing of shared storage lacked these files. */
-  public void missingFromSharedStorage(List<SavedFileName> files) {
+  /** A holder has looked for its copy, and not found it whole. */
+  public void missingFrom(Member holder, SavedFileName file) {
+    repair.missingFrom(holder, file);
+  }
+
+  /** These files in shared storage are gone or corrupt. */
+  void missingFromSharedStorage(List<SavedFileName> files) {
     repair.missingFromSharedStorage(files);
   }
 
@@ -235,6 +240,10 @@ public final class Dataset {
   /** The workers that hold a file which is being kept. */
   public List<String> holdersOf(SavedFileName file) {
     return index().holders.getOrDefault(file, List.of());
+  }
+
+  boolean keeps(SavedFileName file) {
+    return index().holders.containsKey(file);
   }
 
   /** What a holder must keep. Shared storage is one holder. */

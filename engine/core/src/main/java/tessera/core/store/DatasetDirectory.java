@@ -2,11 +2,14 @@ package tessera.core.store;
 
 import java.io.IOException;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import tessera.core.spi.FileStore;
+import tessera.protocol.EpochMessage.ExpectedFile;
 import tessera.protocol.JobSpec;
 import tessera.protocol.Payload;
 import tessera.protocol.SavedFileName;
@@ -68,6 +71,16 @@ public record DatasetDirectory(FileStore files, String location) {
   /** Those of the files that are not there. */
   public List<SavedFileName> missing(Collection<SavedFileName> expected) throws IOException {
     return sweep(/* deletableBefore= */ 0, expected);
+  }
+
+  /** Those of the files that are not there, or have been cut short. */
+  public List<SavedFileName> missingOrShort(List<ExpectedFile> expected) throws IOException {
+    Map<String, Long> lengths = new HashMap<>();
+    files.list(location).forEach(entry -> lengths.put(entry.name(), entry.bytes()));
+    return expected.stream()
+        .filter(file -> lengths.getOrDefault(file.name().fileName(), -1L) < file.bytes())
+        .map(ExpectedFile::name)
+        .toList();
   }
 
   /** Deletes checkpoints and jars, and the directory too unless somebody has put more into it. */

@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import tessera.core.spi.FileStore;
 import tessera.protocol.EpochMessage;
+import tessera.protocol.Member;
 import tessera.protocol.SavedFileName;
 
 /**
@@ -53,6 +54,13 @@ public record Manifest(
     /** Which stripe a holder has; negative if it has a full copy, as the writer always does. */
     int stripeOf(String holder) {
       return isStriped() ? holders.indexOf(holder) - 1 : -1;
+    }
+
+    /** What one of its {@link #places} should have. */
+    public EpochMessage.ExpectedFile expectedOn(String holder) {
+      int stripe = stripeOf(holder);
+      return new EpochMessage.ExpectedFile(
+          name, stripe < 0 ? bytes : stripes().stripeBytes(stripe, bytes));
     }
 
     /**
@@ -163,6 +171,22 @@ public record Manifest(
     nextChains.values().removeIf(chain -> chain.segments.isEmpty());
     List<Chain> kept = List.copyOf(nextChains.values());
     return new Manifest(nextId, nextRound, nextHistory, neededBy(kept, nextFiles), kept, written);
+  }
+
+  /** What each of these workers should have on its disk, by its place among them. */
+  public Map<Integer, List<EpochMessage.ExpectedFile>> expectedOn(List<Member> workers) {
+    Map<String, Integer> ranks = new HashMap<>();
+    workers.forEach(worker -> ranks.put(worker.name(), ranks.size()));
+    Map<Integer, List<EpochMessage.ExpectedFile>> expected = new TreeMap<>();
+    for (SavedFile file : files) {
+      for (String holder : file.holders) {
+        Integer rank = ranks.get(holder);
+        if (rank != null) {
+          expected.computeIfAbsent(rank, _ -> new ArrayList<>()).add(file.expectedOn(holder));
+        }
+      }
+    }
+    return expected;
   }
 
   public Manifest withHistory(byte[] other) {

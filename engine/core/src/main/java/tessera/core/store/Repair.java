@@ -109,6 +109,11 @@ final class Repair implements CopyCount.Findings {
     changed |= missingShared.addAll(files);
   }
 
+  void missingFrom(Member holder, SavedFileName file) {
+    conditions.put(new Replica(holder, file), Condition.BAD);
+    changed = true;
+  }
+
   void reviewSoon() {
     changed = true;
   }
@@ -178,12 +183,12 @@ final class Repair implements CopyCount.Findings {
           Objects.requireNonNull(copies.remove(source)).abandon();
         }
       }
-      Set<SavedFileName> current = namesOf(manifest.files());
-      missingShared.retainAll(current);
+      // A checkpoint that was refused is built on too, although it is not recorded.
+      missingShared.removeIf(file -> !dataset.keeps(file));
       conditions
           .keySet()
           .removeIf(
-              each -> !current.contains(each.file) || !store.failureDetector.isAlive(each.holder));
+              each -> !dataset.keeps(each.file) || !store.failureDetector.isAlive(each.holder));
       List<Manifest.Relocation> finished = new ArrayList<>();
       due.forEach(file -> advanceCopy(file).ifPresent(finished::add));
       if (finished.isEmpty()) {

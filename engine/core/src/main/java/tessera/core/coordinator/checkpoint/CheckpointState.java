@@ -39,8 +39,10 @@ import tessera.protocol.Wire;
  * </ol>
  *
  * <p>A checkpoint also names files of earlier ones, which may meanwhile have been lost or have too
- * few copies. Such a checkpoint is refused. The epoch goes on, since its memory may be all that has
- * the data: the next checkpoint builds on the refused one, and writes the unsafe part again.
+ * few copies. A serving job's members look for them while the new files are written, and the leader
+ * does so in shared storage. A checkpoint that needs such a file is refused. The epoch goes on,
+ * since its memory may be all that has the data: the next checkpoint builds on the refused one, and
+ * writes the unsafe part again.
  *
  * <p>Recording can outlast an epoch, because a write cannot be withdrawn. No epoch starts
  * meanwhile, so a recovery never restores one checkpoint while another replaces it. {@code

@@ -100,8 +100,8 @@ final class Barrier {
   }
 
   /** Has every worker save its frozen version. Only between steps. */
-  void save(long checkpoint, Map<Integer, List<EpochMessage.SegmentRewrite>> rewrites) {
-    streams.send(CommandTree.ROOT, new EpochMessage.Save(checkpoint, rewrites));
+  void save(EpochMessage.Save save) {
+    streams.send(CommandTree.ROOT, save);
   }
 
   /** Tells the members, if that is news, how many workers outside the epoch could take a copy. */

@@ -2,10 +2,11 @@ package tessera.core.coordinator.job;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import tessera.core.coordinator.checkpoint.CallQueue;
 import tessera.core.coordinator.checkpoint.ChainCompaction;
 import tessera.core.coordinator.checkpoint.CheckpointState;
@@ -21,12 +22,10 @@ import tessera.core.store.DatasetDirectory;
 import tessera.core.store.Manifest;
 import tessera.core.store.ReplicaSet;
 import tessera.core.store.SegmentSearch;
-import tessera.core.task.Scope;
-import tessera.core.task.Ticks;
+import tessera.core.store.SharedFiles;
 import tessera.protocol.EpochMessage;
 import tessera.protocol.Event.Field;
 import tessera.protocol.Member;
-import tessera.protocol.Message;
 
 /**
  * Drives one job's {@link CheckpointState}: decides when to checkpoint, and writes the manifest to
@@ -34,13 +33,6 @@ import tessera.protocol.Message;
  * checkpoint covers, and let older files be deleted. Runs on the event loop.
  */
 final class CheckpointCoordinator implements Dataset.Owner {
-  private static final Logger LOG = LoggerFactory.getLogger(CheckpointCoordinator.class);
-
-  /**
-   * How often shared storage is listed while no checkpoint is saved, to find files that are gone.
-   */
-  private static final int SWEEP_TICKS = 5 * Ticks.PER_SECOND;
-
   final CheckpointState state;
 
   /** Outside reads and updates, which are answered once a checkpoint covers them. */
@@ -49,7 +41,7 @@ final class CheckpointCoordinator implements Dataset.Owner {
   private final Environment environment;
   private final JobMetadata metadata;
   private final JobCompletion completion;
-  private final Scope sweeps;
+  private final Optional<SharedFiles> shared;
   final Dataset dataset;
   private final SavedHistory history;
 
@@ -72,14 +64,8 @@ final class CheckpointCoordinator implements Dataset.Owner {
   /** Whether this epoch takes no more checkpoints. */
   private boolean suspended;
 
-  private boolean sweeping;
-  private int ticksSinceSweep;
-
   /** The worker whose file of the checkpoint in flight was the last to be durable. */
   private Optional<Field> slowest = Optional.empty();
-
-  /** Whether this leader has seen a checkpoint of the job with all its copies. */
-  private boolean hadAllCopies;
 
   CheckpointCoordinator(
       Environment environment, JobMetadata metadata, JobCompletion completion, int pageBytes) {
@@ -88,12 +74,12 @@ final class CheckpointCoordinator implements Dataset.Owner {
     this.completion = completion;
     dataset = completion.dataset;
     dataset.adopt(this, metadata.checkpoint.get());
-    dataset.recorded().ifPresent(this::noteCopies);
     history = new SavedHistory(metadata, dataset, pageBytes);
     state = new CheckpointState(metadata.spec().checkpointEvery(), dataset);
-    sweeps =
-        new Scope(
-            environment.scheduler(), failure -> LOG.warn("sweep failed: {}", failure.message()));
+    boolean serves = metadata.job().serves();
+    shared =
+        DatasetDirectory.shared(environment.files(), metadata.spec())
+            .map(files -> new SharedFiles(environment.scheduler(), files, dataset, serves));
     // The last leader may have recorded a checkpoint and not lived to say so.
     dataset
         .recorded()
@@ -173,14 +159,13 @@ final class CheckpointCoordinator implements Dataset.Owner {
   /** During an epoch. */
   void tick() {
     advance();
-    if (++ticksSinceSweep >= SWEEP_TICKS && dataset.recorded().isPresent()) {
-      sweepSharedStorage();
-    }
+    shared.ifPresent(SharedFiles::tick);
   }
 
   /** The workers' files are durable. The checkpoint is saved once the metadata store names them. */
   void filesDurable(EpochMessage.FilesDurable durable) {
     List<Member> members = writers().orElseThrow();
+    durable.missing().forEach(copy -> dataset.missingFrom(members.get(copy.holder()), copy.file()));
     // Reports are gathered in the order of their arrival.
     slowest =
         Optional.of(durable)
@@ -194,6 +179,9 @@ final class CheckpointCoordinator implements Dataset.Owner {
   }
 
   private void advance() {
+    if (shared.filter(SharedFiles::isLooking).isPresent()) {
+      return;
+    }
     switch (state.advance()) {
       case UNCHANGED -> {}
       case REFUSED -> saveAgain();
@@ -214,22 +202,36 @@ final class CheckpointCoordinator implements Dataset.Owner {
     requestCheckpoint();
   }
 
-  private void noteCopies(Manifest manifest) {
-    hadAllCopies |=
-        manifest.files().stream().anyMatch(file -> file.holders().size() >= ReplicaSet.COPIES);
+  /** The write that records a manifest. */
+  private Term.Changes changeTo(Manifest manifest) {
+    boolean allCopies = hadAllCopies() || hasAllCopies(manifest);
+    Term.Changes changes = metadata.checkpoint.changeTo(manifest);
+    if (allCopies && metadata.job().serves()) {
+      metadata.noteAllCopies(changes);
+    }
+    return changes;
+  }
+
+  /** The restore of a backup leaves no note of that, and nor did earlier builds. */
+  private boolean hadAllCopies() {
+    return metadata.hadAllCopies()
+        || metadata.checkpoint.get().filter(CheckpointCoordinator::hasAllCopies).isPresent();
+  }
+
+  private static boolean hasAllCopies(Manifest manifest) {
+    return manifest.files().stream().anyMatch(file -> file.holders().size() >= ReplicaSet.COPIES);
   }
 
   private void record(Manifest manifest) {
-    noteCopies(manifest);
     Runnable answerClients = calls.takeReplies();
-    Term.Changes changes = metadata.checkpoint.changeTo(manifest);
+    Term.Changes changes = changeTo(manifest);
     history.deleteUnusedPages(changes);
     metadata.term.write(
         metadata.job().serves() ? changes : metadata.events.flush(changes),
         () -> {
           announce(manifest, state.committed(now()), slowest);
           answerClients.run();
-          sweepSharedStorage();
+          shared.ifPresent(SharedFiles::sweep);
           maybeBegin(false);
           onRecorded.run();
         });
@@ -264,7 +266,7 @@ final class CheckpointCoordinator implements Dataset.Owner {
   @Override
   public int leastCopies() {
     int members = writers().map(List::size).orElse(0);
-    int least = hadAllCopies && metadata.job().serves() ? 2 : Readiness.leastWorkers(metadata);
+    int least = metadata.job().serves() && hadAllCopies() ? 2 : Readiness.leastWorkers(metadata);
     return Math.max(least, Math.min(ReplicaSet.COPIES, members));
   }
 
@@ -272,10 +274,8 @@ final class CheckpointCoordinator implements Dataset.Owner {
   @Override
   public void relocate(List<Manifest.Relocation> relocations) {
     Manifest relocated = state.relocate(relocations);
-    noteCopies(relocated);
-    Term.Changes changes = metadata.checkpoint.changeTo(relocated);
     metadata.term.write(
-        changes,
+        changeTo(relocated),
         () -> {
           dataset.committed();
           onRecorded.run();
@@ -294,11 +294,27 @@ final class CheckpointCoordinator implements Dataset.Owner {
       long id = state.begin(currentCut.round(), history.begin(currentCut.history()), now());
       calls.cut();
 
-      Participants epoch = participants.orElseThrow();
-      epoch.barrier.save(id, epoch.compaction.choose(state.base(), dataset.safeFiles()));
+      save(id, participants.orElseThrow(), state.base());
       unsaved = false;
       wanted = false;
     }
+  }
+
+  /**
+   * A serving job acknowledges nothing on top of a file that is already gone, so it has them all
+   * looked for. One of which no member has a copy to look for is written again.
+   */
+  private void save(long id, Participants epoch, Manifest base) {
+    Predicate<Manifest.SavedFile> isSafe = dataset.safeFiles();
+    Map<Integer, List<EpochMessage.ExpectedFile>> earlier = Map.of();
+    if (metadata.job().serves() && shared.isPresent()) {
+      shared.get().lookFor(base.files(), this::advance);
+    } else if (metadata.job().serves()) {
+      earlier = base.expectedOn(epoch.barrier.plan.members());
+      Set<String> members = epoch.compaction.members();
+      isSafe = isSafe.and(file -> file.copiesAmong(members) > 0);
+    }
+    epoch.barrier.save(new EpochMessage.Save(id, epoch.compaction.choose(base, isSafe), earlier));
   }
 
   /**
@@ -325,24 +341,6 @@ final class CheckpointCoordinator implements Dataset.Owner {
         .events
         .last(event -> event.kind().equals("checkpoint") && event.serial() > manifest.id())
         .isPresent();
-  }
-
-  private void sweepSharedStorage() {
-    Optional<DatasetDirectory> shared =
-        DatasetDirectory.shared(environment.files(), metadata.spec());
-    if (shared.isPresent() && !sweeping) {
-      sweeping = true;
-      ticksSinceSweep = 0;
-      Message.Retention retention = dataset.retentionOn(Manifest.SavedFile.SHARED);
-      sweeps.start(
-          "sweep",
-          () -> {
-            // Apart from the deleting, which may fail.
-            sweeps.post(dataset::missingFromSharedStorage, shared.get().missing(retention.keep()));
-            var _ = shared.get().sweep(retention.deletableBefore(), retention.keep());
-          },
-          () -> sweeping = false);
-    }
   }
 
   private long now() {

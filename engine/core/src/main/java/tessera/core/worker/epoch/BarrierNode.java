@@ -64,7 +64,11 @@ final class BarrierNode {
     return switch (message) {
       case Command(long step, int columns, StepKind kind, int input, byte[] common, var own) ->
           new Command(step, columns, kind, input, common, tree.within(child, own));
-      case Save save -> new Save(save.checkpoint(), tree.within(child, save.rewrites()));
+      case Save save ->
+          new Save(
+              save.checkpoint(),
+              tree.within(child, save.rewrites()),
+              tree.within(child, save.earlier()));
       default -> message;
     };
   }

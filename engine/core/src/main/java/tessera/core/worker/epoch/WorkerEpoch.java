@@ -379,7 +379,7 @@ public final class WorkerEpoch {
       snapshots.addAll(runner().snapshot());
       // Tables that hold nothing from outside clients could be computed again.
       boolean replaceable = Objects.requireNonNull(cached).job().allServices().isEmpty();
-      checkpoints.save(save.checkpoint(), snapshots, replaceable);
+      checkpoints.save(save, snapshots, replaceable);
     }
 
     /** The bytes that each table holds here, roughly, by name. */

@@ -65,7 +65,7 @@ class CheckpointStateTest {
 
   private void save(long round) {
     long id = checkpoints.begin(round, new byte[0], SECONDS.toNanos(seconds));
-    checkpoints.filesDurable(new EpochMessage.FilesDurable(id, List.of()));
+    checkpoints.filesDurable(new EpochMessage.FilesDurable(id, List.of(), List.of()));
     assertThat(checkpoints.advance()).isEqualTo(CheckpointState.Progress.RECORDING);
     checkpoints.committed(SECONDS.toNanos(seconds + 1));
   }
