@@ -10,12 +10,9 @@ The bugs that have a test are in [the README's known issues](../README.md#known-
 - If the surviving controller never knew the witness, and only new workers return first, the leader can start on the old state. Two controllers whose logs were cut keep their disks' ids, and so wait only 10 s.
 - HDFS is made to keep two copies, not three, and one is accepted if `dfs.replication` is unset and the NameNode knows one DataNode. Other Hadoop connectors get no check.
 - A failed job that an earlier build admitted can be resumed over a later job's output, and any resumed job may publish over a later version of its table.
-- `resume`, Java's `client.table` and `cancel` by name repeat their requests by name alone, so a paused client could reach a later job. A cancel during admission is not recorded.
 - A serving job of an earlier build with `link/..` or `file://host` in an input's path is resolved by the new rules, and may be stranded. Backups of format 5 have no digests, so their inputs still need their old times.
-- `restore --jar` accepts a jar that declares a new aggregate or shared value before the old ones, which shifts their numbers. With other tables it exits with 0, and the job then fails.
-- `restore` under the name of a failed batch job discards its checkpoint. Two `yarn up` commands at once in one directory can delete each other's keys. `StateDirectory.lock` shortens `link/../x` by name.
+- `StateDirectory.lock` shortens `link/../x` by name.
 - `webhdfs://` fails for want of a class, and an input named so would escape the check of `--overwrite`.
-- After a cluster is erased and restored, a scan of an old `TableSnapshot` is checked only by its number and columns.
 
 ## Progress
 

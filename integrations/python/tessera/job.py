@@ -60,24 +60,25 @@ class Job:
 
     def cancel(self) -> None:
         """Returns once the job has stopped. A later job that has taken its name is left alone."""
-        submission = self._submission
-        # A job that is still being admitted has no submission to tell.
-        if submission is None and any(
-            job["name"] == self.name for job in self._transport.read(path_of("jobs"))["jobs"]
-        ):
-            submission = self._transport.read(path_of("jobs", self.name, "submission"))["submission"]
-        body = {"submission": submission}
-        self._transport.change("POST", path_of("jobs", self.name, "cancel"), body)
+        for submission in reversed(self._submissions()):
+            body = {"submission": submission}
+            self._transport.change("POST", path_of("jobs", self.name, "cancel"), body)
 
     def resume(self) -> Job:
         """Continues the job from its checkpoint if it has failed."""
-        self._refuse_if_replaced()
-        self._transport.change("POST", path_of("jobs", self.name, "resume"))
+        body = {"submission": self._submissions()[-1]}
+        self._transport.change("POST", path_of("jobs", self.name, "resume"), body)
         return self
 
     def table(self, name: str) -> ServedTable:
         """A table that the job serves while it runs. This sends no request."""
         return ServedTable(self._transport, self.name, name, self._submission)
+
+    def _submissions(self) -> list[str]:
+        """A request that names one of these can be repeated without reaching a later job."""
+        if self._submission is not None:
+            return [self._submission]
+        return self._transport.read(path_of("jobs", self.name, "submissions"))["submissions"]
 
     def _read_until(self, deadline: float, path: str) -> dict:
         while True:

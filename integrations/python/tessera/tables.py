@@ -51,7 +51,11 @@ class PublishedTable:
         """
         table = self.info()
         columns = table["columns"]
-        version = {"version": table["version"], "columns": ",".join(columns)}
+        version = {
+            "version": table["version"],
+            "fingerprint": table["fingerprint"],
+            "columns": ",".join(columns),
+        }
         for shard, segments in enumerate(table["segments"] if table["rows"] else []):
             for segment in range(segments):
                 path = path_of("tables", self.name, "rows", shard=shard, segment=segment, **version)

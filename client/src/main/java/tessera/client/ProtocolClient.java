@@ -14,6 +14,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import tessera.api.Codec;
@@ -122,32 +123,40 @@ public final class ProtocolClient extends Client {
       String service,
       Codec<Q> requestCodec,
       Codec<R> replyCodec) {
-    return service(job, submission, service, requestCodec, replyCodec, callbacks);
+    // A forwarded call has its own guard: see LeaderConnection.Caller.
+    Function<List<byte[]>, CompletableFuture<Reply>> send =
+        submission.isEmpty() && onBehalfOf == null
+            ? callsByName(job, service)
+            : requests ->
+                leader.ask(
+                    new Request.Call(job, submission, service, requests), timeout, onBehalfOf);
+    return service(requestCodec, replyCodec, send, callbacks);
   }
 
-  private <Q, R> ServiceClient<Q, R> service(
-      String job,
-      Optional<Long> submission,
-      String service,
+  private CallsByName callsByName(String job, String service) {
+    return new CallsByName(
+        job, service, timeout, (request, limit) -> leader.ask(request, limit, onBehalfOf));
+  }
+
+  private static <Q, R> ServiceClient<Q, R> service(
       Codec<Q> requestCodec,
       Codec<R> replyCodec,
+      Function<List<byte[]>, CompletableFuture<Reply>> send,
       Executor completer) {
     return new ServiceClient<>(
         requestCodec,
         replyCodec,
-        requests ->
-            leader.ask(new Request.Call(job, submission, service, requests), timeout, onBehalfOf),
+        send,
         CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS, Runnable::run),
         completer);
   }
 
   @Override
   public TableClient table(String job, String table) {
-    String name = ServedTable.serviceName(table);
-    var direct =
-        service(job, Optional.empty(), name, TableRequest.CODEC, TableReply.CODEC, Runnable::run);
+    CallsByName calls = callsByName(job, ServedTable.serviceName(table));
+    var direct = service(TableRequest.CODEC, TableReply.CODEC, calls, Runnable::run);
     return new TableClient(
-        service(job, name, TableRequest.CODEC, TableReply.CODEC),
+        service(TableRequest.CODEC, TableReply.CODEC, calls, callbacks),
         new Stamps(() -> direct.call(new TableRequest.GetStamp()), System::nanoTime, callbacks),
         timeout,
         callbacks);
@@ -231,9 +240,18 @@ public final class ProtocolClient extends Client {
     return ((Reply.Specified) ask(new Request.Specify(job))).spec();
   }
 
+  /** The {@link JobSpec#submission} of the job with this name, and of one that is to take it. */
+  public List<Long> submissions(String job) {
+    return ((Reply.Identified) ask(new Request.Identify(job))).submissions();
+  }
+
   /** Returns once the job that has this name has stopped. */
   public void cancel(String job) {
-    ask(new Request.Cancel(job));
+    // The newest first: it may be about to take the place of the other.
+    List<Long> meant = submissions(job);
+    for (int index = meant.size() - 1; index >= 0; index--) {
+      cancel(job, meant.get(index));
+    }
   }
 
   /** The same, but leaves alone a job of that name with another {@link JobSpec#submission}. */
@@ -243,7 +261,12 @@ public final class ProtocolClient extends Client {
 
   /** Continues a job from its checkpoint if it has failed, and otherwise does nothing. */
   public void resume(String job) {
-    ask(new Request.Resume(job));
+    resume(job, specification(job).submission());
+  }
+
+  /** The same, but is refused by a job of that name with another {@link JobSpec#submission}. */
+  public void resume(String job, long submission) {
+    ask(new Request.Resume(job, Optional.of(submission)));
   }
 
   /** Returns once no job needs the worker, so that it can be stopped with no rollback. */

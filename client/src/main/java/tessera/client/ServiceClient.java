@@ -120,7 +120,7 @@ public final class ServiceClient<Q, R> {
       int next = 0;
       for (Caller<R> caller : callers) {
         if (failure != null) {
-          caller.replies.completeExceptionally(failure);
+          caller.replies.completeExceptionally(TableLookups.causeOf(failure));
           continue;
         }
         try {

@@ -65,7 +65,8 @@ public final class TableSnapshot extends TableLookups {
   }
 
   Map<String, byte[]> storedFiles() {
-    return ((Reply.Files) Client.await(ask(new Request.ReadTableFiles(info.version())))).files();
+    Request read = new Request.ReadTableFiles(info.version(), info.fingerprint());
+    return ((Reply.Files) Client.await(ask(read))).files();
   }
 
   /** Visits every row once, in no useful order, on the calling thread. */
@@ -80,7 +81,7 @@ public final class TableSnapshot extends TableLookups {
 
     List<ReadSegment> reads = new ArrayList<>();
     for (int segment = 0; segment < info.shards().get(shard).segments(); segment++) {
-      reads.add(new ReadSegment(info.version(), info.columns(), shard, segment, Integer.MAX_VALUE));
+      reads.add(new ReadSegment(info, shard, segment, Integer.MAX_VALUE));
     }
     readSegments(
         reads, (read, bytes) -> EncodedRow.forEach(info.columns(), bytes, visitor::accept));
@@ -107,7 +108,7 @@ public final class TableSnapshot extends TableLookups {
   private Optional<List<EncodedRow>> topFromStoredRows(int count) {
     List<ReadSegment> reads = new ArrayList<>();
     for (int shard = 0; shard < shards(); shard++) {
-      reads.add(new ReadSegment(info.version(), info.columns(), shard, ReadSegment.TOP, count));
+      reads.add(new ReadSegment(info, shard, ReadSegment.TOP, count));
     }
     TopRows top = new TopRows(count);
     List<EncodedRow> lastOfIncomplete = new ArrayList<>();

@@ -1,6 +1,7 @@
 package tessera.cli.http;
 
 import java.util.Base64;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import tessera.cli.command.Json;
@@ -87,6 +88,11 @@ final class JobEndpoints {
         .put("directory", spec.directory());
   }
 
+  static Json submissions(ApiRequest request) {
+    List<Long> all = request.leader().submissions(request.name());
+    return new Json().put("submissions", all.stream().map(String::valueOf).toList());
+  }
+
   private static Json identify(JobSpec spec) {
     return new Json().put("name", spec.name()).put("submission", String.valueOf(spec.submission()));
   }
@@ -97,18 +103,24 @@ final class JobEndpoints {
   }
 
   static Json cancel(ApiRequest request) {
-    Optional<Long> submission =
-        request.body().length == 0
-            ? Optional.empty()
-            : JsonBody.parse(request.body(), "submission").optionalNumber("submission");
-    submission.ifPresentOrElse(
-        number -> request.leader().cancel(request.name(), number),
-        () -> request.leader().cancel(request.name()));
+    meantBy(request)
+        .ifPresentOrElse(
+            number -> request.leader().cancel(request.name(), number),
+            () -> request.leader().cancel(request.name()));
     return new Json();
   }
 
   static Json resume(ApiRequest request) {
-    request.leader().resume(request.name());
+    meantBy(request)
+        .ifPresentOrElse(
+            number -> request.leader().resume(request.name(), number),
+            () -> request.leader().resume(request.name()));
     return new Json();
+  }
+
+  private static Optional<Long> meantBy(ApiRequest request) {
+    return request.body().length == 0
+        ? Optional.empty()
+        : JsonBody.parse(request.body(), "submission").optionalNumber("submission");
   }
 }

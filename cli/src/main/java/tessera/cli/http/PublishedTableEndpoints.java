@@ -34,6 +34,7 @@ final class PublishedTableEndpoints {
   static Json describe(ApiRequest request) {
     TableInfo table = ProtocolClient.infoOf(table(request).snapshot());
     return StatusJson.table(table)
+        .put("fingerprint", String.valueOf(table.fingerprint()))
         .put("segments", table.shards().stream().map(TableInfo.Shard::segments).toList());
   }
 
@@ -89,7 +90,10 @@ final class PublishedTableEndpoints {
     }
     long version = ApiRequest.parseLong("version", request.required("version"));
     int shard = Integer.parseInt(request.required("shard"));
-    Request read = new Request.ReadSegment(version, columns, shard, segment, Integer.MAX_VALUE);
+    Optional<Long> fingerprint =
+        request.parameter("fingerprint").map(text -> ApiRequest.parseLong("fingerprint", text));
+    Request read =
+        new Request.ReadSegment(version, fingerprint, columns, shard, segment, Integer.MAX_VALUE);
     if (!(Client.await(request.leader().send(read)) instanceof Reply.Rows(byte[] encoded))) {
       throw new ApiException(
           ApiException.Code.VERSION_GONE, "this version has been replaced or dropped; start again");

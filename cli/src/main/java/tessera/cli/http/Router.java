@@ -35,6 +35,7 @@ record Router(ProtocolClient leader, Identity peer, Credentials credentials, Fai
           new HttpRoute("GET", "/v1/jobs/*", READ, LIGHT, JobEndpoints::describe),
           new HttpRoute("PUT", "/v1/jobs/*", SUBMIT, HEAVY, JobEndpoints::submit),
           new HttpRoute("GET", "/v1/jobs/*/submission", SUBMIT, HEAVY, JobEndpoints::submission),
+          new HttpRoute("GET", "/v1/jobs/*/submissions", READ, LIGHT, JobEndpoints::submissions),
           new HttpRoute("GET", "/v1/jobs/*/events", READ, LIGHT, JobEndpoints::events, "after"),
           new HttpRoute("POST", "/v1/jobs/*/cancel", SUBMIT, LIGHT, JobEndpoints::cancel),
           new HttpRoute("POST", "/v1/jobs/*/resume", SUBMIT, LIGHT, JobEndpoints::resume),
@@ -75,6 +76,7 @@ record Router(ProtocolClient leader, Identity peer, Credentials credentials, Fai
               HEAVY,
               PublishedTableEndpoints::scan,
               "version",
+              "fingerprint",
               "columns",
               "shard",
               "segment"));
@@ -83,6 +85,7 @@ record Router(ProtocolClient leader, Identity peer, Credentials credentials, Fai
       Set.of(
           "PUT /v1/jobs/*",
           "POST /v1/jobs/*/cancel",
+          "POST /v1/jobs/*/resume",
           "POST /v1/jobs/*/tables/*/updates",
           "POST /v1/tables/*/lookup");
 

@@ -24,14 +24,12 @@ public final class CancelCommand extends ClusterAction {
   @Override
   protected void perform(ProtocolClient client) {
     Status status = client.status();
-    // A job that is still being admitted has the id 0, and no submission to tell.
+    // A job that is still being admitted has the id 0.
     Optional<Status.Job> recorded = status.job(job).filter(each -> each.id() != 0);
-    if (recorded.isEmpty()) {
-      client.cancel(job);
-      return;
-    }
-    client.cancel(job, client.specification(job).submission());
-    if (recorded.get().state().stopped()) {
+    client.cancel(job);
+    boolean allHadStopped =
+        status.jobs().stream().allMatch(each -> !each.name().equals(job) || each.state().stopped());
+    if (recorded.isPresent() && allHadStopped) {
       explain(recorded.get().state(), status);
     }
   }

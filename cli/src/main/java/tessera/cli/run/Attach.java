@@ -66,7 +66,7 @@ public final class Attach {
     }
     if (existing.submission() != wanted.submission()) {
       // This also refuses a finished job whose output has since been removed or replaced.
-      client.resume(wanted.name());
+      client.resume(existing.name(), existing.submission());
       requireItsTable(client, existing);
     }
     return Optional.of(existing);

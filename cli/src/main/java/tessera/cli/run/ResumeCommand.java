@@ -12,6 +12,7 @@ import tessera.cli.command.CommandFailure;
 import tessera.client.ProtocolClient;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.protocol.Failure;
+import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
 import tessera.protocol.Reply;
 
@@ -35,11 +36,12 @@ public final class ResumeCommand implements Action {
     ClusterDirectory directory = cluster.open();
     events.open();
     try (ProtocolClient client = ProtocolClient.connect(directory)) {
-      client.resume(job);
+      JobSpec spec = client.specification(job);
+      client.resume(job, spec.submission());
       if (detach) {
         requireResumable(client, job);
       } else {
-        JobFollower.followNamed(directory, client, client.specification(job), events);
+        JobFollower.followNamed(directory, client, spec, events);
       }
     }
   }

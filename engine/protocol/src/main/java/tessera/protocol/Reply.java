@@ -33,6 +33,9 @@ public sealed interface Reply {
   /** What was submitted. */
   record Specified(JobSpec spec, Optional<Boolean> hasRelativePaths) implements Reply {}
 
+  /** The {@link JobSpec#submission} of the job with a name, and then of one that is to take it. */
+  record Identified(List<Long> submissions) implements Reply {}
+
   /** One encoded reply for each request of a call. */
   record Served(List<byte[]> replies) implements Reply {
     /** The most that a round's replies take together, which leaves its aggregates room too. */

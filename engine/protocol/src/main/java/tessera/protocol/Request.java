@@ -41,8 +41,22 @@ public sealed interface Request {
   /** Answered by {@link Reply.Jar} or {@link Reply.JarMissing}. Nodes ask one another too. */
   record ReadJar(String digest, int offset) implements Request {}
 
-  /** Continues the job if it has failed. Answered by {@link Reply.Accepted}. */
-  record Resume(String job) implements Request {}
+  /**
+   * Continues the job if it has failed. Answered by {@link Reply.Accepted}.
+   *
+   * @param submission if present, a job of that name with another one refuses the request
+   */
+  record Resume(String job, Optional<Long> submission) implements Request {
+    public Resume(String job) {
+      this(job, Optional.empty());
+    }
+  }
+
+  /**
+   * Asks which jobs have a name, so that a request which is repeated cannot reach a later one.
+   * Answered by {@link Reply.Identified}.
+   */
+  record Identify(String job) implements Request {}
 
   /** Answered by {@link Reply.Specified}. */
   record Specify(String job) implements Request {}
@@ -139,15 +153,35 @@ public sealed interface Request {
     }
   }
 
-  /** Answered by {@link Reply.Rows} with its first rows, if the version has these columns. */
-  record ReadSegment(long version, List<Row.Type> columns, int shard, int segment, int maxRows)
+  /**
+   * Answered by {@link Reply.Rows} with its first rows, if the version has these columns.
+   *
+   * @param fingerprint that of the {@link TableInfo}, unless an HTTP client gave none
+   */
+  record ReadSegment(
+      long version,
+      Optional<Long> fingerprint,
+      List<Row.Type> columns,
+      int shard,
+      int segment,
+      int maxRows)
       implements OfTables {
     /** In place of a segment's number: the extra one that repeats the shard's greatest rows. */
     public static final int TOP = -1;
+
+    public ReadSegment(TableInfo table, int shard, int segment, int maxRows) {
+      this(
+          table.version(),
+          Optional.of(table.fingerprint()),
+          table.columns(),
+          shard,
+          segment,
+          maxRows);
+    }
   }
 
   /** Answered by {@link Reply.Files} with those that the publishing job's program wrote. */
-  record ReadTableFiles(long version) implements OfTables {}
+  record ReadTableFiles(long version, long fingerprint) implements OfTables {}
 
   /** From an executor. Answered by {@link Reply.Located}. */
   record LocateShard(long version, int shard) implements OfTables {}

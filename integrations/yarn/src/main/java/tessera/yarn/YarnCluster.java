@@ -2,18 +2,15 @@ package tessera.yarn;
 
 import java.io.IOException;
 import java.io.PrintStream;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import org.apache.hadoop.fs.FileUtil;
 import org.apache.hadoop.security.UserGroupInformation;
 import org.apache.hadoop.yarn.api.records.ApplicationId;
 import org.apache.hadoop.yarn.api.records.ApplicationReport;
@@ -38,7 +35,6 @@ public final class YarnCluster implements AutoCloseable {
 
   private record Application(ApplicationId id, StagingDirectory staging) {}
 
-  private static final String APPLICATION_FILE = "yarn.properties";
   private static final Set<YarnApplicationState> ENDED =
       Set.of(
           YarnApplicationState.FINISHED, YarnApplicationState.FAILED, YarnApplicationState.KILLED);
@@ -50,6 +46,7 @@ public final class YarnCluster implements AutoCloseable {
   private static final int FAILURES_AT_START = 3;
 
   private final Path directory;
+  private final ApplicationFile file;
   private final ClusterOptions options;
   private final Consumer<String> progress;
   private final HadoopSite site;
@@ -59,6 +56,7 @@ public final class YarnCluster implements AutoCloseable {
   public YarnCluster(Path directory, ClusterOptions options, Consumer<String> progress)
       throws IOException {
     this.directory = directory;
+    file = new ApplicationFile(directory);
     this.options = options;
     this.progress = progress;
     site = HadoopSite.load();
@@ -90,7 +88,7 @@ public final class YarnCluster implements AutoCloseable {
   }
 
   public boolean exists() {
-    return Files.exists(directory.resolve(APPLICATION_FILE));
+    return file.exists();
   }
 
   /** Returns once every node has joined. If that fails, nothing is left behind. */
@@ -100,7 +98,7 @@ public final class YarnCluster implements AutoCloseable {
       NewApplication fresh = new NewApplication(site, yarn, options, progress);
       StagingDirectory staging = new StagingDirectory(fresh.stagingLocation(), site.settings());
       // First, so that "yarn down" can clean up after this command is killed.
-      record(fresh.id(), staging);
+      file.create(new ApplicationFile.Contents(fresh.id(), staging.location()));
       Application application = application();
       try {
         fresh.submit(directory, staging, validity);
@@ -315,10 +313,7 @@ public final class YarnCluster implements AutoCloseable {
       }
     }
     application.staging().delete();
-    for (String name : ClusterDirectory.ENTRIES) {
-      FileUtil.fullyDelete(directory.resolve(name).toFile());
-    }
-    Files.delete(directory.resolve(APPLICATION_FILE));
+    file.clear(application.id().toString());
   }
 
   private void requireNoCluster() throws IOException {
@@ -331,30 +326,11 @@ public final class YarnCluster implements AutoCloseable {
     }
   }
 
-  private void record(String application, StagingDirectory staging) throws IOException {
-    Properties properties = new Properties();
-    properties.setProperty("application", application);
-    properties.setProperty("staging", staging.location());
-    StringWriter text = new StringWriter();
-    properties.store(text, "The YARN application that runs this cluster.");
-
-    DurableFiles.write(directory.resolve(APPLICATION_FILE), text.toString());
-  }
-
   private Application application() throws IOException {
-    if (!exists()) {
-      throw new BadInputException(
-          directory + " holds no cluster on YARN; start one with \"tessera yarn up\"");
-    }
-    Properties properties = DurableFiles.readProperties(directory.resolve(APPLICATION_FILE));
-    String id = properties.getProperty("application", "");
-    String staging = properties.getProperty("staging", "");
-    // The staging directory will be deleted, so it must be the one that was made for this.
-    if (!id.matches("application_\\d+_\\d+") || !staging.endsWith("/" + id)) {
-      throw new BadInputException(directory.resolve(APPLICATION_FILE) + " is damaged");
-    }
+    ApplicationFile.Contents named = file.read();
     return new Application(
-        ApplicationId.fromString(id), new StagingDirectory(staging, site.settings()));
+        ApplicationId.fromString(named.id()),
+        new StagingDirectory(named.staging(), site.settings()));
   }
 
   /** Without the server's stack trace. */

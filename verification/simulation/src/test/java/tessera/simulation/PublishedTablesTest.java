@@ -297,8 +297,8 @@ public class PublishedTablesTest {
                         false,
                         0,
                         new byte[] {8, 1, 0, 0, 0, 0, 0, 0, 0}),
-                    new Request.ReadSegment(version, List.of(), -1, 0, 1),
-                    new Request.ReadSegment(version, List.of(), 0, 2, 1))
+                    new Request.ReadSegment(version, Optional.empty(), List.of(), -1, 0, 1),
+                    new Request.ReadSegment(version, Optional.empty(), List.of(), 0, 2, 1))
                 .map(this::ask))
         .allMatch(Reply.Refused.class::isInstance);
   }
@@ -419,6 +419,18 @@ public class PublishedTablesTest {
     cluster.ensemble().leader().kill();
 
     assertThat(leaseAndHold(9)).extracting(Url::text).containsExactly("b", "a");
+  }
+
+  @Test
+  void versionOfAnErasedClusterIsNotTakenForOneWithItsNumber() {
+    publish(linesWith(7));
+    TableInfo table = describe();
+    TableInfo erased = table.restoredAs(table.name(), table.version(), "another-job");
+
+    assertThat(ask(new Request.ReadSegment(table, 0, 0, 1))).isInstanceOf(Reply.Rows.class);
+    assertThat(ask(new Request.ReadSegment(erased, 0, 0, 1))).isInstanceOf(Reply.VersionGone.class);
+    assertThat(ask(new Request.ReadTableFiles(erased.version(), erased.fingerprint())))
+        .isInstanceOf(Reply.VersionGone.class);
   }
 
   private void put(String... urls) {

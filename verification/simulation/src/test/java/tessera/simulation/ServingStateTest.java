@@ -272,6 +272,77 @@ class ServingStateTest {
         .anyMatch(file -> file.contains(rebuilt.withJarDigest().jarDigest().orElseThrow()));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"table", "aggregate", "shared value"})
+  void jarThatDeclaresSomethingBeforeTheOldHandlesIsRefusedByRestore(String kind) {
+    serve(ServingStateTest::withEveryKind, List.of());
+    terminal.backUp();
+    Job rebuilt =
+        (tables, options) -> {
+          var _ =
+              switch (kind) {
+                case "table" -> tables.longs("new", Partitioner.hash(), Merge.sum());
+                case "aggregate" -> tables.longAggregate("new", Merge.sum());
+                default -> tables.shared("new", Codec.BYTES);
+              };
+          return withEveryKind(tables, options);
+        };
+    cluster.offer("job", () -> rebuilt);
+
+    assertThatThrownBy(() -> terminal.restore(Optional.of(new byte[] {1, 2, 3})))
+        .hasMessageContainingAll("BAD_INPUT", "differ between the backup and its code", kind);
+  }
+
+  @Test
+  void aggregateThatAJarAddsAtTheEndIsEmptyInARoundThatIsReplayed() {
+    serve(ServingStateTest::withEveryKind, List.of());
+    terminal.backUp();
+    Job rebuilt =
+        (tables, options) -> {
+          withEveryKind(tables, options);
+          var added = tables.longAggregate("new", Merge.sum());
+          return controller ->
+              controller.loop(
+                  Codec.NOTHING,
+                  Codec.Nothing.NOTHING,
+                  _ -> true,
+                  nothing -> {
+                    controller.serve();
+                    assertThat(controller.get(added)).isZero();
+                    return nothing;
+                  });
+        };
+    cluster.offer("job", () -> rebuilt);
+    terminal.restore(Optional.of(new byte[] {1, 2, 3}));
+
+    assertThat(get("copy")).isEqualTo(100);
+  }
+
+  @Test
+  void restoreDoesNotDiscardTheCheckpointOfAFailedBatchJob() {
+    serve(this::withNamedTables, List.of());
+    terminal.backUp();
+    Job failing =
+        (tables, _) -> {
+          var idle = tables.kernel("idle", _ -> {});
+          return controller -> {
+            for (int round = 0; round < 50; round++) {
+              controller.round(idle);
+            }
+            throw new IllegalStateException("a bug");
+          };
+        };
+    cluster.offer("batch", () -> failing);
+    Submission batch =
+        new Submission(
+            cluster, new JobSpec("copy", 2, "batch", new byte[0], List.of(), "/", 3, 1, "", 3, 0));
+    batch.submit();
+    await(() -> batch.state() == JobState.FAILED);
+
+    assertThatThrownBy(() -> terminal.restore(Optional.empty()))
+        .hasMessageContaining("failed and can be resumed");
+  }
+
   @Test
   void backupDoesNotTurnToALaterJobOfTheSameName() {
     Submission job = serve(this::withNamedTables, List.of());
@@ -333,6 +404,13 @@ class ServingStateTest {
     for (String name : tableNames) {
       ServedTable.declare(tables, tables.longs(name, Partitioner.hash(), Merge.sum()));
     }
+    return Controller::serveForever;
+  }
+
+  private static Program withEveryKind(Tables tables, Options options) {
+    serveCounts(tables);
+    tables.longAggregate("total", Merge.sum());
+    tables.shared("model", Codec.BYTES);
     return Controller::serveForever;
   }
 

@@ -3,8 +3,10 @@ package tessera.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.testkit.world.EventQueue.SECOND;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.ServiceConfigurationError;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -19,10 +21,14 @@ import tessera.api.Program;
 import tessera.api.Tables;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
 import tessera.testkit.cluster.Cluster;
 import tessera.testkit.cluster.ClusterShape;
+import tessera.testkit.cluster.SimulatedClient;
 import tessera.testkit.cluster.Submission;
 import tessera.testkit.world.Latencies;
+import tessera.testkit.world.Machine;
 import tessera.testkit.world.SeededRandom;
 import tessera.testkit.world.World;
 
@@ -31,6 +37,7 @@ class SubmissionsTest {
   @AutoClose private final World world = new World(new SeededRandom(1), Latencies.USUAL);
 
   private final Cluster cluster = new Cluster(world, ClusterShape.plain(3));
+  private final SimulatedClient client = new SimulatedClient(cluster, "client", 10 * SECOND);
   private int submissions;
 
   @Test
@@ -129,6 +136,52 @@ class SubmissionsTest {
 
     assertThat(longest.state()).isEqualTo(JobState.CANCELLED);
     assertThat(early.failure().orElseThrow().message()).contains("no job named");
+  }
+
+  @Test
+  void jobThatWasCancelledDuringItsAdmissionIsNotAdmittedByTheNextLeader() {
+    cluster.offer("count", () -> SubmissionsTest::count);
+    JobSpec spec = new JobSpec("job", 7, "count", new byte[0], List.of(), "/", 3, 1, "", 3, 0);
+    ask(new Request.ListJobs());
+    client.ask(new Request.Submit(spec), _ -> {});
+    assertThat(ask(new Request.Cancel("job"))).isInstanceOf(Reply.Accepted.class);
+    assertThat(ask(new Request.ListJobs())).isEqualTo(new Reply.Listed(List.of()));
+    cluster.controllers().forEach(Machine::kill);
+    cluster.controllers().forEach(cluster::start);
+
+    assertThat(ask(new Request.Submit(spec)).toString()).contains("job was cancelled");
+  }
+
+  @Test
+  void cancelThatOvertakesItsSubmissionAtANewLeaderStillCounts() {
+    cluster.offer("count", () -> SubmissionsTest::count);
+    JobSpec spec = new JobSpec("job", 7, "count", new byte[0], List.of(), "/", 3, 1, "", 3, 0);
+
+    assertThat(ask(new Request.Cancel("job", Optional.of(7L)))).isInstanceOf(Reply.Accepted.class);
+    assertThat(ask(new Request.Submit(spec)).toString()).contains("job was cancelled");
+  }
+
+  @Test
+  void resumeOfAnEarlierJobLeavesItsSuccessorFailed() {
+    Job failing =
+        (_, _) ->
+            _ -> {
+              throw new IllegalStateException("a bug");
+            };
+    long first = runNightly(failing).spec().submission();
+    long second = runNightly(failing).spec().submission();
+
+    assertThat(ask(new Request.Resume("nightly", Optional.of(first))).toString())
+        .contains("a later job took the name");
+    assertThat(ask(new Request.Resume("nightly", Optional.of(second))))
+        .isInstanceOf(Reply.Accepted.class);
+  }
+
+  private Reply ask(Request request) {
+    List<Reply> replies = new ArrayList<>();
+    client.ask(request, replies::add);
+    assertThat(world.eventQueue().runUntil(() -> !replies.isEmpty(), 60 * SECOND)).isTrue();
+    return replies.getFirst();
   }
 
   private Submission stopped(Submission job) {

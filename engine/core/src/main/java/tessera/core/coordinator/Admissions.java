@@ -34,8 +34,8 @@ final class Admissions {
   private static final int MAX_ABORTED = 50;
 
   /**
-   * An admission that was cancelled or lost its driver. It is not stored, so a new leader forgets
-   * it.
+   * An admission that was cancelled or lost its driver. A new leader knows only of a cancel, from
+   * {@link Submissions}.
    */
   private record Aborted(long submission, Failure failure, Status.Job status) {}
 
@@ -85,16 +85,20 @@ final class Admissions {
     return open.containsKey(name);
   }
 
-  boolean wasAborted(String name) {
-    return aborted.containsKey(name);
+  /** The submission of that name that was aborted, unless another has come since. */
+  Optional<Long> lastAborted(String name) {
+    return Optional.ofNullable(aborted.get(name)).map(Aborted::submission);
   }
 
   void cancel(String name, Predicate<JobSpec> isMeant) {
     Attempt attempt = open.get(name);
     if (attempt != null && isMeant.test(attempt.spec)) {
-      attempt.abort(
-          JobState.CANCELLED, new Failure(Failure.Kind.ERROR, name + " was cancelled", ""));
+      attempt.abort(JobState.CANCELLED, cancellation(name));
     }
+  }
+
+  static Failure cancellation(String name) {
+    return new Failure(Failure.Kind.ERROR, name + " was cancelled", "");
   }
 
   /** Those that were aborted, and then those that are open. */

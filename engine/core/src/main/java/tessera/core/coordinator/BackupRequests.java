@@ -19,8 +19,10 @@ import tessera.core.coordinator.catalog.Catalog;
 import tessera.core.coordinator.checkpoint.SavedHistory;
 import tessera.core.coordinator.job.JobRun;
 import tessera.core.coordinator.job.Jobs;
+import tessera.core.driver.Origin;
 import tessera.core.driver.program.History;
 import tessera.core.health.HealthLedger;
+import tessera.core.job.Outline;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.store.Dataset;
@@ -433,7 +435,7 @@ final class BackupRequests {
               .min(Comparator.naturalOrder())
               .map("the job reads the published table %s; restore that first"::formatted)
               .map(Reply::badInput);
-      return submissions.checkName(job.spec()).or(() -> missingTable);
+      return submissions.checkNameToRestore(job.spec()).or(() -> missingTable);
     }
 
     private Optional<Reply> checkTable() {
@@ -486,9 +488,14 @@ final class BackupRequests {
               restoreInputs(job, metadata, changes);
             }
           };
+      Optional<Outline> outline =
+          job.inputs()
+              .filter(_ -> backup.data().isPresent())
+              .flatMap(inputs -> Origin.in(inputs.loaded()))
+              .map(Origin::outline);
       submissions.submit(
           job.spec(),
-          Optional.of(new Submissions.Restored(dataset.id(), state)),
+          Optional.of(new Submissions.Restored(dataset.id(), outline, state)),
           reply -> {
             writing = false;
             unpin.run();

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import tessera.core.coordinator.job.JobRun;
 import tessera.core.coordinator.job.Jobs;
 import tessera.core.metadata.EventLog;
@@ -30,10 +31,43 @@ record JobRequests(Scheduler scheduler, Jobs jobs, Submissions submissions) {
     if (submissions.isReserved(name)) {
       client.accept(new Reply.Busy());
     } else if (job.isEmpty()) {
-      client.accept(Reply.badInput("there is no job named " + name + "; status lists them"));
+      client.accept(noSuchJob(name));
     } else {
       action.accept(job.get());
     }
+  }
+
+  private static Reply noSuchJob(String name) {
+    return Reply.badInput("there is no job named " + name + "; status lists them");
+  }
+
+  /** Does not wait for an admission, since one that hangs must be identified to be cancelled. */
+  Reply identify(String name) {
+    List<Long> found =
+        Stream.concat(
+                jobs.named(name).map(job -> job.metadata().spec()).stream(),
+                submissions.open().filter(spec -> spec.name().equals(name)))
+            .map(JobSpec::submission)
+            .toList();
+    if (found.isEmpty()) {
+      found = submissions.admissions.lastAborted(name).stream().toList();
+    }
+    return found.isEmpty() ? noSuchJob(name) : new Reply.Identified(found);
+  }
+
+  void resume(Request.Resume request, Consumer<Reply> client) {
+    withJob(
+        request.job(),
+        client,
+        job -> {
+          long submission = job.metadata().spec().submission();
+          if (request.submission().orElse(submission) == submission) {
+            submissions.resume(job, client);
+          } else {
+            client.accept(
+                Reply.error("a later job took the name " + job.name() + ", so this one is gone"));
+          }
+        });
   }
 
   void cancel(Request.Cancel request, Consumer<Reply> client) {
@@ -50,8 +84,10 @@ record JobRequests(Scheduler scheduler, Jobs jobs, Submissions submissions) {
     }
     // First, so that a resume which this interrupts finds the job cancelled.
     jobs.named(name).filter(job -> isMeant.test(job.metadata().spec())).ifPresent(JobRun::cancel);
+    boolean wasUnrecorded = submissions.cancelUnrecorded(name, request.submission());
     submissions.admissions.cancel(name, isMeant);
-    if (jobs.named(name).isEmpty() && submissions.admissions.wasAborted(name)) {
+    if (jobs.named(name).isEmpty()
+        && (wasUnrecorded || submissions.admissions.lastAborted(name).isPresent())) {
       client.accept(new Reply.Accepted());
     } else {
       Predicate<JobRun> isDone = job -> job.hasStopped() || !isMeant.test(job.metadata().spec());

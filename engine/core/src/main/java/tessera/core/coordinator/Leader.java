@@ -302,8 +302,8 @@ final class Leader {
       case Request.Cancel cancel -> jobRequests.cancel(cancel, client);
       case Request.PutJar put -> jars.put(put.part(), client);
       case Request.ReadJar read -> node.jars.answer(read, client);
-      case Request.Resume(String name) ->
-          jobRequests.withJob(name, client, job -> submissions.resume(job, client));
+      case Request.Resume resume -> jobRequests.resume(resume, client);
+      case Request.Identify(String name) -> client.accept(jobRequests.identify(name));
       case Request.Specify(String name) ->
           jobRequests.withJob(name, client, job -> client.accept(job.metadata().specified()));
       case Request.Call call ->

@@ -116,6 +116,7 @@ final class OpenRequests {
       case Request.Watch watch -> isLong(watch.job());
       case Request.Cancel cancel -> isLong(cancel.job());
       case Request.Resume resume -> isLong(resume.job());
+      case Request.Identify identify -> isLong(identify.job());
       case Request.Specify specify -> isLong(specify.job());
       case Request.Drain drain -> isLong(drain.worker());
       case Request.Log log -> isLong(log.node(), log.job());

@@ -19,6 +19,7 @@ import tessera.core.coordinator.job.JobRun;
 import tessera.core.coordinator.job.Jobs;
 import tessera.core.driver.Admission;
 import tessera.core.driver.DriverMessage;
+import tessera.core.job.Outline;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.MetadataEntry;
 import tessera.core.metadata.Term;
@@ -72,9 +73,11 @@ final class Submissions {
    * The saved state of a job from a backup, which is durable already.
    *
    * @param id a staged dataset, which the submitter releases once it is answered
+   * @param outline what the job had declared, if the backup says
    * @param state adds that state to the write that records the job
    */
-  record Restored(long id, BiConsumer<JobMetadata, Term.Changes> state) {}
+  record Restored(
+      long id, Optional<Outline> outline, BiConsumer<JobMetadata, Term.Changes> state) {}
 
   private record Erased(String name, long submission) {}
 
@@ -104,6 +107,9 @@ final class Submissions {
    */
   private final MetadataEntry<ErasedJobs> erased;
 
+  /** The last jobs that were cancelled before they were recorded. Their clients may ask again. */
+  private final MetadataEntry<ErasedJobs> cancelled;
+
   Submissions(
       ProcessPool drivers,
       Environment environment,
@@ -121,6 +127,7 @@ final class Submissions {
 
     this.jobs = jobs;
     erased = new MetadataEntry<>(term, "erased-jobs", ErasedJobs.class);
+    cancelled = new MetadataEntry<>(term, "cancelled-submissions", ErasedJobs.class);
     scope = new Scope(environment.scheduler(), _ -> {});
   }
 
@@ -137,16 +144,62 @@ final class Submissions {
   /** The answer to a submission, if the job that now has its name decides it. */
   Optional<Reply> checkName(JobSpec spec) {
     Optional<JobRun> sameName = jobs.named(spec.name());
-    if (sameName.filter(job -> job.metadata().spec().submission() == spec.submission()).isPresent()
-        || erasedJobs().contains(new Erased(spec.name(), spec.submission()))) {
+    Erased submission = new Erased(spec.name(), spec.submission());
+    if (wasRecorded(submission)) {
       // The client did not hear the first answer.
       return Optional.of(new Reply.Accepted());
+    } else if (listed(cancelled).contains(submission)) {
+      return Optional.of(new Reply.Refused(Admissions.cancellation(spec.name())));
     }
     String taken =
         "there is a job named %s already, running or with saved updates; resume it, cancel it, or choose another name";
     return sameName
         .filter(job -> !isDisposable(job))
         .map(_ -> Reply.badInput(taken.formatted(spec.name())));
+  }
+
+  /** The same for a restore, which does not take the place of a job that could be resumed. */
+  Optional<Reply> checkNameToRestore(JobSpec spec) {
+    String taken =
+        "there is a job named %s already, which failed and can be resumed; resume it, cancel it, or choose another name";
+    return checkName(spec)
+        .or(
+            () ->
+                jobs.named(spec.name())
+                    .map(JobRun::metadata)
+                    .filter(
+                        job ->
+                            job.checkpoint.get().isPresent() || job.publication.get().isPresent())
+                    .map(_ -> Reply.badInput(taken.formatted(spec.name()))));
+  }
+
+  private boolean wasRecorded(Erased job) {
+    return listed(erased).contains(job)
+        || jobs.named(job.name)
+            .filter(each -> each.metadata().spec().submission() == job.submission)
+            .isPresent();
+  }
+
+  /**
+   * Keeps a job from ever being recorded, if it is being checked here or was by an earlier leader.
+   * Returns whether it is such a job. {@link LeadershipCheck} holds replies back until this write
+   * is done.
+   */
+  boolean cancelUnrecorded(String name, Optional<Long> submission) {
+    Optional<Long> open =
+        Optional.ofNullable(submitters.get(name)).map(each -> each.spec.submission());
+    Optional<Erased> meant =
+        submission
+            .or(() -> open)
+            .filter(each -> !open.equals(Optional.of(each)) || admissions.isOpen(name))
+            .map(each -> new Erased(name, each))
+            .filter(each -> !wasRecorded(each));
+    if (meant.isPresent() && !listed(cancelled).contains(meant.get())) {
+      Term.Changes changes = new Term.Changes();
+      append(cancelled, meant.get(), changes);
+      term.write(changes);
+    }
+    return meant.isPresent();
   }
 
   void submit(JobSpec spec, Optional<Restored> restored, Consumer<Reply> client) {
@@ -156,7 +209,8 @@ final class Submissions {
           .forEach(job -> job.metadata().events.trim());
     }
     Optional<Reply> notYet = checkSize(spec).or(() -> jars.check(spec));
-    Optional<Reply> decided = checkName(spec).or(this::checkRoom);
+    Optional<Reply> decided =
+        (restored.isPresent() ? checkNameToRestore(spec) : checkName(spec)).or(this::checkRoom);
     if (notYet.isPresent()) {
       client.accept(notYet.get());
     } else if (admissions.isNameTaken(spec)) {
@@ -182,7 +236,9 @@ final class Submissions {
           reply -> Objects.requireNonNull(submitters.remove(spec.name())).client.accept(reply);
       BiConsumer<DriverMessage.Admitted, Term.Changes> record =
           (job, changes) -> recordNew(job, changes, restored, latest);
-      admit(spec, restored.isPresent(), Optional.empty(), Optional.empty(), latest, record);
+      Optional<Outline> outline = restored.flatMap(Restored::outline);
+      admit(
+          spec, restored.isPresent(), outline, Optional.empty(), Optional.empty(), latest, record);
     }
   }
 
@@ -242,7 +298,8 @@ final class Submissions {
             metadata.ending.clear(changes);
             term.write(changes, () -> start(metadata, "it was resumed", client));
           };
-      admit(metadata.spec(), true, resumed, metadata.context.get(), refuse, record);
+      admit(
+          metadata.spec(), true, Optional.empty(), resumed, metadata.context.get(), refuse, record);
     }
   }
 
@@ -287,6 +344,7 @@ final class Submissions {
   private void admit(
       JobSpec spec,
       boolean hasRun,
+      Optional<Outline> restored,
       Optional<DriverMessage.Resumed> resumed,
       Optional<JobMetadata.Context> context,
       Consumer<Reply> client,
@@ -295,7 +353,7 @@ final class Submissions {
     Supplier<DriverMessage.Admit> request =
         () ->
             new DriverMessage.Admit(
-                spec, term.nextStamp(), knownClaims(), hasRun, resumed, context);
+                spec, term.nextStamp(), knownClaims(), hasRun, restored, resumed, context);
     Consumer<Failure> refuse = why -> answer(spec, new Reply.Refused(why), client);
     BiConsumer<DriverMessage.Admitted, Term.Changes> record =
         (admitted, changes) -> {
@@ -370,10 +428,7 @@ final class Submissions {
     for (JobRun job : forgotten) {
       reserved.add(job.name());
       job.erase(changes);
-      List<Erased> all = new ArrayList<>(erasedJobs());
-      all.add(new Erased(job.name(), job.metadata().spec().submission()));
-      all.subList(0, Math.max(0, all.size() - MAX_ERASED)).clear();
-      erased.set(new ErasedJobs(all), changes);
+      append(erased, new Erased(job.name(), job.metadata().spec().submission()), changes);
       changes.then(
           () -> {
             jobs.forget(job);
@@ -384,8 +439,15 @@ final class Submissions {
     term.write(changes, () -> start(metadata, "it was restored from a backup", client));
   }
 
-  private List<Erased> erasedJobs() {
-    return erased.get().map(ErasedJobs::oldestFirst).orElse(List.of());
+  private static List<Erased> listed(MetadataEntry<ErasedJobs> entry) {
+    return entry.get().map(ErasedJobs::oldestFirst).orElse(List.of());
+  }
+
+  private static void append(MetadataEntry<ErasedJobs> entry, Erased job, Term.Changes changes) {
+    List<Erased> all = new ArrayList<>(listed(entry));
+    all.add(job);
+    all.subList(0, Math.max(0, all.size() - MAX_ERASED)).clear();
+    entry.set(new ErasedJobs(all), changes);
   }
 
   private void start(JobMetadata metadata, String cause, Consumer<Reply> client) {

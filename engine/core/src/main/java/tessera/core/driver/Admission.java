@@ -23,6 +23,7 @@ import tessera.api.Partitioner;
 import tessera.core.job.Arguments;
 import tessera.core.job.Declarations;
 import tessera.core.job.Glob;
+import tessera.core.job.Outline;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.output.Claims;
 import tessera.core.output.OutputDirectory;
@@ -75,6 +76,12 @@ public record Admission(Environment environment) {
     JobSpec spec = request.spec();
     Arguments arguments = new Arguments(spec.arguments(), spec.directory());
     Declarations job = check(spec, arguments, request.hasRun());
+    Optional<String> misfit = request.restored().flatMap(Outline.of(job)::whyNotFitting);
+    if (misfit.isPresent()) {
+      throw new BadInputException(
+          "the job's declarations differ between the backup and its code: %s. Keep them in their order, add tables and aggregates only at the end, and add no shared value"
+              .formatted(misfit.get()));
+    }
     String location = job.declaredOutput().map(Output::location).orElse("");
     long claim = 0;
     String replaced = "";

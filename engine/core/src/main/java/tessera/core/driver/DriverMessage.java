@@ -6,6 +6,7 @@ import java.util.Optional;
 import tessera.api.Row;
 import tessera.core.checkpoint.RestorePlan;
 import tessera.core.driver.program.History;
+import tessera.core.job.Outline;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.output.Claims;
 import tessera.core.output.Publication;
@@ -59,6 +60,7 @@ public final class DriverMessage {
    *
    * @param stamp differs from that of every other attempt to admit this job
    * @param hasRun whether it is resumed or restored, and so may have checkpoint files
+   * @param restored what it had declared, if it is restored from a backup that says
    * @param resumed present if it has failed, and goes on with the files that it has staged
    * @param context present if it has failed, unless an earlier release admitted it
    */
@@ -67,6 +69,7 @@ public final class DriverMessage {
       long stamp,
       Claims.Known claims,
       boolean hasRun,
+      Optional<Outline> restored,
       Optional<Resumed> resumed,
       Optional<JobMetadata.Context> context)
       implements ToDriver {}

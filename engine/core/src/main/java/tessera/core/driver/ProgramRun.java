@@ -122,12 +122,14 @@ final class ProgramRun implements Controller {
 
   @Override
   public long get(LongAggregate aggregate) {
-    return last.longs()[aggregate.index()];
+    // A round that is replayed may be older than the aggregate, if the job has a new jar.
+    return (aggregate.index() < last.longs().length ? last : nothing).longs()[aggregate.index()];
   }
 
   @Override
   public double get(DoubleAggregate aggregate) {
-    return RoundResults.value(aggregate, last.doubles()[aggregate.index()]);
+    RoundReport.Outcome outcome = aggregate.index() < last.doubles().length ? last : nothing;
+    return RoundResults.value(aggregate, outcome.doubles()[aggregate.index()]);
   }
 
   @Override

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import tessera.api.Aggregate;
 import tessera.api.DoubleTable;
 import tessera.api.Input;
@@ -32,6 +33,10 @@ import tessera.protocol.Wire;
 public record Outline(Map<String, List<String>> handles) {
   private static final String TABLE = "table";
   private static final String INPUT = "input";
+  private static final String LONG_AGGREGATE = "aggregate of longs";
+  private static final String DOUBLE_AGGREGATE = "aggregate of doubles";
+  private static final String AGGREGATE = "aggregate";
+  private static final String SHARED = "shared value";
 
   /** The outlines that workers have: one, or two that differ. */
   private record Found(List<Outline> outlines) {}
@@ -41,13 +46,13 @@ public record Outline(Map<String, List<String>> handles) {
     handles.put(TABLE, each(job.allTables(), Outline::describe));
     handles.put(INPUT, each(job.allInputs(), Input::name));
     handles.put(
-        "aggregate of longs",
+        LONG_AGGREGATE,
         each(job.allLongAggregates(), it -> it.name() + " (" + describeMerge(it.merge()) + ")"));
     handles.put(
-        "aggregate of doubles",
+        DOUBLE_AGGREGATE,
         each(job.allDoubleAggregates(), it -> it.name() + " (" + describeMerge(it.merge()) + ")"));
-    handles.put("aggregate", each(job.allAggregates(), Aggregate::name));
-    handles.put("shared value", each(job.allShared(), Shared::name));
+    handles.put(AGGREGATE, each(job.allAggregates(), Aggregate::name));
+    handles.put(SHARED, each(job.allShared(), Shared::name));
     handles.put("kernel", each(job.allKernels(), Kernel::name));
     handles.put("service", each(job.allServices(), Service::name));
     handles.put("output", each(job.allOutputs(), it -> it.partPrefix() + "* " + it.columns()));
@@ -79,12 +84,23 @@ public record Outline(Map<String, List<String>> handles) {
     }
   }
 
-  /**
-   * Fails the job unless it can go on from what was saved under an earlier outline. Another release
-   * or jar may have added tables at the end, and changed the other handles. But if those have only
-   * changed places, the recorded results would be taken for each other's.
-   */
+  /** Fails the job unless it can go on from what was saved under an earlier outline. */
   public void requireFits(Outline saved) {
+    Optional<String> difference = whyNotFitting(saved);
+    if (difference.isPresent()) {
+      throw new Failure.Expected(
+          "the job's declarations differ between its saved state and its code: %s. declare() must do the same every time"
+              .formatted(difference.get()));
+    }
+  }
+
+  /**
+   * The first difference that keeps the job from going on with what was saved. Another release or
+   * jar may have added tables at the end, and changed the other handles. But the history has
+   * aggregates and shared values by their indexes, so none may have moved, and each round's
+   * fingerprint depends on the number of shared values.
+   */
+  public Optional<String> whyNotFitting(Outline saved) {
     for (String kind : handles.keySet()) {
       List<String> now = of(kind);
       List<String> then = saved.of(kind);
@@ -92,14 +108,21 @@ public record Outline(Map<String, List<String>> handles) {
           switch (kind) {
             case TABLE -> now.size() >= then.size() && now.subList(0, then.size()).equals(then);
             case INPUT -> now.equals(then);
+            case LONG_AGGREGATE, DOUBLE_AGGREGATE, AGGREGATE -> !hasMovedAny(kind, saved);
+            case SHARED -> now.size() == then.size() && !hasMovedAny(kind, saved);
             default -> now.equals(then) || !Set.copyOf(now).equals(Set.copyOf(then));
           };
       if (!fits) {
-        throw new Failure.Expected(
-            "the job's declarations differ between its saved state and its code: %s. declare() must do the same every time"
-                .formatted(saved.firstDifference(kind, this).orElseThrow()));
+        return saved.firstDifference(kind, this);
       }
     }
+    return Optional.empty();
+  }
+
+  private boolean hasMovedAny(String kind, Outline saved) {
+    return IntStream.range(0, saved.of(kind).size())
+        .filter(index -> !saved.at(kind, index).equals(at(kind, index)))
+        .anyMatch(index -> of(kind).contains(saved.at(kind, index)));
   }
 
   private Optional<String> firstDifference(String kind, Outline other) {

@@ -227,9 +227,7 @@ public final class PublishingWorkload implements Restorable {
           world.reach("faults destroyed every copy of a table's rows");
           return;
         }
-        Request read =
-            new Request.ReadSegment(
-                table.version(), table.columns(), shard, segment, Integer.MAX_VALUE);
+        Request read = new Request.ReadSegment(table, shard, segment, Integer.MAX_VALUE);
         if (ask(read).orElse(null) instanceof Reply.Rows(byte[] rows)) {
           EncodedRow.forEach(table.columns(), rows, row -> lines.add(row.toString()));
         }

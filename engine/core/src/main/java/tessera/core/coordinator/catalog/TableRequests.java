@@ -48,13 +48,26 @@ public record TableRequests(
       case Request.DropTable(String name, long version) ->
           catalog.drop(name, version, () -> client.accept(new Reply.Accepted()));
       case Request.Lookup lookup ->
-          withVersion(lookup.version(), client, version -> lookUp(version, lookup, client));
+          withVersion(
+              lookup.version(),
+              Optional.of(lookup.fingerprint()),
+              client,
+              version -> lookUp(version, lookup, client));
       case Request.ReadSegment read ->
-          withVersion(read.version(), client, version -> readSegment(version, read, client));
-      case Request.ReadTableFiles(long id) ->
-          withVersion(id, client, version -> client.accept(new Reply.Files(version.files())));
+          withVersion(
+              read.version(),
+              read.fingerprint(),
+              client,
+              version -> readSegment(version, read, client));
+      case Request.ReadTableFiles(long id, long fingerprint) ->
+          withVersion(
+              id,
+              Optional.of(fingerprint),
+              client,
+              version -> client.accept(new Reply.Files(version.files())));
       case Request.LocateShard(long id, int shard) ->
-          withVersion(id, client, version -> client.accept(located(version, shard)));
+          withVersion(
+              id, Optional.empty(), client, version -> client.accept(located(version, shard)));
       case Request.ReadShard _, Request.ReadRange _ ->
           client.accept(Reply.badInput("only workers hold copies"));
     }
@@ -65,14 +78,20 @@ public record TableRequests(
     return new Reply.Located(Wire.encode(ShardLocation.class, location));
   }
 
-  private void withVersion(long id, Consumer<Reply> client, Consumer<TableVersion> action) {
-    catalog.version(id).ifPresentOrElse(action, () -> client.accept(new Reply.VersionGone()));
+  /** A cluster that was erased gives out the same numbers again, so clients send a fingerprint. */
+  private void withVersion(
+      long id, Optional<Long> fingerprint, Consumer<Reply> client, Consumer<TableVersion> action) {
+    catalog
+        .version(id)
+        .filter(
+            version -> fingerprint.isEmpty() || fingerprint.get() == version.info().fingerprint())
+        .ifPresentOrElse(action, () -> client.accept(new Reply.VersionGone()));
   }
 
   private void lookUp(TableVersion version, Request.Lookup lookup, Consumer<Reply> client) {
     TableInfo table = version.info();
     boolean latest = catalog.latestVersion(table.name()).equals(Optional.of(version));
-    if (lookup.fingerprint() != table.fingerprint() || (lookup.latestOnly() && !latest)) {
+    if (lookup.latestOnly() && !latest) {
       client.accept(new Reply.VersionGone());
       return;
     }
