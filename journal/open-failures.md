@@ -6,8 +6,6 @@ The bugs that have a test are in [the README's known issues](../README.md#known-
 
 ## Leads that could lose data or give a wrong answer
 
-- Two controllers' disks are put back from backups while the third is behind, and [the witness](two-lost-controller-disks.md) stays away for 10 s. Only the workers' marks then show it, and they lag by up to a second, so a read could be stale.
-- If the surviving controller never knew the witness, and only new workers return first, the leader can start on the old state. Two controllers whose logs were cut keep their disks' ids, and so wait only 10 s.
 - HDFS is made to keep two copies, not three, and one is accepted if `dfs.replication` is unset and the NameNode knows one DataNode. Other Hadoop connectors get no check.
 - A failed job that an earlier build admitted can be resumed over a later job's output, and any resumed job may publish over a later version of its table.
 - A serving job of an earlier build with `link/..` or `file://host` in an input's path is resolved by the new rules, and may be stranded. Backups of format 5 have no digests, so their inputs still need their old times.

@@ -47,7 +47,7 @@ Every simulated cluster of three controllers now runs the protocol. `EmbeddedEns
 - **Room.** While a controller is away, new jars must fit in the 128 MiB of metadata. A witness keeps its last copy, of up to three times the store's size plus 8 MiB, and two while one replaces the other. The leader keeps the store in memory once more.
 - **Format and protocol.** Format 6 adds the entries `lineage`, `roster` and `jar-DIGEST`, and a worker's directory `metadata-copy`. A store of an earlier build gains them at its first term.
 
-**What it does not cover.** A disk that is put back from a backup looks like one that was only restarted. If two are, while the third controller was behind, and the witness stays away for 10 s,
+**What it does not cover.** A disk that is put back from a snapshot ([but not from copied files](restored-controller-files-pass-for-a-restart.md)) looks like one that was only restarted. If two are, while the third controller was behind, and the witness stays away for 10 s,
 then every controller's disk is old, and only the [check for old stores](restarts-defeat-rollback-check.md) is left. With one controller, or an ensemble of the user's, nothing has changed.
 
 **Earlier results.** Only a cluster that lost two controllers' disks at once is affected. It may lack what was acknowledged in the last second before that.

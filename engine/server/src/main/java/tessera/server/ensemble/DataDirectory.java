@@ -91,16 +91,31 @@ final class DataDirectory {
     };
   }
 
-  /** Names this history. One that starts empty, even after its files were moved aside, is new. */
+  /**
+   * Names this history. One that starts empty, even after its files were moved aside, is new. So is
+   * a copy of the files, since it may be a backup that lacks what this member has acknowledged.
+   */
   long diskId() throws IOException {
     Path file = files.resolve("disk-id");
+    Path inodeFile = files.resolve("disk-id-inode");
     Optional<String> known = DurableFiles.readSealed(file);
-    if (known.isPresent() && !snapshots().isEmpty()) {
-      return Long.parseLong(known.get());
+    Optional<String> inode = DurableFiles.readSealed(inodeFile);
+    // Earlier releases noted no inode.
+    if (known.isEmpty()
+        || snapshots().isEmpty()
+        || (inode.isPresent() && !inode.get().equals(inodeOf(file)))) {
+      known = Optional.of(Long.toString(new SecureRandom().nextLong()));
+      DurableFiles.writeSealed(file, known.get());
     }
-    long id = new SecureRandom().nextLong();
-    DurableFiles.writeSealed(file, Long.toString(id));
-    return id;
+    if (!inode.equals(Optional.of(inodeOf(file)))) {
+      DurableFiles.writeSealed(inodeFile, inodeOf(file));
+    }
+    return Long.parseLong(known.get());
+  }
+
+  /** What no copy of a file keeps. The time tells it from an earlier file with the same number. */
+  private static String inodeOf(Path file) throws IOException {
+    return Files.getAttribute(file, "unix:ino") + " " + Files.getAttribute(file, "creationTime");
   }
 
   /** Puts a snapshot from the leader in place of the history. A crash only makes it start over. */

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.apache.jute.OutputArchive;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
@@ -49,5 +51,40 @@ class DataDirectoryTest {
         .hasMessage("no power");
     assertThat(snapshot).hasBinaryContent(whole);
     files.close();
+  }
+
+  @Test
+  void filesThatWerePutBackFromABackupAreANewDisk(@TempDir Path backup) throws IOException {
+    DataDirectory data = new DataDirectory(state);
+    FileTxnSnapLog files = data.open();
+    long id = data.diskId();
+    files.save(new DataTree(), new ConcurrentHashMap<>(), false);
+    files.close();
+    assertThat(data.diskId()).isEqualTo(id);
+
+    Path history = state.resolve("zookeeper/version-2");
+    try (Stream<Path> all = Files.list(history)) {
+      for (Path file : all.toList()) {
+        Path copy = backup.resolve(file.getFileName());
+        Files.copy(file, copy, StandardCopyOption.COPY_ATTRIBUTES);
+        Files.move(copy, file, StandardCopyOption.REPLACE_EXISTING);
+      }
+    }
+    long next = data.diskId();
+
+    assertThat(next).isNotEqualTo(id);
+    assertThat(data.diskId()).isEqualTo(next);
+  }
+
+  @Test
+  void diskOfAnEarlierReleaseKeepsItsId() throws IOException {
+    DataDirectory data = new DataDirectory(state);
+    FileTxnSnapLog files = data.open();
+    long id = data.diskId();
+    files.save(new DataTree(), new ConcurrentHashMap<>(), false);
+    files.close();
+    Files.delete(state.resolve("zookeeper/version-2/disk-id-inode"));
+
+    assertThat(data.diskId()).isEqualTo(id);
   }
 }
