@@ -260,7 +260,8 @@ class FrontierIT {
     return URLItem.newBuilder().setKnown(item).build();
   }
 
-  private void selfSign(Path certificate, Path key) throws Exception {
+  static void selfSign(Path certificate, Path key) throws Exception {
+    Path work = key.getParent();
     String options =
         "-genkeypair -alias it -keyalg EC -dname CN=localhost -ext san=dns:localhost"
             + " -keystore keys.p12 -storepass secret";
