@@ -1,13 +1,16 @@
-# With a controller down, a jar that did not fit in the metadata had other jobs refused too
+# Jobs with large jars were refused while a controller was down
 
-Date: 2027-01-06. Status: fixed in part.
+Date: 2027-01-06. Status: fixed.
 
-**Found by** a tester of the [fix for two lost disks](two-lost-controller-disks.md), which caused it, as `large-jars-fill-metadata-while-a-controller-is-down`. The third job with a jar of 45 MiB was refused as bad input, and so was every job for the next 10 s.
+**Found by** a tester of the fixes, as `large-jars-fill-metadata-while-a-controller-is-down`. With one of three controllers down, the third job with a jar of 45 MiB was refused. 13fc7636 accepted it.
 
-**Cause.** A jar that only two controllers have goes into the metadata, and did so before the room there was checked.
+**Cause.** Since [the fix for two lost disks](two-lost-controller-disks.md), a jar needs a third copy. The only place for it was the metadata store, which holds 128 MiB.
 
-**Fix.** Such a jar is stored only if it fits. Otherwise its job alone is refused, with exit 1 and a message that names the missing controller as the cause.
+**Fix.** A jar that would take the metadata beyond 64 MiB goes to a worker's disk instead (`JarKeepers`), the witness's if there is one. That worker's name is recorded first, so that a leader which has lost the jar fetches it from there.
+One that dies, is drained or makes no progress for 15 s is joined by another. It deletes a jar once three controllers have it.
 
-**Test.** `ControllerDisksTest.aJarThatTheMetadataHasNoRoomForIsRefusedAloneUntilTheThirdControllerIsBack`.
+**Tests.** `ControllerDisksTest.jarsThatTheMetadataHasNoRoomForSurviveTwoControllersDisks`.
 
-**Cost.** The third job is still refused until the controller is back, which 13fc7636 did not do: it accepted the jar with two copies. Sending jars straight to the witness's disk would lift the limit. No data is affected.
+**Cost.** Up to 2 GiB on a worker's disk while a controller is away. With no worker at all, such a job is still refused, now from 64 MiB. The store gains entries `keeper-N`, which earlier builds ignore, and the protocol a request.
+
+**Affected.** No data or result.

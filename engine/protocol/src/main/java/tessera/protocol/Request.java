@@ -42,6 +42,14 @@ public sealed interface Request {
   record ReadJar(String digest, int offset) implements Request {}
 
   /**
+   * From the leader to a worker, which is to hold these jars and no others. Answered at once by
+   * {@link Reply.JarsHeld}.
+   *
+   * @param source the address to fetch them from
+   */
+  record KeepJars(Message.JarsInUse jars, String source) implements Request {}
+
+  /**
    * Continues the job if it has failed. Answered by {@link Reply.Accepted}.
    *
    * @param submission if present, a job of that name with another one refuses the request

@@ -1,6 +1,7 @@
 package tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static tessera.testkit.world.EventQueue.MILLISECOND;
 import static tessera.testkit.world.EventQueue.SECOND;
 
@@ -13,6 +14,7 @@ import java.util.Random;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -111,29 +113,70 @@ class ControllerDisksTest {
         () -> cluster.ensemble().metadata().keySet().stream().noneMatch(k -> k.startsWith("jar")));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void jarsThatTheMetadataHasNoRoomForSurviveTwoControllersDisks(boolean keeperDies) {
+    start(1, 3, 4);
+    Machine survivor = standby();
+    survivor.kill();
+    for (int i = 0; i < 3; i++) {
+      await(submitLarge(i)::accepted);
+    }
+    if (keeperDies) {
+      Machine keeper = keepers().getFirst();
+      keeper.cutPower();
+      keeper.disk().erase();
+      await(() -> keepers().stream().anyMatch(each -> jarsOn(each) == 2));
+    }
+
+    loseDisksExcept(survivor, true);
+    cluster.controllers().forEach(this::revive);
+
+    await(() -> cluster.controllers().stream().allMatch(each -> jarsOn(each) == 3));
+    await(() -> keepers().isEmpty());
+    await(
+        () -> cluster.ensemble().metadata().keySet().stream().noneMatch(k -> k.startsWith("jar")));
+  }
+
   @Test
-  void aJarThatTheMetadataHasNoRoomForIsRefusedAloneUntilTheThirdControllerIsBack() {
-    start(1, 3, 3);
+  void aJarThatHasNoThirdDiskIsRefusedAloneUntilTheThirdControllerIsBack() {
+    start(1, 3, 0);
     Machine absent = standby();
     absent.kill();
-    List<Submission> jobs = new ArrayList<>();
-    for (int i = 0; i < 3; i++) {
-      byte[] jar = new byte[(43 << 20) + i];
-      Submission job =
-          new Submission(
-              cluster, new JobSpec("job" + i, 1, "counters", jar, List.of(), "/", 4, 1, "", 4, 0));
-      jobs.add(job);
-      job.submit();
-      await(() -> job.accepted() || job.failure().isPresent());
-    }
-    assertThat(jobs.getLast().failure().toString()).contains("bring the other controller back");
+    await(submitLarge(0)::accepted);
+    Submission refused = submitLarge(1);
+    await(() -> refused.accepted() || refused.failure().isPresent());
+    assertThat(refused.failure().toString()).contains("bring the other controller back");
+    cluster.addWorker();
+    cluster.addWorker();
     serve(0);
 
     revive(absent);
     await(
         () -> cluster.ensemble().metadata().keySet().stream().noneMatch(k -> k.startsWith("jar")));
-    jobs.getLast().resume();
-    await(jobs.getLast()::accepted);
+    refused.resume();
+    await(refused::accepted);
+  }
+
+  /** The job waits for more workers than there are. */
+  private Submission submitLarge(int number) {
+    byte[] jar = new byte[(43 << 20) + number];
+    Submission job =
+        new Submission(
+            cluster,
+            new JobSpec("job" + number, 1, "counters", jar, List.of(), "/", 9, 1, "", 4, 0));
+    job.submit();
+    return job;
+  }
+
+  private List<Machine> keepers() {
+    return cluster.workers().stream().filter(worker -> jarsOn(worker) > 0).toList();
+  }
+
+  private static long jarsOn(Machine machine) {
+    return machine.disk().filesUnder(Cluster.STATE + "/jars").stream()
+        .filter(file -> file.contains("-"))
+        .count();
   }
 
   @Test
@@ -165,6 +208,50 @@ class ControllerDisksTest {
 
     revive(witness);
     assertThat(read()).isEqualTo(acknowledged);
+  }
+
+  /** The leader sees what it would in {@link #aDeadWorkerDoesNotStopAClusterThatLostPower}. */
+  @Test
+  @Tag("known-bug")
+  void twoDisksThatAreRolledBackUnnoticedWaitForTheWitness() {
+    start(1, 3, 4);
+    serve(0);
+    Machine survivor = standby();
+    survivor.kill();
+    assertThat(ask(new Request.Revoke(77, false))).isEqualTo(new Reply.Accepted());
+    Machine witness = witness();
+    cluster.machines().forEach(Machine::cutPower);
+    loseDisksExcept(survivor, false);
+    cluster.machines().stream().filter(each -> !each.equals(witness)).forEach(this::revive);
+
+    assertThrows(AssertionError.class, this::assertRevocationIsNotDenied);
+  }
+
+  /** The leader sees what it would if no worker had ever joined. */
+  @Test
+  @Tag("known-bug")
+  void newWorkersDoNotStandInForAWitnessThatTheSurvivorNeverKnew() {
+    start(1, 3, 0);
+    Machine survivor = standby();
+    survivor.kill();
+    for (int i = 0; i < 3; i++) {
+      cluster.addWorker();
+    }
+    world.eventQueue().runFor(5 * SECOND);
+    assertThat(ask(new Request.Revoke(77, false))).isEqualTo(new Reply.Accepted());
+    cluster.machines().forEach(Machine::cutPower);
+    loseDisksExcept(survivor, true);
+    cluster.controllers().forEach(this::revive);
+    cluster.addWorker();
+
+    assertThrows(AssertionError.class, this::assertRevocationIsNotDenied);
+  }
+
+  private void assertRevocationIsNotDenied() {
+    List<Reply> replies = new ArrayList<>();
+    client.ask(new Request.ListRevoked(), replies::add);
+    world.eventQueue().runFor(60 * SECOND);
+    assertThat(replies).doesNotContain(new Reply.Revoked(List.of()));
   }
 
   @Test

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -100,8 +99,16 @@ public final class ControllerNode {
     drivers = new ProcessPool(launcher, Optional.of(DriverMessage.OPTIONS), IDLE_DRIVERS);
     sidecars = new Sidecars(launcher);
     controllers = new Controllers(this, quorumParticipant);
-    Function<String, List<String>> holders = digest -> controllers.holdersOf(digest, 0);
-    jars = new JarStore(environment, settings.stateDirectory(), peers.requests, holders);
+    jars = new JarStore(environment, settings.stateDirectory(), peers.requests, this::holdersOf);
+  }
+
+  private List<String> holdersOf(String digest) {
+    List<String> keepers = leader == null ? List.of() : leader.keepersOf(digest);
+    return Stream.concat(controllers.holdersOf(digest, 0).stream(), keepers.stream()).toList();
+  }
+
+  boolean isWitness(Member worker) {
+    return takeover != null && takeover.isWitness(worker);
   }
 
   private boolean isJob(String name) {

@@ -33,6 +33,9 @@ final class JarRetention {
   /** How long the third controller has to fetch a jar, before the metadata store takes it. */
   private static final int THIRD_COPY_TICKS = 3 * Ticks.PER_SECOND;
 
+  /** The rest is left for the jobs' records. */
+  private static final long MAX_METADATA_BYTES = Submissions.MAX_METADATA_BYTES / 2;
+
   private static final String KEY = "jar-";
 
   /** Whether the metadata store has a jar, which it does only while a controller lacks it. */
@@ -59,6 +62,7 @@ final class JarRetention {
   private final Term term;
   private final JarStore store;
   private final Controllers controllers;
+  final JarKeepers keepers;
   private final Map<String, Jar> byDigest = new TreeMap<>();
 
   /** Inherited jars that this controller's disk lacks. */
@@ -68,15 +72,17 @@ final class JarRetention {
   private long stamp;
   private long tick;
 
-  JarRetention(Term term, JarStore store, Controllers controllers) {
+  JarRetention(Term term, JarStore store, Controllers controllers, JarKeepers keepers) {
+    this.keepers = keepers;
     this.term = term;
     this.store = store;
     this.controllers = controllers;
     stamp = term.nextStamp();
   }
 
-  /** Takes over the jars in the metadata store. */
+  /** Takes over the jars in the metadata store, and on workers. */
   void inherit() {
+    keepers.inherit();
     term.inheritedUnder(KEY, byte[].class)
         .forEach(
             (key, content) -> {
@@ -117,6 +123,7 @@ final class JarRetention {
             jar.upload = null;
           }
         });
+    keepers.tick(byDigest.keySet().stream().filter(each -> !isWithControllers(each)).toList());
   }
 
   private void writeInherited() {
@@ -157,12 +164,13 @@ final class JarRetention {
         jar.unreplicatedTicks > THIRD_COPY_TICKS
             || controllers.answering() < controllers.enoughDisks();
     if (overdue && jar.stored == Stored.NO && copiesOf(digest) >= controllers.majority()) {
-      if (!fitsInMetadata(jar)) {
+      if (fitsInMetadata(jar)) {
+        putInMetadata(digest, jar);
+      } else if (!keepers.enlist()) {
         return Optional.of(
             Reply.error(
-                "only two controllers have the job's jar, and their metadata has no room for a third copy; bring the other controller back, or cancel jobs with large jars"));
+                "only two controllers have the job's jar, and neither their metadata nor a worker has room for a third copy; bring the other controller back, or cancel jobs with large jars"));
       }
-      putInMetadata(digest, jar);
     }
     if (jar.stored == Stored.READING || jar.stored == Stored.WRITING) {
       return Optional.of(new Reply.Busy());
@@ -174,7 +182,7 @@ final class JarRetention {
   }
 
   private boolean fitsInMetadata(Jar jar) {
-    return term.storedBytes() + jar.bytes <= Submissions.MAX_METADATA_BYTES;
+    return term.storedBytes() + jar.bytes <= MAX_METADATA_BYTES;
   }
 
   /** The metadata store finds a third disk for it, as for any record. */
@@ -197,6 +205,11 @@ final class JarRetention {
 
   /** Whether the jar would survive the loss of any two disks, given three controllers. */
   boolean isReplicated(String digest) {
+    return isWithControllers(digest)
+        || (keepers.hasCopy(digest) && copiesOf(digest) >= controllers.majority());
+  }
+
+  private boolean isWithControllers(String digest) {
     Jar jar = byDigest.get(digest);
     return jar != null && (jar.stored == Stored.YES || isOnEnough(digest));
   }

@@ -100,7 +100,7 @@ final class Leader {
             store,
             catalog,
             node.shuffleSettings);
-    jars = new JarRetention(term, node.jars, node.controllers);
+    jars = new JarRetention(term, node.jars, node.controllers, new JarKeepers(node, term, health));
     submissions =
         new Submissions(node.drivers, environment, term, store, jobs, jars, this::updateRequests);
     rollbackCheck = new RollbackCheck(term);
@@ -187,6 +187,11 @@ final class Leader {
   /** Nothing while it is halted, so that no jar is removed. */
   Optional<Message.JarsInUse> jarsInUse() {
     return Optional.of(jars.inUse()).filter(_ -> rollbackCheck.halt().isEmpty());
+  }
+
+  /** The addresses of the workers that have a jar. */
+  List<String> keepersOf(String digest) {
+    return jars.keepers.holdersOf(digest);
   }
 
   /** Nothing while it is halted, since it then knows no jobs. */
@@ -313,7 +318,8 @@ final class Leader {
           client.accept(new Reply.Listed(jobs.all().stream().map(JobRun::summary).toList()));
       case Request.OfTables ofTables -> tables.answer(ofTables, client);
       case Request.OfBackups ofBackups -> backups.answer(ofBackups, client);
-      case Request.OfWitness _ -> client.accept(Reply.error("only a worker is a witness"));
+      case Request.OfWitness _, Request.KeepJars _ ->
+          client.accept(Reply.error("only a worker is a witness"));
       case Request.Log log -> fetch(log, client);
       case Request.Revoke revoke -> revocations.revoke(revoke, reporter.status(), client);
       case Request.ListRevoked _ -> client.accept(new Reply.Revoked(revocations.serials()));

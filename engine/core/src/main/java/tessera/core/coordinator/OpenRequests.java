@@ -140,6 +140,7 @@ final class OpenRequests {
           Request.ReadShard _,
           Request.ReadRange _,
           Request.OfWitness _,
+          Request.KeepJars _,
           Request.PutBackup _,
           Request.ReadBackup _,
           Request.PollTransfer _ ->

@@ -27,8 +27,7 @@ import tessera.protocol.Reply;
 import tessera.protocol.Request;
 
 /**
- * Makes a controller's disk hold the jars that the leader lists, and no others. Runs on the event
- * loop.
+ * Makes a node's disk hold the jars that the leader lists, and no others. Runs on the event loop.
  *
  * <p>A list may be late, or a deposed leader's. So a file's name holds the stamp since which its
  * jar has been in use, and only a list with a higher stamp can remove it. The leader counts a copy
@@ -57,7 +56,7 @@ public final class JarStore {
   private boolean outdated;
   private long tick;
 
-  /** {@code holders} gives the addresses of the other controllers that have a jar. */
+  /** {@code holders} gives the addresses of the other nodes that have a jar. */
   public JarStore(
       Environment environment,
       String stateDirectory,
@@ -212,7 +211,7 @@ public final class JarStore {
                   onDone.accept(new Reply.Accepted());
                 });
           } catch (IOException | UncheckedIOException e) {
-            String why = "the controller cannot keep a jar: " + e.getMessage();
+            String why = "the node cannot keep a jar: " + e.getMessage();
             LOG.warn(why);
             scope.post(onDone, Reply.error(why));
           }

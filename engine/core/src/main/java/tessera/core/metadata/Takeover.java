@@ -261,6 +261,10 @@ public final class Takeover {
     return Optional.ofNullable(witnessing).map(each -> each.witnessed.problem()).orElse(awaited);
   }
 
+  public boolean isWitness(Member worker) {
+    return witnessing != null && witnessing.witnessed.isWitness(worker);
+  }
+
   /** The term is over. */
   public void close() {
     closed = true;

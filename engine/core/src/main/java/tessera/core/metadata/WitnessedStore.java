@@ -259,6 +259,10 @@ final class WitnessedStore implements MetadataStore {
     }
   }
 
+  boolean isWitness(Member worker) {
+    return witness != null && witness.worker.equals(worker);
+  }
+
   /** Why writes are held up, in words that follow the leader's name; or empty. */
   String problem() {
     return waiting.isEmpty() || laggingTicks < 3 * Ticks.PER_SECOND

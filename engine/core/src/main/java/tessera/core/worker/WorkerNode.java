@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.core.jar.JarStore;
 import tessera.core.metadata.WitnessFiles;
 import tessera.core.process.LogFile;
 import tessera.core.published.ShardServer;
@@ -15,6 +16,7 @@ import tessera.core.store.WorkerStore;
 import tessera.core.task.Ticks;
 import tessera.protocol.Message;
 import tessera.protocol.Payload;
+import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.protocol.spi.Network;
 import tessera.protocol.spi.Network.Connection;
@@ -36,11 +38,15 @@ public final class WorkerNode {
   private final ShardServer tables;
   private final HighWaterMark highWaterMark;
   private final WitnessFiles metadataCopy;
+  private final JarStore jars;
   private final LogFile log;
   private final Executors executors;
   private final HeartbeatSender heartbeats;
   private final HeartbeatRelay heartbeatRelay;
   private long beats;
+
+  /** The leader that last told this worker to keep jars. */
+  private List<String> jarSources = List.of();
 
   public WorkerNode(Environment environment, Launcher launcher, WorkerSettings settings) {
     this.environment = environment;
@@ -52,6 +58,7 @@ public final class WorkerNode {
     tables = new ShardServer(environment.scheduler(), store);
     highWaterMark = new HighWaterMark(environment, settings.stateDirectory());
     metadataCopy = new WitnessFiles(environment, settings.stateDirectory());
+    jars = new JarStore(environment, settings.stateDirectory(), peers.requests, _ -> jarSources);
     log = new LogFile(environment, settings.stateDirectory());
     Network outbound = environment.network().withoutAddress();
     Peers side = new Peers(environment.scheduler(), outbound, this::receivedFromRelay);
@@ -75,6 +82,7 @@ public final class WorkerNode {
     peers.requests.tick();
     executors.tick();
     store.tick();
+    jars.tick();
     heartbeatRelay.tick();
     if (heartbeats.tick()) {
       heartbeat();
@@ -136,6 +144,14 @@ public final class WorkerNode {
           metadataCopy.answer(
               request, reply -> Peers.reply(from, new Message.ClientReply(id, reply)));
         }
+        case Message.ClientRequest(long id, Request.KeepJars keep) -> {
+          heartbeats.keepConnections();
+          jarSources = List.of(keep.source());
+          jars.follow(keep.jars());
+          Peers.reply(from, new Message.ClientReply(id, new Reply.JarsHeld(jars.held())));
+        }
+        case Message.ClientRequest(long id, Request.ReadJar read) ->
+            jars.answer(read, reply -> Peers.reply(from, new Message.ClientReply(id, reply)));
         case Message.Hello _,
             Message.Envelope _,
             Message.Detour _,
