@@ -59,7 +59,7 @@ final class CallsByName implements Function<List<byte[]>, CompletableFuture<Repl
   }
 
   private CompletableFuture<Long> identify(long startNanos) {
-    return ask(new Request.Identify(job), startNanos)
+    return ask(new Request.Identify(job, /* toControl= */ false), startNanos)
         .thenApply(
             reply -> {
               List<Long> submissions = ((Reply.Identified) reply).submissions();

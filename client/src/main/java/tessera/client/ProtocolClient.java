@@ -242,7 +242,7 @@ public final class ProtocolClient extends Client {
 
   /** The {@link JobSpec#submission} of the job with this name, and of one that is to take it. */
   public List<Long> submissions(String job) {
-    return ((Reply.Identified) ask(new Request.Identify(job))).submissions();
+    return ((Reply.Identified) ask(new Request.Identify(job, /* toControl= */ true))).submissions();
   }
 
   /** Returns once the job that has this name has stopped. */

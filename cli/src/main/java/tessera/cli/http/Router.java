@@ -35,7 +35,7 @@ record Router(ProtocolClient leader, Identity peer, Credentials credentials, Fai
           new HttpRoute("GET", "/v1/jobs/*", READ, LIGHT, JobEndpoints::describe),
           new HttpRoute("PUT", "/v1/jobs/*", SUBMIT, HEAVY, JobEndpoints::submit),
           new HttpRoute("GET", "/v1/jobs/*/submission", SUBMIT, HEAVY, JobEndpoints::submission),
-          new HttpRoute("GET", "/v1/jobs/*/submissions", READ, LIGHT, JobEndpoints::submissions),
+          new HttpRoute("GET", "/v1/jobs/*/submissions", SUBMIT, LIGHT, JobEndpoints::submissions),
           new HttpRoute("GET", "/v1/jobs/*/events", READ, LIGHT, JobEndpoints::events, "after"),
           new HttpRoute("POST", "/v1/jobs/*/cancel", SUBMIT, LIGHT, JobEndpoints::cancel),
           new HttpRoute("POST", "/v1/jobs/*/resume", SUBMIT, LIGHT, JobEndpoints::resume),

@@ -63,8 +63,10 @@ public sealed interface Request {
   /**
    * Asks which jobs have a name, so that a request which is repeated cannot reach a later one.
    * Answered by {@link Reply.Identified}.
+   *
+   * @param toControl whether a cancel or a resume is to follow, and so needs its role already
    */
-  record Identify(String job) implements Request {}
+  record Identify(String job, boolean toControl) implements Request {}
 
   /** Answered by {@link Reply.Specified}. */
   record Specify(String job) implements Request {}

@@ -308,7 +308,7 @@ final class Leader {
       case Request.PutJar put -> jars.put(put.part(), client);
       case Request.ReadJar read -> node.jars.answer(read, client);
       case Request.Resume resume -> jobRequests.resume(resume, client);
-      case Request.Identify(String name) -> client.accept(jobRequests.identify(name));
+      case Request.Identify(String name, _) -> client.accept(jobRequests.identify(name));
       case Request.Specify(String name) ->
           jobRequests.withJob(name, client, job -> client.accept(job.metadata().specified()));
       case Request.Call call ->

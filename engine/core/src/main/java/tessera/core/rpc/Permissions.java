@@ -28,7 +28,7 @@ public final class Permissions {
   private static Role leastRole(Request request) {
     return switch (request) {
       case Request.Describe _, Request.ListJobs _, Request.Watch _, Request.Log _ -> Role.READ;
-      case Request.Identify _ -> Role.READ;
+      case Request.Identify identify -> identify.toControl() ? Role.SUBMIT : Role.READ;
       case Request.Call call -> onlyReads(call) ? Role.READ : Role.UPDATE;
       // A job's jar and arguments may hold secrets. Clients find the leader by asking for no job.
       case Request.Specify(String job) -> job.isEmpty() ? Role.READ : Role.SUBMIT;
