@@ -139,7 +139,7 @@ class StrangersIT {
   private static boolean staysOpenAfter(byte[] bytes, Socket socket) {
     try {
       socket.getOutputStream().write(bytes);
-      return socket.getInputStream().read() >= 0;
+      return socket.getInputStream().read(new byte[1 << 12]) >= 0;
     } catch (IOException e) {
       return e instanceof SocketTimeoutException;
     }

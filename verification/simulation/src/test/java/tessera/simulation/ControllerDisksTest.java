@@ -127,10 +127,12 @@ class ControllerDisksTest {
       keeper.cutPower();
       keeper.disk().erase();
       await(() -> keepers().stream().anyMatch(each -> jarsOn(each) == 2));
+      // It was the witness too, and this is answered once there is another.
+      assertThat(ask(new Request.Revoke(77, false))).isEqualTo(new Reply.Accepted());
     }
 
     loseDisksExcept(survivor, true);
-    cluster.controllers().forEach(this::revive);
+    cluster.machines().forEach(this::revive);
 
     await(() -> cluster.controllers().stream().allMatch(each -> jarsOn(each) == 3));
     await(() -> keepers().isEmpty());
