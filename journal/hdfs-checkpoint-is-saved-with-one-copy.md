@@ -10,7 +10,7 @@ Hadoop's default goes on with two. `SavedCopiesTest` and `HdfsIT` show it.
 
 One copy is accepted if `dfs.replication` is 1. It is also accepted if the site does not set that, the NameNode knows only one DataNode, and
 the process has never seen more, so that a trial on one machine still works. A NameNode that has just restarted and heard from only one
-DataNode looks the same, so a small cluster should set `dfs.replication`.
+DataNode looks the same, so [that exception is now only for what can be computed again](hdfs-keeps-too-few-copies-of-updates.md).
 
 Each file costs at least one more request to the NameNode; the time was not measured. With only one live DataNode of several, nothing is
 saved. Checkpoints, backups and outputs that were written in such an outage had one copy until HDFS made more.

@@ -176,6 +176,12 @@ final class FilesByScheme implements FileStore {
   }
 
   @Override
+  public Writer createIrreplaceable(String location) throws IOException {
+    String target = unmounted(location);
+    return storeOf(target).createIrreplaceable(target);
+  }
+
+  @Override
   public Reader open(String location) throws IOException {
     String target = unmounted(location);
     return storeOf(target).open(target);

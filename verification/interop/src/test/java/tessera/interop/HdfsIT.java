@@ -22,6 +22,7 @@ import tessera.api.FileInput;
 import tessera.core.input.Split;
 import tessera.core.spi.FileStore;
 import tessera.formats.Storage;
+import tessera.formats.optional.OptionalLibraries;
 
 class HdfsIT {
   private final byte[] bytes = Store.randomBytes(20_000_000);
@@ -172,6 +173,42 @@ class HdfsIT {
     awaitThreeCopiesOfNewFiles();
     assertThat(copiesWhenConfirmed.get()).isGreaterThan(1);
     assertThat(Arrays.equals(Store.read(location), Arrays.copyOf(bytes, 1_000_000))).isTrue();
+  }
+
+  @Test
+  void irreplaceableFileIsNotConfirmedWithOneCopyThroughAnotherConnector() throws Exception {
+    String location = Store.HDFS.freshDirectory() + "/file";
+    FileStore connector =
+        OptionalLibraries.instance(FileStore.class, "tessera.formats.hdfs.HadoopFiles");
+    awaitThreeCopiesOfNewFiles();
+    writeIrreplaceable(connector, location);
+    try (var _ = HdfsCluster.takeDown(1);
+        var _ = HdfsCluster.takeDown(2)) {
+      assertThatIOException()
+          .isThrownBy(() -> writeIrreplaceable(connector, location))
+          .withMessageContaining("would not survive");
+    }
+    awaitThreeCopiesOfNewFiles();
+  }
+
+  @Test
+  void irreplaceableFileGetsAsManyCopiesAsThereAreDataNodes() throws Exception {
+    String location = Store.HDFS.freshDirectory() + "/file";
+    awaitThreeCopiesOfNewFiles();
+    writeIrreplaceable(FILES, location);
+    assertThat(HdfsCluster.copies(location)).isEqualTo(3);
+    try (var _ = HdfsCluster.takeDown(1)) {
+      writeIrreplaceable(FILES, location);
+      assertThat(HdfsCluster.copies(location)).isEqualTo(2);
+    }
+    awaitThreeCopiesOfNewFiles();
+  }
+
+  private void writeIrreplaceable(FileStore files, String location) throws IOException {
+    try (FileStore.Writer file = files.createIrreplaceable(location)) {
+      file.write(bytes, 0, 1_000_000);
+      file.commit();
+    }
   }
 
   /** Shows that a DataNode which answers again is used again. */

@@ -91,6 +91,7 @@ public final class CheckpointParticipant {
    */
   public void save(EpochMessage.Save save, List<Snapshot> snapshots, boolean replaceable) {
     long checkpoint = save.checkpoint();
+    uploads.replaceable = replaceable;
     // A serving job saves a little at a time, and more tasks would only delay it.
     if (replaceable && context.member().threads() > 1) {
       snapshots.forEach(snapshot -> packing.add(_ -> snapshot.content().prepare()));

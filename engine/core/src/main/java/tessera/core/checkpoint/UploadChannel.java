@@ -40,6 +40,9 @@ final class UploadChannel {
   private final Map<Long, Consumer<String>> awaited = new HashMap<>();
   private long nextId;
 
+  /** Whether the job's checkpoints could be computed again. Known from this worker's first on. */
+  volatile boolean replaceable;
+
   /** A writer may be saving a checkpoint and a published table at once. */
   private record Source(int writer, long dataset) {}
 
@@ -208,10 +211,13 @@ final class UploadChannel {
         directoryMade = true;
       }
       location = directory.locationOf(savedFile);
-      file =
-          checkpoint
-              ? directory.files().createUncached(location)
-              : directory.files().create(location);
+      if (!checkpoint) {
+        file = directory.files().create(location);
+      } else if (replaceable) {
+        file = directory.files().createUncached(location);
+      } else {
+        file = directory.files().createIrreplaceable(location);
+      }
       problem = "";
     }
 

@@ -127,6 +127,14 @@ public interface FileStore {
     return create(location);
   }
 
+  /**
+   * As {@link #createUncached}, for data that could not be computed again. A store that makes its
+   * own copies commits it only with as many as can be had, and never with just one by accident.
+   */
+  default Writer createIrreplaceable(String location) throws IOException {
+    return createUncached(location);
+  }
+
   /** Opens a file, or throws {@link java.nio.file.NoSuchFileException}. */
   Reader open(String location) throws IOException;
 

@@ -150,7 +150,7 @@ public final class FileCopier {
     if (!work.to.isShared()) {
       to.files().makeDirectory(to.location());
     }
-    try (FileStore.Writer file = to.files().createUncached(to.locationOf(work.name))) {
+    try (FileStore.Writer file = to.files().createIrreplaceable(to.locationOf(work.name))) {
       for (Source source : work.sources) {
         for (Manifest.Segment segment : source.segments) {
           SegmentSearch search = new SegmentSearch(reader, source.file, segment);

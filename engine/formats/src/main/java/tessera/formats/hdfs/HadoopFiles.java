@@ -11,6 +11,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.BlockLocation;
 import org.apache.hadoop.fs.EtagSource;
@@ -44,6 +46,7 @@ public final class HadoopFiles implements FileStore {
   private static final int PARALLEL_MOVES = 16;
   private static final int FETCH_BYTES = 480 << 10;
   private static final int WRITE_BYTES = 256 << 10;
+  private static final long LONGEST_PAUSE_MILLIS = 5000;
 
   /** By scheme and authority. */
   private final Map<String, FileSystem> fileSystems = new HashMap<>();
@@ -169,6 +172,42 @@ public final class HadoopFiles implements FileStore {
         }
       }
     };
+  }
+
+  @Override
+  public Writer createIrreplaceable(String location) throws IOException {
+    Writer file = create(location);
+    return new Writer() {
+      @Override
+      public void write(byte[] bytes, int offset, int length) throws IOException {
+        file.write(bytes, offset, length);
+      }
+
+      @Override
+      public void commit() throws IOException {
+        file.commit();
+        run(location, HadoopFiles::requireSecondCopy);
+      }
+
+      @Override
+      public void close() throws IOException {
+        file.close();
+      }
+    };
+  }
+
+  /** DataNodes report their copies a little after they have them. */
+  private static void requireSecondCopy(FileSystem files, Path path) throws IOException {
+    FileStatus status = files.getFileStatus(path);
+    for (long pauseMillis = 2;
+        status.getReplication() > 1
+            && SavedCopies.hasLoneBlock(files.getFileBlockLocations(path, 0, status.getLen()));
+        pauseMillis *= 2) {
+      if (pauseMillis > LONGEST_PAUSE_MILLIS) {
+        throw new IOException("it " + SavedCopies.TOO_FEW);
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(pauseMillis));
+    }
   }
 
   /** Not all connectors can refuse to make a missing directory, so it is looked for first. */

@@ -120,7 +120,12 @@ public final class HdfsFiles implements FileStore {
 
   @Override
   public Writer create(String location) throws IOException {
-    return at(location, HdfsWriter::new);
+    return at(location, (hdfs, path) -> new HdfsWriter(hdfs, path, /* irreplaceable= */ false));
+  }
+
+  @Override
+  public Writer createIrreplaceable(String location) throws IOException {
+    return at(location, (hdfs, path) -> new HdfsWriter(hdfs, path, /* irreplaceable= */ true));
   }
 
   @Override

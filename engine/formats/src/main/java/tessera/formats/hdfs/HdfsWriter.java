@@ -42,8 +42,12 @@ final class HdfsWriter extends FileStore.Writer {
 
   private static final int MOST_SHORTFALLS = 5;
 
+  /** After so many, a third DataNode keeps failing, and two copies are all that can be had. */
+  private static final int MOST_SHORTFALLS_OF_A_THIRD = 2;
+
   private final HdfsConnection hdfs;
   private final String path;
+  private final boolean irreplaceable;
 
   private final Spool spool = new Spool();
   private final byte[] chunk = new byte[CHUNK_BYTES];
@@ -60,8 +64,9 @@ final class HdfsWriter extends FileStore.Writer {
   /** The plain stream lies beneath the other, which encrypts if the directory asks for it. */
   private record Created(OutputStream stream, DFSOutputStream plain, long file) {}
 
-  HdfsWriter(HdfsConnection hdfs, String path) throws IOException {
+  HdfsWriter(HdfsConnection hdfs, String path, boolean irreplaceable) throws IOException {
     this.hdfs = hdfs;
+    this.irreplaceable = irreplaceable;
     this.path = path;
 
     created = create();
@@ -123,19 +128,25 @@ final class HdfsWriter extends FileStore.Writer {
 
   /** Writing anew is quicker than the NameNode, which retries a copy only after five minutes. */
   private void requireSpareCopies() throws IOException {
-    int askedFor = hdfs.client.getConf().getDefaultReplication();
     while (shortfalls < MOST_SHORTFALLS) {
       Duration patience = FIRST_WAIT_FOR_COPIES.multipliedBy(1L << shortfalls);
-      if (InterruptibleCall.await(() -> hdfs.copies.awaitSpare(path, askedFor, patience))) {
+      if (InterruptibleCall.await(() -> awaitCopies(patience))) {
         return;
       }
       if (++shortfalls < MOST_SHORTFALLS && spool.isWhole()) {
         throw new RestartTransferException("too few DataNodes took a block");
       }
     }
-    throw new IOException(
-        path
-            + " would not survive the loss of one DataNode, since too few took it; start more, or set dfs.replication to 1 if there is only one");
+    throw new IOException(path + " " + SavedCopies.TOO_FEW);
+  }
+
+  private boolean awaitCopies(Duration patience) throws IOException, InterruptedException {
+    int askedFor = hdfs.client.getConf().getDefaultReplication();
+    if (!irreplaceable) {
+      return hdfs.copies.awaitSpare(path, askedFor, patience);
+    }
+    int granted = shortfalls < MOST_SHORTFALLS_OF_A_THIRD ? pipelineToWatch().nodes().size() : 0;
+    return hdfs.copies.awaitIrreplaceable(path, askedFor, granted, patience);
   }
 
   private void startAgain() throws IOException {

@@ -3,6 +3,7 @@ package tessera.formats.hdfs;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.stream.IntStream;
+import org.apache.hadoop.fs.BlockLocation;
 import org.apache.hadoop.hdfs.protocol.ClientProtocol;
 import org.apache.hadoop.hdfs.protocol.ErasureCodingPolicy;
 import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
@@ -10,16 +11,22 @@ import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
 import org.apache.hadoop.hdfs.protocol.LocatedStripedBlock;
 import org.apache.hadoop.ipc.RemoteException;
+import org.apache.hadoop.util.functional.CallableRaisingIOE;
+import tessera.core.store.ReplicaSet;
 
 /**
  * Asks the NameNode whether a closed file could lose a DataNode. HDFS closes a file once each block
  * has one copy, and Hadoop's client makes do with one if the other DataNodes do not answer.
  */
 final class SavedCopies {
+  static final String TOO_FEW =
+      "would not survive the loss of one DataNode, since too few took it; start more, or set dfs.replication to 1 if there is only one";
+
   private static final long FIRST_PAUSE_MILLIS = 2;
   private static final long LONGEST_PAUSE_MILLIS = 500;
 
   private final ClientProtocol nameNode;
+  private final boolean copiesAreStated;
 
   /** Whether the cluster may be a trial with one DataNode, which could never make a second copy. */
   private volatile boolean mayHaveOneDataNode;
@@ -29,6 +36,7 @@ final class SavedCopies {
    */
   SavedCopies(ClientProtocol nameNode, boolean copiesAreStated) {
     this.nameNode = nameNode;
+    this.copiesAreStated = copiesAreStated;
     mayHaveOneDataNode = !copiesAreStated;
   }
 
@@ -38,22 +46,61 @@ final class SavedCopies {
    */
   boolean awaitSpare(String path, int copiesAskedFor, Duration patience)
       throws IOException, InterruptedException {
+    return await(path, 2, () -> copiesAskedFor < 2 || hasOneDataNode(), patience);
+  }
+
+  /**
+   * The same, but stricter. The file must have three copies if it was given three DataNodes. And a
+   * NameNode that has just restarted may know only one DataNode of many, so one copy is enough only
+   * if some setting asks for that.
+   *
+   * @param granted how many DataNodes its last block was given; 0 if that is not known
+   */
+  boolean awaitIrreplaceable(String path, int copiesAskedFor, int granted, Duration patience)
+      throws IOException, InterruptedException {
+    return await(
+        path,
+        Math.clamp(granted, 2, ReplicaSet.COPIES),
+        () ->
+            copiesAskedFor < 2
+                || (!copiesAreStated && nameNode.getServerDefaults().getReplication() < 2),
+        patience);
+  }
+
+  private boolean await(
+      String path, int copies, CallableRaisingIOE<Boolean> oneIsEnough, Duration patience)
+      throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     for (long pause = FIRST_PAUSE_MILLIS; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MILLIS)) {
       LocatedBlocks blocks = nameNode.getBlockLocations(path, 0, Long.MAX_VALUE);
       ErasureCodingPolicy coding = blocks.getErasureCodingPolicy();
-      if (blocks.getLocatedBlocks().stream().allMatch(block -> spare(block, coding) > 0)) {
+      int spare = coding == null ? copies - 1 : 1;
+      if (blocks.getLocatedBlocks().stream().allMatch(block -> spare(block, coding) >= spare)) {
         if (blocks.locatedBlockCount() > 0) {
           mayHaveOneDataNode = false;
         }
         return true;
-      } else if (coding == null && (copiesAskedFor < 2 || hasOneDataNode())) {
+      } else if (coding == null && copies == 2 && oneIsEnough.apply()) {
         return true;
       } else if (Patience.hasRunOut(startNanos, patience)) {
         return false;
       }
       Thread.sleep(pause);
     }
+  }
+
+  /**
+   * Whether a file that another of Hadoop's connectors wrote, such as viewfs or WebHDFS, lies in
+   * HDFS with one copy of a block. Connectors to object stores make up their blocks, and name no
+   * kind of storage for them.
+   */
+  static boolean hasLoneBlock(BlockLocation[] blocks) throws IOException {
+    for (BlockLocation block : blocks) {
+      if (block.getStorageTypes().length > 0 && block.getNames().length < 2) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** How many of a block's DataNodes could be lost. The policy is that of an erasure-coded file. */

@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import org.apache.hadoop.fs.FsServerDefaults;
 import org.apache.hadoop.hdfs.protocol.ClientProtocol;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
@@ -15,11 +16,13 @@ import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
 import org.apache.hadoop.ipc.RemoteException;
+import org.apache.hadoop.util.DataChecksum;
 
 /** Gives each block the first three DataNodes that are not excluded, the favoured first. */
 final class FakeNameNode implements InvocationHandler {
   private final List<DatanodeInfo> dataNodes;
   int abandoned;
+  short defaultCopies = 3;
 
   /** Where a file's one block is, each time that is asked. The last stays. */
   final Deque<LocatedBlock> reports = new ArrayDeque<>();
@@ -49,6 +52,8 @@ final class FakeNameNode implements InvocationHandler {
       case "addBlock" -> addBlock(BlockRequest.of(arguments));
       case "abandonBlock" -> abandoned++;
       case "getFileInfo" -> new HdfsFileStatus.Builder().replication(3).build();
+      case "getServerDefaults" ->
+          new FsServerDefaults(1, 1, 1, defaultCopies, 1, false, 0, DataChecksum.Type.CRC32C);
       case "getDatanodeReport" -> dataNodes.toArray(DatanodeInfo[]::new);
       case "getBlockLocations" -> {
         LocatedBlock block = reports.size() > 1 ? reports.removeFirst() : reports.getFirst();

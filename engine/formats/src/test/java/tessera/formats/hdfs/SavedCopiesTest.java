@@ -5,6 +5,7 @@ import static tessera.formats.hdfs.FakeNameNode.dataNode;
 
 import java.time.Duration;
 import java.util.Set;
+import org.apache.hadoop.fs.BlockLocation;
 import org.apache.hadoop.fs.StorageType;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.ErasureCodingPolicy;
@@ -51,6 +52,38 @@ class SavedCopiesTest {
     nameNode.reports.addFirst(on(a, b));
     assertThat(trial.awaitSpare("/file", 3, Duration.ZERO)).isTrue();
     assertThat(trial.awaitSpare("/file", 3, Duration.ZERO)).isFalse();
+  }
+
+  @Test
+  void irreplaceableFileNeedsAThirdCopyIfItWasGivenAThirdDataNode() throws Exception {
+    FakeNameNode nameNode = new FakeNameNode(a, b, c);
+    nameNode.reports.add(on(a, b));
+    SavedCopies copies = new SavedCopies(nameNode.protocol(), false);
+    assertThat(copies.awaitIrreplaceable("/file", 3, 3, Duration.ZERO)).isFalse();
+    assertThat(copies.awaitIrreplaceable("/file", 3, 2, Duration.ZERO)).isTrue();
+    nameNode.reports.addFirst(on(a, b, c));
+    assertThat(copies.awaitIrreplaceable("/file", 3, 3, Duration.ZERO)).isTrue();
+  }
+
+  @Test
+  void irreplaceableFileHasOneCopyOnlyIfASettingAsksForThat() throws Exception {
+    FakeNameNode nameNode = new FakeNameNode(a);
+    nameNode.reports.add(on(a));
+    SavedCopies unstated = new SavedCopies(nameNode.protocol(), false);
+    SavedCopies stated = new SavedCopies(nameNode.protocol(), true);
+    assertThat(unstated.awaitIrreplaceable("/file", 3, 1, Duration.ZERO)).isFalse();
+    assertThat(stated.awaitIrreplaceable("/file", 1, 1, Duration.ZERO)).isTrue();
+
+    nameNode.defaultCopies = 1;
+    assertThat(unstated.awaitIrreplaceable("/file", 3, 1, Duration.ZERO)).isTrue();
+    assertThat(stated.awaitIrreplaceable("/file", 3, 1, Duration.ZERO)).isFalse();
+  }
+
+  @Test
+  void blockThatAConnectorMadeUpIsNotTakenForALoneOne() throws Exception {
+    String[] localhost = {"localhost"};
+    BlockLocation[] madeUp = {new BlockLocation(localhost, localhost, 0, 1)};
+    assertThat(SavedCopies.hasLoneBlock(madeUp)).isFalse();
   }
 
   @Test
