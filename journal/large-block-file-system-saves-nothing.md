@@ -7,4 +7,4 @@ reports as 1 MiB. No file of 512 KiB could be written there, so backups failed a
 (`large-block-file-system-saves-nothing`).
 
 `DirectWriter` now checks the block size, as temporary files already did, and otherwise writes through the page cache. `DirectWriterTest`
-shows it. Each large file costs one more look-up of its file system. Nothing that was reported as saved is affected.
+shows it, and was seen to fail without the check. Each large file costs one more look-up of its file system. Nothing that was reported as saved is affected.

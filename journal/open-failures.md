@@ -6,7 +6,6 @@ The bugs that have a test are in [the README's known issues](../README.md#known-
 
 ## Leads that could lose data or give a wrong answer
 
-- HDFS is made to keep two copies, not three, and one is accepted if `dfs.replication` is unset and the NameNode knows one DataNode. Other Hadoop connectors get no check.
 - A failed job that an earlier build admitted can be resumed over a later job's output, and any resumed job may publish over a later version of its table.
 - A serving job of an earlier build with `link/..` or `file://host` in an input's path is resolved by the new rules, and may be stranded. Backups of format 5 have no digests, so their inputs still need their old times.
 - `StateDirectory.lock` shortens `link/../x` by name.
@@ -20,11 +19,9 @@ The bugs that have a test are in [the README's known issues](../README.md#known-
 - `GetURLs` begins every call with a grace of 500 ms, so on a slow cluster it takes three round trips, and a crawler with a short deadline could starve.
 - A job's record of bad machines is lost when the leader changes, and a restart clears the marks for slow and suspended workers. A leader that can never start a driver, or that reaches no worker, does not step down.
 - If over half of the workers lack a mount, the job waits instead of using the rest. A mount that the leader lacks is reported as bad input.
-- A job whose members' disks all fail cannot save until it moves. Draining waits while a batch job's checkpoint is stuck.
 - A glob is checked for uncommitted output at every recovery, so another job that writes beside the input just then could fail this one.
 - `Symptom` goes by an error's text. A bad record that contains ": no such file" is tried three times, and "Not a directory" may be waited for as an outage. "Waiting for memory" does not say how many workers the job needs.
 - The review's case `serving-job-starves-while-two-workers-restart` twice could not be set up on a starved machine, so only a simulator test shows [that fix](two-flapping-workers-starve-job.md).
-- With 60 MB of shared values, an update of a serving job takes tens of seconds.
 
 ## Limits
 

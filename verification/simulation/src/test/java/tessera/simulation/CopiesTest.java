@@ -1,6 +1,7 @@
 package tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -108,6 +110,25 @@ public class CopiesTest {
     assertThat(holdersOf("table-manifest-")).allMatch(holders -> holders.size() == 3);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void publishingBesideAFullDiskEndsOnceItIsDrainedOrAnyOtherWorkerJoins(boolean drained) {
+    start(2, 1, 0);
+    var _ = worker(2).disk().health().fill();
+    submit(PUBLISHER, List.of("--publish=table"), "", 0);
+    world.eventQueue().runFor(30 * SECOND);
+
+    if (drained) {
+      assertThat(ask(new Request.Drain("worker-2"))).isInstanceOf(Reply.Accepted.class);
+    } else {
+      cluster.addWorker(JOB_BYTES / 2);
+    }
+
+    await(() -> job.state() == JobState.DONE);
+    assertThat(holdersOf("table-manifest-"))
+        .allMatch(holders -> holders.size() == (drained ? 2 : 3));
+  }
+
   @Test
   void nothingIsAcknowledgedWhileTheThirdDiskIsFullAndItsAttemptsLeaveNothingBehind() {
     start(2, 1, 0);
@@ -141,6 +162,46 @@ public class CopiesTest {
 
     replaceDisks(worker(1), worker(2));
     checkCounts();
+  }
+
+  /** An executor can write only to its fellow members, and the leader has others copy from them. */
+  @Test
+  @Tag("known-bug")
+  void jobWhoseMembersDisksAreAllFullSavesOnOtherWorkers() {
+    start(1, 3, 0);
+    serve("");
+    List<Reply> replies = new ArrayList<>();
+
+    Runnable freeSpace = worker(0).disk().health().fill();
+    client.ask(updates(), replies::add);
+    world.eventQueue().runFor(PATIENCE);
+
+    assertThrows(AssertionError.class, () -> assertThat(replies).isNotEmpty());
+    freeSpace.run();
+    await(() -> !replies.isEmpty());
+    checkCounts();
+  }
+
+  @Test
+  void drainWaitsForABatchJobsCheckpointWhileRoundsGoOnAndStatusSaysWhy() {
+    start(3, 0, 0);
+    submit(counting(1, 3000), List.of(), "", 0);
+    await(() -> hasEvent("checkpoint"));
+    Runnable freeSpace = worker(2).disk().health().fill();
+    List<Reply> replies = new ArrayList<>();
+
+    client.ask(new Request.Drain("worker-2"), replies::add);
+    world.eventQueue().runFor(10 * SECOND);
+    Status.Job waiting = status().jobs().getFirst();
+    assertThat(waiting.detail()).contains("worker-2", "No space left");
+    await(
+        () ->
+            job.events().getLast().get("round").map(Long::parseLong).orElse(0L) > waiting.round());
+    assertThat(replies).isEmpty();
+
+    freeSpace.run();
+    await(() -> !replies.isEmpty());
+    assertThat(hasEvent("recovery")).isFalse();
   }
 
   @Test

@@ -13,7 +13,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -41,6 +44,7 @@ import tessera.api.TableRequest;
 import tessera.api.Tables;
 import tessera.core.backup.BackupClient;
 import tessera.core.backup.BackupDirectory;
+import tessera.core.coordinator.checkpoint.SavedHistory;
 import tessera.core.task.Scope;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
@@ -205,6 +209,52 @@ class ServingStateTest {
     restart();
 
     assertThat(get("job")).isEqualTo(100);
+  }
+
+  @Test
+  void sharedValueThatStaysTheSameIsNotWrittenAgainForEachCall() {
+    byte[] model = new byte[16 * SavedHistory.PAGE_BYTES];
+    new Random(1).nextBytes(model);
+    serve(
+        (tables, _) -> {
+          serveCounts(tables);
+          var shared = tables.shared("model", Codec.BYTES);
+          var check =
+              tables.kernel(
+                  "check", partition -> assertThat(partition.get(shared)).isEqualTo(model));
+          return controller -> {
+            controller.set(shared, model);
+            controller.loop(
+                Codec.LONG,
+                0L,
+                _ -> true,
+                calls -> {
+                  controller.round(check);
+                  controller.serve();
+                  return calls + 1;
+                });
+          };
+        },
+        List.of());
+    List<byte[]> written = new ArrayList<>();
+    world.addObserver(
+        new Observer() {
+          @Override
+          public void recorded(Machine leader, Map<String, byte[]> puts, Set<String> deletes) {
+            written.addAll(puts.values());
+          }
+        });
+
+    for (int call = 0; call < 4; call++) {
+      assertThat(get("job")).isEqualTo(100);
+    }
+
+    assertThat(written.stream().mapToLong(value -> value.length).sum()).isLessThan(model.length);
+    restart();
+    assertThat(get("job")).isEqualTo(100);
+    terminal.backUp();
+    terminal.restore(Optional.empty());
+    assertThat(get("copy")).isEqualTo(100);
   }
 
   @Test

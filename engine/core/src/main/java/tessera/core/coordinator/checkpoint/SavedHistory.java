@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -106,6 +107,12 @@ public final class SavedHistory {
   /** Begins to write a history's new pages. Returns what the manifest is to hold. */
   public byte[] begin(History history) {
     int shared = history.entriesSharedWith(last);
+    Iterator<String> replaced =
+        batches.stream()
+            .filter(batch -> batch.end > shared)
+            .flatMap(batch -> batch.pages.stream())
+            .toList()
+            .iterator();
     batches.removeIf(batch -> batch.end > shared);
     last = history;
     byte[] saved =
@@ -114,6 +121,11 @@ public final class SavedHistory {
             batches,
             pageBytes,
             page -> {
+              // Each step of a loop records all shared values anew, mostly with the same bytes.
+              List<String> before = replaced.hasNext() ? List.of(replaced.next()) : List.of();
+              if (Arrays.equals(metadata.historyPages.read(before), page)) {
+                return before.getFirst();
+              }
               String key = metadata.historyPages.newKey();
               unwritten.add(Map.entry(key, page));
               return key;
