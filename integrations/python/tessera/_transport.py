@@ -96,11 +96,12 @@ class Transport:
             may_have_counted |= changes and status not in (_UNAUTHORIZED, _BUSY, _UNAVAILABLE)
             if status == _INTERNAL_ERROR:
                 raise (errors.OutcomeUnknown if changes else errors.TesseraError)(problem)
+            # Also when time is up, or the next call would wait for the same silent controller.
+            if status != _BUSY:
+                self._leave(controller)
             if time.monotonic() + pause >= deadline:
                 failure = errors.OutcomeUnknown if may_have_counted else errors.Unavailable
                 raise failure(f"no answer within {timeout:g} s; the last problem: {problem}")
-            if status != _BUSY:
-                self._leave(controller)
             time.sleep(pause)
             pause = min(2 * pause, _LONGEST_PAUSE_SECONDS)
 

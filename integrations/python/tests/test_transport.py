@@ -36,6 +36,12 @@ class TransportTest(unittest.TestCase):
         transport.change("POST", "/")
         self.assertEqual(transport.asked, [("a", 1), ("::1", 3), ("::1", 3), ("a", 1)])
 
+    def test_next_call_avoids_the_controller_that_used_up_the_timeout(self):
+        transport = ScriptedTransport(503, 200, timeout=0)
+        self.assertRaises(tessera.Unavailable, transport.read, "/")
+        transport.read("/")
+        self.assertEqual(transport.asked, [("a", 1), ("::1", 3)])
+
     def test_refusal_is_definite_if_no_earlier_attempt_was_delivered(self):
         self.assertRaises(tessera.Refused, ScriptedTransport(503, 409).change, "POST", "/")
 

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.UnmatchedArgumentException;
 import tessera.api.BadInputException;
 import tessera.cli.command.CommandFailure;
@@ -63,12 +64,43 @@ public final class Main {
     int status =
         parser
             .setParameterExceptionHandler((e, _) -> explainUsage(e))
+            .setExecutionStrategy(Main::runOrHelp)
             .setExecutionExceptionHandler((e, _, _) -> explain(e))
             .execute(keepingValues(parser, arguments));
     // A PrintStream keeps its failures to itself.
     return status == Exit.SUCCESS && System.out.checkError()
         ? say(Exit.FAILURE, "cannot write to standard output")
         : status;
+  }
+
+  /** Exit status 0 must never pass the help off as the answer for a key or value. */
+  private static int runOrHelp(ParseResult parsed) {
+    CommandLine command = parsed.asCommandLineList().getLast();
+    if (!command.isUsageHelpRequested() || !helpMayBeAValue(command)) {
+      return new CommandLine.RunLast().execute(parsed);
+    }
+    command.usage(System.err);
+    return say(
+        Exit.BAD_INPUT,
+        "-h or --help stands where a value could. To give it as one, write --OPTION=VALUE, or put -- before it");
+  }
+
+  /** Whether help was asked for amid the command's parameters, or right after a job's option. */
+  private static boolean helpMayBeAValue(CommandLine command) {
+    ParseResult parsed = command.getParseResult();
+    if (command.isUnmatchedOptionsArePositionalParams()) {
+      List<String> words = parsed.originalArgs();
+      int help = words.indexOf("--help");
+      return help > 0 && isJobsOption(command, words.get(help - 1));
+    }
+    return !parsed.matchedPositionals().isEmpty()
+        && !parsed
+            .matchedPositionals()
+            .containsAll(command.getCommandSpec().positionalParameters());
+  }
+
+  private static boolean isJobsOption(CommandLine command, String word) {
+    return word.matches("--[^=]+") && command.getCommandSpec().findOption(word) == null;
   }
 
   /** Joins a word that starts with -h to a job's option before it, whose value it is. */
@@ -79,9 +111,7 @@ public final class Main {
     }
     List<String> words = new ArrayList<>();
     for (String word : arguments) {
-      if (word.startsWith("-h")
-          && words.getLast().matches("--[^=]+")
-          && command.getCommandSpec().findOption(words.getLast()) == null) {
+      if (word.startsWith("-h") && isJobsOption(command, words.getLast())) {
         words.add(words.removeLast() + "=" + word);
       } else {
         words.add(word);

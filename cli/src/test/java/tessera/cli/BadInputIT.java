@@ -153,4 +153,23 @@ class BadInputIT {
     assertThat(Results.names(work)).noneMatch(name -> name.contains("tessera"));
     assertThat(Results.processesUsing(work)).isEmpty();
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2, table get ranks -h",
+    "2, table get ranks --help",
+    "2, table update counters counts 7 -h",
+    "2, cluster revoke directory -h",
+    "2, run bfs --ids text --source --help --input good",
+    "0, table get --help",
+    "0, help table get",
+    "0, run bfs --help",
+    "0, run bfs --source 1 --help",
+  })
+  void helpSucceedsOnlyWhereNoValueCouldStand(int status, String line) throws IOException {
+    Command command = Command.start(work, (Object[]) line.split(" ")).exitsWith(status);
+
+    assertThat(status == 0 ? command.out() : command.err()).contains("Usage:");
+    assertThat(status == 0 ? command.err() : command.out()).isEmpty();
+  }
 }

@@ -8,6 +8,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -62,6 +63,18 @@ class LocalFilesIT {
     Files.writeString(work.resolve("changes"), "0 1\n");
     String run =
         "run pagerank --input generated:web?links=8M&fan-out=8M --changes changes --iterations 1"
+            + " --workers 1 --threads 1 --memory 128m --output ranks";
+    Command.start(work, List.of(run.split(" "))).succeeds();
+    assertThat(Results.lines(work.resolve("ranks"))).hasSize(2);
+  }
+
+  @Test
+  void earlierRanksNeedNoMemoryOfTheirOwn() throws Exception {
+    Files.writeString(work.resolve("links"), "0 1\n1 0\n");
+    Stream<String> gone = IntStream.range(2, 3_000_000).mapToObj(page -> page + " 1e-7");
+    Files.write(work.resolve("earlier"), Stream.concat(Stream.of("0 0.1", "1 0.3"), gone).toList());
+    String run =
+        "run pagerank --input links --start earlier --iterations 1"
             + " --workers 1 --threads 1 --memory 128m --output ranks";
     Command.start(work, List.of(run.split(" "))).succeeds();
     assertThat(Results.lines(work.resolve("ranks"))).hasSize(2);

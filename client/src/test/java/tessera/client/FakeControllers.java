@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import tessera.protocol.Frames;
 import tessera.protocol.Identity;
 import tessera.protocol.Message;
@@ -31,6 +32,11 @@ final class FakeControllers implements Scheduler, Network {
 
   /** Where each request other than a probe arrived. */
   final List<String> deliveries = new ArrayList<>();
+
+  /** What every connection reports as under way, by the time. */
+  LongUnaryOperator bytesUnderWay = _ -> 0;
+
+  int connections;
 
   void leads(String address, Function<Request, Optional<Reply>> script) {
     scripts.put(
@@ -69,7 +75,13 @@ final class FakeControllers implements Scheduler, Network {
 
   @Override
   public Connection connect(String address, Receiver receiver) {
+    connections++;
     return new Connection() {
+      @Override
+      public long bytesUnderWay() {
+        return bytesUnderWay.applyAsLong(nowNanos);
+      }
+
       @Override
       public Optional<Identity> peer() {
         return Optional.of(Identity.ANY_NODE);

@@ -46,6 +46,39 @@ class LeaderConnectionTest {
   }
 
   @Test
+  void aPausedLeaderIsLeftByRequestsThatAllHaveShortTimeouts() {
+    cluster.leads("a", _ -> Optional.of(SERVED));
+    ask(Duration.ofSeconds(1));
+    cluster.pause("a");
+    cluster.leads("b", _ -> Optional.of(SERVED));
+
+    for (int call = 0; call < 6; call++) {
+      var _ = leader.ask(CALL, Duration.ofMillis(300), null);
+      cluster.advance(Duration.ofMillis(400));
+    }
+
+    assertThat(ask(Duration.ofMillis(1))).isCompletedWithValue(SERVED);
+  }
+
+  @Test
+  void answerThatIsArrivingSlowlyIsNotAskedForAgainUntilItStalls() {
+    LeaderConnection only = new LeaderConnection(List.of("a"), cluster, cluster);
+    cluster.leads("a", _ -> Optional.empty());
+    CompletableFuture<Reply> reply = only.ask(CALL, TIMEOUT, null);
+    cluster.advance(Duration.ofMillis(1));
+    cluster.pause("a");
+    cluster.bytesUnderWay = nanos -> Math.max(1, Duration.ofSeconds(15).toNanos() - nanos);
+
+    cluster.advance(Duration.ofSeconds(15));
+    assertThat(cluster.deliveries).hasSize(1);
+    assertThat(cluster.connections).isOne();
+
+    cluster.leads("a", _ -> Optional.of(SERVED));
+    cluster.advance(Duration.ofSeconds(6));
+    assertThat(reply).isCompletedWithValue(SERVED);
+  }
+
+  @Test
   void aCutOffLeaderThatStillClaimsTheLeadIsLeftToo() {
     cluster.leads("a", _ -> Optional.empty());
     CompletableFuture<Reply> reply = ask(Duration.ofSeconds(1));

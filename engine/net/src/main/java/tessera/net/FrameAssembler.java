@@ -27,6 +27,9 @@ final class FrameAssembler {
   /** The memory that an unfinished frame takes. Readable from anywhere. */
   volatile int heldBytes;
 
+  /** How much of an unfinished frame has yet to arrive. Readable from anywhere. */
+  volatile int missingBytes;
+
   FrameAssembler(FramedConnection connection) {
     this.connection = connection;
   }
@@ -44,6 +47,7 @@ final class FrameAssembler {
         heldBytes = length;
       }
       partial.writeBytes(input, Math.min(input.readableBytes(), partial.writableBytes()));
+      missingBytes = partial.writableBytes();
       if (partial.isWritable()) {
         return;
       }

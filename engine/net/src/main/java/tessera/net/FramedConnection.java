@@ -143,17 +143,20 @@ final class FramedConnection extends ChannelInboundHandlerAdapter
 
   @Override
   public long heldBytes() {
-    Channel socket = channel;
     ClientInbox.Queue frames = waiting;
-    if (socket == null || frames == null) {
-      return 0;
-    }
+    return frames == null ? 0 : assembler.heldBytes + frames.bytes() + unsentBytes();
+  }
+
+  @Override
+  public long bytesUnderWay() {
+    return assembler.missingBytes + unsentBytes();
+  }
+
+  private long unsentBytes() {
+    Channel socket = channel;
     // Netty's count of what the socket has not taken is the largest long once that is closed.
-    long unwritten = socket.bytesBeforeWritable();
-    return assembler.heldBytes
-        + frames.bytes()
-        + outgoing.bytes()
-        + (unwritten == Long.MAX_VALUE ? 0 : unwritten);
+    long unwritten = socket == null ? 0 : socket.bytesBeforeWritable();
+    return outgoing.bytes() + (unwritten == Long.MAX_VALUE ? 0 : unwritten);
   }
 
   @Override

@@ -36,8 +36,8 @@ import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -93,7 +93,16 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
 
   @Override
   public void getURLs(GetParams asked, StreamObserver<URLInfo> out) {
-    OpenCall.stream(out, () -> lease(asked, out));
+    OpenCall.stream(
+        out,
+        () -> {
+          try {
+            lease(asked, out);
+          } finally {
+            // Closing the call after an error would let URLs leave however late.
+            var _ = OpenCall.current().awaitSent(Long.MAX_VALUE);
+          }
+        });
   }
 
   /** Leases in steps that grow as the crawler reads, until a step finds too few queues. */
@@ -103,11 +112,11 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
     LeaseWindow window = call.joinLeaseWindow();
     int left = unsigned(asked.getMaxQueues(), Integer.MAX_VALUE);
     AtomicLong bytes = new AtomicLong();
-    Consumer<Url> crawler =
-        url -> {
+    ObjLongConsumer<Url> crawler =
+        (url, leaveByNanos) -> {
           URLInfo info = Items.info(url);
           bytes.addAndGet(info.getSerializedSize());
-          out.onNext(info);
+          call.sendBy(leaveByNanos, () -> out.onNext(info));
         };
     while (left > 0 && bytes.get() < ENOUGH_LEASED_BYTES && window.awaitRead()) {
       int most = left;
@@ -125,7 +134,8 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
       window.sent(step.handout.queues, bytes.get() - bytesBefore);
       long queuedNanos = System.nanoTime();
       step.handout.awaitDelivery(call);
-      boolean slow = System.nanoTime() - queuedNanos > LeaseWindow.MAX_UNREAD_NANOS;
+      // The time that the cluster took meanwhile says nothing about the crawler.
+      boolean slow = call.emptiedNanos() - queuedNanos > LeaseWindow.MAX_UNREAD_NANOS;
       left = step.last || slow ? 0 : left - step.handout.queues;
     }
   }

@@ -11,9 +11,9 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import tessera.frontier.protocol.Answer.Done;
 import tessera.frontier.protocol.Answer.Leased;
@@ -33,8 +33,9 @@ import tessera.frontier.protocol.Url;
  * only if it came within that grace. Otherwise the leases are renewed first. Either way the crawler
  * has its whole term, counted from when the URL leaves here.
  *
- * <p>URLs can also wait here for a crawler that reads slowly. Their leases are extended meanwhile,
- * and if that fails or goes on for too long they are dropped. See {@link Handout}.
+ * <p>URLs can also wait here for a crawler that reads slowly. When the grace ends, their leases are
+ * extended. Each lease has a second grace for that, after which the {@link Outbox} drops its URL,
+ * whatever this class is waiting for. See {@link Handout}.
  *
  * <p>A grace would lengthen a short term noticeably, so the owner of such a lease is told once it
  * has been delivered.
@@ -43,6 +44,9 @@ final class Leasing {
   static final long FIRST_GRACE_MILLIS = 500;
 
   private static final long SHORT_TERM_MILLIS = 10 * FIRST_GRACE_MILLIS;
+
+  /** A call begins with at most this grace, since the cluster may no longer be slow. */
+  private static final long GREATEST_FIRST_GRACE_MILLIS = 10_000;
 
   /** URLs wait for a crawler for one term, and at least so long. */
   private static final long LEAST_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -55,16 +59,25 @@ final class Leasing {
   private final Partitions partitions;
   private final LongSupplier nanoTime;
 
+  // The last two round trips that did not overlap, and so did not wait out the same fault.
+  private long lastTripMillis;
+  private long tripBeforeMillis;
+  private long lastTripEndNanos;
+
   Leasing(Partitions partitions, LongSupplier nanoTime) {
     this.partitions = partitions;
     this.nanoTime = nanoTime;
+    lastTripEndNanos = nanoTime.getAsLong();
   }
 
   /**
    * Shares the number of queues among the partitions, and then what they left unused among those
    * that have more, or that need more room for their next URL.
+   *
+   * @param crawler takes each URL, and the time by which it must have left
    */
-  Handout lease(Wanted wanted, int queues, BooleanSupplier cancelled, Consumer<Url> crawler) {
+  Handout lease(
+      Wanted wanted, int queues, BooleanSupplier cancelled, ObjLongConsumer<Url> crawler) {
     List<Integer> candidates = candidates(wanted);
     Map<Integer, Integer> rooms = new HashMap<>();
     int spareBytes = LARGE_URL_BYTES;
@@ -79,7 +92,7 @@ final class Leasing {
         if (answer == null) {
           return handout;
         }
-        answer.urls().forEach(crawler);
+        answer.urls().forEach(url -> crawler.accept(url, inTime.leaveByNanos));
         handout.queues += answer.queues();
         if (!answer.urls().isEmpty()) {
           rooms.remove(partition);
@@ -108,6 +121,9 @@ final class Leasing {
     /** Drops those that have not left, and throws to end the call. */
     void drop();
 
+    /** Lets those that have not left stay until this time, when they will be dropped. */
+    void keepUntil(long nanos);
+
     /** Runs a request to the cluster, once there is room for it. */
     void askCluster(Runnable request);
   }
@@ -117,7 +133,7 @@ final class Leasing {
     private final long termMillis;
     private final Map<Long, List<Integer>> partitionsByToken = new LinkedHashMap<>();
 
-    /** A URL that leaves until then has its whole term. */
+    /** When the leases must be extended, unless their URLs have left. */
     private long graceEndNanos;
 
     /** How many queues gave URLs. */
@@ -142,22 +158,22 @@ final class Leasing {
       while (!partitionsByToken.isEmpty()
           && !outbox.awaitSent(graceEndNanos - nanoTime.getAsLong())) {
         long askedNanos = nanoTime.getAsLong();
-        boolean extended = askedNanos - beganNanos < patienceNanos && extend(outbox);
-        // An extension that took longer than the term may have found the leases ended.
-        boolean alive = extended && nanoTime.getAsLong() - graceEndNanos < termNanos;
-        if (!alive && !outbox.awaitSent(0)) {
+        long grace = firstGraceMillis();
+        graceEndNanos = askedNanos + TimeUnit.MILLISECONDS.toNanos(grace);
+        if (askedNanos - beganNanos < patienceNanos && extend(outbox, 2 * grace)) {
+          outbox.keepUntil(graceEndNanos + TimeUnit.MILLISECONDS.toNanos(grace));
+        } else if (!outbox.awaitSent(0)) {
           outbox.drop();
         }
-        graceEndNanos = askedNanos + TimeUnit.MILLISECONDS.toNanos(FIRST_GRACE_MILLIS);
       }
       if (termMillis < SHORT_TERM_MILLIS) {
         tell(outbox, token -> new Delivered(token, termMillis));
       }
     }
 
-    private boolean extend(Outbox outbox) {
+    private boolean extend(Outbox outbox, long graceMillis) {
       try {
-        tell(outbox, token -> new Extend(token, termMillis, FIRST_GRACE_MILLIS));
+        tell(outbox, token -> new Extend(token, termMillis, graceMillis));
         return true;
       } catch (StatusRuntimeException _) {
         return false;
@@ -175,7 +191,7 @@ final class Leasing {
   }
 
   /** Answers that came before their grace ended; none if the call was cancelled. */
-  private record InTime(Map<Integer, Leased> answers, long graceEndNanos) {}
+  private record InTime(Map<Integer, Leased> answers, long graceEndNanos, long leaveByNanos) {}
 
   private List<Integer> candidates(Wanted wanted) {
     if (wanted.key().isPresent()) {
@@ -195,9 +211,12 @@ final class Leasing {
       Map<Integer, Integer> rooms,
       BooleanSupplier cancelled) {
     Map<Integer, Leased> answers = new LinkedHashMap<>();
-    long grace = FIRST_GRACE_MILLIS;
+    long grace = firstGraceMillis();
     long tookBeforeNanos = 0;
     while (!cancelled.getAsBoolean()) {
+      // The second grace lengthens only the term, and not the queues' delays.
+      Wanted longer =
+          new Wanted(wanted.crawl(), wanted.key(), wanted.perQueue(), wanted.termMillis() + grace);
       Map<Integer, Lease> leases = new LinkedHashMap<>();
       for (int at = 0; at < candidates.size(); at++) {
         int partition = candidates.get(at);
@@ -205,20 +224,36 @@ final class Leasing {
         if (late == null || !late.urls().isEmpty()) {
           int share = queues / candidates.size() + (at < queues % candidates.size() ? 1 : 0);
           int room = rooms.getOrDefault(partition, 0);
-          leases.put(partition, new Lease(token, wanted, share, grace, Dates.today(), room));
+          leases.put(partition, new Lease(token, longer, share, grace, Dates.today(), room));
         }
       }
       long start = nanoTime.getAsLong();
       answers.putAll(partitions.ask(leases, Leased.class));
       long tookNanos = nanoTime.getAsLong() - start;
-      if (tookNanos <= TimeUnit.MILLISECONDS.toNanos(grace)) {
-        return new InTime(answers, start + TimeUnit.MILLISECONDS.toNanos(grace));
+      noteTrip(start, tookNanos);
+      long graceNanos = TimeUnit.MILLISECONDS.toNanos(grace);
+      if (tookNanos <= graceNanos) {
+        return new InTime(answers, start + graceNanos, start + 2 * graceNanos);
       }
       // One late answer may have waited out a fault. Two show how slow the cluster is.
       long usualMillis = TimeUnit.NANOSECONDS.toMillis(Math.min(tookNanos, tookBeforeNanos));
       grace = 2 * Math.max(grace, usualMillis);
       tookBeforeNanos = tookNanos;
     }
-    return new InTime(Map.of(), 0);
+    return new InTime(Map.of(), 0, 0);
+  }
+
+  /** Spares a call on a slow cluster the round trips in which it would find that out. */
+  private synchronized long firstGraceMillis() {
+    long usualMillis = Math.min(lastTripMillis, tripBeforeMillis);
+    return Math.clamp(2 * usualMillis, FIRST_GRACE_MILLIS, GREATEST_FIRST_GRACE_MILLIS);
+  }
+
+  private synchronized void noteTrip(long startNanos, long tookNanos) {
+    if (startNanos - lastTripEndNanos >= 0) {
+      tripBeforeMillis = lastTripMillis;
+      lastTripMillis = TimeUnit.NANOSECONDS.toMillis(tookNanos);
+      lastTripEndNanos = startNanos + tookNanos;
+    }
   }
 }

@@ -18,6 +18,7 @@ import java.io.InputStream;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,6 +57,14 @@ final class OpenCall implements Leasing.Outbox {
   private long heldBytes;
   private long queuedBytes;
   private boolean ended;
+
+  /**
+   * Drops the queued URLs when their time has come. It is null once they are known to have left.
+   */
+  private @Nullable Thread watcher;
+
+  private long dropAtNanos;
+  private long emptiedNanos = System.nanoTime();
 
   private OpenCall(CrawlerConnection connection, Semaphore clusterBytes, ServerCall<?, ?> call) {
     this.connection = connection;
@@ -145,11 +154,20 @@ final class OpenCall implements Leasing.Outbox {
 
   private synchronized void sending() {
     boolean queueIsShort = call.isReady();
+    if (queueIsShort && queuedBytes > 0) {
+      emptiedNanos = System.nanoTime();
+    }
     long change = queueIsShort ? -queuedBytes : QUEUED_MESSAGE_BYTES;
     queuedBytes += change;
     hold(change);
     connection.leaseWindow.setBlocked(this, leases && !queueIsShort && !ended);
     notifyAll();
+  }
+
+  /** When the client last took all that was queued for it. */
+  synchronized long emptiedNanos() {
+    sending();
+    return emptiedNanos;
   }
 
   @Override
@@ -160,14 +178,59 @@ final class OpenCall implements Leasing.Outbox {
         left = deadline - System.nanoTime()) {
       TimeUnit.NANOSECONDS.timedWait(this, left);
     }
-    return ended || call.isReady();
+    boolean sent = ended || call.isReady();
+    if (sent) {
+      watcher = null;
+      notifyAll();
+    }
+    return sent;
+  }
+
+  /**
+   * Queues a leased URL, and ends the call if it is still here at the given time. The call must not
+   * be closed before {@link #awaitSent} has said that all have left.
+   */
+  synchronized void sendBy(long nanos, Runnable send) {
+    if (call.isReady() || nanos - dropAtNanos < 0) {
+      dropAtNanos = nanos;
+    }
+    send.run();
+    if (watcher == null) {
+      watcher = Thread.startVirtualThread(this::watch);
+    }
   }
 
   @Override
-  @SuppressWarnings("unchecked") // Only GetURLs leases.
+  public synchronized void keepUntil(long nanos) {
+    dropAtNanos = nanos - dropAtNanos > 0 ? nanos : dropAtNanos;
+  }
+
+  private synchronized void watch() {
+    try {
+      while (Thread.currentThread().equals(watcher) && !awaitSent(0)) {
+        long left = dropAtNanos - System.nanoTime();
+        if (left <= 0) {
+          reset();
+          return;
+        }
+        TimeUnit.NANOSECONDS.timedWait(this, left);
+      }
+    } catch (InterruptedException _) {
+      reset();
+    }
+  }
+
+  @Override
   public void drop() {
-    ((ServerCall<?, URLInfo>) call).sendMessage(RESET);
+    reset();
     throw Status.CANCELLED.asRuntimeException();
+  }
+
+  @SuppressWarnings("unchecked") // Only GetURLs leases.
+  private synchronized void reset() {
+    ((ServerCall<?, URLInfo>) call).sendMessage(RESET);
+    watcher = null;
+    end();
   }
 
   /**

@@ -6,9 +6,16 @@ import static tessera.frontier.grpc.Stubs.discovered;
 
 import crawlercommons.urlfrontier.URLFrontierGrpc;
 import crawlercommons.urlfrontier.Urlfrontier.AckMessage;
+import crawlercommons.urlfrontier.Urlfrontier.GetParams;
 import crawlercommons.urlfrontier.Urlfrontier.ListUrlParams;
 import crawlercommons.urlfrontier.Urlfrontier.URLItem;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.Context;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
 import io.grpc.Status;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.BlockingClientCall;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -21,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -55,10 +63,112 @@ class SlowClusterTest {
       calls.clear();
       List<Url> leased = new ArrayList<>();
       Command.Wanted wanted = new Command.Wanted(Optional.empty(), Optional.empty(), 9, 10_000);
-      new Leasing(partitions, frontier::nanoTime).lease(wanted, 1, () -> false, leased::add);
+      new Leasing(partitions, frontier::nanoTime)
+          .lease(wanted, 1, () -> false, (url, _) -> leased.add(url));
 
       assertThat(leased).hasSize(1);
       assertThat(calls).hasSize(3);
+    }
+  }
+
+  @Test
+  void laterCallsOnASlowClusterTakeOneRoundTrip() {
+    AtomicLong trips = new AtomicLong();
+    Partitions partitions =
+        new Partitions(
+            envelopes -> {
+              trips.incrementAndGet();
+              List<Answer> answers = frontier.call(envelopes);
+              frontier.advance(Duration.ofSeconds(3));
+              return answers;
+            });
+    Leasing leasing = new Leasing(partitions, frontier::nanoTime);
+    var wanted = new Command.Wanted(Optional.empty(), Optional.empty(), 9, 10_000);
+    discover("x:1");
+    leasing.lease(wanted, 1, () -> false, (_, _) -> {});
+    frontier.advance(Duration.ofMinutes(1));
+    trips.set(0);
+
+    assertThat(leasing.lease(wanted, 1, () -> false, (_, _) -> {}).queues).isOne();
+    assertThat(trips).hasValue(1);
+  }
+
+  @Test
+  void urlThatLeavesAtItsLastMomentHasItsWholeTermWithoutAnExtension() {
+    discover("x:1");
+    AtomicLong leaveByNanos = new AtomicLong();
+    var wanted = new Command.Wanted(Optional.empty(), Optional.empty(), 9, 10_000);
+    new Leasing(new Partitions(frontier), frontier::nanoTime)
+        .lease(wanted, 1, () -> false, (_, nanos) -> leaveByNanos.set(nanos));
+
+    frontier.advance(
+        Duration.ofSeconds(10).plusNanos(leaveByNanos.get() - frontier.nanoTime() - 1));
+    assertThat(lease(1, 500, 9)).isEmpty();
+  }
+
+  @Test
+  void unreadUrlsAreDroppedWhileTheirExtensionIsStillUnanswered() throws Exception {
+    CompletableFuture<Void> callEnded = new CompletableFuture<>();
+    CompletableFuture<Void> extensionAllowed = new CompletableFuture<>();
+    FrontierJob slowToExtend =
+        envelopes -> {
+          if (envelopes.getFirst().open().orElseThrow() instanceof Command.Extend) {
+            Context.current().addListener(_ -> callEnded.complete(null), Runnable::run);
+            extensionAllowed.join();
+          }
+          return frontier.call(envelopes);
+        };
+    try (Stubs stubs = new Stubs(slowToExtend)) {
+      discover(
+          IntStream.range(0, 999).mapToObj(i -> i + ":" + "x".repeat(900)).toArray(String[]::new));
+      ManagedChannel narrow =
+          NettyChannelBuilder.forTarget(stubs.channel.authority())
+              .usePlaintext()
+              .flowControlWindow(65_535)
+              .build();
+      CompletableFuture<Status> end = new CompletableFuture<>();
+      var call = narrow.newCall(URLFrontierGrpc.getGetURLsMethod(), CallOptions.DEFAULT);
+      try {
+        call.start(
+            new ClientCall.Listener<>() {
+              @Override
+              public void onClose(Status status, Metadata trailers) {
+                end.complete(status);
+              }
+            },
+            new Metadata());
+        call.sendMessage(GetParams.getDefaultInstance());
+        call.halfClose();
+
+        callEnded.get(1, TimeUnit.MINUTES);
+        call.request(999);
+        assertThat(end.get(1, TimeUnit.MINUTES).getCode()).isEqualTo(Status.Code.CANCELLED);
+      } finally {
+        extensionAllowed.complete(null);
+        narrow.shutdownNow();
+      }
+    }
+  }
+
+  @Test
+  void slowClusterDoesNotCutShortTheAnswerToAQuickCrawler() throws Exception {
+    AtomicBoolean first = new AtomicBoolean(true);
+    FrontierJob slowOnce =
+        envelopes -> {
+          if (envelopes.getFirst().open().orElseThrow() instanceof Command.Delivered
+              && first.getAndSet(false)) {
+            new CompletableFuture<>()
+                .completeOnTimeout(0, 2 * LeaseWindow.MAX_UNREAD_NANOS, TimeUnit.NANOSECONDS)
+                .join();
+          }
+          return frontier.call(envelopes);
+        };
+    try (Stubs stubs = new Stubs(slowOnce)) {
+      stubs.put(discovered("http://a.example/"), discovered("http://b.example/"));
+
+      assertThat(stubs.api.getURLs(GetParams.newBuilder().setDelayRequestable(1).build()))
+          .toIterable()
+          .hasSize(2);
     }
   }
 
@@ -78,7 +188,8 @@ class SlowClusterTest {
       delays.add(Duration.ofSeconds(8));
       List<Url> leased = new ArrayList<>();
       Command.Wanted wanted = new Command.Wanted(Optional.empty(), Optional.empty(), 9, 10_000);
-      new Leasing(partitions, frontier::nanoTime).lease(wanted, 1, () -> false, leased::add);
+      new Leasing(partitions, frontier::nanoTime)
+          .lease(wanted, 1, () -> false, (url, _) -> leased.add(url));
 
       assertThat(leased).hasSize(1);
       frontier.advance(Duration.ofSeconds(10));
@@ -175,7 +286,7 @@ class SlowClusterTest {
     discover("x:1");
     var wanted = new Command.Wanted(Optional.empty(), Optional.empty(), 9, 10_000);
     return new Leasing(new Partitions(frontier), frontier::nanoTime)
-        .lease(wanted, 1, () -> false, _ -> {});
+        .lease(wanted, 1, () -> false, (_, _) -> {});
   }
 
   /** The outbox of a crawler that reads everything after some time. */
@@ -197,6 +308,9 @@ class SlowClusterTest {
     public void drop() {
       throw new IllegalStateException("dropped");
     }
+
+    @Override
+    public void keepUntil(long nanos) {}
 
     @Override
     public void askCluster(Runnable request) {
@@ -235,7 +349,7 @@ class SlowClusterTest {
       AtomicLong deliveredNanos = new AtomicLong();
       Command.Wanted wanted = new Command.Wanted(Optional.empty(), Optional.empty(), 9, 2_000);
       new Leasing(partitions, frontier::nanoTime)
-          .lease(wanted, 1, () -> false, _ -> deliveredNanos.set(frontier.nanoTime()))
+          .lease(wanted, 1, () -> false, (_, _) -> deliveredNanos.set(frontier.nanoTime()))
           .awaitDelivery(new ReadAfter(Duration.ZERO));
 
       frontier.advance(

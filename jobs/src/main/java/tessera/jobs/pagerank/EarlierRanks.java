@@ -1,5 +1,6 @@
 package tessera.jobs.pagerank;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import tessera.api.BadInputException;
@@ -22,13 +23,19 @@ import tessera.graph.VertexValues;
 
 /**
  * An earlier night's ranks, fitted to tonight's pages: those that have gone are dropped, new ones
- * get 1/N, and all are scaled to sum to 1. That takes three passes, just before the first round.
+ * get 1/N, and all are scaled to sum to 1. That takes four passes, just before the first round.
+ * Only ranks of tonight's pages are sent, so they need no memory but the array that holds them.
  */
 final class EarlierRanks {
   private static final double GREATEST_TOTAL = 1.01;
 
   /** The sum rounds each rank by up to 2^-61, which above this is under a millionth of it. */
   private static final double LEAST_MEAN_RANK = 0x1p-40;
+
+  /** In {@link #start} while the ranks are read, it tells tonight's pages from other ids. */
+  private static final double IS_PAGE = 1;
+
+  private static final int BATCH = 1 << 14;
 
   private final String location;
 
@@ -37,7 +44,6 @@ final class EarlierRanks {
   private final Optional<VertexValues> files;
 
   private final Graph links;
-  private final DoubleTable earlier;
   private final DoubleTable start;
   private final DoubleAggregate offered;
   private final DoubleAggregate kept;
@@ -45,6 +51,7 @@ final class EarlierRanks {
   private final Kernel<Codec.Nothing> read;
   private final Kernel<Double> match;
   private final Kernel<Double> normalise;
+  private final Kernel<Codec.Nothing> mark;
 
   /**
    * Reads {@code --start} and {@code --start-table}. The ranks will be put into {@code received}.
@@ -86,8 +93,7 @@ final class EarlierRanks {
         table.isPresent()
             ? Optional.empty()
             : Optional.of(VertexValues.declare(tables, "results", location));
-    earlier = tables.doubles("earlier", links.ranges(), Merge.max(), Lifetime.ROUND);
-    start = tables.doubles("start", links.vertices(), Merge.sum(), Lifetime.ROUND);
+    start = tables.doubles("start", links.vertices(), Merge.max(), Lifetime.ROUND);
     offered = tables.doubleAggregate("offered", Merge.sum());
     kept = tables.doubleAggregate("kept", Merge.exactSum(4));
     added = tables.longAggregate("added", Merge.sum());
@@ -101,6 +107,10 @@ final class EarlierRanks {
                 partition
                     .of(links)
                     .forEachVertex(page -> page.update(received, scale * page.get(start))));
+    mark =
+        tables.kernel(
+            "mark",
+            partition -> partition.of(links).forEachVertex(page -> page.update(start, IS_PAGE)));
   }
 
   /**
@@ -113,6 +123,7 @@ final class EarlierRanks {
           "There is no table " + location + " yet, so all pages start with the same rank");
       return Optional.empty();
     }
+    controller.pass(mark);
     controller.pass(read);
     if (controller.get(offered) > GREATEST_TOTAL) {
       float total = (float) controller.get(offered);
@@ -133,7 +144,7 @@ final class EarlierRanks {
   }
 
   private void read(Partition partition) {
-    DoubleTable.View ranks = partition.of(earlier);
+    Sender ranks = new Sender(partition.of(start));
     VertexIds ids = partition.of(links).ids();
     DoubleTable.Visitor take =
         (id, rank) -> {
@@ -142,11 +153,12 @@ final class EarlierRanks {
                 "%s: expected ranks from 0 to 1, found %s for page %s"
                     .formatted(location, rank, ids.format(id)));
           }
-          ranks.update(id, rank);
+          ranks.add(id, rank);
           partition.update(offered, rank);
         };
     if (table.isEmpty()) {
       partition.of(files.orElseThrow()).forEach(ids, take);
+      ranks.flush();
       return;
     }
     List<Row.Type> columns = partition.of(table.get()).columns();
@@ -155,15 +167,45 @@ final class EarlierRanks {
           location + ": expected a table of ids and ranks, found columns " + columns);
     }
     ids.forEachValue(partition.of(table.get()), take);
+    ranks.flush();
+  }
+
+  /** Asks which ids are pages, many at a time, and sends the ranks of those. */
+  private static final class Sender {
+    private final DoubleTable.View start;
+    private final long[] ids = new long[BATCH];
+    private final double[] ranks = new double[BATCH];
+    private int count;
+
+    Sender(DoubleTable.View start) {
+      this.start = start;
+    }
+
+    void add(long id, double rank) {
+      ids[count] = id;
+      ranks[count++] = rank;
+      if (count == BATCH) {
+        flush();
+      }
+    }
+
+    void flush() {
+      double[] marks = start.fetch(Arrays.copyOf(ids, count)).await();
+      for (int at = 0; at < count; at++) {
+        if (marks[at] == IS_PAGE) {
+          start.update(ids[at], ranks[at]);
+        }
+      }
+      count = 0;
+    }
   }
 
   private void match(Partition partition, double even) {
-    DoubleTable.View ranks = partition.of(earlier);
     Graph.View own = partition.of(links);
     own.forEachVertex(
         page -> {
-          double rank = ranks.get(page.id());
-          if (!ranks.contains(page.id())) {
+          double rank = page.get(start);
+          if (rank == Double.NEGATIVE_INFINITY) {
             rank = even;
             partition.update(added, 1);
           }

@@ -61,6 +61,14 @@ public interface Network {
      */
     void send(ByteBuffer head, ByteBuffer body);
 
+    /**
+     * What is still to come of a frame that has begun to arrive, plus what the socket has yet to
+     * take. While it changes, the link is slow and not dead. Callable from anywhere.
+     */
+    default long bytesUnderWay() {
+      return 0;
+    }
+
     /** Closes the connection without waiting for the other end. */
     void close();
   }
