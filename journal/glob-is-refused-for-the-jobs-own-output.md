@@ -8,4 +8,6 @@ Date: 2027-01-06. Status: fixed.
 
 **Fix.** Where the glob matches nothing, Tessera's staged output counts only if the glob could match its parts. A glob that could, such as `data/*/*`, is still refused: it would read the output next time.
 
-**Test.** `ListingTest.globIsRefusedForStagedOutputOnlyIfItCouldMatchItsParts`. **Cost:** none. **Affected:** 13fc7636 did not have it.
+That guess was wrong both ways, and [has been replaced](glob-leaves-out-uncommitted-named-output.md).
+
+**Test.** `OutputOwnershipTest.aGlobThatSearchesTheJobsOwnOutputIsNotRefused`. **Cost:** none. **Affected:** 13fc7636 did not have it.

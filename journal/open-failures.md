@@ -6,10 +6,6 @@ The bugs that have a test are in [the README's known issues](../README.md#known-
 
 ## Leads that could lose data or give a wrong answer
 
-- A failed job that an earlier build admitted can be resumed over a later job's output, and any resumed job may publish over a later version of its table.
-- A serving job of an earlier build with `link/..` or `file://host` in an input's path is resolved by the new rules, and may be stranded. Backups of format 5 have no digests, so their inputs still need their old times.
-- `StateDirectory.lock` shortens `link/../x` by name.
-- `webhdfs://` fails for want of a class, and an input named so would escape the check of `--overwrite`.
 
 ## Progress
 
@@ -18,13 +14,12 @@ The bugs that have a test are in [the README's known issues](../README.md#known-
   None of this has been run again since [the rules for a job's failures](two-full-disks-fail-job.md) changed, and the idle timers still cost as much.
 - A job's record of bad machines is lost when the leader changes, and a restart clears the marks for slow and suspended workers. A leader that can never start a driver, or that reaches no worker, does not step down.
 - If over half of the workers lack a mount, the job waits instead of using the rest. A mount that the leader lacks is reported as bad input.
-- A glob is checked for uncommitted output at every recovery, so another job that writes beside the input just then could fail this one.
 - `Symptom` goes by an error's text. A bad record that contains ": no such file" is tried three times, and "Not a directory" may be waited for as an outage. "Waiting for memory" does not say how many workers the job needs.
 - The review's case `serving-job-starves-while-two-workers-restart` twice could not be set up on a starved machine, so only a simulator test shows [that fix](two-flapping-workers-starve-job.md).
 
 ## Limits
 
-- The reports of a load's splits come back in one message, which about a million files could exceed. `cdlp` and `lcc` cannot serve one vertex with 2^31 edges. The tables of `--seeds` are not reserved.
+- `cdlp` and `lcc` cannot serve one vertex with 2^31 edges. The tables of `--seeds` are not reserved.
 - [Renumbering a saved graph](renumbering-reads-disk-for-each-link.md) is very slow beyond a third of the heap.
 - A graph with hashed ids in one partition once ran out of heap in `IdIndex`, with `--memory 320m`. That could not be repeated with 1.0 to 2.8 million ids.
 - [One load of 40B links failed](main-job-on-vms.md#a-load-that-failed) on ids that could not be decoded. [The damaged blocks](small-blocks-are-read-with-zeroed-words.md) would explain it, but that is not shown.

@@ -6,10 +6,10 @@ Date: 2027-01-06. Status: fixed.
 
 **Cause.** Serving jobs were left out of that fix, for fear of stranding their updates. But a failed job keeps those, and every other kind of input fails it in this case.
 
-**Fix.** A serving job on vectors lists its input again too. The error now says to put the input back and resume, where it said only to run the job again. A job that began in release 0.1.0 keeps that release's rule.
+**Fix.** A serving job on vectors lists its input again too. The error now says to put the input back and resume, where it said only to run the job again. A job that began with an earlier release keeps that release's rule.
 
 **Test.** `ServingStateTest.addedFileOfVectorsFailsTheJobUntilItIsRemoved`.
 
-**Cost.** One listing at each recovery. A job that has been ignoring a file fails at its next recovery, until the file is moved away.
+**Cost.** One listing at each recovery.
 
 **Affected.** Such a job's answers are those of its input as it was at the start.

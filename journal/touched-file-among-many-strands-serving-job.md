@@ -9,7 +9,7 @@ Date: 2027-01-06. Status: fixed.
 **Fix.** A hash of 64 bits stands for each path, and another for each digest, so a file takes about 55 bytes whatever its path. A recovery lists the input to find the files.
 Digests and the versions to show travel in steps of 100,000 files. A job that had recorded nothing records its digests at its next recovery.
 
-**Test.** `ServingStateTest.inputOfVeryManyFilesIsServedAndKnownByItsContent`.
+**Test.** `ServingStateTest.inputOfVeryManyFilesIsServedAndKnownByItsContent`. By hand, a job on 550,000 files recovered after all had been touched.
 
 **Cost.** The record's type is unchanged, and full entries are still read. A release before this fix finds no file in the new entries, and so goes by times. The record may take 32 MiB, which is about 600,000 files;
 a job with more still goes by times, and says so.

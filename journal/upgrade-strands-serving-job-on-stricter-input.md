@@ -12,4 +12,4 @@ Date: 2027-01-06. Status: fixed.
 
 **Cost.** One more field of `Origin` in stored format 6, and one more step in each recovery of such a job. The readers keep two sets of rules.
 
-**Affected.** Such a job goes on reading its input with the mistakes of 0.1.0, which its saved state was built on. A path of it with `..` after a symbolic link, or a `file://` host, is resolved by the new rules.
+**Affected.** Such a job goes on reading its input with the mistakes of 0.1.0, which its saved state was built on. Its paths took [another fix](upgrade-strands-serving-job-on-path.md).

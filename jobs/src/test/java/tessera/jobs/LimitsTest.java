@@ -8,6 +8,8 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Job;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
@@ -39,6 +41,23 @@ class LimitsTest {
     List<String> ranks = tester.run(PageRank::new, "--input=links", "--iterations=2").lines();
 
     assertThat(ranks).isEqualTo(tester.run(PageRank::new, "--input=one", "--iterations=2").lines());
+  }
+
+  /**
+   * A split's report names its file for each bad record, and if it has weights that are not used.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"bad record", "0 0 0.5"})
+  void theReportsOfAllSplitsMayBeLargerThanAMessage(String line) {
+    String name = "n".repeat(60_000);
+    for (int page = 0; page < 900; page++) {
+      tester.file("links/" + page + name, line + "\n" + page + " " + (page + 1) + "\n");
+    }
+
+    JobResult result =
+        tester.run(PageRank::new, "--input=links", "--iterations=1", "--max-bad-records=900");
+
+    assertThat(result.lines()).hasSize(901);
   }
 
   @Test

@@ -120,17 +120,28 @@ class ListingTest {
     assertThat(Read.links(directory + "/" + input, 100)).hasSize(2);
   }
 
-  @Test
-  void globIsRefusedForStagedOutputOnlyIfItCouldMatchItsParts() throws IOException {
-    write("data/links/a.txt", "1 2\n");
-    write("data/ranks/_staging-1f/part-0", "3 4\n");
-    assertThat(Read.links(directory + "/data/*/*.txt", 100)).hasSize(1);
-    assertThatThrownBy(() -> Read.links(directory + "/data/*/*", 100))
+  @ParameterizedTest
+  @CsvSource({"*", "*.txt", "links-*", "links-a.txt"})
+  void globIsRefusedForAnotherJobsStagedOutputThoughItMatchesNothingThere(String glob)
+      throws IOException {
+    write("days/1/links-a.txt", "1 2\n");
+    write("days/2/_staging-1f/part-0", "3 4\n");
+    assertThatThrownBy(() -> Read.links(directory + "/days/*/" + glob, 100))
         .hasMessageContaining("no _SUCCESS");
   }
 
   @ParameterizedTest
-  @CsvSource({"b.gz", "b.parquet", "b.zst", "b.bz2", "b.lz4", "b.snappy", "b.npy"})
+  @CsvSource({
+    "b.gz",
+    "b.parquet",
+    "b.zst",
+    "b.bz2",
+    "b.lz4",
+    "b.snappy",
+    "b.npy",
+    "b.gzip",
+    "b.bzip2"
+  })
   void aCompressedOrParquetFileOfNoBytesIsDamaged(String name) throws IOException {
     write("a", "1 2\n");
     write(name, "");

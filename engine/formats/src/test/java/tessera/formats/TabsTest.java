@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -52,6 +54,18 @@ class TabsTest {
         assertThat(read.summary().badRecords().count()).isEqualTo(1);
       }
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a.tsv.gzip, >", "a.csv.GZIP, ','", "a.csv.z, ','"})
+  void formatIsKnownBeforeAnySuffixForCompression(String name, char separator) throws IOException {
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    try (GZIPOutputStream text = new GZIPOutputStream(packed)) {
+      text.write(("New York" + separator + "Rome\n").replace('>', '\t').getBytes(UTF_8));
+    }
+    FileInput input = Read.input(name, "--columns", "0,1");
+    assertThat(Read.texts(new OneFile(packed.toByteArray()), input, 10).lines())
+        .containsExactly("New York|Rome|1.0");
   }
 
   @Test

@@ -37,7 +37,9 @@ public sealed interface EpochMessage {
     /** Digests input files, or says which have a new version and the same content. */
     CHECK_INPUT,
     /** Keep what you are told: it is the beginning of what the next other step tells you alone. */
-    SEND_AHEAD;
+    SEND_AHEAD,
+    /** Report more of what the last step of loading found, which did not fit in its report. */
+    CONTINUE_REPORT;
 
     public boolean isRound() {
       return this == ROUND || this == QUIET_ROUND;

@@ -6,6 +6,7 @@ import java.util.List;
 /**
  * One epoch of a job: who takes part, and who owns what.
  *
+ * @param firstRules whether the job finds and reads its input by the rules of release 0.1.0
  * @param staging the number of the job's claim on its output directory
  * @param controller the leader's address
  * @param executors the job's executor on each member
@@ -17,6 +18,7 @@ import java.util.List;
 public record EpochPlan(
     long job,
     JobSpec spec,
+    boolean firstRules,
     long staging,
     String controller,
     List<Member> members,

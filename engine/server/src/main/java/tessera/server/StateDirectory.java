@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 import tessera.api.BadInputException;
+import tessera.core.job.Arguments;
 import tessera.formats.Storage;
 import tessera.net.cluster.DurableFiles;
 import tessera.net.cluster.RevocationList;
@@ -26,6 +27,7 @@ import tessera.net.cluster.RevocationList;
 final class StateDirectory implements Closeable {
   private static final String FORMAT = "2";
   private static final String OWNER = "owner=";
+  private static final String STAMP = "node.properties";
 
   final Path path;
   private final FileChannel lock;
@@ -37,8 +39,7 @@ final class StateDirectory implements Closeable {
   }
 
   static StateDirectory lock(Path directory) throws IOException {
-    Path path = directory.toAbsolutePath().normalize();
-
+    Path path = resolve(directory);
     DurableFiles.createDirectory(path);
     FileChannel lock =
         FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -48,6 +49,27 @@ final class StateDirectory implements Closeable {
           path + " is in use by another process; give each node its own state directory");
     }
     return new StateDirectory(path, lock);
+  }
+
+  /**
+   * Where the system says that a path leads. Earlier releases shortened {@code link/../x} by name,
+   * and a node that has its state there must not come back with an empty disk.
+   */
+  private static Path resolve(Path directory) throws IOException {
+    Path byName = directory.toAbsolutePath().normalize();
+    Path real = Path.of(Arguments.resolve("/", directory.toAbsolutePath().toString()));
+    if (real.equals(byName) || isStamped(real) || !isStamped(byName)) {
+      return real;
+    }
+    System.err.printf(
+        "%s leads to %s, but this node's state is in %s, which it goes on using; give that path.%n",
+        directory, real, byName);
+    return byName;
+  }
+
+  private static boolean isStamped(Path path) throws IOException {
+    return Files.isDirectory(path)
+        && (Files.exists(path.resolve(STAMP)) || ownerByFileName(path).isPresent());
   }
 
   private static boolean acquire(FileChannel lock) throws IOException {
@@ -65,9 +87,9 @@ final class StateDirectory implements Closeable {
    */
   String claim(String cluster, String role, String wantedName, String freshName)
       throws IOException {
-    Path stamp = path.resolve("node.properties");
+    Path stamp = path.resolve(STAMP);
     Optional<String> sealed = DurableFiles.readSealed(stamp);
-    Optional<String> known = sealed.isPresent() ? sealed : ownerByFileName();
+    Optional<String> known = sealed.isPresent() ? sealed : ownerByFileName(path);
     String name =
         known
             .map(owner -> nameOf(owner, cluster, role, wantedName))
@@ -100,7 +122,7 @@ final class StateDirectory implements Closeable {
     }
   }
 
-  private Optional<String> ownerByFileName() throws IOException {
+  private static Optional<String> ownerByFileName(Path path) throws IOException {
     try (Stream<Path> files = Files.list(path)) {
       return files
           .map(file -> file.getFileName().toString())

@@ -26,6 +26,22 @@ class StateDirectoryTest {
   }
 
   @Test
+  void dotDotAfterALinkLeadsWhereTheSystemSaysUnlessTheStateIsElsewhere() throws IOException {
+    Path target = Files.createDirectories(directory.resolve("disk/inner"));
+    Path link = Files.createSymbolicLink(directory.resolve("link"), target);
+    try (StateDirectory state = StateDirectory.lock(link.resolve("../new"))) {
+      assertThat(state.path).isEqualTo(directory.toRealPath().resolve("disk/new"));
+    }
+
+    try (StateDirectory state = StateDirectory.lock(directory.resolve("old"))) {
+      state.claim("ours", "worker", "", "first");
+    }
+    try (StateDirectory state = StateDirectory.lock(link.resolve("../old"))) {
+      assertThat(state.claim("ours", "worker", "", "second")).isEqualTo("first");
+    }
+  }
+
+  @Test
   void aDamagedStampIsWrittenAgainWithTheSameOwner() throws IOException {
     Path stamp = directory.resolve("node.properties");
     try (StateDirectory state = StateDirectory.lock(directory)) {

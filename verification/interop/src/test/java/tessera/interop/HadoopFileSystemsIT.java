@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tessera.interop.Store.FILES;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import javax.tools.ToolProvider;
@@ -84,6 +85,14 @@ class HadoopFileSystemsIT {
     assertThat(
             new String(Store.read(FILES.list(hdfs + "/out").getLast().location()), UTF_8).lines())
         .containsExactlyInAnyOrder("1 1", "2 1", "3 1", "4 1");
+  }
+
+  @Test
+  void webHdfsIsRefusedWithTheJarThatItLacks() throws IOException {
+    String location = HdfsCluster.overHttp(Store.HDFS.freshDirectory());
+    assertThatThrownBy(() -> FILES.describe(location))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContainingAll("TESSERA_HADOOP_CLASSPATH", "hadoop-client-minicluster");
   }
 
   @Test

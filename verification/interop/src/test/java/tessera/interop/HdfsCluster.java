@@ -30,6 +30,11 @@ final class HdfsCluster {
     return "hdfs://" + NAME_NODE + "/" + UUID.randomUUID();
   }
 
+  /** The same place by way of the NameNode's web server. */
+  static String overHttp(String location) {
+    return location.replace("hdfs://" + NAME_NODE, "webhdfs://127.0.0.1:" + (PORT + 1));
+  }
+
   /** Runs Hadoop's own shell. */
   static String shell(Object... words) {
     ProcessBuilder command = Machine.command(SCRIPT, "dfs", JARS, NAME_NODE);

@@ -14,10 +14,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Codec;
+import tessera.api.FileInput;
 import tessera.api.Kernel;
 import tessera.api.Options;
 import tessera.api.Output;
 import tessera.api.Program;
+import tessera.api.Records;
 import tessera.api.Tables;
 import tessera.protocol.Failure;
 import tessera.protocol.JobSpec;
@@ -202,6 +204,37 @@ class OutputOwnershipTest {
     assertThat(monday.failure().orElseThrow().message()).contains("after monday was submitted");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"*/*.txt", "*/*.tsv", "*/links.tsv"})
+  void aGlobThatSearchesTheJobsOwnOutputIsNotRefused(String glob) {
+    world.shared().put(World.SHARED + "/monday/links.tsv", "1\t2\n".getBytes(UTF_8));
+    world.shared().put(World.SHARED + "/monday/links.txt", "1 2\n".getBytes(UTF_8));
+    world.shared().makeDirectory(FOREIGN_CLAIM + "/_owner-dead");
+
+    assertThat(awaitStop(submit("next", 3, "--input", glob))).isEqualTo(JobState.DONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sunday", "monday"})
+  void aFailedJobOfTheFirstReleaseIsResumedOnlyOverAnEarlierJobsOutput(String predecessor) {
+    assertThat(awaitStop(submit(predecessor, 7, 3, List.of("--output", OUTPUT))))
+        .isEqualTo(JobState.DONE);
+    Submission monday = submit("monday", 3, "--overwrite", "--fail");
+    assertThat(awaitStop(monday)).isEqualTo(JobState.FAILED);
+    cluster.machines().forEach(Machine::kill);
+    cluster.ensemble().metadata().keySet().removeIf(key -> key.startsWith("context-"));
+    cluster.machines().forEach(cluster::start);
+    monday.resume();
+    assertThat(awaitStop(monday)).isEqualTo(JobState.FAILED);
+    assertThat(monday.failure().orElseThrow().message()).contains("on purpose");
+    assertThat(awaitStop(submit("tuesday", 3, "--overwrite"))).isEqualTo(JobState.DONE);
+
+    monday.resume();
+
+    assertThat(awaitStop(monday)).isEqualTo(JobState.FAILED);
+    assertThat(monday.failure().orElseThrow().message()).contains("after monday was submitted");
+  }
+
   @Test
   void aJobIsCancelledWhileItsOutputStoreHangs() {
     Submission waiting = submit("waiting", 4);
@@ -292,6 +325,9 @@ class OutputOwnershipTest {
     Output output = tables.output();
     Kernel<Codec.Nothing> write =
         tables.kernel("write", partition -> partition.of(output).add(partition.index()).endLine());
+    if (options.optionalText("--input").isPresent()) {
+      var _ = Records.declare(tables, "lines", Records.lines(FileInput.from(options), _ -> ""));
+    }
     boolean fails = options.flag("--fail");
     return controller -> {
       if (fails) {

@@ -303,6 +303,35 @@ public class PublishedTablesTest {
         .allMatch(Reply.Refused.class::isInstance);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void failedJobIsResumedOnlyUntilALaterOnePublishesItsTable(boolean overtaken) {
+    publish(linesWith(1));
+    boolean[] broken = {true};
+    Job failing =
+        (tables, options) -> {
+          Program program = new GivenLines().declare(tables, options);
+          return broken[0]
+              ? _ -> {
+                throw new IllegalStateException("broken");
+              }
+              : program;
+        };
+    Submission job = run(() -> failing, "--publish=table", "--lines=k0 2");
+    if (overtaken) {
+      publish(linesWith(3));
+    }
+    cluster.ensemble().leader().kill();
+    world.eventQueue().runFor(PATIENCE);
+
+    broken[0] = false;
+    job.resume();
+    await(() -> job.state().stopped());
+
+    assertThat(lookUp(describe(), List.of("k0"))).containsExactly(overtaken ? "k0 3" : "k0 2");
+    assertThat(job.state()).isEqualTo(overtaken ? JobState.FAILED : JobState.DONE);
+  }
+
   @Test
   void failedJobKeepsItsVersionOfADroppedTableForItsResumption() {
     publish(linesWith(3));

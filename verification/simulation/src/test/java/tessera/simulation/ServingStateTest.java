@@ -20,10 +20,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,6 +47,11 @@ import tessera.api.Tables;
 import tessera.core.backup.BackupClient;
 import tessera.core.backup.BackupDirectory;
 import tessera.core.coordinator.checkpoint.SavedHistory;
+import tessera.core.driver.Origin;
+import tessera.core.job.InputVersions;
+import tessera.core.metadata.JobMetadata;
+import tessera.core.spi.FileStore;
+import tessera.core.step.InputTable.Loaded;
 import tessera.core.task.Scope;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
@@ -54,6 +61,8 @@ import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
+import tessera.protocol.Wire;
+import tessera.protocol.encoding.Bytes;
 import tessera.testkit.cluster.Cluster;
 import tessera.testkit.cluster.ClusterShape;
 import tessera.testkit.cluster.SimulatedClient;
@@ -118,13 +127,7 @@ class ServingStateTest {
   void addedFileOfVectorsFailsTheJobUntilItIsRemoved() {
     byte[] vector = {1, 0, 0, 0, 0, 0, 0, 0};
     world.shared().put(INPUT + ".fvecs", vector);
-    Job onVectors =
-        (tables, options) -> {
-          var _ = Points.declare(tables, "vectors", FileInput.from(options));
-          serveCounts(tables);
-          return Controller::serveForever;
-        };
-    Submission job = serve(onVectors, List.of("--input", "input"));
+    Submission job = serve(ServingStateTest::onVectors, List.of("--input", "input"));
     world.shared().put(INPUT + "1.fvecs", vector);
     restart();
     await(() -> job.state() == JobState.FAILED);
@@ -165,6 +168,18 @@ class ServingStateTest {
     restart();
 
     assertThat(get("job")).isEqualTo(100);
+    assertThat(get("job")).isEqualTo(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"input", "*/part-*"})
+  void uncommittedOutputThatAppearsBesideTheInputFailsNoRecovery(String input) {
+    world.shared().put(INPUT, LINKS.getBytes(UTF_8));
+    serve(ServingStateTest::onGraph, List.of("--input", input));
+    world.shared().put(World.SHARED + "/input/_temporary/part-1", LINKS.getBytes(UTF_8));
+    world.shared().put(World.SHARED + "/other/_temporary/part-1", LINKS.getBytes(UTF_8));
+    restart();
+
     assertThat(get("job")).isEqualTo(100);
   }
 
@@ -448,6 +463,81 @@ class ServingStateTest {
 
     restart();
     assertThat(get("copy")).isEqualTo(100);
+  }
+
+  @Test
+  void jobOfTheFirstReleaseFindsItsInputAsItDidThen() {
+    world.shared().put(World.SHARED + "/host/links", LINKS.getBytes(UTF_8));
+    serve(ServingStateTest::onGraph, List.of("--input", "host/links"));
+    restartAsOfTheFirstRelease(List.of("--input", "file://host/links"));
+    assertThat(get("job")).isEqualTo(100);
+
+    terminal.backUp();
+    terminal.restore(Optional.empty());
+    assertThat(get("copy")).isEqualTo(100);
+  }
+
+  /** That release recorded nothing by which most files' content could be known. */
+  @Test
+  @Tag("known-bug")
+  void jobOfTheFirstReleaseKnowsItsInputByItsContent() {
+    serveWithInput(ServingStateTest::onGraph);
+    world.shared().put(INPUT, LINKS.getBytes(UTF_8));
+    restartAsOfTheFirstRelease(List.of("--input", "input"));
+
+    assertThatThrownBy(() -> assertThat(get("job")).isEqualTo(100))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("Refused");
+  }
+
+  /** The digest is what the second release recorded for the file. */
+  @Test
+  void jobOfTheSecondReleaseKeepsItsDigestsAndItsRules() {
+    byte[] vector = {1, 0, 0, 0, 0, 0, 0, 0};
+    world.shared().put(INPUT, vector);
+    serve(ServingStateTest::onVectors, List.of("--input", "input"));
+    String digest = Bytes.sha256(vector);
+    for (int level = 0; level < 2; level++) {
+      digest = Bytes.sha256(digest.getBytes(UTF_8));
+    }
+    String inFull = digest;
+    restartWithInputs(
+        loaded -> {
+          Origin now = Origin.in(loaded).orElseThrow();
+          String version = now.files().getFirst().file().version();
+          var file =
+              new InputVersions.Digested(new FileStore.Entry(INPUT, false, 8, version), inFull);
+          world.shared().put(INPUT, vector);
+          world.shared().put(INPUT + "-added", vector);
+          return new Origin(now.outline(), List.of(file), false).after(loaded.subList(0, 1));
+        });
+
+    assertThat(get("job")).isEqualTo(100);
+  }
+
+  /** Leaves the job as release 0.1.0 would have recorded it with these options. */
+  private void restartAsOfTheFirstRelease(List<String> options) {
+    Map<String, byte[]> metadata = cluster.ensemble().metadata();
+    restartWithInputs(loaded -> loaded.subList(0, loaded.size() - 1));
+    metadata.keySet().removeIf(key -> key.startsWith("context-"));
+    metadata.replaceAll((key, value) -> JobMetadata.mapSpec(key, value, _ -> spec(options)));
+  }
+
+  private void restartWithInputs(UnaryOperator<List<Loaded>> change) {
+    restart();
+    for (Map.Entry<String, byte[]> entry : cluster.ensemble().metadata().entrySet()) {
+      if (entry.getKey().startsWith("inputs-")) {
+        JobMetadata.Inputs now = Wire.decode(JobMetadata.Inputs.class, entry.getValue());
+        var then = new JobMetadata.Inputs(now.epoch(), change.apply(now.loaded()));
+        entry.setValue(Wire.encode(JobMetadata.Inputs.class, then));
+      }
+    }
+  }
+
+  private static Program onVectors(Tables tables, Options options) {
+    var _ = Points.declare(tables, "vectors", FileInput.from(options));
+    serveCounts(tables);
+    return Controller::serveForever;
   }
 
   private Program withNamedTables(Tables tables, Options options) {

@@ -488,6 +488,8 @@ final class BackupRequests {
               restoreInputs(job, metadata, changes);
             }
           };
+      boolean firstRules =
+          job.inputs().filter(old -> Origin.keepsFirstRules(old.loaded())).isPresent();
       Optional<Outline> outline =
           job.inputs()
               .filter(_ -> backup.data().isPresent())
@@ -495,7 +497,7 @@ final class BackupRequests {
               .map(Origin::outline);
       submissions.submit(
           job.spec(),
-          Optional.of(new Submissions.Restored(dataset.id(), outline, state)),
+          Optional.of(new Submissions.Restored(dataset.id(), outline, firstRules, state)),
           reply -> {
             writing = false;
             unpin.run();

@@ -102,7 +102,8 @@ final class Leader {
             node.shuffleSettings);
     jars = new JarRetention(term, node.jars, node.controllers, new JarKeepers(node, term, health));
     submissions =
-        new Submissions(node.drivers, environment, term, store, jobs, jars, this::updateRequests);
+        new Submissions(
+            node.drivers, environment, term, store, catalog, jobs, jars, this::updateRequests);
     rollbackCheck = new RollbackCheck(term);
     drains =
         new Drains(

@@ -15,10 +15,14 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import tessera.api.BadInputException;
+import tessera.core.coordinator.catalog.Catalog;
 import tessera.core.coordinator.job.JobRun;
 import tessera.core.coordinator.job.Jobs;
 import tessera.core.driver.Admission;
 import tessera.core.driver.DriverMessage;
+import tessera.core.driver.Origin;
+import tessera.core.job.Arguments;
 import tessera.core.job.Outline;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.MetadataEntry;
@@ -35,6 +39,7 @@ import tessera.protocol.Failure;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
 import tessera.protocol.Reply;
+import tessera.protocol.TableInfo;
 import tessera.protocol.Wire;
 
 /**
@@ -74,10 +79,14 @@ final class Submissions {
    *
    * @param id a staged dataset, which the submitter releases once it is answered
    * @param outline what the job had declared, if the backup says
+   * @param firstRules see {@link tessera.core.spi.FileStore#keepsFirstRules}
    * @param state adds that state to the write that records the job
    */
   record Restored(
-      long id, Optional<Outline> outline, BiConsumer<JobMetadata, Term.Changes> state) {}
+      long id,
+      Optional<Outline> outline,
+      boolean firstRules,
+      BiConsumer<JobMetadata, Term.Changes> state) {}
 
   private record Erased(String name, long submission) {}
 
@@ -89,7 +98,7 @@ final class Submissions {
   private final Environment environment;
   private final Term term;
   private final Store store;
-
+  private final Catalog catalog;
   private final Jobs jobs;
   private final JarRetention jars;
 
@@ -115,6 +124,7 @@ final class Submissions {
       Environment environment,
       Term term,
       Store store,
+      Catalog catalog,
       Jobs jobs,
       JarRetention jars,
       Runnable onStarted) {
@@ -124,7 +134,7 @@ final class Submissions {
     this.environment = environment;
     this.term = term;
     this.store = store;
-
+    this.catalog = catalog;
     this.jobs = jobs;
     erased = new MetadataEntry<>(term, "erased-jobs", ErasedJobs.class);
     cancelled = new MetadataEntry<>(term, "cancelled-submissions", ErasedJobs.class);
@@ -236,9 +246,19 @@ final class Submissions {
           reply -> Objects.requireNonNull(submitters.remove(spec.name())).client.accept(reply);
       BiConsumer<DriverMessage.Admitted, Term.Changes> record =
           (job, changes) -> recordNew(job, changes, restored, latest);
+      var past =
+          new DriverMessage.FirstRelease(
+              restored.filter(Restored::firstRules).isPresent(), Optional.empty());
       Optional<Outline> outline = restored.flatMap(Restored::outline);
       admit(
-          spec, restored.isPresent(), outline, Optional.empty(), Optional.empty(), latest, record);
+          spec,
+          restored.isPresent(),
+          outline,
+          Optional.empty(),
+          Optional.empty(),
+          past,
+          latest,
+          record);
     }
   }
 
@@ -282,6 +302,12 @@ final class Submissions {
       requirePublished(submitted, client);
     } else if (job.failure().filter(why -> why.kind() != Failure.Kind.VIOLATION).isEmpty()) {
       client.accept(new Reply.Accepted());
+    } else if (laterVersionOfTable(metadata).isPresent()) {
+      TableInfo later = laterVersionOfTable(metadata).orElseThrow();
+      client.accept(
+          Reply.error(
+              "version %d of the table %s was published after %s was submitted; run the job anew to replace it"
+                  .formatted(later.version(), later.name(), job.name())));
     } else {
       // A staging directory that was given up is never used again: its removal may come late.
       Optional<DriverMessage.Resumed> resumed =
@@ -299,8 +325,47 @@ final class Submissions {
             term.write(changes, () -> start(metadata, "it was resumed", client));
           };
       admit(
-          metadata.spec(), true, Optional.empty(), resumed, metadata.context.get(), refuse, record);
+          metadata.spec(),
+          true,
+          Optional.empty(),
+          resumed,
+          metadata.context.get(),
+          pastOf(metadata),
+          refuse,
+          record);
     }
+  }
+
+  /** What a failed job would publish over if it went on, unless that came from an earlier job. */
+  private Optional<TableInfo> laterVersionOfTable(JobMetadata job) {
+    if (job.publication.get().isPresent()) {
+      // It has published already.
+      return Optional.empty();
+    }
+    Optional<String> table;
+    try {
+      table =
+          new Arguments(job.spec().arguments(), job.spec().directory()).optionalText("--publish");
+    } catch (BadInputException _) {
+      // A flag of the job's own.
+      return Optional.empty();
+    }
+    return table
+        .flatMap(name -> catalog.latestWrittenAfter(name, job.id))
+        .filter(
+            version -> jobs.named(version.job()).filter(by -> by.metadata().id < job.id).isEmpty());
+  }
+
+  private DriverMessage.FirstRelease pastOf(JobMetadata job) {
+    List<Long> earlierClaims =
+        jobs.all().stream()
+            .map(JobRun::metadata)
+            .filter(other -> other.id < job.id)
+            .map(other -> other.job().staging())
+            .toList();
+    return new DriverMessage.FirstRelease(
+        Origin.keepsFirstRules(job),
+        Optional.of(earlierClaims).filter(_ -> job.context.get().isEmpty()));
   }
 
   /**
@@ -347,13 +412,21 @@ final class Submissions {
       Optional<Outline> restored,
       Optional<DriverMessage.Resumed> resumed,
       Optional<JobMetadata.Context> context,
+      DriverMessage.FirstRelease firstRelease,
       Consumer<Reply> client,
       BiConsumer<DriverMessage.Admitted, Term.Changes> then) {
     reserved.add(spec.name());
     Supplier<DriverMessage.Admit> request =
         () ->
             new DriverMessage.Admit(
-                spec, term.nextStamp(), knownClaims(), hasRun, restored, resumed, context);
+                spec,
+                term.nextStamp(),
+                knownClaims(),
+                hasRun,
+                restored,
+                resumed,
+                context,
+                firstRelease);
     Consumer<Failure> refuse = why -> answer(spec, new Reply.Refused(why), client);
     BiConsumer<DriverMessage.Admitted, Term.Changes> record =
         (admitted, changes) -> {

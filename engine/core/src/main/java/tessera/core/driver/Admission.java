@@ -59,7 +59,7 @@ public record Admission(Environment environment) {
     for (int attempt = 1; ; attempt++) {
       try {
         return request.resumed().isPresent()
-            ? new DriverMessage.Admitted(readmit(request.resumed().get(), claims), Optional.empty())
+            ? new DriverMessage.Admitted(readmit(request, claims), Optional.empty())
             : admitNew(request, claims, leader, attempt);
       } catch (IOException | UncheckedIOException e) {
         if (isWrongLocation(e) || attempt == ATTEMPTS) {
@@ -74,7 +74,7 @@ public record Admission(Environment environment) {
       DriverMessage.Admit request, Claims claims, LeaderProxy leader, int attempt)
       throws IOException {
     JobSpec spec = request.spec();
-    Arguments arguments = new Arguments(spec.arguments(), spec.directory());
+    Arguments arguments = argumentsOf(request);
     Declarations job = check(spec, arguments, request.hasRun());
     Optional<String> misfit = request.restored().flatMap(Outline.of(job)::whyNotFitting);
     if (misfit.isPresent()) {
@@ -111,20 +111,34 @@ public record Admission(Environment environment) {
           "%s holds an output that was written after %s was submitted; run the job anew to replace it"
               .formatted(location, spec.name()));
     }
+    Optional<List<Long>> earlier = request.firstRelease().earlierClaims();
+    if (!replaced.isEmpty()
+        && earlier.isPresent()
+        && !OutputFiles.isOutputOf(environment.files(), location, spec.name(), earlier.get())) {
+      throw new Failure.Expected(
+          "%s holds an output that may have been written after %s was submitted; move it away and resume the job, or run the job anew"
+              .formatted(location, spec.name()));
+    }
     JobLoader.Needs needs = environment.jobs().needs(spec.code(), spec.jar());
     return new DriverMessage.Admitted(
         new JobMetadata.Submitted(spec, location, claim, !job.allServices().isEmpty(), needs),
         Optional.of(new JobMetadata.Context(arguments.hasRelativePaths(), replaced)));
   }
 
+  private static Arguments argumentsOf(DriverMessage.Admit request) {
+    JobSpec spec = request.spec();
+    return new Arguments(spec.arguments(), spec.directory(), request.firstRelease().keepsRules());
+  }
+
   /** Checks that a failed job can go on with the files that it has staged, or has published. */
-  private JobMetadata.Submitted readmit(DriverMessage.Resumed resumed, Claims claims)
+  private JobMetadata.Submitted readmit(DriverMessage.Admit request, Claims claims)
       throws IOException {
+    DriverMessage.Resumed resumed = request.resumed().orElseThrow();
     JobMetadata.Submitted job = resumed.job();
     Optional<Publication> publication = resumed.publication();
     OutputDirectory output = new OutputDirectory(environment.files(), job.output(), job.staging());
     if (publication.isEmpty()) {
-      check(job.spec(), new Arguments(job.spec().arguments(), job.spec().directory()), true);
+      check(job.spec(), argumentsOf(request), true);
     }
     if (publication.isPresent() ? output.isPending(publication.get()) : output.isClaimed()) {
       claims.reacquire(job.output());

@@ -87,7 +87,7 @@ public final class DriverEpoch {
     this.number = number;
     this.plan = plan;
     placement = plan.placement();
-    job = Declarations.of(plan.spec(), environment.jobs());
+    job = Declarations.of(plan, environment.jobs());
     output =
         job.declaredOutput()
             .map(each -> new OutputDirectory(environment.files(), each.location(), plan.staging()));
@@ -124,18 +124,18 @@ public final class DriverEpoch {
     Optional<Origin> origin = recorded.flatMap(Origin::in);
     origin.ifPresent(earlier -> outline.requireFits(earlier.outline()));
 
-    InputVersions versions = new InputVersions(environment.files());
+    InputVersions versions = new InputVersions(environment.files(), recorded.isPresent());
     Steps checking = stepsOf(StepKind.CHECK_INPUT, 0);
     List<InputVersions.Digested> known = origin.map(Origin::files).orElse(List.of());
-    boolean firstRules =
-        origin
-            .map(Origin::firstRules)
-            .orElse(
-                recorded.isPresent() && !job.allServices().isEmpty() && !job.allInputs().isEmpty());
+    boolean firstRules = plan.firstRules();
     versions.recognise(job, known, firstRules, checking);
 
     LocalFiles localFiles = new LocalFiles(environment.disk());
-    tables.addAll(InputProvider.openAll(job, versions.applyTo(environment, job), localFiles));
+    tables.addAll(
+        InputProvider.openAll(
+            job,
+            versions.applyTo(environment, OutputDirectory.stagingName(plan.staging())),
+            localFiles));
     for (InputTable table : tables) {
       int index = inputs.size();
       inputs.add(table.load(stepsOf(index), recorded.map(all -> all.get(index))));
@@ -272,6 +272,13 @@ public final class DriverEpoch {
       @Override
       public byte[] run(byte[] common, Map<Integer, byte[]> own) {
         return leader.run(new Step("loading", kind, input, common, sendAhead(own))).report();
+      }
+
+      @Override
+      public byte[] continueReport(byte[] position) {
+        return leader
+            .run(new Step("loading", StepKind.CONTINUE_REPORT, input, position, Map.of()))
+            .report();
       }
     };
   }

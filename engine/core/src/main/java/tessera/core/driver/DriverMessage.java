@@ -71,8 +71,18 @@ public final class DriverMessage {
       boolean hasRun,
       Optional<Outline> restored,
       Optional<Resumed> resumed,
-      Optional<JobMetadata.Context> context)
+      Optional<JobMetadata.Context> context,
+      FirstRelease firstRelease)
       implements ToDriver {}
+
+  /**
+   * What matters only for a job that began with release 0.1.0.
+   *
+   * @param keepsRules see {@link tessera.core.spi.FileStore#keepsFirstRules}
+   * @param earlierClaims those of the jobs that were submitted before it, if it is resumed and has
+   *     no context to say which output it is to replace
+   */
+  public record FirstRelease(boolean keepsRules, Optional<List<Long>> earlierClaims) {}
 
   /** What the metadata store has of a failed job. */
   public record Resumed(JobMetadata.Submitted job, Optional<Publication> publication) {}

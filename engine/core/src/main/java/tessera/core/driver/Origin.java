@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import tessera.core.job.InputVersions;
 import tessera.core.job.Outline;
+import tessera.core.metadata.JobMetadata;
 import tessera.core.step.InputTable.Loaded;
 import tessera.internal.ByteSink;
 import tessera.protocol.Wire;
@@ -32,8 +33,19 @@ public record Origin(Outline outline, List<InputVersions.Digested> files, boolea
         : Optional.empty();
   }
 
+  /** Whether this is a serving job whose input release 0.1.0 loaded first. */
+  public static boolean keepsFirstRules(JobMetadata job) {
+    return job.job().serves()
+        && job.inputs.get().filter(inputs -> keepsFirstRules(inputs.loaded())).isPresent();
+  }
+
+  /** The same, from what the loads of a serving job have recorded. */
+  public static boolean keepsFirstRules(List<Loaded> recorded) {
+    return in(recorded).map(Origin::firstRules).orElse(!recorded.isEmpty());
+  }
+
   /** What a load is to record. */
-  List<Loaded> after(List<Loaded> inputs) {
+  public List<Loaded> after(List<Loaded> inputs) {
     ByteSink layout = new ByteSink(256);
     layout.write(SIGNATURE);
     layout.write(Wire.encode(Origin.class, this));

@@ -265,10 +265,16 @@ public final class Scan {
             .toList();
     Map<Integer, byte[]> shares = SplitQueue.shares(tasks, readers, holders, steps.placement());
     ScanStep.Report report = Wire.decode(ScanStep.Report.class, steps.run(command, shares));
+    List<ScanStep.Done> reads = new ArrayList<>(report.splits());
+    for (ScanStep.Report last = report; last.end() != ScanStep.Report.WHOLE; ) {
+      byte[] position = Wire.encode(Integer.class, last.end());
+      last = Wire.decode(ScanStep.Report.class, steps.continueReport(position));
+      reads.addAll(last.splits());
+    }
 
     List<SplitResult> results = new ArrayList<>();
     BadRecords found = BadRecords.NONE;
-    for (ScanStep.Done done : report.splits()) {
+    for (ScanStep.Done done : reads) {
       if (checksums[done.split()] == ScanStep.UNKNOWN_CHECKSUM) {
         checksums[done.split()] = done.outcome().checksum();
         found = found.with(done.outcome().badRecords());
@@ -285,7 +291,7 @@ public final class Scan {
         splits.stream().mapToLong(split -> split.settings().maxBadRecords()).max().orElse(0));
     found.report().forEach(steps::note);
     List<byte[]> reports = List.copyOf(new TreeMap<>(report.workers()).values());
-    return new Result(results, reports, speeds(report.splits(), steps.placement()));
+    return new Result(results, reports, speeds(reads, steps.placement()));
   }
 
   private double[] speeds(List<ScanStep.Done> reads, Placement placement) {

@@ -2,10 +2,13 @@ package tessera.core.input;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import tessera.core.step.Step;
 import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
@@ -43,9 +46,56 @@ public abstract class ScanStep implements Step {
   /** What reading a split found. The report is the table's own, and small. */
   public record Outcome(long checksum, BadRecords badRecords, byte[] report) {}
 
-  record Done(int split, int worker, long nanos, Outcome outcome) {}
+  record Done(int split, int worker, long nanos, Outcome outcome) {
+    private Done withExamplesAmong(Set<BadRecords.Example> shown) {
+      BadRecords all = outcome.badRecords;
+      var kept =
+          new BadRecords(all.count(), all.examples().stream().filter(shown::contains).toList());
+      return new Done(split, worker, nanos, new Outcome(outcome.checksum, kept, outcome.report));
+    }
+  }
 
-  record Report(List<Done> splits, Map<Integer, byte[]> workers) {}
+  /**
+   * What workers have read, as far as it fits in a message.
+   *
+   * @param end the first split that is left for a further report, or {@link #WHOLE}
+   */
+  record Report(List<Done> splits, Map<Integer, byte[]> workers, int end) {
+    static final int WHOLE = Integer.MAX_VALUE;
+
+    private static final int MAX_BYTES = 16 << 20;
+
+    /** At most what a split takes besides its table's own report. */
+    private static final int BYTES_EACH = 48;
+
+    /** Of the splits before the end, takes the first that fit, and only the examples that count. */
+    private static Report of(List<Done> splits, Map<Integer, byte[]> workers, int end) {
+      List<Done> taken = new ArrayList<>();
+      BadRecords bad = BadRecords.NONE;
+      long bytes = 0;
+      int cut = end;
+      for (Done each : splits.stream().sorted(Comparator.comparingInt(Done::split)).toList()) {
+        if (each.split >= end || bytes > MAX_BYTES) {
+          cut = Math.min(end, each.split);
+          break;
+        }
+        taken.add(each);
+        bytes += BYTES_EACH + each.outcome.report.length;
+        bad =
+            each.outcome.badRecords.examples().isEmpty() ? bad : bad.with(each.outcome.badRecords);
+      }
+      Set<BadRecords.Example> shown = Set.copyOf(bad.examples());
+      taken.replaceAll(each -> each.withExamplesAmong(shown));
+      return new Report(taken, workers, cut);
+    }
+
+    private Report with(Report other) {
+      Map<Integer, byte[]> all = new TreeMap<>(workers);
+      all.putAll(other.workers);
+      List<Done> both = Stream.concat(splits.stream(), other.splits.stream()).toList();
+      return of(both, all, Math.min(end, other.end));
+    }
+  }
 
   private final int worker;
   private final SplitQueue queue;
@@ -109,17 +159,19 @@ public abstract class ScanStep implements Step {
 
   @Override
   public final byte[] finish(TaskThreads threads) throws IOException {
-    return Wire.encode(Report.class, new Report(done, Map.of(worker, complete(threads))));
+    byte[] own = complete(threads);
+    return Wire.encode(Report.class, Report.of(done, Map.of(worker, own), Report.WHOLE));
+  }
+
+  @Override
+  public final Step continueReport(byte[] position) {
+    int from = Wire.decode(Integer.class, position);
+    List<Done> rest = done.stream().filter(each -> each.split >= from).toList();
+    return Step.reporting(Report.class, Report.of(rest, Map.of(), Report.WHOLE), Report::with);
   }
 
   @Override
   public final byte[] combine(byte[] report, byte[] other) {
-    Report both = new Report(new ArrayList<>(), new TreeMap<>());
-    for (byte[] encoded : List.of(report, other)) {
-      Report part = Wire.decode(Report.class, encoded);
-      both.splits.addAll(part.splits);
-      both.workers.putAll(part.workers);
-    }
-    return Wire.encode(Report.class, both);
+    return Wire.combine(Report.class, report, other, Report::with);
   }
 }

@@ -46,11 +46,21 @@ public final class Arguments implements Options {
 
   private final List<String> words;
   private final String directory;
+  private final boolean firstRules;
   private final BitSet used = new BitSet();
   private final Set<String> known = new TreeSet<>();
   private boolean hasRelativePaths;
 
   public Arguments(List<String> words, String directory) {
+    this(words, directory, /* firstRules= */ false);
+  }
+
+  /**
+   * @param firstRules whether paths are resolved as in release 0.1.0, for a job that {@linkplain
+   *     tessera.core.spi.FileStore#keepsFirstRules keeps its rules}
+   */
+  public Arguments(List<String> words, String directory, boolean firstRules) {
+    this.firstRules = firstRules;
     this.words = words;
     this.directory = directory;
   }
@@ -121,6 +131,12 @@ public final class Arguments implements Options {
   private String toLocation(String name, String text) {
     if (text.isBlank()) {
       throw new BadInputException(name + " needs a path or URI");
+    }
+    if (firstRules && !isUri(text)) {
+      // By name alone, and with a host taken for the start of a relative path.
+      Path path = Path.of(text.replaceFirst("^file:(//|(?=/))", ""));
+      hasRelativePaths |= !path.isAbsolute();
+      return Path.of(directory).resolve(path).normalize().toString();
     }
     hasRelativePaths |= !isUri(text) && !withoutScheme(text).startsWith("/");
     return resolve(directory, text);

@@ -17,6 +17,7 @@ import tessera.api.Shared;
 import tessera.api.Table;
 import tessera.api.VectorTable;
 import tessera.core.spi.JobLoader;
+import tessera.protocol.EpochPlan;
 import tessera.protocol.Failure;
 import tessera.protocol.JobSpec;
 
@@ -50,6 +51,12 @@ public record Declarations(
   /** Loads a submitted job and runs its declarations. May block. */
   public static Declarations of(JobSpec spec, JobLoader loader) {
     return of(spec, loader, new Arguments(spec.arguments(), spec.directory()));
+  }
+
+  /** The same for the job of an epoch. */
+  public static Declarations of(EpochPlan plan, JobLoader loader) {
+    JobSpec spec = plan.spec();
+    return of(spec, loader, new Arguments(spec.arguments(), spec.directory(), plan.firstRules()));
   }
 
   /** The same, for a caller that then asks the arguments what was read. */

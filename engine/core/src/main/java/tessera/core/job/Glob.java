@@ -7,7 +7,6 @@ import java.util.function.BiConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
-import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.FileStore.Entry;
@@ -52,8 +51,11 @@ public final class Glob {
     }
     String base = location.substring(0, slash + 1).replaceFirst("(?<=[^:/])/$", "");
     List<Entry> matches = List.of(new Entry(base, true, 0, ""));
-    for (String part : location.substring(slash + 1).split("/", -1)) {
-      matches = part.isEmpty() ? matches : children(files, matches, part, location, searched);
+    String[] parts = location.substring(slash + 1).split("/", -1);
+    for (int i = 0; i < parts.length; i++) {
+      if (!parts[i].isEmpty()) {
+        matches = children(files, matches, parts[i], i == parts.length - 1, location, searched);
+      }
     }
     if (location.endsWith("/")) {
       matches = matches.stream().filter(Entry::directory).toList();
@@ -91,16 +93,11 @@ public final class Glob {
     return -1;
   }
 
-  private static boolean matchesAPart(Pattern pattern) {
-    return Stream.of("", ".tsv", ".parquet", ".bin")
-        .flatMap(format -> Stream.of(format, format + ".gz", format + ".zst"))
-        .anyMatch(extension -> pattern.matcher("part-00000" + extension).matches());
-  }
-
   private static List<Entry> children(
       FileStore files,
       List<Entry> parents,
       String part,
+      boolean isLast,
       String location,
       BiConsumer<String, List<Entry>> searched)
       throws IOException {
@@ -123,16 +120,12 @@ public final class Glob {
       List<Entry> children = files.list(parent.location());
       List<Entry> found =
           children.stream().filter(child -> pattern.matcher(child.name()).matches()).toList();
-      if (!found.isEmpty()) {
+      // Another job may be about to commit a file of any name, but what this one writes is no
+      // input.
+      if (!found.isEmpty()
+          || ((isLast || WILDCARD.matcher(part).find())
+              && children.stream().noneMatch(files::isOwnStaging))) {
         searched.accept(parent.location(), children);
-      } else if (WILDCARD.matcher(part).find()) {
-        // What a Tessera job has staged, perhaps this very job, matters only if it could match.
-        boolean couldMatch = part.contains("part") || matchesAPart(pattern);
-        searched.accept(
-            parent.location(),
-            children.stream()
-                .filter(child -> couldMatch || !child.name().startsWith("_staging-"))
-                .toList());
       }
       matches.addAll(found);
     }

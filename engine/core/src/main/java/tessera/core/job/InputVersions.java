@@ -76,12 +76,26 @@ public final class InputVersions {
     }
 
     private Digested shortened() {
-      return digest.length() > 2 * HASH_BYTES ? of(file, digest) : this;
+      return isInFull() ? of(file, digest) : this;
+    }
+
+    private boolean isInFull() {
+      return digest.length() > 2 * HASH_BYTES;
     }
   }
 
+  /**
+   * Of which release; see {@link FileStore#keepsFirstRules} and {@link
+   * FileStore#keepsEarlierRules}.
+   */
+  private enum Rules {
+    FIRST,
+    SECOND,
+    PRESENT
+  }
+
   /** The versions under which files were first read, by the {@link #keyOf} what they are now. */
-  private record Aliases(Map<String, String> versions, boolean firstRules) {}
+  private record Aliases(Map<String, String> versions, Rules rules) {}
 
   private record Piece(int number, Entry file, long start) {}
 
@@ -92,25 +106,35 @@ public final class InputVersions {
 
   private final FileStore files;
   private final Map<String, String> aliases = new ConcurrentHashMap<>();
-  private volatile boolean firstRules;
+  private final boolean listsAgain;
+  private volatile Rules rules = Rules.PRESENT;
 
-  public InputVersions(FileStore files) {
+  /**
+   * @param listsAgain see {@link FileStore#listsAgain}. On a worker it is always so, since the
+   *     driver lists first
+   */
+  public InputVersions(FileStore files, boolean listsAgain) {
     this.files = files;
+    this.listsAgain = listsAgain;
   }
 
-  /** The environment for a job's input tables. */
-  public Environment applyTo(Environment environment, Declarations job) {
-    if (job.allServices().isEmpty()) {
-      return environment;
-    }
+  /**
+   * The environment for a job's input tables.
+   *
+   * @param staging the name of the job's staging directory, which no other has
+   */
+  public Environment applyTo(Environment environment, String staging) {
     // A proxy, so that no default method of the interface can hide the store's own.
     InvocationHandler handler =
         (_, method, arguments) -> {
-          if (method.getName().equals("keepsFirstRules")) {
-            return firstRules;
-          }
           try {
-            return asRecorded(method.invoke(files, arguments));
+            return switch (method.getName()) {
+              case "keepsFirstRules" -> rules == Rules.FIRST;
+              case "keepsEarlierRules" -> rules != Rules.PRESENT;
+              case "listsAgain" -> listsAgain;
+              case "isOwnStaging" -> ((Entry) arguments[0]).name().equals(staging);
+              default -> asRecorded(method.invoke(files, arguments));
+            };
           } catch (InvocationTargetException e) {
             throw e.getCause();
           }
@@ -185,7 +209,8 @@ public final class InputVersions {
   public void recognise(
       Declarations job, List<Digested> recorded, boolean keepsFirstRules, Steps steps)
       throws IOException {
-    firstRules = keepsFirstRules;
+    boolean second = recorded.stream().anyMatch(Digested::isInFull);
+    rules = keepsFirstRules ? Rules.FIRST : second ? Rules.SECOND : Rules.PRESENT;
     Map<String, Digested> byName = new TreeMap<>();
     recorded.stream()
         .map(Digested::shortened)
@@ -210,14 +235,14 @@ public final class InputVersions {
         found.clear();
       }
     }
-    if (!found.isEmpty() || firstRules) {
+    if (!found.isEmpty() || rules != Rules.PRESENT) {
       announce(found, steps);
     }
   }
 
   private void announce(Map<String, String> versions, Steps steps) {
     aliases.putAll(versions);
-    steps.run(Wire.encode(Aliases.class, new Aliases(versions, firstRules)), Map.of());
+    steps.run(Wire.encode(Aliases.class, new Aliases(versions, rules)), Map.of());
   }
 
   /** In the order given. Leaves out the files that have changed or gone meanwhile. */
@@ -242,7 +267,7 @@ public final class InputVersions {
     }
     Map<Integer, byte[]> own = new TreeMap<>();
     byWorker.forEach((worker, all) -> own.put(worker, Wire.encode(Pieces.class, new Pieces(all))));
-    byte[] common = Wire.encode(Aliases.class, new Aliases(Map.of(), firstRules));
+    byte[] common = Wire.encode(Aliases.class, new Aliases(Map.of(), rules));
     Map<Integer, String> byPiece =
         own.isEmpty() ? Map.of() : Wire.decode(Digests.class, steps.run(common, own)).byPiece;
 
@@ -261,7 +286,7 @@ public final class InputVersions {
   /** A worker's part: it takes note of the aliases, and digests its pieces. */
   public Step step(byte[] common, byte[] own) {
     Aliases told = Wire.decode(Aliases.class, common);
-    firstRules = told.firstRules;
+    rules = told.rules;
     aliases.putAll(told.versions);
     List<Piece> pieces = own.length == 0 ? List.of() : Wire.decode(Pieces.class, own).all;
     Map<Integer, String> digests = new ConcurrentSkipListMap<>();

@@ -79,7 +79,11 @@ public record OutputDirectory(FileStore files, String location, long claim) {
 
   /** Where kernels write. A machine that does not see it has a different directory at this path. */
   public String staging() {
-    return location + "/" + STAGING + Long.toHexString(claim);
+    return location + "/" + stagingName(claim);
+  }
+
+  public static String stagingName(long claim) {
+    return STAGING + Long.toHexString(claim);
   }
 
   String bin() {
@@ -154,7 +158,7 @@ public record OutputDirectory(FileStore files, String location, long claim) {
     List<String> lower =
         present.claims().stream()
             .filter(this::isHigherThan)
-            .map(other -> STAGING + Long.toHexString(other))
+            .map(OutputDirectory::stagingName)
             .toList();
     Publication publication = new Publication(location, all, overwrite, BIN, lower);
     recordVersions(publication, staged);

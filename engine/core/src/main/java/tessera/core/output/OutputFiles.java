@@ -141,6 +141,15 @@ public final class OutputFiles {
     return versions.isEmpty() ? "" : versions.size() + " files with hash " + versions.hashCode();
   }
 
+  /** Whether the directory's marker names this job, or one of these claims. */
+  public static boolean isOutputOf(FileStore files, String directory, String job, List<Long> claims)
+      throws IOException {
+    return read(files, directory + "/" + SUCCESS)
+        .flatMap(Marker::parse)
+        .filter(marker -> marker.job.equals(job) || claims.contains(marker.claim))
+        .isPresent();
+  }
+
   /** Which entries of the directory are a job's output. */
   static Predicate<FileStore.Entry> in(FileStore files, String directory) throws IOException {
     Set<String> listed =

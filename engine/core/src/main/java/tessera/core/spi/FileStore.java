@@ -73,6 +73,27 @@ public interface FileStore {
     return false;
   }
 
+  /**
+   * The same for a serving job that began with 0.1.0 or the release after it. Those knew fewer
+   * suffixes for compression, and did not look for added files of vectors.
+   */
+  default boolean keepsEarlierRules() {
+    return keepsFirstRules();
+  }
+
+  /**
+   * Whether the job has listed its input before. What it lists now is compared with that, so it no
+   * longer matters whether another job has files there that are yet to be committed.
+   */
+  default boolean listsAgain() {
+    return false;
+  }
+
+  /** Whether this is where the job that lists its input here stages its own output. */
+  default boolean isOwnStaging(Entry entry) {
+    return false;
+  }
+
   /** The same for all the names that a file has by way of symbolic links, mounts or spelling. */
   default String identityOf(Entry file) throws IOException {
     return plainly(resolveLinks(file.location()));

@@ -18,10 +18,13 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.FileInput;
+import tessera.core.step.Step;
 import tessera.core.step.Steps;
 import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
+import tessera.protocol.Frames;
 import tessera.protocol.Placement;
 
 class ScanTest {
@@ -33,6 +36,8 @@ class ScanTest {
   private boolean stealing = true;
   private double[] secondsPerSplit = {};
   private BadRecords badRecords = BadRecords.NONE;
+  private byte[] report = {};
+  private int longestMessage;
 
   @ParameterizedTest
   @CsvSource({"true, 600", "true, 594", "false, 600", "false, 570"})
@@ -141,6 +146,18 @@ class ScanTest {
         .hasMessageContaining("has 4 bad records");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void longReportsComeInSeveralMessages(boolean byOneWorker) throws IOException {
+    stealing = byOneWorker;
+    report = new byte[1 << 20];
+
+    Scan.Result result = scanOf(splits(60, _ -> List.of())).read(new Workers(4), new byte[0]);
+
+    assertThat(result.splits()).hasSize(60).allMatch(each -> each.report().length == report.length);
+    assertThat(longestMessage).isLessThan(Frames.MAX_VALUE_BYTES);
+  }
+
   @Test
   void aLaterReadRefusesOtherFilesAndOtherBytesButNotOtherHosts() throws IOException {
     Scan first = scanOf(splits(3, _ -> hosts(0)));
@@ -243,14 +260,25 @@ class ScanTest {
               @Override
               protected Outcome read(Task task, TaskThread thread) {
                 nowNanos += (long) (seconds * 1e9);
-                return new Outcome(checksum, badRecords, new byte[0]);
+                return new Outcome(checksum, badRecords, report);
               }
             });
       }
-      return steps.stream().map(this::run).reduce(steps.getFirst()::combine).orElseThrow();
+      return runAll(steps);
     }
 
-    private byte[] run(ScanStep step) {
+    @Override
+    public byte[] continueReport(byte[] position) {
+      return runAll(steps.stream().map(step -> step.continueReport(position)).toList());
+    }
+
+    private byte[] runAll(List<? extends Step> all) {
+      byte[] combined = all.getFirst().combine(all.stream().map(this::run).toList());
+      longestMessage = Math.max(longestMessage, combined.length);
+      return combined;
+    }
+
+    private byte[] run(Step step) {
       try {
         step.run(this);
         return step.finish(this);

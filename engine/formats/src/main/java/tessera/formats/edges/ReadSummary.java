@@ -52,6 +52,19 @@ public record ReadSummary(
         first(doubtfulCommentsIn, other.doubtfulCommentsIn));
   }
 
+  /** For a loader that passes a split's bad records on by another way. */
+  public ReadSummary withoutBadRecords() {
+    return new ReadSummary(
+        BadRecords.NONE,
+        checksum,
+        columnTypes,
+        textBits,
+        negativeIn,
+        largeIn,
+        unusedWeightsIn,
+        doubtfulCommentsIn);
+  }
+
   /** Throws if the whole input has ids that no one type can hold. */
   public void check() {
     if (negativeIn.isPresent() && largeIn.isPresent()) {

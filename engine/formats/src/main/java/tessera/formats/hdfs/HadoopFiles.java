@@ -297,6 +297,12 @@ public final class HadoopFiles implements FileStore {
     try {
       return InterruptibleCall.await(() -> operation.apply(fileSystem(location), path(location)));
     } catch (IOException e) {
+      // WebHDFS misses a class only when it reads its first answer.
+      for (Throwable cause = e; cause != null; cause = cause.getCause()) {
+        if (cause instanceof ClassNotFoundException) {
+          throw noConnector(location, cause);
+        }
+      }
       throw translate(location, e);
     }
   }
@@ -328,8 +334,14 @@ public final class HadoopFiles implements FileStore {
   private static BadInputException noConnector(String location, Throwable cause) {
     return new BadInputException(
         ("%s: expected a path, hdfs://..., s3://... or a file system that Hadoop has a connector"
-                + " for (%s); name the connector's jars in %s")
-            .formatted(location, firstLine(cause), OptionalLibraries.CLASS_PATH_VARIABLE));
+                + " for (%s); name the connector's jars in %s%s")
+            .formatted(
+                location,
+                firstLine(cause),
+                OptionalLibraries.CLASS_PATH_VARIABLE,
+                scheme(location).endsWith("webhdfs")
+                    ? ". WebHDFS needs hadoop-client-minicluster"
+                    : ""));
   }
 
   private static String scheme(String location) {

@@ -66,7 +66,7 @@ final class FormatDetection {
       return OptionalLibraries.instance(
           RecordFormat.class, "tessera.formats.parquet.ParquetRecords");
     }
-    String name = location.toLowerCase(Locale.ROOT);
+    String name = usualSpelling(location, input.earlierRules);
     boolean namedPlain = Compression.ofName(name) == Compression.NONE;
     String innerName = namedPlain ? name : name.substring(0, name.lastIndexOf('.'));
     for (Unsupported format : UNSUPPORTED) {
@@ -90,6 +90,10 @@ final class FormatDetection {
         && !startsAsText(input)) {
       throw new BadInputException(
           "%s: damaged %s file: it does not begin as one".formatted(location, named.get()));
+    }
+    if (compression != Compression.NONE && namedPlain && !input.earlierRules) {
+      // An unknown suffix for compression may follow that of the format.
+      innerName = name.replaceFirst("(?<=\\.[ct]sv)\\.(?![ct]sv$)[^./]+$", "");
     }
     boolean csv = !wholeLines && (input.split.settings().csv() || innerName.endsWith(".csv"));
     boolean byteOrderMark = TextWindow.startsWithByteOrderMark(head);
@@ -119,9 +123,11 @@ final class FormatDetection {
     }
   }
 
-  /** What a file of this name should be, if that is a format whose files are never empty. */
-  static Optional<String> binaryFormatNamedBy(String file) {
-    String name = file.toLowerCase(Locale.ROOT);
+  /**
+   * What a file of this {@linkplain #usualSpelling name} should be, if that is a format whose files
+   * are never empty.
+   */
+  static Optional<String> binaryFormatNamedBy(String name) {
     if (name.endsWith(".npy")) {
       return Optional.of("NumPy");
     }
@@ -130,6 +136,14 @@ final class FormatDetection {
         : Optional.of(Compression.ofName(name))
             .filter(format -> format != Compression.NONE)
             .map(Compression::toString);
+  }
+
+  /** A file's name in lower case, and with the usual suffix for its compression. */
+  static String usualSpelling(String file, boolean earlierRules) {
+    String name = file.toLowerCase(Locale.ROOT);
+    return earlierRules
+        ? name
+        : name.replaceFirst("\\.(gzip|bgz)$", ".gz").replaceFirst("\\.bzip2$", ".bz2");
   }
 
   /** A download may have been unpacked and kept its name. Damaged binary data is never text. */

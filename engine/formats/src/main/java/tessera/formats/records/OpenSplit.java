@@ -20,13 +20,17 @@ public final class OpenSplit implements Closeable {
   /** See {@link FileStore#keepsFirstRules}. */
   public final boolean firstRules;
 
+  /** See {@link FileStore#keepsEarlierRules}. */
+  final boolean earlierRules;
+
   private final FileStore.Reader reader;
   private final CRC32C checksum = new CRC32C();
   private final boolean summed;
   private @Nullable IOException storeFailure;
 
-  OpenSplit(Split split, FileStore.Reader reader, long fileBytes, boolean firstRules) {
-    this.firstRules = firstRules;
+  OpenSplit(Split split, FileStore.Reader reader, long fileBytes, FileStore store) {
+    firstRules = store.keepsFirstRules();
+    earlierRules = store.keepsEarlierRules();
     this.split = split;
     this.reader = reader;
     this.fileBytes = fileBytes;

@@ -106,7 +106,7 @@ public record RecordFiles(FileStore files) {
   OpenSplit open(Split split) throws IOException {
     long fileBytes = unchanged(split).bytes();
     try {
-      return new OpenSplit(split, files.open(split.location()), fileBytes, files.keepsFirstRules());
+      return new OpenSplit(split, files.open(split.location()), fileBytes, files);
     } catch (NoSuchFileException _) {
       throw missing(split);
     } catch (AccessDeniedException _) {

@@ -48,7 +48,7 @@ final class Splitter {
       List<Entry> matches =
           files.keepsFirstRules()
               ? Glob.expand(files, location)
-              : Glob.expand(files, location, TableFormats::refuseIfUncommitted);
+              : Glob.expand(files, location, tables::refuseIfUncommitted);
       // A glob may match thousands of files, so their blocks are asked for by directory.
       Map<String, Map<String, List<Block>>> blocksByPlace = new HashMap<>();
       for (Entry match : matches) {
@@ -139,7 +139,10 @@ final class Splitter {
     }
     boolean parquet = file.name().endsWith(".parquet");
     boolean compressed = Compression.ofName(file.name()) != Compression.NONE;
-    if (file.bytes() == 0 && FormatDetection.binaryFormatNamedBy(file.name()).isPresent()) {
+    if (file.bytes() == 0
+        && FormatDetection.binaryFormatNamedBy(
+                FormatDetection.usualSpelling(file.name(), files.keepsEarlierRules()))
+            .isPresent()) {
       throw new BadInputException(
           file.location()
               + ": damaged file: it has no bytes, and even an empty one of its kind has some");

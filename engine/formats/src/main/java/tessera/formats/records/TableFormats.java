@@ -64,7 +64,10 @@ final class TableFormats {
     refuseIfUncommitted(directory, children);
   }
 
-  static void refuseIfUncommitted(String directory, List<Entry> children) {
+  void refuseIfUncommitted(String directory, List<Entry> children) {
+    if (files.listsAgain()) {
+      return;
+    }
     for (Entry child : children) {
       if (UNCOMMITTED.matcher(child.name()).matches()
           && children.stream().noneMatch(other -> other.name().equals("_SUCCESS"))) {

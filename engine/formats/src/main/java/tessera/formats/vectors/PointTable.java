@@ -89,7 +89,7 @@ public final class PointTable implements KernelInput {
       byte[] bytes = recorded.get().layout();
       Layout layout = Layout.decode(bytes).orElseGet(() -> upgrade(bytes, count));
       PointFiles input = Wire.decode(PointFiles.class, layout.description());
-      if (!store.keepsFirstRules()) {
+      if (!store.keepsEarlierRules()) {
         input.requireSameFiles(store, points);
       }
       List<Split> all = input.runs(points.location(), count, List.of());

@@ -513,7 +513,9 @@ public final class AnyIdGraphTable implements KernelInput {
                 writer.add(edges, GraphFiles.precedenceOf(task.input()));
               });
       return new ScanStep.Outcome(
-          summary.checksum(), summary.badRecords(), Wire.encode(ReadSummary.class, summary));
+          summary.checksum(),
+          summary.badRecords(),
+          Wire.encode(ReadSummary.class, summary.withoutBadRecords()));
     }
 
     @Override

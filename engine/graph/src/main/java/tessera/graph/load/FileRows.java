@@ -109,7 +109,8 @@ public final class FileRows implements RowSource {
       protected Outcome read(Task task, TaskThread thread) throws IOException {
         RowStore.Writer writer = store.writer(GraphFiles.precedenceOf(task.input()), thread);
         ReadSummary summary = FileRows.this.read(task, writer);
-        byte[] report = Wire.encode(Found.class, new Found(writer.finish(), summary));
+        byte[] report =
+            Wire.encode(Found.class, new Found(writer.finish(), summary.withoutBadRecords()));
         return new Outcome(summary.checksum(), summary.badRecords(), report);
       }
     };

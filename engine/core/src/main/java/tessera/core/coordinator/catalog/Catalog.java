@@ -150,6 +150,13 @@ public final class Catalog {
     return latestVersion(name).map(TableVersion::info);
   }
 
+  /** The latest version, if its writing began after the dataset or job with this id was made. */
+  public Optional<TableInfo> latestWrittenAfter(String name, long id) {
+    return latestVersion(name)
+        .filter(version -> version.manifest().id() > id)
+        .map(TableVersion::info);
+  }
+
   /** Whether a table has the name, or is about to. */
   public boolean isTaken(String name) {
     return recorded.latest.containsKey(name) || intended.latest.containsKey(name);

@@ -2,6 +2,7 @@ package tessera.core.coordinator.job;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,7 +20,6 @@ import tessera.core.driver.ConsistentCut;
 import tessera.core.driver.DriverEpoch;
 import tessera.core.driver.DriverMessage;
 import tessera.core.driver.EventFields;
-import tessera.core.driver.Origin;
 import tessera.core.driver.program.History;
 import tessera.core.health.BrokenPaths;
 import tessera.core.metadata.JobMetadata;
@@ -317,7 +317,8 @@ final class Epoch {
     Optional<JobMetadata.Inputs> recorded = metadata.inputs.get();
     if (recorded.isPresent()) {
       // An earlier release recorded no origin, and a later one may declare more tables.
-      if (!Origin.in(recorded.get().loaded()).equals(Origin.in(all))) {
+      List<InputTable.Loaded> before = recorded.get().loaded();
+      if (before.isEmpty() || !Arrays.equals(before.getLast().layout(), all.getLast().layout())) {
         metadata.term.write(
             metadata.inputs.changeTo(new JobMetadata.Inputs(recorded.get().epoch(), all)));
       }

@@ -10,6 +10,7 @@ import tessera.core.coordinator.assignment.MemberRanks;
 import tessera.core.coordinator.catalog.Catalog;
 import tessera.core.coordinator.checkpoint.SavedHistory;
 import tessera.core.driver.DriverMessage;
+import tessera.core.driver.Origin;
 import tessera.core.health.BrokenPaths;
 import tessera.core.health.FailureDetector;
 import tessera.core.health.HealthLedger;
@@ -156,6 +157,7 @@ public final class Jobs {
     return new EpochPlan(
         metadata.id,
         metadata.spec(),
+        Origin.keepsFirstRules(metadata),
         metadata.job().staging(),
         environment.network().address(),
         owners.members(),

@@ -45,13 +45,16 @@ public record CachedInputs(
           kept.job, epoch, kept.inputs, kept.localFiles, kept.versions, kept.written);
     }
     Declarations job =
-        earlier.isPresent() ? earlier.get().job : Declarations.of(plan.spec(), environment.jobs());
+        earlier.isPresent() ? earlier.get().job : Declarations.of(plan, environment.jobs());
     checkSameDirectories(job, plan, environment);
     LocalFiles localFiles = new LocalFiles(environment.disk());
-    InputVersions versions = new InputVersions(environment.files());
+    InputVersions versions = new InputVersions(environment.files(), /* listsAgain= */ true);
     List<KernelInput> inputs =
         new CopyOnWriteArrayList<>(
-            InputProvider.openAll(job, versions.applyTo(environment, job), localFiles));
+            InputProvider.openAll(
+                job,
+                versions.applyTo(environment, OutputDirectory.stagingName(plan.staging())),
+                localFiles));
     earlier.ifPresent(CachedInputs::release);
     return new CachedInputs(
         job, plan.loadEpoch(), inputs, localFiles, versions, new WrittenParts());

@@ -310,6 +310,7 @@ public final class WorkerEpoch {
       byte[] own = ownBytes(command);
       return switch (command.kind()) {
         case SEND_AHEAD -> Step.reporting(Boolean.class, true, Boolean::logicalAnd);
+        case CONTINUE_REPORT -> Objects.requireNonNull(loading).continueReport(command.common());
         case LOAD -> {
           // The step before goes on answering meanwhile: a request may have overtaken this command.
           Step step =
@@ -353,7 +354,7 @@ public final class WorkerEpoch {
       return Activity.of(
           switch (command.kind()) {
             case LOAD -> "loading " + inputs().get(command.input()).name();
-            case SEND_AHEAD -> "loading";
+            case SEND_AHEAD, CONTINUE_REPORT -> "loading";
             case RESTORE -> "restoring";
             case ROUND, QUIET_ROUND, SHARE -> "starting";
             case CHECK_INPUT -> "checking input";

@@ -1,0 +1,16 @@
+# A glob left out an unfinished output, or was refused for the job's own
+
+Date: 2027-01-06. Status: fixed.
+
+**Found** by a tester of the connectors. In `glob-leaves-out-uncommitted-named-output`, `days/*/links-*` left out a day whose job was still running, with exit 0.
+In `tsv-glob-is-refused-for-the-jobs-own-output`, `--input 'data/*/*.tsv' --output data/ranks` was refused.
+
+**Cause.** [An earlier fix](glob-is-refused-for-the-jobs-own-output.md) guessed from a glob's spelling whether it could match what a job had staged. A job may write files of any name.
+
+**Fix.** The guess is gone. A directory that a glob searches is refused if it has uncommitted output, also if the glob ends in a plain name. The one exception is the job's own output, known by its claim, where nothing matches.
+
+**Test.** `ListingTest.globIsRefusedForAnotherJobsStagedOutputThoughItMatchesNothingThere` and `OutputOwnershipTest.aGlobThatSearchesTheJobsOwnOutputIsNotRefused`.
+
+**Cost.** A job cannot start while another writes its first output to a directory that the glob searches, even if nothing there will match.
+
+**Affected.** A job whose glob searched an unfinished output may have run without it.
