@@ -6,10 +6,12 @@ import java.io.IOException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooDefs;
@@ -43,7 +45,7 @@ public final class ExistingEnsemble implements Ensemble {
   /** The digests that a server may be set to use for passwords. */
   private static final List<String> DIGESTS = List.of("SHA1", "SHA-256", "SHA3-256");
 
-  /** A server also lists how else the creator had authenticated. */
+  /** Earlier releases let the server also list how else the creator had authenticated. */
   private static final Set<String> CREATORS_SCHEMES = Set.of("x509", "sasl");
 
   private static final Duration POLL = Duration.ofMillis(100);
@@ -118,7 +120,7 @@ public final class ExistingEnsemble implements Ensemble {
   private ClientSession open(int timeoutMillis) throws IOException {
     ZooKeeper client = new ZooKeeper(cluster.zooKeeper(), timeoutMillis, _ -> {}, config);
     client.addAuthInfo("digest", password);
-    ClientSession session = new ClientSession(client);
+    ClientSession session = new ClientSession(client, access());
     try {
       problem = makeOrCheckRoot(session);
       if (problem.isEmpty()) {
@@ -156,7 +158,32 @@ public final class ExistingEnsemble implements Ensemble {
             .formatted(path, root());
       }
     }
+    if (!session.client().getACL(root(), new Stat()).stream()
+        .map(ACL::getId)
+        .allMatch(this::isOwnDigest)) {
+      restrict(session.client(), root());
+    }
     return "";
+  }
+
+  /** Only the password, by whichever digest the server uses. The client takes no immutable list. */
+  private List<ACL> access() {
+    return DIGESTS.stream()
+        .map(algorithm -> new ACL(ZooDefs.Perms.ALL, new Id("digest", digestBy(algorithm))))
+        .collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  /** Children first, so that the next session goes on if this one is cut short. */
+  private void restrict(ZooKeeper client, String path)
+      throws KeeperException, InterruptedException {
+    try {
+      for (String child : client.getChildren(path, false)) {
+        restrict(client, path + "/" + child);
+      }
+      client.setACL(path, access(), -1);
+    } catch (KeeperException.NoNodeException _) {
+      // The leader has deleted it meanwhile.
+    }
   }
 
   private boolean isOurs(ZooKeeper client, String path)
@@ -225,7 +252,7 @@ public final class ExistingEnsemble implements Ensemble {
     try {
       Stat holder = client.exists(path, false);
       if (holder == null) {
-        client.create(path, new byte[0], ZooDefs.Ids.CREATOR_ALL_ACL, CreateMode.EPHEMERAL);
+        client.create(path, new byte[0], access(), CreateMode.EPHEMERAL);
       }
       boolean mine = holder == null || holder.getEphemeralOwner() == client.getSessionId();
       role = mine ? Role.LEADER : Role.FOLLOWER;

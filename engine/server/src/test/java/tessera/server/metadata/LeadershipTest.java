@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -27,9 +28,15 @@ import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.ACL;
+import org.apache.zookeeper.data.Id;
+import org.apache.zookeeper.data.Stat;
+import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.NIOServerCnxnFactory;
 import org.apache.zookeeper.server.ServerCnxn;
 import org.apache.zookeeper.server.ZooKeeperServer;
+import org.apache.zookeeper.server.auth.ProviderRegistry;
+import org.apache.zookeeper.server.auth.SASLAuthenticationProvider;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,6 +50,8 @@ import tessera.net.cluster.ClusterDirectory;
 @Timeout(120)
 class LeadershipTest {
   private static final Logger ZOOKEEPER_LOG = Logger.getLogger("org.apache.zookeeper");
+  private static final String SASL_PROVIDER = "zookeeper.authProvider.sasl";
+  private static final Id SHARED_IDENTITY = new Id("sasl", "site");
 
   @TempDir Path directory;
   private final List<Throwable> broken = new CopyOnWriteArrayList<>();
@@ -57,7 +66,17 @@ class LeadershipTest {
   @BeforeEach
   void startZooKeeper() throws Exception {
     ZOOKEEPER_LOG.setLevel(Level.OFF);
-    server = new ZooKeeperServer(directory.toFile(), directory.toFile(), 500);
+    // Every client has one identity besides its password, as if all had one certificate.
+    System.setProperty(SASL_PROVIDER, SASLAuthenticationProvider.class.getName());
+    ProviderRegistry.addOrUpdateProvider(SASL_PROVIDER);
+    server =
+        new ZooKeeperServer(directory.toFile(), directory.toFile(), 500) {
+          @Override
+          public void finishSessionInit(ServerCnxn connection, boolean valid) {
+            connection.addAuthInfo(SHARED_IDENTITY);
+            super.finishSessionInit(connection, valid);
+          }
+        };
     clients.configure(new InetSocketAddress("127.0.0.1", 0), 0);
     clients.startup(server);
     servers = "127.0.0.1:" + clients.getLocalPort();
@@ -224,6 +243,46 @@ class LeadershipTest {
                       .isInstanceOf(KeeperException.class));
     } finally {
       outsider.close();
+    }
+  }
+
+  @Test
+  void neighbourWithTheSameIdentityCanTouchNothingOldOrNew() throws Exception {
+    BlockingQueue<MetadataStore> terms = lead(ensemble);
+    CountDownLatch written = new CountDownLatch(1);
+    terms.take().write(Map.of("large", new byte[200_000]), Set.of(), written::countDown);
+    written.await();
+    DataTree tree = server.getZKDatabase().getDataTree();
+    List<String> paths = subtree(tree, layout.root());
+    assertRefusesNeighbour(paths);
+
+    // As an earlier release left them.
+    for (String path : paths) {
+      List<ACL> access = new ArrayList<>(tree.getACL(path, new Stat()));
+      access.add(new ACL(ZooDefs.Perms.ALL, SHARED_IDENTITY));
+      tree.setACL(path, access, 0);
+    }
+    ensemble.connect().close();
+    assertRefusesNeighbour(paths);
+  }
+
+  private static List<String> subtree(DataTree tree, String path) {
+    List<String> paths = new ArrayList<>(List.of(path));
+    tree.getNode(path)
+        .getChildren()
+        .forEach(child -> paths.addAll(subtree(tree, path + "/" + child)));
+    return paths;
+  }
+
+  private void assertRefusesNeighbour(List<String> paths) throws Exception {
+    ZooKeeper neighbour = new ZooKeeper(servers, 10_000, _ -> {});
+    try {
+      for (String path : paths) {
+        assertThatThrownBy(() -> neighbour.getData(path, false, null), path)
+            .isInstanceOf(KeeperException.NoAuthException.class);
+      }
+    } finally {
+      neighbour.close();
     }
   }
 
