@@ -79,7 +79,8 @@ public record ControllerProcess(
 
     Scheduler scheduler = process.scheduler();
     JarDirectory jars = new JarDirectory(environment.files(), settings.stateDirectory());
-    Candidate candidate = new Candidate(ensemble, jars, DiskWatch.of(scheduler, state.path));
+    DiskWatch disk = DiskWatch.of(scheduler, state.path, !cluster.zooKeeper().isEmpty());
+    Candidate candidate = new Candidate(ensemble, jars, disk);
     Supplier<ControllerNode> node =
         () ->
             new ControllerNode(environment, launcher, settings, ShuffleSettings.DEFAULT, candidate);
@@ -124,6 +125,7 @@ public record ControllerProcess(
       // It could still record through the others' disks, but not take a jar or start a driver.
       disk.tick();
       ensemble.setDiskHung(disk.isHung());
+      ensemble.setAbstaining(!disk.problem().isEmpty() && node.resultNow().hearsASoundController());
       if (disk.isHung()
           && ensemble.role() == Ensemble.Role.LEADER
           && node.resultNow().isReplaceable()) {
@@ -138,7 +140,7 @@ public record ControllerProcess(
 
     @Override
     public String problem() {
-      return disk.isHung() ? disk.problem() : ensemble.problem();
+      return disk.problem().isEmpty() ? ensemble.problem() : disk.problem();
     }
 
     @Override

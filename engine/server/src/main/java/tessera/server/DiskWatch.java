@@ -3,6 +3,7 @@ package tessera.server;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
@@ -12,7 +13,7 @@ import tessera.core.task.Ticks;
 import tessera.protocol.spi.Scheduler;
 
 /**
- * Notices that a controller's disk hangs, by a small forced write now and then. Time is counted in
+ * Notices that a controller's disk hangs or is full, by a write now and then. Time is counted in
  * ticks, so that a pause of the whole process is not taken for one of its disk.
  */
 final class DiskWatch {
@@ -21,18 +22,42 @@ final class DiskWatch {
   private static final Logger LOG = LoggerFactory.getLogger(DiskWatch.class);
   private static final Duration PERIOD = Duration.ofSeconds(2);
 
+  private static final int ROOM_BYTES = 2 << 20;
+
+  /** Throws if the disk refuses what a controller must be able to write. */
+  interface Write {
+    void run() throws IOException;
+  }
+
   private final Scheduler scheduler;
-  private final Runnable write;
+  private final Write write;
+  private volatile String refusal = "";
   private volatile boolean writing;
   private volatile int ticksWriting;
 
-  DiskWatch(Scheduler scheduler, Runnable write) {
+  DiskWatch(Scheduler scheduler, Write write) {
     this.scheduler = scheduler;
     this.write = write;
   }
 
-  static DiskWatch of(Scheduler scheduler, Path directory) {
-    return new DiskWatch(scheduler, () -> force(directory.resolve("hang-probe")));
+  /** An embedded ensemble finds out by itself that the disk is full, so it needs no such check. */
+  static DiskWatch of(Scheduler scheduler, Path directory, boolean checksRoom) {
+    return new DiskWatch(
+        scheduler,
+        () -> {
+          force(directory.resolve("hang-probe"));
+          if (checksRoom) {
+            requireRoom(directory.resolve("write-probe"));
+          }
+        });
+  }
+
+  private static void requireRoom(Path file) throws IOException {
+    try {
+      Files.write(file, new byte[ROOM_BYTES]);
+    } finally {
+      Files.deleteIfExists(file);
+    }
   }
 
   private static void force(Path file) {
@@ -54,7 +79,7 @@ final class DiskWatch {
     scheduler.start(
         "probe-disk",
         () -> {
-          write.run();
+          tryToWrite();
           writing = false;
           scheduler.post(
               () -> {
@@ -62,6 +87,18 @@ final class DiskWatch {
                 start();
               });
         });
+  }
+
+  private void tryToWrite() {
+    try {
+      write.run();
+      refusal = "";
+    } catch (IOException e) {
+      if (refusal.isEmpty()) {
+        LOG.warn("this controller cannot write to its disk: {}", e.getMessage());
+      }
+      refusal = "cannot write to its disk: " + e.getMessage();
+    }
   }
 
   /** On the event loop. */
@@ -78,6 +115,6 @@ final class DiskWatch {
 
   /** In words that follow the controller's name; or empty. */
   String problem() {
-    return isHung() ? "cannot write to its disk: it does not answer" : "";
+    return isHung() ? "cannot write to its disk: it does not answer" : refusal;
   }
 }

@@ -165,6 +165,11 @@ public final class ControllerNode {
     return controllers.soundOthers() >= controllers.majority();
   }
 
+  /** Whether another controller is answering, and has no problem. */
+  public boolean hearsASoundController() {
+    return controllers.soundOthers() > 0;
+  }
+
   /** What keeps it from saving records, in words that follow its name; or empty. */
   String recordProblem() {
     return takeover == null ? "" : takeover.problem();

@@ -32,6 +32,12 @@ public interface Ensemble extends QuorumParticipant {
   /** Says, at every tick, whether this controller's disk hangs. */
   default void setDiskHung(boolean hung) {}
 
+  /**
+   * Says, at every tick, whether to leave the leadership to the others, because this controller
+   * cannot write to its disk. An ensemble inside the controllers has its own rules for that.
+   */
+  default void setAbstaining(boolean abstaining) {}
+
   /** Opens a session. Only the leader needs one. */
   Session connect() throws IOException;
 

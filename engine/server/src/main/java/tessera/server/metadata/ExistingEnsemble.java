@@ -59,6 +59,7 @@ public final class ExistingEnsemble implements Ensemble {
   private volatile String problem = "";
   private volatile Role role;
   private volatile boolean steppingDown;
+  private volatile boolean abstaining;
 
   private ExistingEnsemble(ClusterDirectory cluster) throws IOException {
     this.cluster = cluster;
@@ -105,6 +106,11 @@ public final class ExistingEnsemble implements Ensemble {
   @Override
   public void standAside() {
     steppingDown = true;
+  }
+
+  @Override
+  public void setAbstaining(boolean abstaining) {
+    this.abstaining = abstaining;
   }
 
   @Override
@@ -236,7 +242,8 @@ public final class ExistingEnsemble implements Ensemble {
         }
         if (steppingDown) {
           // Closing the session has removed the leader's node.
-          LOG.warn("stepping down as the leader: this controller is cut off, or its disk hangs");
+          LOG.warn(
+              "stepping down as the leader: this controller is cut off, or cannot write to its disk");
           role = Role.FOLLOWER;
           Thread.sleep(STEP_DOWN_PAUSE);
           steppingDown = false;
@@ -251,10 +258,15 @@ public final class ExistingEnsemble implements Ensemble {
     String path = new ZnodeLayout(root()).seat();
     try {
       Stat holder = client.exists(path, false);
-      if (holder == null) {
+      boolean takes = holder == null && !abstaining;
+      if (takes) {
         client.create(path, new byte[0], access(), CreateMode.EPHEMERAL);
       }
-      boolean mine = holder == null || holder.getEphemeralOwner() == client.getSessionId();
+      boolean mine =
+          takes || (holder != null && holder.getEphemeralOwner() == client.getSessionId());
+      if (mine && abstaining) {
+        steppingDown = true;
+      }
       role = mine ? Role.LEADER : Role.FOLLOWER;
     } catch (KeeperException e) {
       LOG.debug("cannot tell who leads: {}", e.toString());

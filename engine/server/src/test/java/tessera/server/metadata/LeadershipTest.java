@@ -266,6 +266,22 @@ class LeadershipTest {
     assertRefusesNeighbour(paths);
   }
 
+  @Test
+  void controllerThatAbstainsLeavesTheSeatToAnother() throws Exception {
+    ClusterDirectory cluster = ClusterDirectory.createLocal(directory.resolve("two"), 2, servers);
+    Ensemble full = ensembleOf(cluster);
+    await().until(() -> full.role() == Ensemble.Role.LEADER);
+
+    full.setAbstaining(true);
+    Ensemble other = ensembleOf(cluster);
+    await()
+        .until(() -> other.role() == Ensemble.Role.LEADER && full.role() == Ensemble.Role.FOLLOWER);
+
+    full.setAbstaining(false);
+    other.setAbstaining(true);
+    await().until(() -> full.role() == Ensemble.Role.LEADER);
+  }
+
   private static List<String> subtree(DataTree tree, String path) {
     List<String> paths = new ArrayList<>(List.of(path));
     tree.getNode(path)
