@@ -110,6 +110,12 @@ public final class ProtocolClient extends Client {
         leader, callbacks, release, timeout, new LeaderConnection.Caller(client, isWaiting));
   }
 
+  /** The same connection, for a caller of ours. Nothing more is sent once that stops waiting. */
+  public ProtocolClient onlyWhile(BooleanSupplier isWaiting) {
+    return new ProtocolClient(
+        leader, callbacks, release, timeout, new LeaderConnection.Caller(null, isWaiting));
+  }
+
   @Override
   public <Q, R> ServiceClient<Q, R> service(
       String job, String service, Codec<Q> requestCodec, Codec<R> replyCodec) {

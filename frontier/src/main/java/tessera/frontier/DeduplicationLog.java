@@ -1,18 +1,26 @@
 package tessera.frontier;
 
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.LongSupplier;
+import tessera.frontier.protocol.Change;
+import tessera.frontier.protocol.Command;
+import tessera.frontier.protocol.QueueName;
 
-/** The results of one partition's latest changes, so that a repeated change is not made again. */
+/**
+ * One partition's latest changes, so that a repeated or overtaken change is not made. Each has two
+ * receipts: one under its token, and one under a hash of what it changed.
+ */
 final class DeduplicationLog {
-  private static final int KEPT = 1 << 14;
+  private static final int KEPT = 1 << 15;
 
-  /** The result of the partition's change with this serial number. */
+  /** The partition's receipt with this serial number. */
   record Saved(long serial, long token, long result) {}
 
   private final int partition;
-  private final Map<Long, Long> resultByToken = new HashMap<>();
+  private final Map<Long, Saved> latestByToken = new HashMap<>();
   private long nextSerial;
 
   DeduplicationLog(RoundWrites round, int partition) {
@@ -21,21 +29,57 @@ final class DeduplicationLog {
         .receipts()
         .forEachSaved(
             (_, receipt) -> {
-              resultByToken.put(receipt.token, receipt.result);
+              latestByToken.merge(receipt.token, receipt, (a, b) -> a.serial > b.serial ? a : b);
               nextSerial = Math.max(nextSerial, receipt.serial + 1);
             });
   }
 
-  long once(RoundWrites round, long token, LongSupplier change) {
-    Long earlier = resultByToken.get(token);
+  long nextSerial() {
+    return nextSerial;
+  }
+
+  long once(RoundWrites round, Command.Once asked, LongSupplier change) {
+    Saved earlier = latestByToken.get(asked.token());
     if (earlier != null) {
-      return earlier;
+      return earlier.result;
+    }
+    long subject = subject(asked.change());
+    Saved latest = latestByToken.get(subject);
+    if (latest != null && latest.serial >= asked.began()) {
+      add(round, asked.token(), 0);
+      return 0;
     }
     long result = change.getAsLong();
-    long key = FrontierTables.key(partition, (int) (nextSerial % KEPT));
-    round.receipts().get(key).ifPresent(oldest -> resultByToken.remove(oldest.token));
-    round.receipts().replace(key, new Saved(nextSerial++, token, result));
-    resultByToken.put(token, result);
+    add(round, asked.token(), result);
+    add(round, subject, 0);
     return result;
+  }
+
+  private void add(RoundWrites round, long token, long result) {
+    long key = FrontierTables.key(partition, (int) (nextSerial % KEPT));
+    round.receipts().get(key).ifPresent(oldest -> latestByToken.remove(oldest.token, oldest));
+    Saved receipt = new Saved(nextSerial++, token, result);
+    round.receipts().replace(key, receipt);
+    latestByToken.put(token, receipt);
+  }
+
+  /** The same for two changes of which the later leaves no trace of the earlier. */
+  private static long subject(Change change) {
+    String subject =
+        switch (change) {
+          case Change.Delay(var queue, _) -> "delay " + name(queue);
+          case Change.Block(var queue, _) -> "block " + name(queue);
+          case Change.Limit(var queue, _) -> "limit " + name(queue);
+          case Change.Delete(var queue) -> "delete " + name(queue);
+          case Change.DeleteCrawl(var crawl) -> "crawl " + crawl;
+          case Change.DefaultDelay _ -> "default";
+          case Change.Activate _ -> "active";
+        };
+    UUID hash = UUID.nameUUIDFromBytes(subject.getBytes(StandardCharsets.UTF_8));
+    return hash.getMostSignificantBits() ^ hash.getLeastSignificantBits();
+  }
+
+  private static String name(QueueName queue) {
+    return queue.crawl().length() + " " + queue.crawl() + queue.key();
   }
 }

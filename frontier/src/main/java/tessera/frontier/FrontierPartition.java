@@ -94,9 +94,9 @@ final class FrontierPartition {
     return switch (command) {
       case Command.Put put ->
           queues.canAdd(put.items().stream().map(item -> item.url().queue()).toList());
-      case Command.Once(_, Change.Delay delay) -> queues.canAdd(List.of(delay.queue()));
-      case Command.Once(_, Change.Block block) -> queues.canAdd(List.of(block.queue()));
-      case Command.Once(_, Change.Limit limit) -> queues.canAdd(List.of(limit.queue()));
+      case Command.Once(_, _, Change.Delay delay) -> queues.canAdd(List.of(delay.queue()));
+      case Command.Once(_, _, Change.Block block) -> queues.canAdd(List.of(block.queue()));
+      case Command.Once(_, _, Change.Limit limit) -> queues.canAdd(List.of(limit.queue()));
       default -> true;
     };
   }
@@ -114,8 +114,9 @@ final class FrontierPartition {
       case Command.Delivered(long token, long termMillis) ->
           new Answer.Done(leases.shorten(round, token, termMillis));
       case Command.Extend extend -> new Answer.Done(extend(round, extend));
-      case Command.Once(long token, Change change) ->
-          new Answer.Done(deduplicationLog.once(round, token, () -> make(round, change)));
+      case Command.BeginChange _ -> new Answer.Done(deduplicationLog.nextSerial());
+      case Command.Once once ->
+          new Answer.Done(deduplicationLog.once(round, once, () -> make(round, once.change())));
       case Command.Total total -> QueueQueries.total(queues, total);
       case Command.ListQueues list -> ifRoom(() -> QueueQueries.list(queues, list));
       case Command.Search search -> QueueQueries.search(round, queues, search);

@@ -1,5 +1,6 @@
 package tessera.frontier.grpc;
 
+import io.grpc.Context;
 import io.grpc.Status;
 import java.util.List;
 import java.util.Optional;
@@ -22,14 +23,18 @@ interface FrontierJob {
    */
   List<Answer> call(List<Envelope> envelopes);
 
-  /** This job in the client's cluster, and never a later one that has taken its name. */
+  /**
+   * This job in the client's cluster, and never a later one that has taken its name. Nothing is
+   * sent for a gRPC call that has ended, since its crawler may have gone on at another gateway.
+   */
   static FrontierJob of(JobSpec job, ProtocolClient client) {
     return envelopes -> {
       List<byte[]> requests = envelopes.stream().map(Envelope.CODEC::encode).toList();
       try {
         Request call =
             new Request.Call(job.name(), Optional.of(job.submission()), Frontier.SERVICE, requests);
-        Reply reply = Client.await(client.send(call));
+        Context crawler = Context.current();
+        Reply reply = Client.await(client.onlyWhile(() -> !crawler.isCancelled()).send(call));
         return ((Reply.Served) reply).replies().stream().map(Answer.CODEC::decode).toList();
       } catch (RequestException e) {
         throw Status.UNAVAILABLE.withDescription(e.getMessage()).asRuntimeException();

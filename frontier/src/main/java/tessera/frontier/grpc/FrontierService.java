@@ -31,6 +31,8 @@ import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.security.SecureRandom;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
@@ -333,13 +335,25 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
         !key.isEmpty() && Math.max(key.length(), crawl.length()) <= Items.MOST_KEY_CHARACTERS,
         "expected a queue's key, and at most 255 characters of key or crawl id");
     QueueName queue = new QueueName(normaliseCrawlID(crawl), key);
-    Command once = new Command.Once(tokens.nextLong(), change.apply(queue));
-    return partitions.ask(partitions.of(queue), once, Answer.Done.class).count();
+    return make(change.apply(queue), Map.of(partitions.of(queue), new Command.BeginChange()));
   }
 
   private long changeAll(Change change) {
-    Command once = new Command.Once(tokens.nextLong(), change);
-    return partitions.ask(partitions.toAll(once), Answer.Done.class).values().stream()
+    return make(change, partitions.toAll(new Command.BeginChange()));
+  }
+
+  private long make(Change change, Map<Integer, Command.BeginChange> owners) {
+    long token = tokens.nextLong();
+    Map<Integer, Command> commands = new LinkedHashMap<>();
+    partitions
+        .ask(owners, Answer.Done.class)
+        .forEach(
+            (owner, began) -> commands.put(owner, new Command.Once(token, began.count(), change)));
+    // A crawler that has left may have repeated its call before the change began.
+    if (Context.current().isCancelled()) {
+      throw Status.CANCELLED.asRuntimeException();
+    }
+    return partitions.ask(commands, Answer.Done.class).values().stream()
         .mapToLong(Answer.Done::count)
         .sum();
   }

@@ -2,6 +2,7 @@ package tessera.frontier.grpc;
 
 import crawlercommons.urlfrontier.Urlfrontier.AckMessage;
 import crawlercommons.urlfrontier.Urlfrontier.URLItem;
+import io.grpc.Context;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -47,6 +48,7 @@ final class PutStream implements StreamObserver<URLItem> {
 
   private final Partitions partitions;
   private final OpenCall call = OpenCall.current();
+  private final Context context = Context.current();
   private final ServerCallStreamObserver<AckMessage> acks;
   private final AtomicLong gatewayBytes;
   private final Deque<Pending> unsent = new ArrayDeque<>();
@@ -119,7 +121,7 @@ final class PutStream implements StreamObserver<URLItem> {
       gathering = true;
       // The more batches are on their way, the less a short wait adds, and the more it gathers.
       long gatherNanos = TimeUnit.MILLISECONDS.toNanos(Math.min(++senders, 20));
-      Thread.startVirtualThread(() -> send(gatherNanos));
+      Thread.startVirtualThread(context.wrap(() -> send(gatherNanos)));
     }
     if (allRead && bytes == 0) {
       closed = true;

@@ -59,8 +59,20 @@ public sealed interface Command {
 
   /**
    * Makes a change once, however often its random token arrives. Answered by {@link Answer.Done}.
+   *
+   * @param began what {@link BeginChange} answered. If the same thing has been changed since, this
+   *     change counts as made just before that, and so does nothing. It may be a late copy of a
+   *     call that its crawler has given up, and repeated at another gateway.
    */
-  record Once(long token, Change change) implements Command {}
+  record Once(long token, long began, Change change) implements Command {
+    /** A change that no other overtakes. */
+    public Once(long token, Change change) {
+      this(token, Long.MAX_VALUE, change);
+    }
+  }
+
+  /** Asks how far the partition's changes have come. Answered by {@link Answer.Done}. */
+  record BeginChange() implements Command {}
 
   /** Counts one queue or a whole crawl. Answered by {@link Answer.Totals}. */
   record Total(String crawl, Optional<String> key) implements Command {}

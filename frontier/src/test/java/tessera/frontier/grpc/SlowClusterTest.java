@@ -8,6 +8,7 @@ import crawlercommons.urlfrontier.URLFrontierGrpc;
 import crawlercommons.urlfrontier.Urlfrontier.AckMessage;
 import crawlercommons.urlfrontier.Urlfrontier.GetParams;
 import crawlercommons.urlfrontier.Urlfrontier.ListUrlParams;
+import crawlercommons.urlfrontier.Urlfrontier.QueueWithinCrawlParams;
 import crawlercommons.urlfrontier.Urlfrontier.URLItem;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
@@ -169,6 +170,39 @@ class SlowClusterTest {
       assertThat(stubs.api.getURLs(GetParams.newBuilder().setDelayRequestable(1).build()))
           .toIterable()
           .hasSize(2);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {Command.BeginChange.class, Command.Once.class})
+  void deleteThatWasGivenUpAndRepeatedSparesLaterUrls(Class<?> delayed) throws Exception {
+    CompletableFuture<Void> pathBack = new CompletableFuture<>();
+    CompletableFuture<Thread> handler = new CompletableFuture<>();
+    CompletableFuture<Void> givenUp = new CompletableFuture<>();
+    FrontierJob cutOff =
+        envelopes -> {
+          if (delayed.isInstance(envelopes.getFirst().open().orElseThrow())) {
+            Context.current().addListener(_ -> givenUp.complete(null), Runnable::run);
+            handler.complete(Thread.currentThread());
+            pathBack.join();
+          }
+          return frontier.call(envelopes);
+        };
+    var queue = QueueWithinCrawlParams.newBuilder().setKey("a.example").build();
+    try (Stubs first = new Stubs(cutOff);
+        Stubs second = new Stubs(frontier)) {
+      var call = URLFrontierGrpc.newFutureStub(first.channel).deleteQueue(queue);
+      Thread late = handler.get();
+      call.cancel(true);
+      givenUp.get();
+      second.api.deleteQueue(queue);
+      second.put(discovered("http://a.example/"));
+      frontier.recover();
+
+      pathBack.complete(null);
+      late.join();
+
+      assertThat(second.get()).hasSize(1);
     }
   }
 
