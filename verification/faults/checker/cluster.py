@@ -33,11 +33,11 @@ class Machine:
         self._line = line
         self._environment = environment
 
-    def start(self):
+    def start(self, *wrapper):
         with open(self.log, "a") as log:
             print(f"--- started at {now():.3f}", file=log, flush=True)
             self.process = subprocess.Popen(
-                self._line,
+                [*wrapper, *self._line],
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,

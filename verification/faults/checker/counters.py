@@ -17,7 +17,13 @@ class Counters:
 
     def add(self):
         self._times += 1
-        saved = all(self._commands.update(k, k, f"{self._times}-{k}", 60) == 0 for k in KEYS)
+        self._send(self._times)
+
+    def repeat_first_updates(self):
+        self._send(1)
+
+    def _send(self, number):
+        saved = all(self._commands.update(k, k, f"{number}-{k}", 60) == 0 for k in KEYS)
         self._recorder.claim("progress", saved, "updates are saved")
 
     def expect_right(self, promise, when):

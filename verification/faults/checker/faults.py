@@ -191,6 +191,28 @@ class Faults:
                 machine.disk.thaw()
 
     @contextlib.contextmanager
+    def dead_disk(self, machine):
+        """It gives I/O errors while its node runs on, and is then replaced by an empty one."""
+        with self._recorded("dead disk", [machine], damage="empty"):
+            machine.disk.cut_power()
+            yield
+            machine.kill()
+            machine.disk.restore_power()
+            machine.disk.make_empty()
+            machine.start()
+
+    @contextlib.contextmanager
+    def missing_mount(self, machine, directory):
+        """The node restarts, and finds that directory empty."""
+        script = 'mount -t tmpfs tmpfs "$0" && exec "$@"'
+        with self._recorded("missing mount", [machine]):
+            machine.kill()
+            machine.start("unshare", "--mount", "sh", "-c", script, directory)
+            yield
+            machine.kill()
+            machine.start()
+
+    @contextlib.contextmanager
     def _alternate(self, name, machines, begin, seconds, end, gap_seconds, finish=lambda: None):
         over = threading.Event()
 

@@ -5,7 +5,8 @@ from pathlib import Path
 
 from . import acknowledged, aimed, beyond, frontier, operations, own_jobs, saved_data
 from . import credentials, isolation, last_copies, loading, ownership, stripes, variations
-from . import faulty_machines, input_files, saved_graphs, shared_tables
+from . import failing_disks, failing_stores, faulty_machines, few_workers, input_files
+from . import saved_graphs, shared_tables
 from ..cluster import Cluster
 from ..files import Directory
 from ..record import Recorder
@@ -80,6 +81,23 @@ NEEDS = {
     beyond.old_controllers: (),
     beyond.erased_controllers: (),
     beyond.changed_input: (),
+    failing_stores.store_down_for_minutes: (),
+    failing_stores.errors_in_commits: (),
+    failing_stores.interrupts_in_commits: (),
+    failing_disks.dead_disk: ("isolated",),
+    failing_disks.two_full_disks_in_a_load: ("isolated",),
+    failing_disks.hung_disk_in_a_load: ("isolated",),
+    failing_disks.two_hung_disks_in_a_load: ("isolated",),
+    failing_disks.two_hung_disks: ("isolated",),
+    failing_disks.full_disk_and_a_restart: ("isolated",),
+    failing_disks.hung_disk_of_the_leader: ("isolated",),
+    failing_disks.two_controller_disks: (),
+    failing_disks.two_disks_of_a_smaller_job: (),
+    few_workers.job_needs_every_worker: (),
+    few_workers.uneven_boot: (),
+    few_workers.missing_mount: ("isolated",),
+    few_workers.flapping_workers: (),
+    acknowledged.stale_repeats: (),
     operations.down_and_up: (),
 }
 SCENARIOS = {scenario.__name__: scenario for scenario in NEEDS}

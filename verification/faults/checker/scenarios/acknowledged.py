@@ -110,6 +110,25 @@ def steered_frontier(setting):
         frontier.close()
 
 
+def stale_repeats(setting):
+    """A completion and an update come again after later ones, and again after a recovery."""
+    with setting.cluster(workers=3, controllers=1) as cluster:
+        cluster.expect_everyone()
+        draw, faults = random.Random(setting.seed), Faults(cluster)
+        frontier, counters = Frontier(cluster), Counters(cluster.commands, cluster.recorder)
+        frontier.put("a", 0, "first")
+        frontier.complete("a", 0)
+        frontier.put("a", 0, "again")
+        counters.add()
+        for when in ("after stale repeats", "after a restart and stale repeats"):
+            frontier.repeat_completion("a", 0)
+            frontier.expect_as_ordered(when)
+            counters.repeat_first_updates()
+            counters.expect_right("counts-once", when)
+            hold(faults.kill(cluster.machines, draw), 0)
+        frontier.close()
+
+
 class Frontier:
     """The frontier job, through clients/Steering.java, beside a model of what it should hold."""
 
@@ -128,11 +147,15 @@ class Frontier:
     def put(self, queue, page, note):
         self._order("put", url := f"http://{queue}/{page}", note)
         self._queues.setdefault(queue, {})[url] = note
+        self._completed.get(queue, {}).pop(url, None)
 
     def complete(self, queue, page):
         self._order("complete", url := f"http://{queue}/{page}", "last")
         del self._queues[queue][url]
         self._completed.setdefault(queue, {})[url] = "last"
+
+    def repeat_completion(self, queue, page):
+        self._order("complete", f"http://{queue}/{page}", "last")
 
     def limit(self, queue, completions):
         self._order("limit", queue, completions)
