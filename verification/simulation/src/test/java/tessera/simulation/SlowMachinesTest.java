@@ -60,6 +60,25 @@ public class SlowMachinesTest {
     assertThat(workersAfterChanges(ending)).first().isEqualTo(WORKERS - 1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"processor", "link"})
+  void jobWithoutCheckpointsStartsAgainWithoutASlowMachine(String fault) {
+    try (World world = new World(new SeededRandom(1), Latencies.USUAL)) {
+      Cluster cluster = new Cluster(world, ClusterShape.plain(WORKERS));
+      cluster.offer(
+          "job",
+          () -> ledgerWith(_ -> IntStream.range(0, WORK_A_KERNEL).forEach(_ -> world.compute())));
+      Submission job = submission(cluster, 1, size, SingleJobRun.OUTPUT, JobSpec.NEVER);
+      job.onRound(3, () -> slow(new SingleJobRun.Stage(cluster, job), 5, fault));
+
+      SingleJobRun.Ending ending = SingleJobRun.runToEnd(world, job).requireDone();
+
+      assertThat(workersAfterChanges(ending)).containsExactly(WORKERS - 1);
+      assertThat(ending.events()).noneMatch(event -> event.kind().equals("checkpoint"));
+      assertThat(Lines.ofParts(ending.files())).isEqualTo(size.lines());
+    }
+  }
+
   @Test
   void machineThatIsNamedInTheLastPassCausesNoMove() {
     // Long enough for a checkpoint.
@@ -241,8 +260,15 @@ public class SlowMachinesTest {
 
   /** Runs a job that is shorter than a probation. */
   private static SingleJobRun.Ending runToEnd(Cluster cluster, int number) {
-    List<String> arguments = new ArrayList<>(new LedgerWorkload.Size(6, WORKERS, 3, 100).options());
-    arguments.addAll(List.of("--output", SingleJobRun.OUTPUT + number));
+    var size = new LedgerWorkload.Size(6, WORKERS, 3, 100);
+    Submission job = submission(cluster, number, size, SingleJobRun.OUTPUT + number, 1);
+    return SingleJobRun.runToEnd(cluster.world(), job).requireDone();
+  }
+
+  private static Submission submission(
+      Cluster cluster, int number, LedgerWorkload.Size size, String output, int checkpointEvery) {
+    List<String> arguments = new ArrayList<>(size.options());
+    arguments.addAll(List.of("--output", output));
     JobSpec spec =
         new JobSpec(
             "job-" + number,
@@ -252,11 +278,11 @@ public class SlowMachinesTest {
             arguments,
             World.SHARED,
             WORKERS,
-            1,
+            checkpointEvery,
             "",
             PARTITIONS,
             0);
-    return SingleJobRun.runToEnd(cluster.world(), new Submission(cluster, spec)).requireDone();
+    return new Submission(cluster, spec);
   }
 
   private static void compute(SingleJobRun.Stage stage, int units) {

@@ -127,6 +127,13 @@ final class Rebalancing {
     }
     List<Member> available = executors.withExecutors(ledger.eligible());
     Action decision = health.decide(available, costs());
+    if (decision == Action.ROLL_BACK && move == null && restored && !mayCheckpoint) {
+      // With no checkpoint it cannot move, but by now starting again costs less than waiting.
+      List<Member> slow = slowMembers(available);
+      if (!slow.isEmpty()) {
+        return Optional.of(new Epoch.Fault(areSlow(slow)));
+      }
+    }
     if (move == null && now >= noMoveBeforeTick) {
       move = reasonToMove(decision, available).orElse(null);
     } else if (move != null && saveStuck && now - move.sinceTick > MOVE_PATIENCE_TICKS) {
@@ -206,11 +213,9 @@ final class Rebalancing {
     // A move costs a serving job nothing while it has no calls, and spares its next callers.
     boolean free = metadata.job().serves() && restored && idleTicks >= Ticks.PER_SECOND;
     if (free || (decision != Action.STAY && (mayCheckpoint || !restored))) {
-      List<Member> slow =
-          health.spared(available, least).stream().filter(members::contains).toList();
+      List<Member> slow = slowMembers(available);
       if (!slow.isEmpty()) {
-        String cause = Epoch.names(slow) + (slow.size() == 1 ? " is slow" : " are slow");
-        return Optional.of(new PendingMove(cause, now, slow));
+        return Optional.of(new PendingMove(areSlow(slow), now, slow));
       }
     }
     List<Member> pausing =
@@ -223,6 +228,17 @@ final class Rebalancing {
             .or(() -> newcomers(health.chooseAgain(available, least)))
             .map(cause -> new PendingMove(cause, now, List.of()))
         : Optional.empty();
+  }
+
+  /** Those that a new epoch would do without. */
+  private List<Member> slowMembers(List<Member> available) {
+    return health.spared(available, Readiness.leastWorkers(metadata)).stream()
+        .filter(members::contains)
+        .toList();
+  }
+
+  private static String areSlow(List<Member> slow) {
+    return Epoch.names(slow) + (slow.size() == 1 ? " is slow" : " are slow");
   }
 
   /** A drain is obeyed even by a job that otherwise takes no checkpoints. */
