@@ -28,9 +28,5 @@ The bugs that have a test are in [the README's known issues](../README.md#known-
 
 A seed replays exactly on one commit (`verification/simulation/simulate --trace SEED`). Any later change to a message's length shifts the timing, and may hide a failure.
 
-- Seeds 2897738, 8002801432 and 3103261 broke an invariant on 13fc7636 or e0dbc5b0, and look like errors of the invariant. Nobody has shown which side is wrong.
-- Seed 17000000272 broke `JobsFinish` on 30034203 or soon after: a job without checkpoints crawled beside a slow link.
-- No planted bug shows that `LatestIsNeverStale` can fail, since 3a6d7c65 gave its only one a directed test. It needs a range of seeds that deposes leaders often.
-
-The other seeds that failed on e0dbc5b0 have been mended: [too few copies](under-replicated-files.md), [full disks](two-full-disks-fail-job.md), [a move that waited](move-waits-for-stuck-checkpoint.md), and a late reply to an earlier process (`RequestClientTest`).
+The seeds that failed on e0dbc5b0 were [errors of two invariants](simulator.md#two-invariants-that-were-wrong), or have been mended: [too few copies](under-replicated-files.md), [full disks](two-full-disks-fail-job.md), [a move that waited](move-waits-for-stuck-checkpoint.md), and a late reply to an earlier process (`RequestClientTest`).
 The false verdict of [a silent NameNode](silent-datanode.md#a-starved-client) held on 38 VMs, but was not run again on 100.

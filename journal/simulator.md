@@ -92,6 +92,19 @@ checkpoint file in shared storage, and that the serving job recorded its failure
 had its cancel recorded at 7.750 s, and heard of the failure at 7.752 s. The cancel had erased the checkpoint, so `SavedMeansDurable` no longer excused the failure.
 It now remembers whether a checkpoint was destroyed when its job ended. With that change alone, the same run passes.
 
+## Two invariants that were wrong
+
+Each replacement was put into 13fc7636, where the same runs then pass.
+
+- **Seeds 2897738 and 8002801432** broke `SlowWorkerIsLeftOut`. The counters' clients had made their last call before the processor turned slow, and the starved tasks were the node's own
+  sweeps of old files. Nobody waited, and a job leaves a machine out only for time that it has waited. The invariant now counts only jobs that have work.
+  It still catches seed 2854725 on that commit, which was [a bug](move-waits-for-stuck-checkpoint.md).
+- **Seed 3103261** broke `SavedMeansDurable`: a repair made two copies "though three workers were available". A fault had reset both the leader's connection to the third and its new call there,
+  so the leader took that worker for dead, as it should. `LeaderContacts` knew only of silence, and counted the worker for another second. It now also knows of a call that closed unanswered.
+
+Seeds from 18000000000 have outages: uneven boots, flapping workers, several full disks, the leader's hung disk, a worker without the store, and a store that is down for minutes.
+Those from 19000000000 leave readers with a deposed leader. There about one seed in eight catches the planted bug that breaks `LatestIsNeverStale`, against one in a thousand elsewhere.
+
 ## What the invariants excuse
 
 Reading them all again showed that no planted bug broke `NobodyIsGivenUp`. The one that counts a node's own pause now has to.

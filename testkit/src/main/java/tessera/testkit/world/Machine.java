@@ -153,6 +153,10 @@ public final class Machine {
     writesShared = false;
   }
 
+  public void allowSharedWrites() {
+    writesShared = true;
+  }
+
   /** The most connections that a process here has had open at once. */
   public int mostConnections() {
     return mostConnections;

@@ -10,6 +10,9 @@ public interface Observer {
 
   default void sent(Machine from, Machine to, ByteBuffer frame) {}
 
+  /** A process learns that a connection that it dialled has closed before anything came back. */
+  default void unanswered(SimulatedProcess caller, Machine called) {}
+
   /** A machine made a file, or moved one to this location. */
   default void created(Machine machine, Disk disk, String location) {}
 

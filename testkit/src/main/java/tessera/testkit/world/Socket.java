@@ -26,6 +26,7 @@ public final class Socket implements Network.Connection {
   private boolean open = true;
   private boolean silent;
   private boolean dialled;
+  private boolean awaitsAnswer = true;
   private boolean carrying;
   private long retryNanos = FIRST_RETRY;
 
@@ -43,6 +44,7 @@ public final class Socket implements Network.Connection {
     caller.dialled = true;
     caller.peer = called;
     called.peer = caller;
+    called.awaitsAnswer = false;
     caller.carry();
   }
 
@@ -104,8 +106,15 @@ public final class Socket implements Network.Connection {
     if (open) {
       open = false;
       process.network().forget(this);
-      process.after(world.random().around(world.latencies().loop()), () -> receiver.closed(this));
+      process.after(world.random().around(world.latencies().loop()), this::reportClosed);
     }
+  }
+
+  private void reportClosed() {
+    if (awaitsAnswer) {
+      world.observers.forEach(observer -> observer.unanswered(process, remote));
+    }
+    receiver.closed(this);
   }
 
   private void dispatch(byte @Nullable [] bytes) {
@@ -163,6 +172,7 @@ public final class Socket implements Network.Connection {
     if (frame != null && frame.bytes == null) {
       to.drop();
     } else if (frame != null) {
+      to.awaitsAnswer = false;
       to.receiver.received(to, ByteBuffer.wrap(frame.bytes));
       // A frame is valid only during the call.
       Arrays.fill(frame.bytes, (byte) 0x55);

@@ -67,6 +67,19 @@ public final class Simulation {
   /** In the billion seeds from this one, half of the faults are {@link Fault#failingDisks}. */
   public static final long FIRST_FAILING_DISK_SEED = 17_000_000_000L;
 
+  /** In the billion seeds from this one, half of the faults are {@link Fault#outages}. */
+  public static final long FIRST_OUTAGE_SEED = 18_000_000_000L;
+
+  /** The same for {@link Fault#deposedLeader}, and every job publishes a table. */
+  public static final long FIRST_DEPOSED_LEADER_SEED = 19_000_000_000L;
+
+  private static final Map<Long, List<Fault>> FAVOURED_FAULTS =
+      Map.of(
+          FIRST_LOST_COPIES_SEED, Fault.lostCopies(),
+          FIRST_FAILING_DISK_SEED, Fault.failingDisks(),
+          FIRST_OUTAGE_SEED, Fault.outages(),
+          FIRST_DEPOSED_LEADER_SEED, Fault.deposedLeader());
+
   private static final long SEEDS_IN_A_RANGE = 1_000_000_000;
 
   // The kinds of run. All others have faults of any sort.
@@ -178,7 +191,9 @@ public final class Simulation {
             : new Nemesis(cluster, harmless ? Fault.harmless() : someFaults(), faults);
     if (oneSlowMachine) {
       new SlowWorkerIsLeftOut(
-              cluster, workloads.stream().map(each -> each.submission().spec()).toList())
+              cluster,
+              workloads.stream().map(each -> each.submission().spec()).toList(),
+              this::isIdle)
           .watch();
       world.addObserver(new EnoughWorkersStay(cluster));
     }
@@ -228,6 +243,12 @@ public final class Simulation {
         _ -> world.eventQueue().after(random.around(SECOND / 4), () -> askForStatus(client)));
   }
 
+  private boolean isIdle(String job) {
+    return workloads.stream()
+        .filter(each -> each.submission().spec().name().equals(job))
+        .anyMatch(Workload::idle);
+  }
+
   private boolean allIdle() {
     for (Workload workload : workloads) {
       if (!workload.idle()) {
@@ -256,6 +277,8 @@ public final class Simulation {
       return workload;
     }
     if (firstSeedOfRange == FIRST_PUBLISHING_SEED
+        || firstSeedOfRange == FIRST_DEPOSED_LEADER_SEED
+        || (firstSeedOfRange == FIRST_OUTAGE_SEED && random.oneIn(4))
         || (firstSeedOfRange == FIRST_FAILING_DISK_SEED && random.oneIn(4))) {
       return new PublishingWorkload(cluster, name);
     }
@@ -276,10 +299,7 @@ public final class Simulation {
   /** Most runs have few kinds, which then come often enough to overlap with themselves. */
   private List<Fault> someFaults() {
     List<Fault> all = Fault.all();
-    List<Fault> favoured =
-        firstSeedOfRange == FIRST_LOST_COPIES_SEED
-            ? Fault.lostCopies()
-            : firstSeedOfRange == FIRST_FAILING_DISK_SEED ? Fault.failingDisks() : List.of();
+    List<Fault> favoured = FAVOURED_FAULTS.getOrDefault(firstSeedOfRange, List.of());
     if (favoured.isEmpty() && random.oneIn(3)) {
       return all;
     }

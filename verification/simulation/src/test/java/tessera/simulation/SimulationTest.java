@@ -99,6 +99,24 @@ public class SimulationTest {
   }
 
   @Test
+  void outagesCostOnlyTime() {
+    Seeds seeds = Seeds.run(Simulation.FIRST_OUTAGE_SEED, Simulation.FIRST_OUTAGE_SEED + 99, 5);
+
+    assertThat(seeds.failures().stream().map(Simulation.Result::describe)).isEmpty();
+    assertThat(seeds.reached())
+        .containsKeys(
+            Fault.outages().stream().map(each -> "fault: " + each.name()).toArray(String[]::new));
+  }
+
+  @Test
+  void deposedLeadersGiveNoStaleVersions() {
+    long first = Simulation.FIRST_DEPOSED_LEADER_SEED;
+    Seeds seeds = Seeds.run(first, first + 49, 5);
+
+    assertThat(seeds.failures().stream().map(Simulation.Result::describe)).isEmpty();
+  }
+
+  @Test
   void backupsRestoreExactlyWhateverFails() {
     Seeds seeds = Seeds.run(Simulation.FIRST_BACKUP_SEED, Simulation.FIRST_BACKUP_SEED + 149, 5);
 

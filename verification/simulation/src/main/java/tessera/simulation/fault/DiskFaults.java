@@ -37,7 +37,7 @@ final class DiskFaults {
     fault.afterwards(failure.apply(fault.world().shared().health()));
   }
 
-  private static void takeStoreDown(FaultInstance fault) {
+  static void takeStoreDown(FaultInstance fault) {
     Damage damage = fault.damage();
     damage.storeOutages++;
     failStore(

@@ -28,6 +28,16 @@ public record Fault(String name, Consumer<FaultInstance> effect) {
     return FailingDiskFaults.ALL;
   }
 
+  /** Faults that last for minutes, or strike several machines in the same way. */
+  public static List<Fault> outages() {
+    return OutageFaults.ALL;
+  }
+
+  /** A leader that has been replaced, and has not heard of it, still answers a table's readers. */
+  public static List<Fault> deposedLeader() {
+    return List.of(NetworkFaults.UNAWARE_LEADER);
+  }
+
   /** Faults after which every worker must still be in every job. */
   public static List<Fault> harmless() {
     return List.of(ProcessFaults.LEADER_PAUSE, ProcessFaults.PAUSE_OF_ALL);

@@ -24,6 +24,10 @@ public record FaultInstance(Nemesis nemesis, Cluster cluster, Machine victim, lo
         : random.span(MILLISECOND, 40 * SECOND);
   }
 
+  FaultInstance lasting(long otherNanos) {
+    return new FaultInstance(nemesis, cluster, victim, otherNanos);
+  }
+
   World world() {
     return cluster.world();
   }

@@ -25,6 +25,9 @@ final class NetworkFaults {
           new Fault("lag", NetworkFaults::lag),
           new Fault("slow link", NetworkFaults::throttle));
 
+  static final Fault UNAWARE_LEADER =
+      new Fault("deposed leader that is not told", NetworkFaults::isolateDeposedLeader);
+
   private NetworkFaults() {}
 
   /** Several waves, so that some hit connections that are resending. */
@@ -109,6 +112,20 @@ final class NetworkFaults {
     Machine leader = fault.leader();
     boolean fromAll = fault.random().oneIn(3);
     cut(fault, (from, to) -> to.equals(ensemble) && (fromAll || from.equals(leader)));
+  }
+
+  /** The jobs' submitters turn to its successor, and readers have no reason to. */
+  private static void isolateDeposedLeader(FaultInstance fault) {
+    Machine leader = fault.leader();
+    FaultInstance unaware = fault.lasting(fault.nanos() + 10 * SECOND);
+    fault.damage().answersDelayed = true;
+    fault.cluster().ensemble().depose(unaware.nanos());
+    BiPredicate<Machine, Machine> outward =
+        (from, to) ->
+            from.equals(leader)
+                && !fault.cluster().isWorker(to)
+                && !to.name().startsWith("reader-");
+    cut(unaware, outward.or((from, to) -> outward.test(to, from)));
   }
 
   private static void throttle(FaultInstance fault) {

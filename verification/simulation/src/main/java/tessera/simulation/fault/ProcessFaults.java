@@ -53,7 +53,7 @@ final class ProcessFaults {
   private ProcessFaults() {}
 
   /** A stopped process sees its clock run on; a suspended virtual machine may not. */
-  private static void pause(FaultInstance fault, List<Machine> machines) {
+  static void pause(FaultInstance fault, List<Machine> machines) {
     boolean clocksStop = fault.random().oneIn(4);
     fault.damage().stopped.addAll(machines);
     for (Machine machine : machines) {

@@ -53,6 +53,14 @@ final class LeaderContacts implements Observer {
     }
   }
 
+  /** A leader gives a worker up at once if its call there is refused, or is reset unanswered. */
+  @Override
+  public void unanswered(SimulatedProcess caller, Machine called) {
+    if (caller.machine().process().equals(Optional.of(caller)) && cluster.isWorker(called)) {
+      contacts.remove(new Pair(caller.machine(), cluster.nameOf(called)));
+    }
+  }
+
   private void answered(Machine leader, Message.Directive directive) {
     String name = directive.route().worker().name();
     long incarnation = directive.route().worker().incarnation();

@@ -132,6 +132,13 @@ class PlantedBugsTest {
               "PublishedRowsAreExact",
               Simulation.FIRST_PUBLISHING_SEED),
           new PlantedBug(
+              "a lookup that does not confirm its leader",
+              "core/coordinator/catalog/TableRequests",
+              "term.confirm(() -> leading.complete(true));",
+              "leading.complete(true);",
+              "LatestIsNeverStale",
+              Simulation.FIRST_DEPOSED_LEADER_SEED),
+          new PlantedBug(
               "a backup that overlooks the checkpoint of a job that is not running",
               "core/coordinator/BackupRequests",
               "job.dataset().recorded()",
@@ -350,7 +357,7 @@ scheduler.schedule(LENGTH, () -> {
         classes);
   }
 
-  /** About one seed in a thousand has a deposed leader answer a lookup. */
+  /** The same bug as in {@link #BUGS}, which a directed test must catch too. */
   @Test
   void lookupThatDoesNotConfirmItsLeaderIsCaught(@TempDir Path classes) throws Exception {
     assertCaught(
