@@ -369,6 +369,70 @@ public class PublishedTablesTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "REQUIRED, replaced, 150",
+    "REQUIRED, dropped, 150",
+    "OPTIONAL, replaced, 150",
+    "OPTIONAL, created, 0",
+    "REQUIRED, created, 200"
+  })
+  void jobReadsTheVersionThatWasLatestWhenItWasAccepted(
+      PublishedInput.Mode mode, String fate, long expected) {
+    if (!fate.equals("created")) {
+      publish(linesWith(3));
+    }
+    cluster.offer(
+        "reader",
+        () ->
+            (tables, _) -> {
+              PublishedInput input = PublishedInput.declare(tables, "in", "table", mode);
+              LongAggregate sum = tables.longAggregate("sum", Merge.sum());
+              Kernel<Codec.Nothing> add =
+                  tables.kernel(
+                      "add",
+                      partition ->
+                          partition
+                              .of(input)
+                              .forEach(row -> partition.update(sum, row.getLong(1))));
+              return controller -> {
+                controller.round(add);
+                controller.note("sum " + controller.get(sum));
+              };
+            });
+    int moreWorkers = cluster.workers().size() + 1;
+    Submission job =
+        new Submission(
+            cluster,
+            new JobSpec(
+                "reader",
+                1,
+                "reader",
+                new byte[0],
+                List.of(),
+                World.SHARED,
+                moreWorkers,
+                1,
+                "",
+                PARTITIONS,
+                0));
+    job.submit();
+    await(job::accepted);
+
+    if (fate.equals("dropped")) {
+      ask(new Request.DropTable("table", describe().version()));
+    } else {
+      publish(linesWith(4));
+    }
+    cluster.ensemble().leader().kill();
+    world.eventQueue().runFor(PATIENCE);
+    cluster.addWorker();
+    await(() -> job.state().stopped());
+
+    assertThat(job.events())
+        .anyMatch(event -> event.get("message").equals(Optional.of("sum " + expected)));
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"numbers", "text"})
   void pageRankFromATableEqualsPageRankFromItsFiles(String ids) {
     world.shared().put(World.SHARED + "/monday", "1 2\n2 3\n3 1\n4 1\n9 4\n".getBytes(UTF_8));

@@ -139,7 +139,10 @@ final class Leader {
       return;
     }
     health.tick();
-    catalog.tick(version -> jobs.all().stream().anyMatch(job -> job.metadata().hasPinned(version)));
+    catalog.tick(
+        version ->
+            submissions.hasPinned(version)
+                || jobs.all().stream().anyMatch(job -> job.metadata().hasPinned(version)));
     store.tick();
     retainJars();
     drains.tick();

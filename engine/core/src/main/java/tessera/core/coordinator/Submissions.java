@@ -110,6 +110,9 @@ final class Submissions {
   /** The jobs that have been admitted, and are not listed yet. */
   private final Map<String, JobMetadata.Submitted> recording = new TreeMap<>();
 
+  /** The metadata of those of them that are new. */
+  private final List<JobMetadata> unlisted = new ArrayList<>();
+
   /**
    * The jobs that were erased last. A copy of a request can be delayed until another job has taken
    * its job's place, and must not run that job again.
@@ -496,6 +499,8 @@ final class Submissions {
     metadata.submitted.set(submitted, changes);
     admitted.context().ifPresent(context -> metadata.context.set(context, changes));
     restored.ifPresent(saved -> saved.state.accept(metadata, changes));
+    pinTables(admitted.tables(), metadata, changes);
+    unlisted.add(metadata);
     List<JobRun> forgotten = displacedBy(submitted.spec().name());
 
     for (JobRun job : forgotten) {
@@ -512,6 +517,30 @@ final class Submissions {
     term.write(changes, () -> start(metadata, "it was restored from a backup", client));
   }
 
+  /**
+   * Fixes the versions that a job reads, however long it waits or loads. A required table that does
+   * not exist yet is left open, so that the job can be resumed once it does.
+   */
+  private void pinTables(
+      List<DriverMessage.FixedTable> tables, JobMetadata metadata, Term.Changes changes) {
+    Map<String, Long> versions = new TreeMap<>();
+    metadata.pins.get().ifPresent(ofBackup -> versions.putAll(ofBackup.versions()));
+    for (DriverMessage.FixedTable table : tables) {
+      long version = catalog.latest(table.name()).map(TableInfo::version).orElse(0L);
+      if (version > 0 || table.optional()) {
+        versions.putIfAbsent(JobMetadata.Pins.keyOf(table.name(), false), version);
+      }
+    }
+    if (!tables.isEmpty() && metadata.inputs.get().isEmpty()) {
+      metadata.pins.set(new JobMetadata.Pins(versions), changes);
+    }
+  }
+
+  /** Whether a job that is being recorded needs this version of a published table. */
+  boolean hasPinned(long version) {
+    return unlisted.stream().anyMatch(job -> job.hasPinned(version));
+  }
+
   private static List<Erased> listed(MetadataEntry<ErasedJobs> entry) {
     return entry.get().map(ErasedJobs::oldestFirst).orElse(List.of());
   }
@@ -526,6 +555,7 @@ final class Submissions {
   private void start(JobMetadata metadata, String cause, Consumer<Reply> client) {
     JobRun job = jobs.add(metadata, cause);
     recording.remove(job.name());
+    unlisted.remove(metadata);
     reserved.remove(job.name());
     client.accept(new Reply.Accepted());
     job.tick();

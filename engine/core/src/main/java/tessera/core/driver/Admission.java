@@ -20,6 +20,7 @@ import tessera.api.BadInputException;
 import tessera.api.Input;
 import tessera.api.Output;
 import tessera.api.Partitioner;
+import tessera.api.PublishedInput;
 import tessera.core.job.Arguments;
 import tessera.core.job.Declarations;
 import tessera.core.job.Glob;
@@ -59,7 +60,7 @@ public record Admission(Environment environment) {
     for (int attempt = 1; ; attempt++) {
       try {
         return request.resumed().isPresent()
-            ? new DriverMessage.Admitted(readmit(request, claims), Optional.empty())
+            ? new DriverMessage.Admitted(readmit(request, claims), Optional.empty(), List.of())
             : admitNew(request, claims, leader, attempt);
       } catch (IOException | UncheckedIOException e) {
         if (isWrongLocation(e) || attempt == ATTEMPTS) {
@@ -122,7 +123,19 @@ public record Admission(Environment environment) {
     JobLoader.Needs needs = environment.jobs().needs(spec.code(), spec.jar());
     return new DriverMessage.Admitted(
         new JobMetadata.Submitted(spec, location, claim, !job.allServices().isEmpty(), needs),
-        Optional.of(new JobMetadata.Context(arguments.hasRelativePaths(), replaced)));
+        Optional.of(new JobMetadata.Context(arguments.hasRelativePaths(), replaced)),
+        fixedTables(job));
+  }
+
+  private static List<DriverMessage.FixedTable> fixedTables(Declarations job) {
+    List<DriverMessage.FixedTable> tables = new ArrayList<>();
+    for (Input<?> input : job.allInputs()) {
+      if (input instanceof PublishedInput read && read.mode() != PublishedInput.Mode.LATEST) {
+        boolean optional = read.mode() == PublishedInput.Mode.OPTIONAL;
+        tables.add(new DriverMessage.FixedTable(read.table(), optional));
+      }
+    }
+    return tables;
   }
 
   private static Arguments argumentsOf(DriverMessage.Admit request) {

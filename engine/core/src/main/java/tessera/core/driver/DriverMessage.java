@@ -111,8 +111,12 @@ public final class DriverMessage {
   public record Claiming(String staging) implements ToLeader {}
 
   /** The job may be recorded. */
-  public record Admitted(JobMetadata.Submitted job, Optional<JobMetadata.Context> context)
+  public record Admitted(
+      JobMetadata.Submitted job, Optional<JobMetadata.Context> context, List<FixedTable> tables)
       implements ToLeader {}
+
+  /** A published table that a job reads at one version. */
+  public record FixedTable(String name, boolean optional) {}
 
   /** The admission or the epoch's task threw. */
   public record Failed(Failure failure) implements ToLeader {}

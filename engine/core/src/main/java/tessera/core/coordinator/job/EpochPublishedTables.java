@@ -55,7 +55,8 @@ final class EpochPublishedTables {
       followed.add(name);
     }
     String key = JobMetadata.Pins.keyOf(name, latest);
-    boolean settled = !latest && metadata.inputs.get().isPresent();
+    // One version is mostly pinned when the job is admitted, and never moves.
+    boolean settled = !latest && (pins().containsKey(key) || metadata.inputs.get().isPresent());
     if (!settled && !isPinnedToLatest(name, latest)) {
       Map<String, Long> next = new TreeMap<>(pins());
       next.put(key, latestVersion(name));
