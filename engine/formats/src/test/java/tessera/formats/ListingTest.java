@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.zip.CRC32;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -146,6 +149,26 @@ class ListingTest {
     write("a", "1 2\n");
     write(name, "");
     assertThatThrownBy(() -> Read.links(directory, 100)).hasMessageContaining(name + ": damaged");
+  }
+
+  @Test
+  void hadoopsSnappyIsComparedWithTheChecksumsBesideIt() throws IOException {
+    // One block of one literal.
+    byte[] snappy = "\0\0\0\10\0\0\0\12\10\0341 2\n2 3\n".getBytes(StandardCharsets.US_ASCII);
+    ByteBuffer sums =
+        ByteBuffer.allocate(16).put("crc\0".getBytes(StandardCharsets.US_ASCII)).putInt(16);
+    for (int start = 0; start < snappy.length; start += 16) {
+      CRC32 sum = new CRC32();
+      sum.update(snappy, start, Math.min(16, snappy.length - start));
+      sums.putInt((int) sum.getValue());
+    }
+    Files.write(directory.resolve(".a.snappy.crc"), sums.array());
+    Path file = Files.write(directory.resolve("a.snappy"), snappy);
+    assertThat(Read.links(directory, 100)).containsExactly("1 2", "2 3");
+
+    snappy[snappy.length - 2] ^= 2;
+    Files.write(file, snappy);
+    assertThatThrownBy(() -> Read.links(directory, 100)).hasMessageContaining("does not match");
   }
 
   @ParameterizedTest

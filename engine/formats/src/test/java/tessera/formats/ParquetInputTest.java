@@ -1,5 +1,6 @@
 package tessera.formats;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.BadInputException;
 import tessera.api.Fields;
 import tessera.api.Row;
@@ -92,6 +94,28 @@ class ParquetInputTest {
       } catch (BadInputException _) {
         // Refused.
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anOptionalColumnIsNotReadAsRequired(boolean dictionary) throws IOException {
+    MessageType schema =
+        MessageTypeParser.parseMessageType("message m { optional int64 src; optional int64 dst; }");
+    Path file = directory.resolve("edges.parquet");
+    try (var writer = writerOf(file, schema).withDictionaryEncoding(dictionary).build()) {
+      for (long i = 0; i < 100; i++) {
+        writer.write(new SimpleGroup(schema).append("src", i).append("dst", i * i % 17));
+      }
+    }
+    byte[] good = Files.readAllBytes(file);
+    assertThat(Read.links(file, 1 << 20)).hasSize(100);
+    for (String column : List.of("src", "dst")) {
+      byte[] damaged = good.clone();
+      damaged[new String(good, ISO_8859_1).indexOf("%\2\30\3" + column) + 1] = 0;
+      assertThatThrownBy(() -> Read.lines(new OneFile(damaged), "a", 1 << 20, Columns.LINKS))
+          .isInstanceOf(BadInputException.class)
+          .hasMessageContaining("written as optional");
     }
   }
 

@@ -75,7 +75,7 @@ public interface FileStore {
 
   /**
    * The same for a serving job that began with 0.1.0 or the release after it. Those knew fewer
-   * suffixes for compression, and did not look for added files of vectors.
+   * suffixes for compression, noticed less damage, and did not look for added files of vectors.
    */
   default boolean keepsEarlierRules() {
     return keepsFirstRules();

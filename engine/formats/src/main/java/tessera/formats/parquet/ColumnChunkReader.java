@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.function.UnaryOperator;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.ColumnReader;
 import org.apache.parquet.column.impl.ColumnReaderImpl;
@@ -21,6 +22,7 @@ import org.apache.parquet.schema.LogicalTypeAnnotation.StringLogicalTypeAnnotati
 import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.jspecify.annotations.Nullable;
+import tessera.formats.records.OpenSplit;
 import tessera.formats.records.RecordBatch;
 import tessera.formats.records.ValueType;
 
@@ -38,7 +40,8 @@ final class ColumnChunkReader {
   private final int scale;
 
   /** Arrow can write pages without values in a list column, which the library cannot read. */
-  private record NonEmptyPages(PageReader pages) implements PageReader {
+  private record NonEmptyPages(PageReader pages, UnaryOperator<DataPage> check)
+      implements PageReader {
     @Override
     public DictionaryPage readDictionaryPage() {
       return pages.readDictionaryPage();
@@ -55,7 +58,7 @@ final class ColumnChunkReader {
       while (page != null && page.getValueCount() == 0) {
         page = pages.readPage();
       }
-      return page;
+      return page == null ? null : check.apply(page);
     }
   }
 
@@ -63,14 +66,16 @@ final class ColumnChunkReader {
   private final boolean firstRules;
 
   ColumnChunkReader(
-      ColumnDescriptor column, int elementLevel, PageReadStore rowGroup, boolean firstRules) {
-    this.firstRules = firstRules;
+      ColumnDescriptor column, int elementLevel, PageReadStore rowGroup, OpenSplit input) {
+    firstRules = input.firstRules;
     this.elementLevel = elementLevel;
     // A file need not give its writer's version. Without it, the library reads as safely as it can.
     reader =
         new ColumnReaderImpl(
             column,
-            new NonEmptyPages(rowGroup.getPageReader(column)),
+            new NonEmptyPages(
+                rowGroup.getPageReader(column),
+                page -> input.earlierRules ? page : FooterCheck.checkRequired(page, column)),
             new PrimitiveConverter() {},
             /* writerVersion= */ null);
     PrimitiveType field = column.getPrimitiveType();

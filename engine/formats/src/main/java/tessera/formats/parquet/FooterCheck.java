@@ -1,17 +1,26 @@
 package tessera.formats.parquet;
 
 import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.List;
+import org.apache.parquet.bytes.BytesInput;
+import org.apache.parquet.bytes.BytesUtils;
 import org.apache.parquet.column.ColumnDescriptor;
+import org.apache.parquet.column.Encoding;
+import org.apache.parquet.column.page.DataPage;
+import org.apache.parquet.column.page.DataPageV1;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Util;
 import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import tessera.formats.records.OpenSplit;
 
 /**
@@ -43,6 +52,51 @@ final class FooterCheck {
     // Some early writers left the total at 0.
     require(rows == footer.getNum_rows() || footer.getNum_rows() == 0, "its counts of rows differ");
     return rows;
+  }
+
+  /**
+   * Throws if a column that the schema calls required was written as optional, so that a page's
+   * levels would be read as values. Such a page starts with one run that says that all its values
+   * are there. Returns the page anew, since its bytes may be read only once.
+   */
+  static DataPage checkRequired(DataPage page, ColumnDescriptor column) {
+    PrimitiveTypeName type = column.getPrimitiveType().getPrimitiveTypeName();
+    // Booleans may themselves be encoded as levels are.
+    if (!(page instanceof DataPageV1 first)
+        || column.getMaxDefinitionLevel() > 0
+        || first.getDlEncoding() != Encoding.RLE
+        || type == PrimitiveTypeName.BOOLEAN) {
+      return page;
+    }
+    try {
+      int count = first.getValueCount();
+      byte[] bytes = first.getBytes().toInputStream().readAllBytes();
+      ByteArrayOutputStream run = new ByteArrayOutputStream();
+      BytesUtils.writeUnsignedVarInt(count << 1, run);
+      run.write(1);
+      byte[] levels =
+          ByteBuffer.allocate(Integer.BYTES + run.size())
+              .order(ByteOrder.LITTLE_ENDIAN)
+              .putInt(run.size())
+              .put(run.toByteArray())
+              .array();
+      // Numbers can look like that, but then the page has nothing to spare.
+      int width = type == PrimitiveTypeName.INT32 ? Integer.BYTES : Long.BYTES;
+      boolean onlyValues = bytes.length == (long) count * width;
+      require(
+          onlyValues || Arrays.mismatch(bytes, levels) != levels.length,
+          "a column that it calls required was written as optional");
+      return new DataPageV1(
+          BytesInput.from(bytes),
+          count,
+          first.getUncompressedSize(),
+          first.getStatistics(),
+          first.getRlEncoding(),
+          first.getDlEncoding(),
+          first.getValueEncoding());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
   }
 
   private static void checkCounts(RowGroup group, List<ColumnDescriptor> columns)

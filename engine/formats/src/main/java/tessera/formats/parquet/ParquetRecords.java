@@ -58,8 +58,7 @@ public final class ParquetRecords implements RecordFormat {
           continue;
         }
         try (PageReadStore group = decode(input, reader::readNextRowGroup)) {
-          RowGroup rows =
-              decode(input, () -> new RowGroup(group, leaves, wanted, range, input.firstRules));
+          RowGroup rows = decode(input, () -> new RowGroup(group, leaves, wanted, range, input));
           // Flushed apart from the decoding, so that what the sink throws is not taken for damage.
           while (decode(input, () -> rows.fill(batch))) {
             batch.flush();
@@ -118,14 +117,14 @@ public final class ParquetRecords implements RecordFormat {
         List<ColumnDescriptor> leaves,
         List<ParquetColumns.Column> wanted,
         RecordSink.RowRange range,
-        boolean firstRules) {
+        OpenSplit input) {
       long first = group.getRowIndexOffset().orElse(0L);
       row = Math.max(first, range.first());
       lastRow = Math.min(first + group.getRowCount(), range.end());
       columns = new ColumnChunkReader[leaves.size()];
       for (int i = 0; i < columns.length; i++) {
         columns[i] =
-            new ColumnChunkReader(leaves.get(i), wanted.get(i).elementLevel(), group, firstRules);
+            new ColumnChunkReader(leaves.get(i), wanted.get(i).elementLevel(), group, input);
         columns[i].skip(row - first);
       }
     }

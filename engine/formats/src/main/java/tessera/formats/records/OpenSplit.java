@@ -21,7 +21,9 @@ public final class OpenSplit implements Closeable {
   public final boolean firstRules;
 
   /** See {@link FileStore#keepsEarlierRules}. */
-  final boolean earlierRules;
+  public final boolean earlierRules;
+
+  final FileStore store;
 
   private final FileStore.Reader reader;
   private final CRC32C checksum = new CRC32C();
@@ -31,6 +33,7 @@ public final class OpenSplit implements Closeable {
   OpenSplit(Split split, FileStore.Reader reader, long fileBytes, FileStore store) {
     firstRules = store.keepsFirstRules();
     earlierRules = store.keepsEarlierRules();
+    this.store = store;
     this.split = split;
     this.reader = reader;
     this.fileBytes = fileBytes;

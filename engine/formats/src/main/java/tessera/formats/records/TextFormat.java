@@ -67,6 +67,10 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
 
   private void readCompressed(OpenSplit input, RecordSink sink, BadRecordLog log)
       throws IOException {
+    if (!input.earlierRules
+        && (compression == Compression.HADOOP_SNAPPY || compression == Compression.HADOOP_LZ4)) {
+      HadoopChecksums.verify(input);
+    }
     try (InputStream text = compression.decompress(input.bytesFrom(0))) {
       TextWindow window = new TextWindow(text, 0, Long.MAX_VALUE);
       window.skipByteOrderMark();
