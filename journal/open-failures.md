@@ -14,8 +14,6 @@ The bugs that have a test are in [the README's known issues](../README.md#known-
   None of this has been run again since [the rules for a job's failures](two-full-disks-fail-job.md) changed, and the idle timers still cost as much.
 - A job's record of bad machines is lost when the leader changes, and a restart clears the marks for slow and suspended workers. A leader that can never start a driver, or that reaches no worker, does not step down.
 - If over half of the workers lack a mount, the job waits instead of using the rest. A mount that the leader lacks is reported as bad input.
-- `Symptom` goes by an error's text. A bad record that contains ": no such file" is tried three times, and "Not a directory" may be waited for as an outage. "Waiting for memory" does not say how many workers the job needs.
-- The review's case `serving-job-starves-while-two-workers-restart` twice could not be set up on a starved machine, so only a simulator test shows [that fix](two-flapping-workers-starve-job.md).
 
 ## Limits
 

@@ -42,10 +42,15 @@ public final class Rogue implements Job {
     LEAVE_RUNNING,
     /** Starts a process, then makes a second mark, and never returns. */
     START_PROCESS,
+    /** Returns, and leaves memory in a {@link ThreadLocal}. */
+    KEEP_FOR_THREAD,
+    /** Returns, and leaves memory where the JDK holds it. */
+    KEEP_FOR_EVER,
     NOTHING
   }
 
   private static final List<Object> HOARD = new ArrayList<>();
+  private static final ThreadLocal<Rogue> SCRATCH = new ThreadLocal<>();
   private static final String TRIGGER = "now";
 
   private Where where = Where.DECLARE;
@@ -128,7 +133,22 @@ public final class Rogue implements Job {
         Files.write(Path.of(mark + ".started"), new byte[0]);
         spin();
       }
+      case KEEP_FOR_THREAD -> {
+        SCRATCH.set(this);
+        keepModel();
+      }
+      case KEEP_FOR_EVER -> {
+        Runtime.getRuntime().addShutdownHook(new Thread(HOARD::clear));
+        keepModel();
+      }
       case NOTHING -> {}
+    }
+  }
+
+  /** 150 MiB, once in each process. */
+  private static synchronized void keepModel() {
+    if (HOARD.isEmpty()) {
+      HOARD.add(new byte[600][256 << 10]);
     }
   }
 

@@ -167,6 +167,15 @@ class IsolationIT {
                         each -> each.info().commandLine().orElse("").endsWith("/job-" + jobs)));
   }
 
+  /** The heap has room for what one run keeps, but not for what three do. */
+  @ParameterizedTest
+  @CsvSource({"KEEP_FOR_THREAD", "KEEP_FOR_EVER"})
+  void whatAFinishedJobKeptTakesNoMemoryFromTheNext(What what) {
+    for (int run = 0; run < 3; run++) {
+      rogue(Where.KERNEL, what, "--memory", "600m").succeeds();
+    }
+  }
+
   private static Command rogue(Where where, What what, Object... more) {
     List<Object> own =
         List.of("--where", where, "--what", what, "--mark", work.resolve("job-" + (jobs + 1)));

@@ -9,15 +9,17 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +38,7 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
   final EventLoop loop = Transport.threads("loop", 1).next();
 
   /** By the name of the task, so that like work returns to the same thread, and to its core. */
-  private final Map<String, ExecutorService> pools = new ConcurrentHashMap<>();
+  private final Map<String, ThreadPoolExecutor> pools = new ConcurrentHashMap<>();
 
   private final Consumer<Throwable> broken;
   private final Set<Thread> taskThreads = ConcurrentHashMap.newKeySet();
@@ -44,6 +46,7 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
   /** How many posted actions have not ended. */
   private final AtomicInteger unfinished = new AtomicInteger();
 
+  private final AtomicBoolean shrinkQueued = new AtomicBoolean();
   private volatile boolean callerRuns;
 
   // Made on the event loop when first needed: most kinds of process never ask, and should start
@@ -127,7 +130,8 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
     PooledTask task = new PooledTask();
     if (!loop.isShuttingDown()) {
       pools
-          .computeIfAbsent(name, unused -> Executors.newCachedThreadPool(TaskThread::new))
+          .computeIfAbsent(
+              name, unused -> (ThreadPoolExecutor) Executors.newCachedThreadPool(TaskThread::new))
           .execute(() -> task.run(name, work));
     }
     return task;
@@ -148,7 +152,35 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
 
   @Override
   public void releaseMemory() {
-    start("release", SpareHeap::release);
+    start("release", () -> SpareHeap.release(false));
+  }
+
+  @Override
+  public void shrinkHeap() {
+    if (shrinkQueued.compareAndSet(false, true)) {
+      start(
+          "release",
+          () -> {
+            synchronized (SpareHeap.class) {
+              shrinkQueued.set(false);
+              SpareHeap.release(true);
+            }
+          });
+    }
+  }
+
+  /**
+   * Gives later tasks new threads, so that what earlier ones left in a {@link ThreadLocal} becomes
+   * garbage. Returns the old threads, each of which ends once it is idle.
+   */
+  public List<Thread> retireThreads() {
+    List<Thread> retired = List.copyOf(taskThreads);
+    for (var pool : pools.entrySet()) {
+      pools.remove(pool.getKey());
+      // Not shut down, since another thread may be about to give it a task.
+      pool.getValue().setKeepAliveTime(1, TimeUnit.NANOSECONDS);
+    }
+    return retired;
   }
 
   @Override

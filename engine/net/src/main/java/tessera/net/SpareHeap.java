@@ -9,6 +9,10 @@ import java.lang.management.ManagementFactory;
  */
 final class SpareHeap {
   private static final long WORTH_RELEASING_BYTES = 512 << 20;
+
+  /** When the worker is short of memory, this much growth is worth a collection. */
+  private static final long WORTH_SHRINKING_BYTES = 64 << 20;
+
   private static final String LEAST_FREE = "MinHeapFreeRatio";
   private static final String MOST_FREE = "MaxHeapFreeRatio";
 
@@ -18,14 +22,23 @@ final class SpareHeap {
   /** The JVM's own setting, once it has been changed. */
   private static int usualLeastFree = -1;
 
+  /** The heap's size after the latest collection here. */
+  private static long shrunkBytes = WORTH_SHRINKING_BYTES;
+
   private SpareHeap() {}
 
   /**
    * Takes a collection's time, during which other threads go on if the launcher's flags are set. A
    * heap that stays over a third full grows only as far as it must, until the next call.
+   *
+   * @param needed whether other processes need the memory. What counts then is the heap's size,
+   *     since one that garbage has swollen is nearly empty after each collection
    */
-  static synchronized void release() {
-    if (usedBytes() < WORTH_RELEASING_BYTES && usualLeastFree < 0) {
+  static synchronized void release(boolean needed) {
+    boolean collect =
+        usedBytes() >= WORTH_RELEASING_BYTES
+            || (needed && Runtime.getRuntime().totalMemory() > shrunkBytes + WORTH_SHRINKING_BYTES);
+    if (!collect && usualLeastFree < 0) {
       return;
     }
     HotSpotDiagnosticMXBean flags =
@@ -33,13 +46,14 @@ final class SpareHeap {
     if (usualLeastFree < 0) {
       usualLeastFree = Integer.parseInt(flags.getVMOption(LEAST_FREE).getValue());
     }
-    if (usedBytes() >= WORTH_RELEASING_BYTES) {
+    if (collect) {
       String mostFree = flags.getVMOption(MOST_FREE).getValue();
       // Only for this collection: tables that grow would otherwise be squeezed again and again.
       flags.setVMOption(LEAST_FREE, "0");
       flags.setVMOption(MOST_FREE, "15");
       System.gc();
       flags.setVMOption(MOST_FREE, mostFree);
+      shrunkBytes = Runtime.getRuntime().totalMemory();
     }
     boolean full =
         usedBytes() > Math.max(WORTH_RELEASING_BYTES, Runtime.getRuntime().maxMemory() / 3);

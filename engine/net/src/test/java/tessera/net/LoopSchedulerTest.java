@@ -45,6 +45,20 @@ class LoopSchedulerTest {
   }
 
   @Test
+  void retiredThreadsEndAndLaterTasksGetNewOnes() throws Exception {
+    CompletableFuture<Thread> first = new CompletableFuture<>();
+    CompletableFuture<Thread> second = new CompletableFuture<>();
+    scheduler.start("kernel", () -> first.complete(Thread.currentThread()));
+    Thread used = first.get();
+
+    assertThat(scheduler.retireThreads()).containsExactly(used);
+    scheduler.start("kernel", () -> second.complete(Thread.currentThread()));
+
+    assertThat(second.get()).isNotSameAs(used);
+    used.join();
+  }
+
+  @Test
   void anInterruptBreaksATaskOutOfBlockingEvenBeforeItBegins() throws Exception {
     CompletableFuture<Void> interrupted = new CompletableFuture<>();
     Runnable blocking =

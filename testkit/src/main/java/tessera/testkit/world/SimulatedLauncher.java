@@ -74,6 +74,11 @@ public record SimulatedLauncher(World world, SimulatedProcess node, Main main) i
       residentBytes = bytes;
     }
 
+    /** Its heap holds only garbage from now on, and shrinks to this whenever the node asks. */
+    public void shrinkTo(long bytes) {
+      process.onShrinkHeap = () -> residentBytes = bytes;
+    }
+
     /** It falls silent, and uses the little processor time that an overloaded machine gives it. */
     public void collectGarbageForEver() {
       collecting = true;

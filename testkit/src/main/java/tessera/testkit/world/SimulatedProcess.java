@@ -19,6 +19,8 @@ public final class SimulatedProcess implements Scheduler {
   /** Files here are tiny, so each operation stands for one of a real size. */
   private static final long BYTES_AN_OPERATION = 512 << 10;
 
+  Runnable onShrinkHeap = () -> {};
+
   private final World world;
   private final Machine machine;
   private final SimulatedLocalDisk localDisk;
@@ -180,6 +182,11 @@ public final class SimulatedProcess implements Scheduler {
     if (!loop.isEmpty()) {
       wakeLoop();
     }
+  }
+
+  @Override
+  public void shrinkHeap() {
+    onShrinkHeap.run();
   }
 
   @Override

@@ -76,7 +76,9 @@ class JobFateTest {
       cluster.start(cluster.controllers().getFirst());
     }
     world.eventQueue().runFor(30 * SECOND);
-    assertThat(status().jobs().getFirst().detail()).startsWith("waiting for memory");
+    assertThat(status().jobs().getFirst().detail())
+        .startsWith("waiting for memory")
+        .endsWith("add about 2");
     world.eventQueue().runFor(5 * MINUTE);
     workers(2, 4).forEach(cluster::start);
 
@@ -97,6 +99,81 @@ class JobFateTest {
     world.eventQueue().runFor(5 * SECOND);
     job.resume();
     await(() -> !job.state().stopped());
+
+    finishes();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "the worker stops", "the leader restarts"})
+  void jobThatOutgrowsItsWorkersAfterADrainFailsAtOnce(String then) {
+    start(4);
+    run(outOfMemoryAtItsEnd());
+    await(() -> count("checkpoint") > 0);
+    drain(3);
+    if (then.equals("the worker stops")) {
+      cluster.workers().getLast().kill();
+    } else if (then.equals("the leader restarts")) {
+      restartLeader();
+    }
+    world.eventQueue().runFor(20 * SECOND);
+
+    mayEnd = true;
+
+    await(() -> job.state().stopped());
+    assertThat(job.failure().map(Failure::kind)).contains(Failure.Kind.MEMORY);
+    assertThat(job.events())
+        .noneMatch(each -> each.get("message").orElse("").contains("for memory"));
+  }
+
+  @Test
+  void jobThatGrowsWaitsForADeadWorkerThoughAnotherWasDrained() {
+    start(4);
+    run(outOfMemoryAtItsEnd());
+    await(() -> count("checkpoint") > 0);
+    drain(3);
+    cluster.workers().getFirst().kill();
+    world.eventQueue().runFor(20 * SECOND);
+
+    mayEnd = true;
+
+    world.eventQueue().runFor(30 * SECOND);
+    assertThat(status().jobs().getFirst().detail()).startsWith("waiting for memory");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, WAITING", "4, FAILED"})
+  void workerThatRunsOutOfMemoryWithADeadOnesPartitionsFailsNoJob(int partitions, JobState state) {
+    start(12);
+    List<Machine> full = new ArrayList<>();
+    run(
+        rounds(
+            _ -> {
+              if (full.contains(world.currentMachine())) {
+                throw new OutOfMemoryError("it has grown");
+              }
+            }));
+    await(() -> count("checkpoint") > 0);
+    cluster.workers().getLast().kill();
+    await(() -> count("recovery") > 0);
+    world.eventQueue().runFor(10 * SECOND);
+
+    status().workers().stream()
+        .filter(worker -> worker.partitions() == partitions)
+        .forEach(worker -> full.add(machineOf(worker)));
+
+    world.eventQueue().runFor(30 * SECOND);
+    assertThat(status().jobs().getFirst().state()).isEqualTo(state);
+  }
+
+  @Test
+  void jobThatADrainLeavesTooLittleRoomWaitsForAnotherWorker() {
+    start(4);
+    run(filling(0.8), "--input", INPUT);
+    await(() -> count("checkpoint") > 0);
+    client.ask(new Request.Drain("worker-3"), _ -> {});
+    world.eventQueue().runFor(5 * MINUTE);
+
+    cluster.addWorker();
 
     finishes();
   }
@@ -254,6 +331,27 @@ class JobFateTest {
     mayEnd = true;
 
     await(() -> job.state() == JobState.FAILED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Not a directory", "Is a directory", "Too many levels of symbolic links"})
+  void pathThatCannotBeFollowedIsNoOutage(String reason) {
+    Failure failure = new Failure(Failure.Kind.STORAGE, "/out/a: " + reason, "");
+    assertThat(Symptom.of(failure, false)).isEqualTo(Symptom.REFUSED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a: no such file or directory",
+        "a: permission denied",
+        "a: not a known NameNode: a",
+        "a is not the same directory on b"
+      })
+  void textOfABadRecordIsNoSymptom(String text) {
+    String message = "/in:3: not an id: \"%s\"; --max-bad-records N skips up to N bad records";
+    Failure failure = new Failure(Failure.Kind.BAD_INPUT, message.formatted(text), "");
+    assertThat(Symptom.of(failure, true)).isEqualTo(Symptom.OWN);
   }
 
   @Test
@@ -449,6 +547,26 @@ class JobFateTest {
     };
   }
 
+  private Job outOfMemoryAtItsEnd() {
+    return rounds(
+        _ -> {
+          sleep(SECOND / 10);
+          if (mayEnd) {
+            throw new OutOfMemoryError("too much");
+          }
+        });
+  }
+
+  private void drain(int worker) {
+    client.ask(new Request.Drain("worker-" + worker), _ -> {});
+    await(() -> count("moved") > 0);
+  }
+
+  private void restartLeader() {
+    cluster.controllers().getFirst().kill();
+    cluster.start(cluster.controllers().getFirst());
+  }
+
   /** Reserves this share of the room that the workers have now. */
   private Job filling(double share) {
     int workers = cluster.workers().size();
@@ -490,6 +608,13 @@ class JobFateTest {
 
   private static void endChildren(Machine machine, String how) {
     children(machine).forEach(child -> child.end(new ProcessExit(ProcessExit.Cause.CRASHED, how)));
+  }
+
+  private Machine machineOf(Status.Worker worker) {
+    return cluster.workers().stream()
+        .filter(each -> cluster.nameOf(each).equals(worker.member().name()))
+        .findFirst()
+        .orElseThrow();
   }
 
   private int partitionsOf(int worker) {

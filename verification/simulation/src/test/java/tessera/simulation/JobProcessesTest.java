@@ -207,6 +207,23 @@ class JobProcessesTest {
   }
 
   @Test
+  void jobsWhoseGarbageSwellsTheirHeapsAreNotKilledForIt() {
+    List<Submission> jobs =
+        List.of(running("one", JobSpec.DEFAULT_MEMORY), running("two", JobSpec.DEFAULT_MEMORY));
+    List<SimulatedChild> executors =
+        List.of(child(Role.EXECUTOR, "one"), child(Role.EXECUTOR, "two"));
+    executors.forEach(each -> each.shrinkTo(GIB / 8));
+
+    // Each takes 2 GiB a second.
+    for (int step = 0; step < 1000; step++) {
+      executors.forEach(each -> each.setResidentBytes(each.residentBytes() + GIB / 50));
+      world.eventQueue().runFor(SECOND / 100);
+    }
+
+    assertThat(jobs).allSatisfy(job -> assertThat(kinds(job)).doesNotContain("fault", "failed"));
+  }
+
+  @Test
   void driverThatIsSilentWithAFullHeapGetsOneMoreAttempt() {
     Submission job = running("hoarder", JobSpec.DEFAULT_MEMORY);
     fillHeapOfDriver("hoarder");

@@ -415,6 +415,16 @@ public final class JobHealth {
     return ledger.eligible();
   }
 
+  /** The live workers that are drained. */
+  public List<Member> drained() {
+    return failureDetector.workers().stream().filter(this::isDrained).toList();
+  }
+
+  /** Whether a worker was drained, even if it has ended since. */
+  public boolean isDrained(Member worker) {
+    return ledger.isDrained(worker);
+  }
+
   /** The machines that have been named slow since the last call. */
   public List<Finding> takeFindings() {
     List<Finding> current = ledger.namedSince(begunTick);

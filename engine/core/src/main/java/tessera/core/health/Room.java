@@ -1,7 +1,13 @@
 package tessera.core.health;
 
+import static java.util.function.Predicate.not;
+
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import tessera.core.metadata.JobMetadata.Owners;
 import tessera.core.task.Ticks;
 import tessera.protocol.Member;
 
@@ -17,8 +23,13 @@ public final class Room {
   private static final int RETRY_TICKS = 60 * Ticks.PER_SECOND;
 
   private final ToLongFunction<Member> heapBytes;
+
+  /** The workers with which it last had the most heap, as far as they are known. */
+  private List<Member> mostWorkers = List.of();
+
   private long mostBytes;
   private long tooFewBytes;
+  private int tooFewWorkers;
   private long retryTick;
 
   /** Whether the job has failed in nearly all its room, and has got no further since. */
@@ -30,17 +41,55 @@ public final class Room {
 
   /** The job has had so many workers, like these. */
   public void had(List<Member> workers, int count) {
-    mostBytes = Math.max(mostBytes, (long) ((double) bytesOf(workers) * count / workers.size()));
+    long bytes = (long) ((double) bytesOf(workers) * count / workers.size());
+    if (bytes >= mostBytes) {
+      mostBytes = bytes;
+      mostWorkers = workers;
+    }
+  }
+
+  /**
+   * Under an earlier leader the job had so many workers, of which only the last members are
+   * recorded. Drained workers that still run are taken to have been among the others.
+   */
+  public void inherit(List<Member> members, int count, List<Member> drained) {
+    had(members, count);
+    mostWorkers =
+        Stream.concat(members.stream(), drained.stream()).distinct().limit(count).toList();
   }
 
   /**
    * Notes a lack of memory on these workers, and returns whether it is for want of others.
    *
+   * @param full the workers on which that showed, if they are known
    * @param repeating whether the job was setting up, or doing again what it has done before
    */
-  public boolean isShort(List<Member> workers, boolean repeating) {
-    outgrown |= bytesOf(workers) >= (repeating ? 1 : NEARLY_ALL) * mostBytes;
+  public boolean isShort(Owners owners, List<Member> full, boolean repeating) {
+    List<Member> workers = owners.members();
+    outgrown |=
+        bytesOf(workers) >= mostBytes
+            || (!repeating
+                && bytesOf(workers) >= NEARLY_ALL * mostBytes
+                && full.stream().noneMatch(each -> isOverloaded(owners, each)));
     return !outgrown;
+  }
+
+  /** Partitions are whole, so the loss of one worker in many can add half to another's load. */
+  private boolean isOverloaded(Owners owners, Member worker) {
+    int rank = owners.members().indexOf(worker);
+    return Arrays.stream(owners.owners()).filter(owner -> owner == rank).count()
+        > Math.ceilDiv(owners.owners().length * heapBytes.applyAsLong(worker), mostBytes);
+  }
+
+  /** The job has got further on these workers, and so no longer hopes for drained ones. */
+  public void ranOn(List<Member> workers, Predicate<Member> drained) {
+    List<Member> gone =
+        mostWorkers.stream().filter(drained).filter(not(workers::contains)).toList();
+    if (!gone.isEmpty()) {
+      mostWorkers = mostWorkers.stream().filter(not(gone::contains)).toList();
+      mostBytes -= bytesOf(gone);
+      had(workers, workers.size());
+    }
   }
 
   public void progressed() {
@@ -49,6 +98,7 @@ public final class Room {
 
   public void didNotFit(List<Member> workers, long nowTick) {
     tooFewBytes = bytesOf(workers);
+    tooFewWorkers = workers.size();
     retryTick = nowTick + RETRY_TICKS;
   }
 
@@ -59,8 +109,14 @@ public final class Room {
 
   /** What to tell the user meanwhile. */
   public String describeWait() {
-    return "waiting for memory: it does not fit in %d MiB of heap, and has had %d; bring its workers back, or add others"
-        .formatted(tooFewBytes >> 20, mostBytes >> 20);
+    return ("waiting for memory: it does not fit in the %d MiB of heap of %d workers, and has had %d"
+            + " MiB; bring its workers back, or add about %d")
+        .formatted(
+            tooFewBytes >> 20,
+            tooFewWorkers,
+            mostBytes >> 20,
+            Math.max(
+                1, Math.round((double) (mostBytes - tooFewBytes) * tooFewWorkers / tooFewBytes)));
   }
 
   private long bytesOf(List<Member> workers) {

@@ -24,13 +24,18 @@ public enum Symptom {
   /** The job's own code threw an {@code IOException}. */
   OWN_IO;
 
+  // The error for a bad record may quote any text, but neither begins nor ends with it.
   private static final Pattern UNKNOWN =
       Pattern.compile(
-          " is not the same directory on |: not a known NameNode: |: name the NameNode");
-  private static final Pattern NOT_THERE = Pattern.compile(": no such file|: permission denied");
+          "; use shared storage, hdfs:// or s3://$|^\\S*: (not a known NameNode: |name the NameNode)");
+  private static final Pattern NOT_THERE =
+      Pattern.compile(
+          ": (no such file( or directory|; the input changed after the job started)|permission denied)$");
+
   private static final Pattern DEFINITE =
       Pattern.compile(
-          "(NoSuchFile|FileNotFound|AccessDenied|AccessControl)Exception|File name too long");
+          "(NoSuchFile|FileNotFound|AccessDenied|AccessControl|NotDirectory)Exception"
+              + "|File name too long|(Not|Is) a directory|Too many levels of symbolic links");
   private static final Pattern NATIVE_LIBRARY =
       Pattern.compile(
           "UnsatisfiedLinkError|zstd\\.util\\.Native|SnappyLoader|initialize class \\S*(zstd|snappy)");

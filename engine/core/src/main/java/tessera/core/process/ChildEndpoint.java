@@ -28,6 +28,10 @@ public final class ChildEndpoint {
   private final Role role;
   private CompletableFuture<?> tasksEnded = CompletableFuture.completedFuture(true);
   private boolean hasJob;
+
+  /** Set by a stage of {@link #tasksEnded}, and read after it. */
+  private boolean leaks;
+
   private int silentTicks;
 
   public ChildEndpoint(Scheduler scheduler, ParentChannel parent, Role role) {
@@ -65,7 +69,7 @@ public final class ChildEndpoint {
         role.received(work.message());
       }
       case PipeMessage.Reset reset -> reset(reset);
-      case PipeMessage.ReleaseMemory _ -> scheduler.releaseMemory();
+      case PipeMessage.ReleaseMemory _ -> scheduler.shrinkHeap();
       case PipeMessage.ResetDone _, PipeMessage.Alive _ ->
           throw new IllegalStateException("a child process got a message that only it can send");
     }
@@ -75,11 +79,15 @@ public final class ChildEndpoint {
     boolean hadJob = hasJob;
     hasJob = false;
     tasksEnded = CompletableFuture.allOf(tasksEnded, role.reset());
+    if (hadJob && reset.checkThreads()) {
+      tasksEnded =
+          tasksEnded.thenCompose(_ -> parent.freeHeap()).thenAccept(freed -> leaks |= !freed);
+    }
     var _ = tasksEnded.thenRun(() -> scheduler.post(() -> finish(reset, hadJob)));
   }
 
   private void finish(PipeMessage.Reset reset, boolean hadJob) {
-    boolean clean = !reset.checkThreads() || !parent.hasForeignThreads();
+    boolean clean = !leaks && (!reset.checkThreads() || !parent.hasForeignThreads());
     send(new PipeMessage.ResetDone(reset.serial(), clean));
     if (clean && hadJob) {
       scheduler.releaseMemory();

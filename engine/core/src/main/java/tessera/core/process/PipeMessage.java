@@ -12,7 +12,9 @@ sealed interface PipeMessage {
    */
   record Reset(long serial, boolean checkThreads) implements PipeMessage {}
 
-  /** From the child: all of its tasks have ended, and it is clean unless a thread is left. */
+  /**
+   * From the child: all of its tasks have ended, and it is clean unless a thread or memory is left.
+   */
   record ResetDone(long serial, boolean clean) implements PipeMessage {}
 
   /** To the child: give unused heap back to the system. */

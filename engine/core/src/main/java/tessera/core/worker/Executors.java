@@ -46,6 +46,9 @@ final class Executors {
   private static final int RESTART_TICKS = Ticks.PER_SECOND;
   private static final int RELEASE_MEMORY_TICKS = 5 * Ticks.PER_SECOND;
 
+  /** An executor that has grown by one of so many parts of the memory is asked again at once. */
+  private static final int RELEASE_GROWTH_PARTS = 32;
+
   /** Growth is measured against a moving average over about this long. */
   private static final int GROWTH_TICKS = 10 * Ticks.PER_SECOND;
 
@@ -64,7 +67,6 @@ final class Executors {
   private long followed;
   private long lastId;
   private long tick;
-  private long nextReleaseTick;
   private boolean measuring;
 
   /** {@code onChange} runs when there is something that the leader should hear at once. */
@@ -195,9 +197,8 @@ final class Executors {
       return;
     }
     pool.keepIdle(0);
-    if (running.size() > 1 && tick >= nextReleaseTick) {
-      nextReleaseTick = tick + RELEASE_MEMORY_TICKS;
-      leases().forEach(ProcessPool.Lease::releaseMemory);
+    if (running.size() > 1) {
+      running.forEach(Slot::releaseMemoryIfDue);
     }
     if (resident > limitBytes(running)) {
       running.stream()
@@ -223,6 +224,11 @@ final class Executors {
     long id;
     long notBeforeTick;
     long average;
+    long nextReleaseTick;
+
+    /** The least resident memory since it was last asked to release some. */
+    long leastBytes;
+
     Optional<EpochPlan.Executor> ready = Optional.empty();
     Optional<Processes.Exited> exited = Optional.empty();
     Optional<Message.JobProgress> progress = Optional.empty();
@@ -295,6 +301,17 @@ final class Executors {
       }
       dropExecutor();
       onChange.run();
+    }
+
+    /** Garbage can swell a heap by gigabytes in a second, so growth does not wait for its turn. */
+    void releaseMemoryIfDue() {
+      leastBytes = Math.min(leastBytes, residentBytes());
+      boolean grown = residentBytes() - leastBytes > memoryBytes / RELEASE_GROWTH_PARTS;
+      if (lease != null && (grown || tick >= nextReleaseTick)) {
+        nextReleaseTick = tick + RELEASE_MEMORY_TICKS;
+        leastBytes = residentBytes();
+        lease.releaseMemory();
+      }
     }
 
     void evict(long othersBytes) {

@@ -37,6 +37,9 @@ public interface Scheduler {
   /** Says that much memory has just become garbage. Returns at once. */
   default void releaseMemory() {}
 
+  /** Says that other processes need whatever memory this one can give back. Returns at once. */
+  default void shrinkHeap() {}
+
   /**
    * On the event loop: the totals that show how well the machine serves this process.
    *

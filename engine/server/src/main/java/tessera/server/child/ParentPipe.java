@@ -5,10 +5,13 @@ import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import tessera.core.spi.ParentChannel;
 import tessera.formats.optional.OptionalLibraries;
@@ -25,6 +28,12 @@ import tessera.protocol.Wire;
  */
 public final class ParentPipe implements ParentChannel {
   private static final long LAST_FRAME_MILLIS = 2_000;
+  private static final Duration RETIRING = Duration.ofMillis(200);
+
+  /** A heap counts as empty if it holds less than this, or less than one of so many parts. */
+  private static final long EMPTY_HEAP_BYTES = 32 << 20;
+
+  private static final int EMPTY_HEAP_PARTS = 32;
 
   private final Pipe pipe = new Pipe();
 
@@ -58,6 +67,32 @@ public final class ParentPipe implements ParentChannel {
   public boolean hasForeignThreads() {
     return !Thread.getAllStackTraces().keySet().stream().allMatch(this::isOwn)
         || ProcessHandle.current().children().findAny().isPresent();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> freeHeap() {
+    List<Thread> retired = scheduler.retireThreads();
+    return CompletableFuture.supplyAsync(
+        () -> isHeapEmpty() || collect(retired), work -> scheduler.start("release", work));
+  }
+
+  private static boolean collect(List<Thread> retired) {
+    long deadline = System.nanoTime() + RETIRING.toNanos();
+    try {
+      for (Thread thread : retired) {
+        var _ = thread.join(Duration.ofNanos(deadline - System.nanoTime()));
+      }
+    } catch (InterruptedException _) {
+      return false;
+    }
+    System.gc();
+    return isHeapEmpty();
+  }
+
+  private static boolean isHeapEmpty() {
+    Runtime heap = Runtime.getRuntime();
+    return heap.totalMemory() - heap.freeMemory()
+        < Math.max(EMPTY_HEAP_BYTES, heap.maxMemory() / EMPTY_HEAP_PARTS);
   }
 
   private boolean isOwn(Thread thread) {

@@ -152,8 +152,10 @@ public final class JobRun implements Launcher.Listener {
         .get()
         .ifPresent(
             last ->
-                room.had(
-                    last.members(), Math.max(last.mostWorkers(), metadata.spec().minWorkers())));
+                room.inherit(
+                    last.members(),
+                    Math.max(last.mostWorkers(), metadata.spec().minWorkers()),
+                    health.drained()));
     lastEpochsRound = metadata.lastRound();
     over = metadata.ending.get().isPresent();
     invalidateEpoch();
@@ -172,7 +174,7 @@ public final class JobRun implements Launcher.Listener {
     if (epoch != null) {
       if (epoch.isIdle()) {
         retries.progressed();
-        room.progressed();
+        roomSufficed();
       }
       epoch.tick().ifPresent(this::handle);
       failIfGathered();
@@ -484,7 +486,7 @@ public final class JobRun implements Launcher.Listener {
       cause += "; taking back the workers that were left out";
     } else if (uneven) {
       cause += "; spreading its partitions by memory";
-    } else if (room.isShort(members, repeating)) {
+    } else if (room.isShort(owners, full, repeating)) {
       if (!mayWait()) {
         return false;
       }
@@ -548,7 +550,14 @@ public final class JobRun implements Launcher.Listener {
   private void noteProgress() {
     if (retries.reached(round())) {
       health.progressed();
-      room.progressed();
+      roomSufficed();
+    }
+  }
+
+  private void roomSufficed() {
+    room.progressed();
+    if (epoch != null && state == JobState.RUNNING) {
+      room.ranOn(epoch.members(), health::isDrained);
     }
   }
 
