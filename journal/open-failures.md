@@ -12,8 +12,6 @@ The bugs that have a test are in [the README's known issues](../README.md#known-
 - The check of [79020be4](../verification/faults/results/79020be4.md) missed two time limits in one run, and that of [13fc7636](../verification/faults/results/13fc7636.md) some in `children_alone`. Both were on overloaded cores, and held with less load. Overload was not proved to be the cause.
 - [The check of e0dbc5b0](../verification/faults/results/e0dbc5b0.md) failed in `nights_under_load`, and on real machines: under bursts of faults a serving job saved nothing for 169 s. Jobs on text ids [recover slowly](recovery-after-power-loss.md) when starved.
   None of this has been run again since [the rules for a job's failures](two-full-disks-fail-job.md) changed, and the idle timers still cost as much.
-- A job's record of bad machines is lost when the leader changes, and a restart clears the marks for slow and suspended workers. A leader that can never start a driver, or that reaches no worker, does not step down.
-- If over half of the workers lack a mount, the job waits instead of using the rest. A mount that the leader lacks is reported as bad input.
 
 ## Limits
 

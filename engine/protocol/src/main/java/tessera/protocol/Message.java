@@ -84,11 +84,13 @@ public sealed interface Message {
    * A controller's heartbeat: to the others, and from a standby in answer to a heartbeat.
    *
    * @param hears the addresses of the controllers whose heartbeats reach it
+   * @param fit whether it hears a worker and can start drivers, as a leader must
    * @param jars the stamp of each jar on its disk, by digest
    */
   record ControllerHeartbeat(
       Status.ControllerInfo controller,
       List<String> hears,
+      boolean fit,
       Map<String, Long> jars,
       Optional<SidecarJobs> sidecars,
       Optional<JarsInUse> jarsInUse)

@@ -129,8 +129,14 @@ public record ControllerProcess(
       if (disk.isHung()
           && ensemble.role() == Ensemble.Role.LEADER
           && node.resultNow().isReplaceable()) {
+        LOG.warn("another controller is to lead, since this one's disk does not answer");
         ensemble.resign();
       }
+    }
+
+    @Override
+    public void resign() {
+      ensemble.resign();
     }
 
     @Override

@@ -107,10 +107,24 @@ class EmbeddedEnsembleIT {
       first.write("kept", 10);
       long epochs = first.timesSaid(" in epoch ");
       first.tell("resign");
-      // Its disk works, so it may win again, and its term then goes on.
       ensemble.await(() -> first.timesSaid(" in epoch ") > epochs);
       ensemble.leader().kill();
       assertThat(ensemble.leader().keys()).containsExactly("kept");
+    }
+  }
+
+  @Test
+  void leaderThatResignsAgainAndAgainIsReplaced() throws IOException {
+    try (EnsembleProcesses ensemble = new EnsembleProcesses(directory, 3)) {
+      Member unfit = ensemble.leader();
+      long followed = unfit.timesSaid("following in epoch ");
+      // A controller does the same for as long as it is unfit and leads.
+      ensemble.await(
+          () -> {
+            unfit.tell("resign");
+            return unfit.timesSaid("following in epoch ") > followed;
+          });
+      ensemble.await(() -> !ensemble.leader().equals(unfit));
     }
   }
 

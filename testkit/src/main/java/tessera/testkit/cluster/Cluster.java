@@ -12,6 +12,7 @@ import tessera.api.Job;
 import tessera.api.Kernel;
 import tessera.core.coordinator.ControllerNode;
 import tessera.core.coordinator.ControllerSettings;
+import tessera.core.coordinator.QuorumParticipant;
 import tessera.core.driver.DriverNode;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.spi.Environment;
@@ -214,10 +215,31 @@ public final class Cluster {
           () -> {
             var node =
                 new ControllerNode(
-                    environment, launcher, settings, shape.shuffleSettings(), () -> true);
+                    environment, launcher, settings, shape.shuffleSettings(), new Voter(machine));
             node.start();
             ensemble.stand(process, node::lead, node::standBy);
           });
+    }
+  }
+
+  /** A controller's place in the ensemble. */
+  private final class Voter implements QuorumParticipant {
+    private final Machine machine;
+
+    Voter(Machine machine) {
+      this.machine = machine;
+    }
+
+    @Override
+    public boolean isVoting() {
+      return true;
+    }
+
+    @Override
+    public void resign() {
+      if (machine.equals(ensemble.leader())) {
+        ensemble.depose(0);
+      }
     }
   }
 

@@ -25,6 +25,7 @@ public final class Machine {
   private int mostConnections;
   private int boots;
   boolean writesShared = true;
+  boolean mounted = true;
 
   Machine(World world, String name) {
     this.world = world;
@@ -155,6 +156,11 @@ public final class Machine {
 
   public void allowSharedWrites() {
     writesShared = true;
+  }
+
+  /** While the shared store is not mounted, its path leads to the machine's own disk. */
+  public void setMounted(boolean mounted) {
+    this.mounted = mounted;
   }
 
   /** The most connections that a process here has had open at once. */

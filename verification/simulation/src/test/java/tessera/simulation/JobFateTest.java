@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
@@ -27,6 +28,7 @@ import tessera.api.Records;
 import tessera.api.ServedTable;
 import tessera.core.health.Symptom;
 import tessera.core.input.MemoryCheck;
+import tessera.core.shuffle.ShuffleSettings;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
 import tessera.jobs.counters.Counters;
@@ -492,8 +494,143 @@ class JobFateTest {
     await(() -> count("moved") > 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"drivers", "workers"})
+  void leaderThatCannotRunJobsStepsDown(String lacking) {
+    start(3, 3);
+    serve();
+    Machine leader = leader();
+
+    if (lacking.equals("drivers")) {
+      breakDrivers(leader);
+    } else {
+      var _ =
+          world.cut(
+              (from, to) ->
+                  from.equals(leader)
+                      ? cluster.isWorker(to)
+                      : to.equals(leader) && cluster.isWorker(from));
+    }
+
+    await(() -> count("recovery") > 0);
+    assertThat(leader()).isNotEqualTo(leader);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"drivers", "workers"})
+  void faultThatEveryControllerHasCausesNoElection(String lacking) {
+    start(3, 3);
+    serve();
+    Machine leader = leader();
+
+    if (lacking.equals("drivers")) {
+      cluster.controllers().forEach(this::breakDrivers);
+    } else {
+      cluster.workers().forEach(Machine::kill);
+    }
+
+    assertThat(
+            world
+                .eventQueue()
+                .runUntil(() -> !leader.equals(cluster.ensemble().leader()), 3 * MINUTE))
+        .isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"leader", "most workers"})
+  void mountThatComesLateAfterARestartIsWaitedFor(String where) {
+    start(4);
+    run(filling(0.1), "--input", INPUT);
+    await(() -> count("checkpoint") > 0);
+    List<Machine> late = where.equals("leader") ? cluster.controllers() : workers(0, 3);
+
+    late.forEach(each -> each.setMounted(false));
+    cluster.machines().forEach(Machine::kill);
+    cluster.machines().forEach(cluster::start);
+    world.eventQueue().runFor(5 * MINUTE);
+    late.forEach(each -> each.setMounted(true));
+
+    finishes();
+  }
+
+  @Test
+  void inputThatHasGoneEverywhereIsNoMissingMount() {
+    start(4);
+    run(readingLines());
+    await(() -> count("checkpoint") > 0);
+
+    cluster.machines().forEach(each -> each.setMounted(false));
+    cluster.workers().getFirst().kill();
+
+    world.eventQueue().runUntil(() -> job.state().stopped(), 10 * SECOND);
+    assertThat(job.failure().map(Failure::kind)).contains(Failure.Kind.BAD_INPUT);
+  }
+
+  /** The record of bad machines is in the leader's memory, so each leader pays for it once. */
+  @Test
+  void everyNewLeaderFindsTheBadMachineAgain() {
+    start(4);
+    run(
+        rounds(
+            _ -> {
+              sleep(SECOND / 20);
+              if (world.currentMachine().equals(cluster.workers().getLast())) {
+                throw new UnsatisfiedLinkError("no such library");
+              }
+            }));
+
+    for (int term = 0; term < 10; term++) {
+      world.eventQueue().runFor(10 * SECOND);
+      long round = status().jobs().getFirst().savedRound();
+      restartLeader();
+      world.eventQueue().runFor(10 * SECOND);
+      assertThat(status().jobs().getFirst().savedRound()).isGreaterThan(round);
+    }
+    finishes();
+  }
+
+  /** A restart ends a suspension, since it is how an operator says that a machine is mended. */
+  @Test
+  void unreachableWorkerThatKeepsRestartingOnlyDelaysAJob() {
+    start(6);
+    run(rounds(_ -> sleep(SECOND / 20)));
+    await(() -> count("checkpoint") > 0);
+    Machine bad = cluster.workers().getLast();
+    var _ =
+        world.cut(
+            (from, to) ->
+                cluster.isWorker(from)
+                    && cluster.isWorker(to)
+                    && from.equals(bad) != to.equals(bad));
+
+    for (int restart = 0; restart < 4; restart++) {
+      long saved = count("checkpoint");
+      bad.kill();
+      cluster.start(bad);
+      world.eventQueue().runFor(20 * SECOND);
+      assertThat(count("checkpoint")).isGreaterThan(saved);
+    }
+    finishes();
+  }
+
+  private Machine leader() {
+    return Objects.requireNonNull(cluster.ensemble().leader());
+  }
+
+  private void breakDrivers(Machine controller) {
+    endChildren(controller, "could not be started");
+    world.eventQueue().after(10 * MILLISECOND, () -> breakDrivers(controller));
+  }
+
   private void start(int workers) {
-    cluster = new Cluster(world, ClusterShape.plain(workers));
+    start(1, workers);
+  }
+
+  private void start(int controllers, int workers) {
+    cluster =
+        new Cluster(
+            world,
+            new ClusterShape(controllers, workers, 1, 0, 2 * SECOND, ShuffleSettings.DEFAULT));
     client = new SimulatedClient(cluster, "client", 2 * SECOND);
     StringBuilder ring = new StringBuilder();
     for (int page = 0; page < VERTICES; page++) {

@@ -49,6 +49,7 @@ public final class ControllerNode {
   private static final int IDLE_DRIVERS = 2;
 
   private static final int HOLD_TICKS = Ticks.PER_SECOND / 2;
+  private static final int RESIGN_TICKS = 15 * Ticks.PER_SECOND;
 
   // What outlasts a term, and so is lent to each leader.
   final Environment environment;
@@ -63,6 +64,7 @@ public final class ControllerNode {
 
   private final LogFile log;
   private final Sidecars sidecars;
+  private final QuorumParticipant quorumParticipant;
 
   /** Present from the election on. It then makes the leader. */
   private @Nullable Takeover takeover;
@@ -77,6 +79,7 @@ public final class ControllerNode {
   private @Nullable Leader leader;
   private final OpenRequests open = new OpenRequests(this::isJob);
   private long termsLed;
+  private int unfitTicks;
 
   /**
    * Creates a controller that starts as a standby.
@@ -92,6 +95,7 @@ public final class ControllerNode {
       QuorumParticipant quorumParticipant) {
     this.environment = environment;
     this.settings = settings;
+    this.quorumParticipant = quorumParticipant;
     this.shuffleSettings = shuffleSettings;
     peers = new Peers(environment.scheduler(), environment.network(), new Listener());
     log = new LogFile(environment, settings.stateDirectory());
@@ -204,11 +208,35 @@ public final class ControllerNode {
     if (leader != null) {
       leader.tick();
     }
+    resignIfUnfit();
+  }
+
+  /** Why no job could run under this controller, or empty. */
+  String unfitness() {
+    return failureDetector.names().isEmpty()
+        ? "it hears no worker"
+        : drivers.cannotStart() ? "it cannot start a driver" : "";
+  }
+
+  /** Only if the others are fit, so that a fault which all of them have causes no elections. */
+  private void resignIfUnfit() {
+    boolean unfit = takeover != null && !unfitness().isEmpty() && controllers.othersAreFit();
+    unfitTicks = unfit ? unfitTicks + 1 : 0;
+    if (unfitTicks == RESIGN_TICKS) {
+      unfitTicks = 0;
+      LOG.warn("another controller is to lead, since {}", unfitness());
+      quorumParticipant.resign();
+    }
   }
 
   private Message.ControllerHeartbeat controllerHeartbeat() {
     return new Message.ControllerHeartbeat(
-        controllers.self(leader != null), List.of(), Map.of(), Optional.empty(), Optional.empty());
+        controllers.self(leader != null),
+        List.of(),
+        unfitness().isEmpty(),
+        Map.of(),
+        Optional.empty(),
+        Optional.empty());
   }
 
   private void heard(Connection from, Message.Heartbeat heartbeat) {

@@ -28,7 +28,11 @@ final class Controllers {
   private static final int RECONNECT_TICKS = 20 * HEARTBEAT_TICKS;
 
   private record Heard(
-      Status.ControllerInfo controller, boolean hearsThis, Map<String, Long> jars, long tick) {}
+      Status.ControllerInfo controller,
+      boolean hearsThis,
+      boolean fit,
+      Map<String, Long> jars,
+      long tick) {}
 
   private final ControllerNode node;
   private final ControllerSettings settings;
@@ -50,7 +54,8 @@ final class Controllers {
   void tick(boolean leading, Optional<SidecarJobs> sidecars, Optional<JarsInUse> inUse) {
     List<String> hears = List.copyOf(others.keySet());
     var heartbeat =
-        new Message.ControllerHeartbeat(self(leading), hears, node.jars.held(), sidecars, inUse);
+        new Message.ControllerHeartbeat(
+            self(leading), hears, node.unfitness().isEmpty(), node.jars.held(), sidecars, inUse);
     tick++;
     others.values().removeIf(heard -> tick - heard.tick > ABSENT_TICKS);
     joined |= quorumParticipant.isVoting() && (leading || node.jars.missing().isEmpty());
@@ -74,7 +79,8 @@ final class Controllers {
   void heard(Message.ControllerHeartbeat heartbeat) {
     Status.ControllerInfo other = heartbeat.controller();
     boolean hearsThis = heartbeat.hears().contains(network.address());
-    others.put(other.address(), new Heard(other, hearsThis, heartbeat.jars(), tick));
+    others.put(
+        other.address(), new Heard(other, hearsThis, heartbeat.fit(), heartbeat.jars(), tick));
   }
 
   /** The addresses of the others that have a jar on their disks, with at least this stamp. */
@@ -97,6 +103,12 @@ final class Controllers {
 
   long soundOthers() {
     return others.values().stream().filter(heard -> heard.controller.problem().isEmpty()).count();
+  }
+
+  /** Whether a majority is answering without this one, and any of those would do as the leader. */
+  boolean othersAreFit() {
+    return soundOthers() >= majority()
+        && others.values().stream().filter(Heard::fit).count() >= majority();
   }
 
   int majority() {

@@ -9,4 +9,7 @@ public interface QuorumParticipant {
   default String problem() {
     return "";
   }
+
+  /** Gives up the leadership, so that another controller takes it. Returns at once. */
+  default void resign() {}
 }

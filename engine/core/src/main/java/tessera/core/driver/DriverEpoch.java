@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import tessera.api.BadInputException;
 import tessera.core.checkpoint.RestorePlan;
 import tessera.core.driver.DriverMessage.Step;
 import tessera.core.driver.program.Dispatch;
@@ -17,6 +18,7 @@ import tessera.core.driver.program.History;
 import tessera.core.input.LocalFiles;
 import tessera.core.job.Declarations;
 import tessera.core.job.InputVersions;
+import tessera.core.job.MountCheck;
 import tessera.core.job.Outline;
 import tessera.core.job.RoundCommand;
 import tessera.core.job.RoundReport;
@@ -99,7 +101,12 @@ public final class DriverEpoch {
     var joined = (DriverMessage.StepDone) leader.ask(new DriverMessage.Begin());
     Outline.of(job).requireSameOnWorkers(joined.report().report());
 
-    leader.tell(new DriverMessage.Loaded(load(start.inputs.map(JobMetadata.Inputs::loaded))));
+    try {
+      leader.tell(new DriverMessage.Loaded(load(start.inputs.map(JobMetadata.Inputs::loaded))));
+    } catch (BadInputException e) {
+      MountCheck.require(job, environment.files(), stepsOf(StepKind.CHECK_MOUNT, 0));
+      throw e;
+    }
 
     RestorePlan.Result result =
         ((DriverMessage.RestoreDone) leader.ask(new DriverMessage.Restore())).result();

@@ -17,7 +17,7 @@ public enum Symptom {
   LOCAL_DISK,
   /** A store or a peer is out of reach. */
   UNREACHABLE,
-  /** A directory or a NameNode that the job was admitted with is unknown here. */
+  /** A directory, an input file or a NameNode that the job was admitted with is unknown here. */
   UNKNOWN_STORE,
   /** A store says that a file is not there or not allowed, or a native library does not load. */
   REFUSED,
@@ -29,8 +29,11 @@ public enum Symptom {
       Pattern.compile(
           "; use shared storage, hdfs:// or s3://$|^\\S*: (not a known NameNode: |name the NameNode)");
   private static final Pattern NOT_THERE =
-      Pattern.compile(
-          ": (no such file( or directory|; the input changed after the job started)|permission denied)$");
+      Pattern.compile(": (no such file or directory|permission denied)$");
+
+  /** Had the file really gone, the driver would find that out in the next epoch. */
+  private static final String LISTED_BUT_MISSING =
+      ": no such file; the input changed after the job started";
 
   private static final Pattern DEFINITE =
       Pattern.compile(
@@ -53,7 +56,7 @@ public enum Symptom {
       case VIOLATION -> OWN;
       case MEMORY -> MEMORY;
       case BAD_INPUT ->
-          UNKNOWN.matcher(message).find()
+          UNKNOWN.matcher(message).find() || (onWorker && message.endsWith(LISTED_BUT_MISSING))
               ? UNKNOWN_STORE
               : onWorker && NOT_THERE.matcher(message).find() ? REFUSED : OWN;
       case ERROR -> onWorker && NATIVE_LIBRARY.matcher(failure.stack()).find() ? REFUSED : OWN;

@@ -46,6 +46,10 @@ import tessera.server.metadata.Ensemble;
 final class QuorumMember extends QuorumPeer implements EnsembleMember {
   private static final Logger LOG = LoggerFactory.getLogger(QuorumMember.class);
   private static final int FAST_LEADER_ELECTION = 3;
+
+  /** A leader that has resigned would win again, so the others get this long to elect one. */
+  private static final Duration ABSTAINING = Duration.ofSeconds(5);
+
   private static final Duration GUARD_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration FIRST_REPORT = Duration.ofSeconds(3);
   private static final Duration REPORT_PERIOD = Duration.ofSeconds(30);
@@ -238,8 +242,11 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
 
   /** ZooKeeper holds another election if this throws. */
   private Vote elect(Election election) throws IOException, InterruptedException {
+    if (resigned != null) {
+      resigned = null;
+      Thread.sleep(ABSTAINING);
+    }
     lookingSinceNanos = System.nanoTime();
-    resigned = null;
     settle();
     allowForSnapshots();
     try {
@@ -333,7 +340,7 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
    * member would make it distrust its disk, and then need both of the others.
    */
   void resign() {
-    LOG.warn("giving up the leadership, since this controller's disk does not answer");
+    LOG.warn("giving up the leadership");
     resigned = leader;
     role = Ensemble.Role.UNKNOWN;
   }

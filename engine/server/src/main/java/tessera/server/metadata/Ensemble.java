@@ -24,7 +24,7 @@ public interface Ensemble extends QuorumParticipant {
    */
   default void standAside() {}
 
-  /** Gives up the leadership, because this controller's disk hangs. Returns at once. */
+  /** Gives up the leadership, because another controller would do better. Returns at once. */
   default void resign() {
     standAside();
   }

@@ -22,6 +22,7 @@ import tessera.core.checkpoint.RestoreStep;
 import tessera.core.input.LocalFile;
 import tessera.core.input.MemoryCheck;
 import tessera.core.job.Declarations;
+import tessera.core.job.MountCheck;
 import tessera.core.job.Outline;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.RoundRunner;
@@ -326,6 +327,7 @@ public final class WorkerEpoch {
         case ROUND, QUIET_ROUND -> runner().round(command.common(), own);
         case SHARE -> runner().share(command.input(), command.common());
         case CHECK_INPUT -> Objects.requireNonNull(cached).versions().step(command.common(), own);
+        case CHECK_MOUNT -> MountCheck.step(environment.files(), command.common());
         case FIND_SCHEMA -> published.orElseThrow().schemaStep();
         case WRITE_TABLE -> new WriteStep(published.orElseThrow(), checkpoints, command.common());
       };
@@ -357,7 +359,7 @@ public final class WorkerEpoch {
             case SEND_AHEAD, CONTINUE_REPORT -> "loading";
             case RESTORE -> "restoring";
             case ROUND, QUIET_ROUND, SHARE -> "starting";
-            case CHECK_INPUT -> "checking input";
+            case CHECK_INPUT, CHECK_MOUNT -> "checking input";
             case FIND_SCHEMA, WRITE_TABLE -> "publishing";
           });
     }
