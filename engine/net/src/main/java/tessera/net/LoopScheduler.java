@@ -158,14 +158,7 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
   @Override
   public void shrinkHeap() {
     if (shrinkQueued.compareAndSet(false, true)) {
-      start(
-          "release",
-          () -> {
-            synchronized (SpareHeap.class) {
-              shrinkQueued.set(false);
-              SpareHeap.release(true);
-            }
-          });
+      start("release", () -> SpareHeap.shrink(() -> shrinkQueued.set(false)));
     }
   }
 
@@ -175,7 +168,7 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
    */
   public List<Thread> retireThreads() {
     List<Thread> retired = List.copyOf(taskThreads);
-    for (var pool : pools.entrySet()) {
+    for (var pool : Map.copyOf(pools).entrySet()) {
       pools.remove(pool.getKey());
       // Not shut down, since another thread may be about to give it a task.
       pool.getValue().setKeepAliveTime(1, TimeUnit.NANOSECONDS);

@@ -61,6 +61,12 @@ final class SpareHeap {
     flags.setVMOption(LEAST_FREE, String.valueOf(leastFree));
   }
 
+  /** Releases what others need. {@code onBegin} runs once any earlier release has ended. */
+  static synchronized void shrink(Runnable onBegin) {
+    onBegin.run();
+    release(true);
+  }
+
   private static long usedBytes() {
     return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
   }

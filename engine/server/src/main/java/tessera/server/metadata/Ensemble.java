@@ -25,6 +25,7 @@ public interface Ensemble extends QuorumParticipant {
   default void standAside() {}
 
   /** Gives up the leadership, because another controller would do better. Returns at once. */
+  @Override
   default void resign() {
     standAside();
   }
