@@ -1,15 +1,16 @@
-# A missing mount failed a job as bad input
+# A missing mount failed a job
 
 Date: 2027-01-06. Status: fixed.
 
-**Found by** a developer, by reading the code. If a new leader, or most workers, came up before the file system of a job's input was mounted, the job failed for good, even if it served.
+**Found by** a developer, by reading the code, and for the output by a tester of the core, as `leader-without-mount-fails-job`.
+If a new leader, or most workers, came up before the file system of a job's input or output was mounted, the job failed for good, even if it served.
 
-**Cause.** To each of them the input looked deleted.
+**Cause.** To each of them the files looked deleted.
 
-**Fix.** A driver that finds nothing at an input's path asks the workers (`MountCheck`). If one of them sees files there, it is an outage. So is a file that the driver has listed and most workers cannot find, once the job has loaded.
-An input that no machine sees still fails the job at once.
+**Fix.** A driver that finds nothing at the path of an input or of the staging directory asks the workers (`MountCheck`). If one of them sees files there, it is an outage. So is a file that the driver has listed and most workers cannot find, once the job has loaded.
+A new leader's `Lease` takes a missing or empty output directory for no revocation. An input that no machine sees still fails the job at once.
 
-**Test.** `JobFateTest`: `mountThatComesLateAfterARestartIsWaitedFor` and `inputThatHasGoneEverywhereIsNoMissingMount`.
+**Test.** `JobFateTest`: `mountThatComesLateAfterARestartIsWaitedFor`, `leaderThatLacksTheMountOfTheOutputWaitsForIt` and `inputThatHasGoneEverywhereIsNoMissingMount`.
 
 **Cost.** A new kind of step. The job waits for most workers' mounts, instead of going on with the few others: that is how an outage of the file server looks too, and a move to a few workers would reload everything, or not fit.
-A leader without the mount does not step down, and still refuses a new job on that input. **Affected:** no results or stored data.
+A leader without the mount does not step down, and still refuses a new job on that path. If it inherits a commit that has begun, the job fails, and `resume` finishes it. **Affected:** no results or stored data.

@@ -32,6 +32,7 @@ import tessera.core.shuffle.ShuffleSettings;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
 import tessera.jobs.counters.Counters;
+import tessera.jobs.ledger.Ledger;
 import tessera.protocol.Event;
 import tessera.protocol.Failure;
 import tessera.protocol.JobSpec;
@@ -549,6 +550,33 @@ class JobFateTest {
     cluster.machines().forEach(cluster::start);
     world.eventQueue().runFor(5 * MINUTE);
     late.forEach(each -> each.setMounted(true));
+
+    finishes();
+  }
+
+  @Test
+  void leaderThatLacksTheMountOfTheOutputWaitsForIt() {
+    start(3);
+    run(
+        new Ledger(),
+        "--rounds",
+        "50",
+        "--senders",
+        "2",
+        "--updates",
+        "20",
+        "--keys",
+        "10",
+        "--output",
+        World.SHARED + "/out");
+    await(() -> count("checkpoint") > 0);
+    Machine leader = leader();
+
+    leader.setMounted(false);
+    restartLeader();
+    world.eventQueue().runFor(MINUTE);
+    assertThat(job.state().stopped()).isFalse();
+    leader.setMounted(true);
 
     finishes();
   }

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import tessera.api.BadInputException;
+import tessera.api.Input;
 import tessera.core.checkpoint.RestorePlan;
 import tessera.core.driver.DriverMessage.Step;
 import tessera.core.driver.program.Dispatch;
@@ -101,10 +102,13 @@ public final class DriverEpoch {
     var joined = (DriverMessage.StepDone) leader.ask(new DriverMessage.Begin());
     Outline.of(job).requireSameOnWorkers(joined.report().report());
 
+    requireMounted(output.map(OutputDirectory::staging).stream().toList());
     try {
       leader.tell(new DriverMessage.Loaded(load(start.inputs.map(JobMetadata.Inputs::loaded))));
     } catch (BadInputException e) {
-      MountCheck.require(job, environment.files(), stepsOf(StepKind.CHECK_MOUNT, 0));
+      for (Input<?> input : job.allInputs()) {
+        requireMounted(input.locations());
+      }
       throw e;
     }
 
@@ -122,6 +126,12 @@ public final class DriverEpoch {
     Optional<Publication> publication =
         output.isEmpty() ? Optional.empty() : Optional.of(prepare(output.get(), products));
     leader.tell(new DriverMessage.Finished(publication));
+  }
+
+  private void requireMounted(List<String> locations) throws IOException {
+    for (String location : locations) {
+      MountCheck.require(location, environment.files(), stepsOf(StepKind.CHECK_MOUNT, 0));
+    }
   }
 
   /** Has workers read the input that they lack, and returns what is to be recorded. */

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
-import tessera.core.metadata.JobMetadata.Owners;
 import tessera.core.task.Ticks;
 import tessera.protocol.Member;
 
@@ -61,24 +60,24 @@ public final class Room {
   /**
    * Notes a lack of memory on these workers, and returns whether it is for want of others.
    *
+   * @param owners of each partition, as a position among the workers
    * @param full the workers on which that showed, if they are known
    * @param repeating whether the job was setting up, or doing again what it has done before
    */
-  public boolean isShort(Owners owners, List<Member> full, boolean repeating) {
-    List<Member> workers = owners.members();
+  public boolean isShort(List<Member> workers, int[] owners, List<Member> full, boolean repeating) {
     outgrown |=
         bytesOf(workers) >= mostBytes
             || (!repeating
                 && bytesOf(workers) >= NEARLY_ALL * mostBytes
-                && full.stream().noneMatch(each -> isOverloaded(owners, each)));
+                && full.stream()
+                    .noneMatch(each -> isOverloaded(each, workers.indexOf(each), owners)));
     return !outgrown;
   }
 
   /** Partitions are whole, so the loss of one worker in many can add half to another's load. */
-  private boolean isOverloaded(Owners owners, Member worker) {
-    int rank = owners.members().indexOf(worker);
-    return Arrays.stream(owners.owners()).filter(owner -> owner == rank).count()
-        > Math.ceilDiv(owners.owners().length * heapBytes.applyAsLong(worker), mostBytes);
+  private boolean isOverloaded(Member worker, int rank, int[] owners) {
+    return Arrays.stream(owners).filter(owner -> owner == rank).count()
+        > Math.ceilDiv(owners.length * heapBytes.applyAsLong(worker), mostBytes);
   }
 
   /** The job has got further on these workers, and so no longer hopes for drained ones. */

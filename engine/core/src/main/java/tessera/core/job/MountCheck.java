@@ -3,32 +3,26 @@ package tessera.core.job;
 import java.io.IOException;
 import java.util.Map;
 import tessera.api.BadInputException;
-import tessera.api.Input;
 import tessera.core.spi.FileStore;
 import tessera.core.step.Step;
 import tessera.core.step.Steps;
 import tessera.protocol.Wire;
 
 /**
- * Tells an input that has gone from a mount that the leader lacks. They look alike to the driver,
- * so it asks the workers.
+ * Tells files that have gone from a mount that the leader lacks. They look alike to the driver, so
+ * it asks the workers.
  */
 public final class MountCheck {
   private MountCheck() {}
 
-  /** In the driver: throws if it finds nothing at an input's path, where a worker finds files. */
-  public static void require(Declarations job, FileStore files, Steps steps) throws IOException {
-    for (Input<?> input : job.allInputs()) {
-      for (String location : input.locations()) {
-        if (location.startsWith("/")
-            && !hasFiles(files, location)
-            && Wire.decode(
-                Boolean.class, steps.run(Wire.encode(String.class, location), Map.of()))) {
-          throw new IOException(
-              "workers see %s, but the leading controller does not; mount it there"
-                  .formatted(location));
-        }
-      }
+  /** In the driver: throws if it finds nothing at a path where a worker finds files. */
+  public static void require(String location, FileStore files, Steps steps) throws IOException {
+    if (location.startsWith("/")
+        && !hasFiles(files, location)
+        && Wire.decode(Boolean.class, steps.run(Wire.encode(String.class, location), Map.of()))) {
+      throw new IOException(
+          "workers see %s, but the leading controller does not; mount it there"
+              .formatted(location));
     }
   }
 

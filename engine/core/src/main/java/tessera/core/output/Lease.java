@@ -50,12 +50,18 @@ public record Lease(Scope scope) {
 
   private static void keepRenewing(Scope scope, OutputDirectory output, String prefix) {
     FileStore files = output.files();
+    boolean seen = false;
     for (long renewal = 1; ; renewal++) {
       scope.sleep(PERIOD);
       try {
         if (files.describe(output.bin()).isEmpty()) {
+          // A machine that has just started may not have mounted the directory yet.
+          if (!seen && files.list(output.location()).isEmpty()) {
+            continue;
+          }
           throw output.revoked();
         }
+        seen = true;
         files.write(prefix + renewal, new byte[0]);
         files.delete(prefix + (renewal - 1));
       } catch (IOException e) {

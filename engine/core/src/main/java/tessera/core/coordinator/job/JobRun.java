@@ -486,7 +486,7 @@ public final class JobRun implements Launcher.Listener {
       cause += "; taking back the workers that were left out";
     } else if (uneven) {
       cause += "; spreading its partitions by memory";
-    } else if (room.isShort(owners, full, repeating)) {
+    } else if (room.isShort(members, owners.owners(), full, repeating)) {
       if (!mayWait()) {
         return false;
       }
