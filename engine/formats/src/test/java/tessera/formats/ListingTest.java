@@ -152,6 +152,17 @@ class ListingTest {
   }
 
   @Test
+  void globIsRefusedIfSparkMayYetCommitADirectoryThatItNames() throws IOException {
+    write("days/1/lang=en/a.txt", "1 2\n");
+    write("days/ranks/_staging-1f/part-0", "3 4\n");
+    String glob = directory + "/days/*/lang=en/*.txt";
+    assertThat(Read.links(glob, 100)).hasSize(1);
+
+    write("days/2/_temporary/0/lang=en/a.txt", "3 4\n");
+    assertThatThrownBy(() -> Read.links(glob, 100)).hasMessageContaining("no _SUCCESS");
+  }
+
+  @Test
   void hadoopsSnappyIsComparedWithTheChecksumsBesideIt() throws IOException {
     // One block of one literal.
     byte[] snappy = "\0\0\0\10\0\0\0\12\10\0341 2\n2 3\n".getBytes(StandardCharsets.US_ASCII);

@@ -120,12 +120,15 @@ public final class Glob {
       List<Entry> children = files.list(parent.location());
       List<Entry> found =
           children.stream().filter(child -> pattern.matcher(child.name()).matches()).toList();
-      // Another job may be about to commit a file of any name, but what this one writes is no
-      // input.
-      if (!found.isEmpty()
-          || ((isLast || WILDCARD.matcher(part).find())
-              && children.stream().noneMatch(files::isOwnStaging))) {
+      if (!found.isEmpty()) {
         searched.accept(parent.location(), children);
+      } else if (children.stream().noneMatch(files::isOwnStaging)) {
+        // Another job may be about to commit any name here, though Tessera commits no directory.
+        searched.accept(
+            parent.location(),
+            children.stream()
+                .filter(child -> isLast || !child.name().startsWith("_staging-"))
+                .toList());
       }
       matches.addAll(found);
     }

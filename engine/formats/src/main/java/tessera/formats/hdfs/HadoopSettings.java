@@ -70,11 +70,14 @@ public final class HadoopSettings {
    *     own. They repeat the defaults in its code, but name the classes of other file systems
    */
   public static Configuration load(boolean onlyForHdfs) throws IOException {
+    return load(siteDirectory(), onlyForHdfs);
+  }
+
+  static Configuration load(Optional<Path> site, boolean onlyForHdfs) throws IOException {
     NATIVE_CODE.setLevel(Level.SEVERE);
     RPC_CLIENT.setLevel(Level.SEVERE);
     Configuration defaults = new Configuration(false);
     DEFAULTS.forEach(defaults::set);
-    Optional<Path> site = siteDirectory();
     Configuration settings = new HdfsConfiguration(site.isPresent() || !onlyForHdfs);
     settings.setClassLoader(HadoopSettings.class.getClassLoader());
     settings.addResource(defaults);
@@ -100,7 +103,7 @@ public final class HadoopSettings {
    * One process must see at once what another has written, and an Observer NameNode may lag by
    * seconds. So reads go to the active NameNode, or behind a router, wait for the observer.
    */
-  static void avoidStaleReads(Configuration settings) {
+  private static void avoidStaleReads(Configuration settings) {
     settings
         .getPropsWithPrefix(PROXY_PROVIDER)
         .forEach(
