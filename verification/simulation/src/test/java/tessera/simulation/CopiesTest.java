@@ -50,6 +50,7 @@ import tessera.testkit.world.World;
 public class CopiesTest {
   private static final int KEYS = 40;
   private static final long PATIENCE = 120 * SECOND;
+  private static final long OUTAGE = 20 * SECOND;
   private static final long FOR_GOOD = 100 * PATIENCE;
   private static final String FILES = Cluster.STATE + "/checkpoint-files";
 
@@ -261,6 +262,48 @@ public class CopiesTest {
 
     updateEveryKey();
     checkCounts();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,2,hung", "2,1,hung", "1,3,hung", "3,1,hung", "1,2,full", "2,1,full"})
+  void servingJobGoesOnWhenTheThirdDiskRecoversBesideOneThatStillHangs(
+      int stays, int recovers, String fate) {
+    start(4, 0, 0);
+    serve("");
+    List<Reply> replies = new ArrayList<>();
+
+    fail(worker(stays), "hung");
+    Runnable recover = failForAWhile(worker(recovers), fate);
+    client.ask(updates(), replies::add);
+    world.eventQueue().runFor(OUTAGE - SECOND);
+    assertThat(replies).isEmpty();
+    recover.run();
+
+    await(() -> !replies.isEmpty());
+    checkCounts();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,2", "2,1", "1,3", "3,1"})
+  void publishingGoesOnWhenTheThirdDiskRecoversBesideOneThatStillHangs(int stays, int recovers) {
+    start(4, 0, 0);
+    world.addObserver(
+        new Observer() {
+          private boolean begun;
+
+          @Override
+          public void created(Machine machine, Disk disk, String location) {
+            if (!begun && location.startsWith(FILES)) {
+              begun = true;
+              fail(worker(stays), "hung");
+              var _ = failForAWhile(worker(recovers), "hung");
+            }
+          }
+        });
+
+    publish();
+
+    assertThat(holdersOf("table-manifest-")).allMatch(holders -> holders.size() == 3);
   }
 
   @Test
@@ -639,6 +682,15 @@ public class CopiesTest {
       case "unreadable" -> health.failReads();
       default -> health.stall(FOR_GOOD);
     }
+  }
+
+  /** A hang ends by itself, after {@link #OUTAGE}. */
+  private static Runnable failForAWhile(Machine worker, String fate) {
+    if (fate.equals("full")) {
+      return worker.disk().health().fill();
+    }
+    worker.disk().health().stall(OUTAGE);
+    return () -> {};
   }
 
   private void loseEveryFile() {

@@ -148,12 +148,13 @@ public final class CheckpointParticipant {
     var writing =
         writing(dataset, new SpareHolders(context, /* workersDisks= */ true, () -> otherHolders));
     SavedFileName file = new SavedFileName(dataset, context.self());
-    SavedFileReport report =
-        new CheckpointWriter(writing, file, /* mayStripe= */ false, /* restarts= */ 0)
-            .write(segments)
-            .orElseThrow();
+    Optional<SavedFileReport> report = Optional.empty();
+    for (int restarts = 0; report.isEmpty(); restarts++) {
+      report =
+          new CheckpointWriter(writing, file, /* mayStripe= */ false, restarts).write(segments);
+    }
     problem = "";
-    return report;
+    return report.get();
   }
 
   /** Takes the report of a child's subtree, or this worker's own. */

@@ -38,8 +38,9 @@ import tessera.protocol.spi.Scheduler;
  * extra byte, and the report names only holders that have synced. The writer's own disk is a holder
  * like any other. If there is no spare, the attempt ends, and the next has fewer stripes. If there
  * is no spare and no stripe to drop, it leaves the copy of a stuck holder to the leader, provided
- * that a worker outside the epoch can take it. Otherwise it goes on waiting, and looks again
- * whenever the wait has doubled. {@code verification/faults/model/hedging.pml} checks these rules.
+ * that a worker outside the epoch can take it. Otherwise it goes on waiting until a new attempt
+ * could do without that holder, and looks again whenever the wait has doubled. {@code
+ * verification/faults/model/hedging.pml} checks these rules.
  */
 final class CheckpointWriter {
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointWriter.class);
@@ -92,7 +93,7 @@ final class CheckpointWriter {
       SpareHolders spares,
       Consumer<String> delayed) {}
 
-  /** Unwinds a pass when the file must be striped differently. */
+  /** Unwinds a pass when the file must be placed differently. */
   private static final class Restart extends IOException {
     private static final long serialVersionUID = 1;
   }
@@ -340,6 +341,14 @@ final class CheckpointWriter {
       planned.remove(upload);
       sending.remove(upload);
       return slots.remove(slot);
+    }
+    // A holder whose copy went to a spare may have recovered, and can take this one instead.
+    if (!striped
+        && upload.isStuck()
+        && !upload.hasFailed()
+        && mayRestartFor(upload)
+        && !spares.place(mayStripe).copies().contains(upload.holder())) {
+      throw new Restart();
     }
     return false;
   }
