@@ -53,6 +53,10 @@ class Cluster:
         if attach and not name:
             raise ValueError("attach needs a name, to know which job to look for")
         name = name or _default_name(job)
+        jar, min_workers, checkpoint_every, checkpoints, partitions, memory = (
+            None if value is False else value
+            for value in (jar, min_workers, checkpoint_every, checkpoints, partitions, memory)
+        )
         request = {
             "code": job,
             "arguments": [_text(word) for word in arguments] + _command_line(options),

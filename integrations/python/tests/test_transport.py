@@ -42,6 +42,15 @@ class TransportTest(unittest.TestCase):
         transport.read("/")
         self.assertEqual(transport.asked, [("a", 1), ("::1", 3)])
 
+    def test_false_leaves_out_an_option_of_run_too(self):
+        cluster = tessera.Cluster.__new__(tessera.Cluster)
+        cluster._transport = mock.MagicMock()
+        cluster.run("counters", checkpoints=False, memory=False, checkpoint_every=0)
+        request = cluster._transport.change.call_args.args[2]
+        self.assertIsNone(request["checkpoints"])
+        self.assertIsNone(request["memory"])
+        self.assertEqual(request["checkpoint_every"], 0)
+
     def test_refusal_is_definite_if_no_earlier_attempt_was_delivered(self):
         self.assertRaises(tessera.Refused, ScriptedTransport(503, 409).change, "POST", "/")
 

@@ -99,10 +99,10 @@ public final class RestoreCommand implements Action {
   @Override
   public void perform() throws IOException {
     BackupDirectory directory = TransferOptions.directoryAt(from);
-    BackupDirectory.Stored stored = directory.open();
     long id = new SecureRandom().nextLong();
     try (ProtocolClient client = cluster.connect()) {
       BackupClient backups = transfer.clientFor(directory, client);
+      BackupDirectory.Stored stored = backups.open();
       if (stored.backup().subject() instanceof BackupContents.Job job) {
         JobSpec spec = job.spec();
         boolean frontier = spec.jar().length == 0 && spec.code().equals(Frontier.CODE);
@@ -132,8 +132,8 @@ public final class RestoreCommand implements Action {
       } else {
         backups.restoreTable(id, name, stored, overwrite);
       }
+      System.err.printf("Restored %s as %s.%n", stored.backup().describe(), name);
     }
-    System.err.printf("Restored %s as %s.%n", stored.backup().describe(), name);
   }
 
   private BackupClient.JobSettings jobSettings(boolean frontier) throws IOException {

@@ -50,9 +50,18 @@ final class TransferOptions {
           }
 
           @Override
+          public long nowNanos() {
+            return System.nanoTime();
+          }
+
+          @Override
           public void progress(Reply.Transferring progress) {
             if (System.nanoTime() - reportedNanos >= REPORT_INTERVAL_NANOS) {
               reportedNanos = System.nanoTime();
+              if (progress.totalBytes() == 0 && !progress.problem().isEmpty()) {
+                System.err.println(progress.problem());
+                return;
+              }
               System.err.printf(
                   "Copied %s of %s%s%n",
                   Numbers.bytes(progress.copiedBytes()),

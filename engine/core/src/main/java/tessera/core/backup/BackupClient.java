@@ -4,12 +4,16 @@ import static tessera.protocol.Request.OfBackups.PART_BYTES;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.FileSystemException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import tessera.api.PublishedInput;
+import tessera.core.health.Symptom;
 import tessera.core.jar.PartialJar;
 import tessera.core.store.DatasetDirectory;
 import tessera.protocol.Failure;
@@ -37,6 +41,11 @@ public record BackupClient(BackupDirectory directory, Session session, Duration 
     Reply ask(Request request);
 
     void sleep(Duration delay);
+
+    /** A monotonic clock, which a session needs only if calls to a store take time. */
+    default long nowNanos() {
+      return 0;
+    }
 
     default void progress(Reply.Transferring progress) {}
   }
@@ -69,7 +78,7 @@ public record BackupClient(BackupDirectory directory, Session session, Duration 
 
   /** Returns once the backup is complete and durable. */
   public BackupContents backUp(long id, String name, Request.BackUp.Kind kind) throws IOException {
-    directory.claim(id);
+    duringOutages(() -> directory.claim(id));
     BackupContents backup;
     try {
       var request = new Request.BackUp(id, name, kind, directory.dataLocation(id));
@@ -87,14 +96,43 @@ public record BackupClient(BackupDirectory directory, Session session, Duration 
       }
       throw e;
     }
+    repeat(() -> directory.commit(new BackupDirectory.Stored(id, backup)), _ -> true);
+    return backup;
+  }
+
+  /** Reads the backup's manifest, for a restore. */
+  public BackupDirectory.Stored open() throws IOException {
+    List<BackupDirectory.Stored> stored = new ArrayList<>();
+    duringOutages(() -> stored.add(directory.open()));
+    return stored.getFirst();
+  }
+
+  private interface StoreCall {
+    void run() throws IOException;
+  }
+
+  /** Waits for a store that is out of reach, but not for a location that it refuses. */
+  private void duringOutages(StoreCall call) throws IOException {
+    repeat(
+        call,
+        e ->
+            !(e instanceof FileSystemException)
+                && Symptom.of(Failure.of(e), /* onWorker= */ false) != Symptom.REFUSED);
+  }
+
+  private void repeat(StoreCall call, Predicate<IOException> mayPass) throws IOException {
+    long beganNanos = session.nowNanos();
     for (long attempt = 0; ; attempt++) {
       try {
-        directory.commit(new BackupDirectory.Stored(id, backup));
-        return backup;
+        call.run();
+        return;
       } catch (IOException e) {
-        if (attempt >= timeoutPolls()) {
+        Duration waited = Duration.ofNanos(session.nowNanos() - beganNanos);
+        if (!mayPass.test(e) || attempt >= timeoutPolls() || waited.compareTo(timeout) >= 0) {
           throw e;
         }
+        String problem = "waiting for the store: " + e.getMessage();
+        session.progress(new Reply.Transferring(0, 0, 0, problem, Optional.empty()));
         session.sleep(POLL_INTERVAL);
       }
     }
@@ -159,7 +197,7 @@ public record BackupClient(BackupDirectory directory, Session session, Duration 
             settings.memoryBytes.orElse(old.memoryBytes()));
     Optional<DatasetDirectory> shared = DatasetDirectory.shared(directory.files(), spec);
     if (shared.isPresent()) {
-      directory.files().makeDirectory(shared.get().location());
+      duringOutages(() -> directory.files().makeDirectory(shared.get().location()));
       directory.files().tryMakePrivate(shared.get().location());
     }
     var inputs = job.inputs().filter(_ -> settings.arguments.isEmpty());

@@ -39,11 +39,11 @@ public record BackupDirectory(FileStore files, String location) {
 
   /**
    * Makes the data directory. A command makes its own before it looks for others, so of two that
-   * start together at most one goes on.
+   * start together at most one goes on. It may be repeated.
    */
   void claim(long id) throws IOException {
     if (files.describe(location).filter(entry -> !entry.directory()).isPresent()
-        || !files.list(location).isEmpty()) {
+        || holdsMoreThanDataOf(id)) {
       throw occupied();
     }
     files.makeDirectory(dataLocation(id));
@@ -51,10 +51,15 @@ public record BackupDirectory(FileStore files, String location) {
     files.tryMakePrivate(dataLocation(id));
     // An object store shows a directory only once it has a file.
     files.write(dataLocation(id) + STARTED, new byte[0]);
-    if (files.list(location).size() > 1) {
+    if (holdsMoreThanDataOf(id)) {
       discard(id);
       throw occupied();
     }
+  }
+
+  private boolean holdsMoreThanDataOf(long id) throws IOException {
+    return files.list(location).stream()
+        .anyMatch(entry -> !dataLocation(id).equals(location + "/" + entry.name()));
   }
 
   /** Removes what an unfinished backup has written. */
