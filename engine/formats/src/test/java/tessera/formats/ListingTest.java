@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.zip.CRC32;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tessera.api.BadInputException;
 import tessera.formats.edges.EdgeReader.Columns;
+import tessera.formats.edges.NamedVertexFiles;
 
 /** Which files an input has. */
 class ListingTest {
@@ -160,6 +162,19 @@ class ListingTest {
 
     write("days/2/_temporary/0/lang=en/a.txt", "3 4\n");
     assertThatThrownBy(() -> Read.links(glob, 100)).hasMessageContaining("no _SUCCESS");
+  }
+
+  @Test
+  void directoryOfVerticesAndEdgesIsRefusedUntilItIsCommitted() throws IOException {
+    write("vertices/part-0", "0\tcom.a\n1\tcom.b\n");
+    write("edges/part-0", "0\t1\n");
+    write("_temporary/edges/part-1", "1\t0\n");
+    NamedVertexFiles graph = new NamedVertexFiles(Storage.files());
+    assertThatThrownBy(() -> graph.detect(Read.input(directory), Optional.empty()))
+        .hasMessageContaining("no _SUCCESS");
+
+    write("_SUCCESS", "");
+    assertThat(graph.detect(Read.input(directory), Optional.empty())).isPresent();
   }
 
   @Test

@@ -75,6 +75,7 @@ public record NamedVertexFiles(FileStore files) {
     if (edgeParts.isEmpty() || vertexParts.isEmpty()) {
       return Optional.empty();
     }
+    new RecordFiles(files).refuseIfUncommitted(location, children);
     Optional<Layout> layout = ifNamed(input.withLocations(edgeParts), vertexParts.getFirst());
     if (layout.isPresent() && edgeParts.size() + vertexParts.size() > 2) {
       throw new BadInputException(

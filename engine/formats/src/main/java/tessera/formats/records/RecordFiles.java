@@ -39,6 +39,13 @@ public record RecordFiles(FileStore files) {
     split(input, Long.MAX_VALUE, /* mayBeEmpty= */ true);
   }
 
+  /**
+   * For a directory of which only some children are read. Throws if its writer has not finished.
+   */
+  public void refuseIfUncommitted(String directory, List<FileStore.Entry> children) {
+    new TableFormats(files).refuseIfUncommitted(directory, children);
+  }
+
   private List<Split> split(FileInput input, long targetBytes, boolean mayBeEmpty)
       throws IOException {
     try {
