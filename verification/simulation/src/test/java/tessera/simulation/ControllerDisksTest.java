@@ -389,6 +389,28 @@ class ControllerDisksTest {
   }
 
   @Test
+  void termThatRecordedNothingMakesNoRestartWaitForADeadWorker() {
+    start(1, 3, 4);
+    serve(0);
+    Runnable release = cluster.ensemble().holdBack(standby());
+    update();
+    cluster.workers().get(witness().equals(cluster.workers().get(0)) ? 1 : 0).kill();
+    cluster.ensemble().depose(0);
+    await(() -> cluster.ensemble().leader() != null);
+    Machine ensemble = cluster.ensemble().machine();
+    world.sever(Objects.requireNonNull(cluster.ensemble().leader()), List.of(ensemble));
+    Runnable mend = world.cut((_, to) -> to.equals(ensemble));
+    world.eventQueue().runFor(5 * SECOND);
+
+    cluster.controllers().forEach(Machine::cutPower);
+    mend.run();
+    release.run();
+    cluster.controllers().forEach(this::revive);
+
+    assertThat(read()).isEqualTo(acknowledged);
+  }
+
+  @Test
   void threeErasedControllersSayWhyTheyStop() {
     start(1, 3, 2);
     cluster.ensemble().depose(0);

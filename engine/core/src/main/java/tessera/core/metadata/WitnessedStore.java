@@ -77,6 +77,9 @@ final class WitnessedStore implements MetadataStore {
   private long lastCopy;
   private long committed;
 
+  /** A copy bears this term's number, so none is begun until the store has a write of it too. */
+  private boolean termCommitted;
+
   /** The last revision that is known to be on three disks. */
   private long saved;
 
@@ -130,6 +133,7 @@ final class WitnessedStore implements MetadataStore {
     waiting.add(new Committed(revision, done));
     if (revision > committed) {
       committed = revision;
+      termCommitted = true;
       deletes.forEach(entries.byKey()::remove);
       entries.byKey().putAll(puts);
       if (witness != null) {
@@ -191,7 +195,7 @@ final class WitnessedStore implements MetadataStore {
   private void reviewWitness() {
     Optional<Member> current = Optional.ofNullable(witness).map(each -> each.worker);
     Optional<Member> next = Optional.empty();
-    if (lingerTicks > 0 || replicas.voting().size() < Replicas.COUNT) {
+    if (termCommitted && (lingerTicks > 0 || replicas.voting().size() < Replicas.COUNT)) {
       next = current.filter(choice::isFit).filter(_ -> !isLagging());
       next = next.or(() -> choice.best(current, this::isBesideAHolder));
     }
