@@ -9,9 +9,8 @@ The bugs that have a test are in [the README's known issues](../README.md#known-
 
 ## Progress
 
-- The check of [79020be4](../verification/faults/results/79020be4.md) missed two time limits in one run, and that of [13fc7636](../verification/faults/results/13fc7636.md) some in `children_alone`. Both were on overloaded cores, and held with less load. Overload was not proved to be the cause.
-- [The check of e0dbc5b0](../verification/faults/results/e0dbc5b0.md) failed in `nights_under_load`, and on real machines: under bursts of faults a serving job saved nothing for 169 s. Jobs on text ids [recover slowly](recovery-after-power-loss.md) when starved.
-  None of this has been run again since [the rules for a job's failures](two-full-disks-fail-job.md) changed, and the idle timers still cost as much.
+- **Starved cores.** `nights_under_load` [misses its time limits on three cores](../verification/faults/results/33b22c0c.md), where idle timers and cold JVMs take most of the time, and `renewal` and `steadily_slow_worker` fail on two. Slower timers help, but not enough.
+  The limits that [79020be4](../verification/faults/results/79020be4.md) and [13fc7636](../verification/faults/results/13fc7636.md) missed look the same. On real machines, under bursts of faults, a serving job of [e0dbc5b0](../verification/faults/results/e0dbc5b0.md) saved nothing for 169 s; that has not been run again.
 
 ## Limits
 
@@ -25,4 +24,4 @@ The bugs that have a test are in [the README's known issues](../README.md#known-
 A seed replays exactly on one commit (`verification/simulation/simulate --trace SEED`). Any later change to a message's length shifts the timing, and may hide a failure.
 
 The seeds that failed on e0dbc5b0 were [errors of two invariants](simulator.md#two-invariants-that-were-wrong), or have been mended: [too few copies](under-replicated-files.md), [full disks](two-full-disks-fail-job.md), [a move that waited](move-waits-for-stuck-checkpoint.md), and a late reply to an earlier process (`RequestClientTest`).
-The false verdict of [a silent NameNode](silent-datanode.md#a-starved-client) held on 38 VMs, but was not run again on 100.
+The false verdict of [a silent NameNode](silent-datanode.md#a-starved-client) has `PatienceTest`, and held on 38 VMs, but was not run again on 100.
