@@ -17,6 +17,8 @@ final class PortReservation {
   private static final Logger LOG = LoggerFactory.getLogger(PortReservation.class);
   private static final Duration RETRY_PERIOD = Duration.ofMillis(500);
   private static final int RETRIES_PER_WARNING = 60;
+  private static final Duration LISTENER_PERIOD = Duration.ofMillis(20);
+  private static final int RETRIES_AFTER_LISTENER = 500;
 
   private final InetSocketAddress address;
   private @Nullable Socket holder;
@@ -41,6 +43,19 @@ final class PortReservation {
       socket.close();
       throw e;
     }
+  }
+
+  /** A listener that was just closed keeps the port until its thread has woken from accepting. */
+  void reserveAfterListener() throws IOException, InterruptedException {
+    for (int retry = 0; retry < RETRIES_AFTER_LISTENER; retry++) {
+      try {
+        reserve();
+        return;
+      } catch (IOException _) {
+        Thread.sleep(LISTENER_PERIOD);
+      }
+    }
+    reserve();
   }
 
   void awaitReserved() throws InterruptedException {

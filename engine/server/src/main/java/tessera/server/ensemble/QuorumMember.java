@@ -250,7 +250,7 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
     settle();
     allowForSnapshots();
     try {
-      quorumPort.reserve();
+      quorumPort.reserveAfterListener();
     } catch (IOException e) {
       portLost = true;
       throw e;
