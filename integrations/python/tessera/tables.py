@@ -51,11 +51,10 @@ class PublishedTable:
         """
         table = self.info()
         columns = table["columns"]
-        version = {
-            "version": table["version"],
-            "fingerprint": table["fingerprint"],
-            "columns": ",".join(columns),
-        }
+        version = {"version": table["version"], "columns": ",".join(columns)}
+        # A cluster of an earlier release has none.
+        if "fingerprint" in table:
+            version["fingerprint"] = table["fingerprint"]
         for shard, segments in enumerate(table["segments"] if table["rows"] else []):
             for segment in range(segments):
                 path = path_of("tables", self.name, "rows", shard=shard, segment=segment, **version)
