@@ -181,6 +181,13 @@ class HttpApiIT {
   }
 
   @Test
+  void tokenIsForbiddenToAClient() {
+    grant("read", "curious");
+    assertThat(Command.start(work, "status", "--token", "--cluster", "curious").exitsWith(1).err())
+        .contains("permission denied");
+  }
+
+  @Test
   void attachFollowsTheSameJobAndSubmitsADifferentOne() throws Exception {
     List<Object> job =
         List.of(

@@ -9,6 +9,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tessera.cli.command.Action;
 import tessera.cli.command.ClusterOption;
+import tessera.cli.command.CommandFailure;
 import tessera.cli.command.Token;
 import tessera.client.ProtocolClient;
 import tessera.net.cluster.ClusterDirectory;
@@ -39,7 +40,11 @@ public final class StatusCommand implements Action {
   @Override
   public void perform() throws IOException {
     if (token) {
-      System.out.println(Token.of(cluster.open()));
+      ClusterDirectory own = cluster.open();
+      if (!own.credentials().identity().isNode()) {
+        throw new CommandFailure("permission denied: --token needs the role node");
+      }
+      System.out.println(Token.of(own));
       return;
     }
     ClusterDirectory directory = cluster.open();

@@ -20,8 +20,10 @@ import tessera.api.Options;
 import tessera.api.Program;
 import tessera.api.Tables;
 import tessera.core.shuffle.ShuffleSettings;
+import tessera.protocol.Frames;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
+import tessera.protocol.Message;
 import tessera.protocol.encoding.Bytes;
 import tessera.testkit.cluster.Cluster;
 import tessera.testkit.cluster.ClusterShape;
@@ -174,6 +176,35 @@ class JarsTest {
     cluster.controllers().forEach(this::restartWithEmptyDisk);
     job.resume();
     await(() -> job.failure().toString().contains("gave up waiting for a controller"));
+  }
+
+  @Test
+  void aReplacedControllerAnnouncesItselfOnlyOnceItHasTheJar() {
+    await(submit(WORKERS + 1)::accepted);
+    Machine leader = leader();
+    Machine replaced =
+        cluster.controllers().stream().filter(each -> !each.equals(leader)).findFirst().get();
+    List<Map<String, Long>> announced = new ArrayList<>();
+    // The leader's list of jars comes late.
+    leader.process().orElseThrow().pause();
+    restartWithEmptyDisk(replaced);
+    world.addObserver(
+        new Observer() {
+          @Override
+          public void sent(Machine from, Machine to, ByteBuffer frame) {
+            if (from.equals(replaced)
+                && cluster.controllers().contains(to)
+                && Frames.decode(frame.duplicate()).message()
+                    instanceof Message.ControllerHeartbeat heartbeat) {
+              announced.add(heartbeat.jars());
+            }
+          }
+        });
+    world.eventQueue().runFor(SECOND);
+    leader.process().orElseThrow().resume();
+    await(() -> !announced.isEmpty());
+
+    assertThat(announced.getFirst()).containsKey(Bytes.sha256(jar));
   }
 
   private void restartWithEmptyDisk(Machine controller) {

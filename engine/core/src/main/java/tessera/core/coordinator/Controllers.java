@@ -58,10 +58,16 @@ final class Controllers {
             self(leading), hears, node.unfitness().isEmpty(), node.jars.held(), sidecars, inUse);
     tick++;
     others.values().removeIf(heard -> tick - heard.tick > ABSENT_TICKS);
-    joined |= quorumParticipant.isVoting() && (leading || node.jars.missing().isEmpty());
+    // Only a leader's heartbeat says which jars are in use.
+    boolean hasJars =
+        others.values().stream().anyMatch(heard -> heard.controller.leader())
+            && node.jars.missing().isEmpty();
+    joined |= quorumParticipant.isVoting() && (leading || hasJars);
+    // One that cannot catch up must be able to say why.
+    boolean speaks = joined || (quorumParticipant.isVoting() && !ownProblem().isEmpty());
     // A submission may be waiting for news of its jar.
     List<Object> ofJars = List.of(heartbeat.jars(), heartbeat.jarsInUse());
-    if (!joined || (tick % HEARTBEAT_TICKS != 1 && ofJars.equals(sentOfJars))) {
+    if (!speaks || (tick % HEARTBEAT_TICKS != 1 && ofJars.equals(sentOfJars))) {
       return;
     }
     sentOfJars = ofJars;

@@ -48,6 +48,7 @@ public final class ExistingEnsemble implements Ensemble {
   /** Earlier releases let the server also list how else the creator had authenticated. */
   private static final Set<String> CREATORS_SCHEMES = Set.of("x509", "sasl");
 
+  private static final Duration LONGEST_SILENCE = Duration.ofSeconds(10);
   private static final Duration POLL = Duration.ofMillis(100);
 
   /** How long the others have to take over after this controller has stepped down. */
@@ -228,8 +229,15 @@ public final class ExistingEnsemble implements Ensemble {
     try {
       while (true) {
         try (ClientSession session = open(ELECTION_TIMEOUT_MILLIS)) {
+          long answeredNanos = System.nanoTime();
           while (session.client().getState().isAlive() && !steppingDown) {
             observe(session.client());
+            if (role != Role.UNKNOWN) {
+              answeredNanos = System.nanoTime();
+            } else if (System.nanoTime() - answeredNanos > LONGEST_SILENCE.toNanos()) {
+              // An ensemble that was erased refuses a client that has seen more, for ever.
+              throw new IOException("it no longer answers this session, so a new one is opened");
+            }
             Thread.sleep(POLL);
           }
         } catch (IOException e) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -280,6 +281,29 @@ class LeadershipTest {
     full.setAbstaining(false);
     other.setAbstaining(true);
     await().until(() -> full.role() == Ensemble.Role.LEADER);
+  }
+
+  @Test
+  void seatIsTakenAgainOnAnEnsembleThatWasErased() throws Exception {
+    ClusterDirectory cluster = ClusterDirectory.createLocal(directory.resolve("two"), 2, servers);
+    Ensemble holder = ensembleOf(cluster);
+    await().until(() -> holder.role() == Ensemble.Role.LEADER);
+    int port = clients.getLocalPort();
+    clients.shutdown();
+
+    File empty = directory.resolve("empty").toFile();
+    ZooKeeperServer erased = new ZooKeeperServer(empty, empty, 500);
+    NIOServerCnxnFactory listener = new NIOServerCnxnFactory();
+    listener.configure(new InetSocketAddress("127.0.0.1", port), 0);
+    listener.startup(erased);
+    try {
+      String seat = new ZnodeLayout(holder.root()).seat();
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> erased.getZKDatabase().getNode(seat) != null);
+    } finally {
+      listener.shutdown();
+    }
   }
 
   private static List<String> subtree(DataTree tree, String path) {
