@@ -12,3 +12,5 @@ If over 32 MiB and a thirty-second of it is still in use after a collection, the
 **Test.** `IsolationIT.whatAFinishedJobKeptTakesNoMemoryFromTheNext` and `LoopSchedulerTest.retiredThreadsEndAndLaterTasksGetNewOnes`.
 
 **Cost.** Up to one collection between two jobs, and sometimes a new JVM; not measured. **Affected:** no results or stored data.
+
+The review also saw 2 of 17 bundled jobs killed in reused executors with `--memory 448m`, and found no cause. That could not be repeated: over 16 graph jobs in a row, the executors levelled off at 368 MiB.
