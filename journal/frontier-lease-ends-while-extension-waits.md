@@ -12,6 +12,6 @@ Every lease has a second grace, so that there is time to ask for the extension.
 
 **Tests.** `SlowClusterTest`: `unreadUrlsAreDroppedWhileTheirExtensionIsStillUnanswered` and `urlThatLeavesAtItsLastMomentHasItsWholeTermWithoutAnExtension`.
 
-**Cost.** An abandoned lease of 5 s or more ends up to a second after its term, not half a second. A call whose URLs are unread while the cluster stalls ends with `CANCELLED`, and those URLs come back after their term.
+**Cost.** An abandoned lease of 5 s or more ends up to a second after its term, not half a second. A call whose extension is not confirmed in time ends with `CANCELLED`, and its URLs come back after their term. [A later fix](recovery-cancels-slow-crawlers-call.md) made that rare.
 
 **Affected.** Pages may have been fetched twice.

@@ -1,6 +1,6 @@
 package tessera.frontier.grpc;
 
-import io.grpc.StatusRuntimeException;
+import io.grpc.Context;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -33,12 +34,13 @@ import tessera.frontier.protocol.Url;
  * only if it came within that grace. Otherwise the leases are renewed first. Either way the crawler
  * has its whole term, counted from when the URL leaves here.
  *
- * <p>URLs can also wait here for a crawler that reads slowly. When the grace ends, their leases are
- * extended. Each lease has a second grace for that, after which the {@link Outbox} drops its URL,
- * whatever this class is waiting for. See {@link Handout}.
+ * <p>URLs can also wait here for a crawler that reads slowly. Their leases are then extended at
+ * once, by as long as they may wait, so that a later stall of the cluster does no harm. Each lease
+ * has a second grace for that, after which the {@link Outbox} drops its URL, whatever this class is
+ * waiting for. See {@link Handout}.
  *
- * <p>A grace would lengthen a short term noticeably, so the owner of such a lease is told once it
- * has been delivered.
+ * <p>A grace would lengthen a short term noticeably, and an extension any term, so the owner of
+ * such a lease is told once it has been delivered.
  */
 final class Leasing {
   static final long FIRST_GRACE_MILLIS = 500;
@@ -49,7 +51,10 @@ final class Leasing {
   private static final long GREATEST_FIRST_GRACE_MILLIS = 10_000;
 
   /** URLs wait for a crawler for one term, and at least so long. */
-  private static final long LEAST_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long LEAST_PATIENCE_MILLIS = 30_000;
+
+  /** URLs that leave within this time need no extension. */
+  private static final long QUICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** How much one call may take in URLs that are each larger than their partition's share. */
   private static final int LARGE_URL_BYTES = 12 << 20;
@@ -96,7 +101,7 @@ final class Leasing {
         handout.queues += answer.queues();
         if (!answer.urls().isEmpty()) {
           rooms.remove(partition);
-          handout.add(token, partition, inTime.graceEndNanos);
+          handout.partitionsByToken.computeIfAbsent(token, _ -> new ArrayList<>()).add(partition);
         }
         if (answer.neededBytes() > 0 && answer.neededBytes() <= spareBytes) {
           spareBytes -= answer.neededBytes();
@@ -133,9 +138,6 @@ final class Leasing {
     private final long termMillis;
     private final Map<Long, List<Integer>> partitionsByToken = new LinkedHashMap<>();
 
-    /** When the leases must be extended, unless their URLs have left. */
-    private long graceEndNanos;
-
     /** How many queues gave URLs. */
     int queues;
 
@@ -143,55 +145,41 @@ final class Leasing {
       this.termMillis = termMillis;
     }
 
-    private void add(long token, int partition, long ownGraceEndNanos) {
-      if (partitionsByToken.isEmpty() || ownGraceEndNanos - graceEndNanos < 0) {
-        graceEndNanos = ownGraceEndNanos;
-      }
-      partitionsByToken.computeIfAbsent(token, _ -> new ArrayList<>()).add(partition);
-    }
-
     /** Keeps the leases alive until their URLs have left. */
     void awaitDelivery(Outbox outbox) throws InterruptedException {
-      long termNanos = TimeUnit.MILLISECONDS.toNanos(termMillis);
-      long patienceNanos = Math.max(termNanos, LEAST_PATIENCE_NANOS);
-      long beganNanos = nanoTime.getAsLong();
-      while (!partitionsByToken.isEmpty()
-          && !outbox.awaitSent(graceEndNanos - nanoTime.getAsLong())) {
-        long askedNanos = nanoTime.getAsLong();
-        long grace = firstGraceMillis();
-        graceEndNanos = askedNanos + TimeUnit.MILLISECONDS.toNanos(grace);
-        if (askedNanos - beganNanos < patienceNanos && extend(outbox, 2 * grace)) {
-          outbox.keepUntil(graceEndNanos + TimeUnit.MILLISECONDS.toNanos(grace));
-        } else if (!outbox.awaitSent(0)) {
+      LongFunction<Command> delivered = token -> new Delivered(token, termMillis);
+      if (outbox.awaitSent(QUICK_NANOS)) {
+        if (termMillis < SHORT_TERM_MILLIS) {
+          tell(outbox::askCluster, delivered);
+        }
+        return;
+      }
+      long patienceMillis = Math.max(termMillis, LEAST_PATIENCE_MILLIS);
+      long endNanos = nanoTime.getAsLong() + TimeUnit.MILLISECONDS.toNanos(patienceMillis);
+      tell(outbox::askCluster, token -> new Extend(token, termMillis, patienceMillis));
+      outbox.keepUntil(endNanos);
+      try {
+        if (!outbox.awaitSent(endNanos - nanoTime.getAsLong())) {
           outbox.drop();
         }
-      }
-      if (termMillis < SHORT_TERM_MILLIS) {
-        tell(outbox, token -> new Delivered(token, termMillis));
-      }
-    }
-
-    private boolean extend(Outbox outbox, long graceMillis) {
-      try {
-        tell(outbox, token -> new Extend(token, termMillis, graceMillis));
-        return true;
-      } catch (StatusRuntimeException _) {
-        return false;
+      } finally {
+        // Even if the call has ended, or its URLs would be withheld for the whole extension.
+        tell(Context.ROOT::run, delivered);
       }
     }
 
-    private void tell(Outbox outbox, LongFunction<Command> command) {
+    private void tell(Executor asker, LongFunction<Command> command) {
       partitionsByToken.forEach(
           (token, owners) -> {
             Map<Integer, Command> commands = new LinkedHashMap<>();
             owners.forEach(partition -> commands.put(partition, command.apply(token)));
-            outbox.askCluster(() -> partitions.ask(commands, Done.class));
+            asker.execute(() -> partitions.ask(commands, Done.class));
           });
     }
   }
 
   /** Answers that came before their grace ended; none if the call was cancelled. */
-  private record InTime(Map<Integer, Leased> answers, long graceEndNanos, long leaveByNanos) {}
+  private record InTime(Map<Integer, Leased> answers, long leaveByNanos) {}
 
   private List<Integer> candidates(Wanted wanted) {
     if (wanted.key().isPresent()) {
@@ -233,14 +221,14 @@ final class Leasing {
       noteTrip(start, tookNanos);
       long graceNanos = TimeUnit.MILLISECONDS.toNanos(grace);
       if (tookNanos <= graceNanos) {
-        return new InTime(answers, start + graceNanos, start + 2 * graceNanos);
+        return new InTime(answers, start + 2 * graceNanos);
       }
       // One late answer may have waited out a fault. Two show how slow the cluster is.
       long usualMillis = TimeUnit.NANOSECONDS.toMillis(Math.min(tookNanos, tookBeforeNanos));
       grace = 2 * Math.max(grace, usualMillis);
       tookBeforeNanos = tookNanos;
     }
-    return new InTime(Map.of(), 0, 0);
+    return new InTime(Map.of(), 0);
   }
 
   /** Spares a call on a slow cluster the round trips in which it would find that out. */

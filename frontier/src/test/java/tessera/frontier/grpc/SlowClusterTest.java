@@ -289,6 +289,15 @@ class SlowClusterTest {
   }
 
   @Test
+  void slowCrawlerNeedsTheClusterOnlyOnceAndSoOutlastsItsStalls() throws InterruptedException {
+    ReadAfter crawler = new ReadAfter(Duration.ofSeconds(25));
+
+    leaseOne().awaitDelivery(crawler);
+
+    assertThat(crawler.firstKeptNanos).isBetween(crawler.readNanos, Long.MAX_VALUE - 1);
+  }
+
+  @Test
   void urlThatItsCrawlerNeverReadsIsDroppedAndLeasedAgain() {
     assertThatThrownBy(() -> leaseOne().awaitDelivery(new ReadAfter(Duration.ofDays(1))))
         .hasMessage("dropped");
@@ -326,6 +335,7 @@ class SlowClusterTest {
   /** The outbox of a crawler that reads everything after some time. */
   private final class ReadAfter implements Leasing.Outbox {
     private final long readNanos;
+    private long firstKeptNanos = Long.MAX_VALUE;
 
     ReadAfter(Duration time) {
       readNanos = frontier.nanoTime() + time.toNanos();
@@ -344,7 +354,9 @@ class SlowClusterTest {
     }
 
     @Override
-    public void keepUntil(long nanos) {}
+    public void keepUntil(long nanos) {
+      firstKeptNanos = Math.min(firstKeptNanos, nanos);
+    }
 
     @Override
     public void askCluster(Runnable request) {
