@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import tessera.api.PublishedInput;
 import tessera.core.health.Symptom;
 import tessera.core.jar.PartialJar;
@@ -34,6 +35,10 @@ import tessera.protocol.Wire;
  */
 public record BackupClient(BackupDirectory directory, Session session, Duration timeout) {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+  /** What S3's client says of missing or expired credentials, and of a wrong region. */
+  private static final Pattern WRONG_SETTINGS =
+      Pattern.compile("Unable to load (credentials|region)|Status Code: (301|400|401)");
 
   /** The cluster and the passing of time, as a client sees them. */
   public interface Session {
@@ -117,6 +122,7 @@ public record BackupClient(BackupDirectory directory, Session session, Duration 
         call,
         e ->
             !(e instanceof FileSystemException)
+                && !WRONG_SETTINGS.matcher(String.valueOf(e.getMessage())).find()
                 && Symptom.of(Failure.of(e), /* onWorker= */ false) != Symptom.REFUSED);
   }
 

@@ -38,6 +38,12 @@ class BackupClientTest implements BackupClient.Session {
     assertThat(now).hasSeconds(10);
   }
 
+  @Test
+  void missingCredentialsAreNotWaitedFor() {
+    IOException missing = new IOException("s3://a/b: Unable to load credentials from any provider");
+    assertThatThrownBy(clientFor(missing, 40)::open).isSameAs(missing);
+  }
+
   private BackupClient clientFor(IOException failure, long untilSeconds) {
     Object files =
         Proxy.newProxyInstance(
