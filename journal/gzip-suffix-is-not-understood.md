@@ -14,3 +14,6 @@ A serving job that began with an earlier release goes on reading as it did. One 
 **Cost.** The readers keep one more set of old rules.
 
 **Affected.** Results from such files are wrong if they are CSV with text ids, or have ids with spaces, or empty fields, or if one had been cut to no bytes.
+
+**Mended after testing.** A tester of this fix found that a job of that release with too many files for digests was given the new rules (`upgrade-strands-serving-job-without-digests`).
+An empty record now shows that release too. Every later record has one entry that stands for no file, and says which rules the job keeps. The same test shows it.

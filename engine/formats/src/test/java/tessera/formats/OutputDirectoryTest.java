@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -193,6 +194,24 @@ class OutputDirectoryTest {
     assertThatThrownBy(() -> output.publish(publication)).hasMessageContaining("was changed");
 
     assertThat(directory.resolve("_SUCCESS")).doesNotExist();
+  }
+
+  @Test
+  void aCommitIsFinishedAfterAllItsFilesHaveGotNewTimes() throws IOException {
+    OutputDirectory output = claim(true);
+    Publication publication = prepare(output, "part-00000", "part-00001");
+    FILES.delete(output.staging() + "/_bin");
+    String staged = output.staging() + "/" + publication.winners().get("part-00000");
+    FILES.move(Map.of(staged, location() + "/part-00000"));
+    try (Stream<Path> all = Files.walk(directory)) {
+      for (Path file : all.toList()) {
+        Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+      }
+    }
+
+    output.publish(publication);
+
+    assertThat(output.whyNotPublished()).isEmpty();
   }
 
   @Test

@@ -491,8 +491,9 @@ class ServingStateTest {
   }
 
   /** The digest is what the second release recorded for the file. */
-  @Test
-  void jobOfTheSecondReleaseKeepsItsDigestsAndItsRules() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void jobOfTheSecondReleaseKeepsItsDigestsAndItsRules(boolean hasDigests) {
     byte[] vector = {1, 0, 0, 0, 0, 0, 0, 0};
     world.shared().put(INPUT, vector);
     serve(ServingStateTest::onVectors, List.of("--input", "input"));
@@ -507,11 +508,16 @@ class ServingStateTest {
           String version = now.files().getFirst().file().version();
           var file =
               new InputVersions.Digested(new FileStore.Entry(INPUT, false, 8, version), inFull);
-          world.shared().put(INPUT, vector);
+          if (hasDigests) {
+            world.shared().put(INPUT, vector);
+          }
           world.shared().put(INPUT + "-added", vector);
-          return new Origin(now.outline(), List.of(file), false).after(loaded.subList(0, 1));
+          return new Origin(now.outline(), hasDigests ? List.of(file) : List.of(), false)
+              .after(loaded.subList(0, 1));
         });
 
+    assertThat(get("job")).isEqualTo(100);
+    restart();
     assertThat(get("job")).isEqualTo(100);
   }
 

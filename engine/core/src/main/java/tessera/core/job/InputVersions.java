@@ -75,6 +75,13 @@ public final class InputVersions {
           new Entry(hashOf(file.location()), false, file.bytes(), file.version()), hashOf(digest));
     }
 
+    /**
+     * Stands for no file. A record that has it is not empty, and shows which rules its job keeps.
+     */
+    private static Digested placeholder(Rules rules) {
+      return new Digested(new Entry("", false, 0, ""), rules == Rules.SECOND ? digestOf("") : "");
+    }
+
     private Digested shortened() {
       return isInFull() ? of(file, digest) : this;
     }
@@ -158,7 +165,11 @@ public final class InputVersions {
 
   /** In the driver, once the inputs are loaded: what is to be recorded. Nothing for a batch job. */
   public List<Digested> digestInputs(Declarations job, Steps steps) throws IOException {
-    List<Entry> found = job.allServices().isEmpty() ? List.of() : filesOf(job);
+    if (!servesFromFiles(job)) {
+      return List.of();
+    }
+    List<Digested> record = new ArrayList<>(List.of(Digested.placeholder(rules)));
+    List<Entry> found = filesOf(job);
     long bytes =
         found.stream()
             .mapToLong(file -> Wire.encode(Digested.class, Digested.of(file, "")).length)
@@ -166,9 +177,17 @@ public final class InputVersions {
     if (bytes > MAX_RECORD_BYTES) {
       steps.note(
           "the input has too many files to record their digests, so they must keep their times for as long as this job or a backup of it is needed");
-      return List.of();
+    } else {
+      record.addAll(0, digest(found, steps).values());
     }
-    return List.copyOf(digest(found, steps).values());
+    return record;
+  }
+
+  private static boolean servesFromFiles(Declarations job) {
+    return !job.allServices().isEmpty()
+        && job.allInputs().stream()
+            .flatMap(input -> input.locations().stream())
+            .anyMatch(location -> !location.startsWith("generated:"));
   }
 
   private List<Entry> filesOf(Declarations job) throws IOException {
@@ -209,7 +228,10 @@ public final class InputVersions {
   public void recognise(
       Declarations job, List<Digested> recorded, boolean keepsFirstRules, Steps steps)
       throws IOException {
-    boolean second = recorded.stream().anyMatch(Digested::isInFull);
+    // The second release recorded nothing if there were very many files.
+    boolean second =
+        recorded.stream().anyMatch(Digested::isInFull)
+            || (listsAgain && recorded.isEmpty() && servesFromFiles(job));
     rules = keepsFirstRules ? Rules.FIRST : second ? Rules.SECOND : Rules.PRESENT;
     Map<String, Digested> byName = new TreeMap<>();
     recorded.stream()

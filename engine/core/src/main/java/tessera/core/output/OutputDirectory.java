@@ -178,14 +178,20 @@ public record OutputDirectory(FileStore files, String location, long claim) {
     files.write(versionsFile(publication), lines.getBytes(UTF_8));
   }
 
-  /** By staged name. Empty for a publication that an earlier release prepared. */
+  /**
+   * By staged name. Empty for a publication that an earlier release prepared. Empty too if even the
+   * staged marker has another version: the whole directory has then been copied, as to a sound
+   * disk.
+   */
   private Map<String, String> recordedVersions(Publication publication) throws IOException {
     Map<String, String> versions = new TreeMap<>();
     OutputFiles.read(files, versionsFile(publication)).stream()
         .flatMap(String::lines)
         .map(line -> line.split("/", 2))
         .forEach(fields -> versions.put(fields[0], fields[fields.length - 1]));
-    return versions;
+    String ofMarker = versions.get(publication.winners().get(SUCCESS));
+    Optional<FileStore.Entry> marker = files.describe(stagedSuccessFile(publication));
+    return marker.filter(now -> now.version().equals(ofMarker)).isPresent() ? versions : Map.of();
   }
 
   /** Its name ends with the epoch, as that of the staged marker does. */
