@@ -160,6 +160,20 @@ class ControllerDisksTest {
     await(refused::accepted);
   }
 
+  @Test
+  void repeatOfAnAcceptedSubmissionIsNotRefusedForItsJar() {
+    start(1, 3, 0);
+    List<Submission> jobs = List.of(submitLarge(0), submitLarge(1));
+    await(() -> jobs.stream().allMatch(Submission::accepted));
+    standby().kill();
+    world.eventQueue().runFor(10 * SECOND);
+
+    for (Submission job : jobs) {
+      assertThat(ask(new Request.Submit(job.spec().withJarDigest())))
+          .isEqualTo(new Reply.Accepted());
+    }
+  }
+
   /** The job waits for more workers than there are. */
   private Submission submitLarge(int number) {
     byte[] jar = new byte[(43 << 20) + number];

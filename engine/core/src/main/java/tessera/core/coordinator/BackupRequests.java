@@ -72,7 +72,6 @@ final class BackupRequests {
   private final HealthLedger health;
 
   private final Jobs jobs;
-  private final JarRetention jars;
   private final Submissions submissions;
   private final BackupUploads uploads;
   private final Map<Long, Operation> transfers = new LinkedHashMap<>();
@@ -84,7 +83,6 @@ final class BackupRequests {
       Catalog catalog,
       HealthLedger health,
       Jobs jobs,
-      JarRetention jars,
       Submissions submissions) {
     this.term = term;
     this.clock = clock;
@@ -93,7 +91,6 @@ final class BackupRequests {
     this.health = health;
 
     this.jobs = jobs;
-    this.jars = jars;
     this.submissions = submissions;
     uploads = new BackupUploads(clock);
   }
@@ -140,7 +137,7 @@ final class BackupRequests {
         transfer.isCopying()
                 && transfer instanceof Import restore
                 && restore.backup.subject() instanceof BackupContents.Job job
-            ? jars.check(job.spec())
+            ? submissions.checkJar(job.spec())
             : Optional.empty();
     if (aboutJar.isPresent()) {
       client.accept(aboutJar.get());

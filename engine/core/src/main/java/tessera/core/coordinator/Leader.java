@@ -108,7 +108,7 @@ final class Leader {
     drains =
         new Drains(
             term, health, failureDetector, jobs, store, () -> requestedStamp = term.nextStamp());
-    backups = new BackupRequests(term, clock, store, catalog, health, jobs, jars, submissions);
+    backups = new BackupRequests(term, clock, store, catalog, health, jobs, submissions);
     leadershipCheck = new LeadershipCheck(term);
     jobRequests = new JobRequests(environment.scheduler(), jobs, submissions);
     var shards = new ShardClient(environment.scheduler(), node.peers.requests, store::suspect);

@@ -186,6 +186,12 @@ final class Submissions {
                     .map(_ -> Reply.badInput(taken.formatted(spec.name()))));
   }
 
+  /** A job that is recorded already is not refused, but its client can still supply a lost jar. */
+  Optional<Reply> checkJar(JobSpec spec) {
+    boolean recorded = wasRecorded(new Erased(spec.name(), spec.submission()));
+    return jars.check(spec).filter(reply -> !recorded || reply instanceof Reply.JarMissing);
+  }
+
   private boolean wasRecorded(Erased job) {
     return listed(erased).contains(job)
         || jobs.named(job.name)
@@ -221,7 +227,7 @@ final class Submissions {
           .filter(job -> job.hasStopped() && !isReserved(job.name()))
           .forEach(job -> job.metadata().events.trim());
     }
-    Optional<Reply> notYet = checkSize(spec).or(() -> jars.check(spec));
+    Optional<Reply> notYet = checkSize(spec).or(() -> checkJar(spec));
     Optional<Reply> decided =
         (restored.isPresent() ? checkNameToRestore(spec) : checkName(spec)).or(this::checkRoom);
     if (notYet.isPresent()) {
