@@ -107,7 +107,7 @@ class Aimed:
     def leader_stale_until_a_later_job(self, job):
         """It wakes while the output is being replaced, or afterwards."""
         with self.faults.pause([self._cluster.leader]):
-            job.wait()
+            self._expect_end(job, self._cluster.leader)
             self.listings.close()
             job.inspect("before it is replaced")
             self.listings = Listings(self._cluster.recorder, self._files, job.name)
@@ -123,8 +123,12 @@ class Aimed:
 
     def _asleep_to_the_end(self, job, machine):
         with self.faults.pause([machine]):
-            job.wait()
+            self._expect_end(job, machine)
         time.sleep(SECONDS_FOR_THE_STALE)
+
+    def _expect_end(self, job, asleep):
+        what = f"{job.name} ends while {asleep.name} is paused"
+        self._cluster.recorder.claim("progress", not job.wait(), what)
 
     def _any_worker(self):
         return self._draw.choice(self._cluster.workers)
