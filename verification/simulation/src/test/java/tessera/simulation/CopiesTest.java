@@ -417,6 +417,23 @@ public class CopiesTest {
   }
 
   @Test
+  void leaderThatLacksTheCheckpointStoreDoesNotTakeItsFilesForLost() {
+    start(3, 0, 0);
+    serve(Cluster.CHECKPOINTS);
+    Machine leader = cluster.ensemble().leader();
+    leader.kill();
+    leader.setMounted(false);
+    cluster.start(leader);
+
+    updateEveryKey();
+    updateEveryKey();
+    world.eventQueue().runFor(30 * SECOND);
+
+    assertThat(world.shared().filesUnder(Cluster.CHECKPOINTS)).hasSizeLessThan(30);
+    checkCounts();
+  }
+
+  @Test
   void servingJobThatHadThreeCopiesIsNotSavedOnOneDiskByAnyLeader() {
     start(1, 2, 0);
     serve("");

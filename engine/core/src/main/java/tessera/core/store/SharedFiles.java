@@ -40,7 +40,10 @@ public final class SharedFiles {
   private final Scope scope;
 
   private boolean sweeping;
-  private int ticksSinceSweep;
+  private int ticksSinceSweep = SWEEP_TICKS;
+
+  /** A leader that lacks the mount sees no file at all, which is no evidence against any. */
+  private volatile boolean hasSeenAFile;
 
   private int listings;
   private long ticksSinceListing;
@@ -92,7 +95,15 @@ public final class SharedFiles {
     ticksSinceListing = 0;
     scope.start(
         "list",
-        () -> scope.post(dataset::missingFromSharedStorage, directory.missingOrShort(expected)),
+        () -> {
+          List<SavedFileName> missing = directory.missingOrShort(expected);
+          if (missing.size() < expected.size()) {
+            hasSeenAFile = true;
+          }
+          if (!missing.isEmpty() && isMounted()) {
+            scope.post(dataset::missingFromSharedStorage, missing);
+          }
+        },
         () -> {
           listings--;
           done.run();
@@ -116,10 +127,25 @@ public final class SharedFiles {
         "sweep",
         () -> {
           // Apart from the deleting, which may fail.
-          scope.post(dataset::missingFromSharedStorage, directory.missing(retention.keep()));
+          List<SavedFileName> missing = directory.missing(retention.keep());
+          if (missing.size() < retention.keep().size()) {
+            hasSeenAFile = true;
+          }
+          if (!missing.isEmpty() && (hasSeenAFile || directoryExists())) {
+            scope.post(dataset::missingFromSharedStorage, missing);
+          }
           var _ = directory.sweep(retention.deletableBefore(), retention.keep());
         },
         () -> sweeping = false);
+  }
+
+  /** On a task. If the directory itself has been removed, the workers' writes fail. */
+  private boolean isMounted() throws IOException {
+    return hasSeenAFile && directoryExists();
+  }
+
+  private boolean directoryExists() throws IOException {
+    return directory.files().describe(directory.location()).isPresent();
   }
 
   /** A pass takes the files that there were when it began, so that new ones cannot prolong it. */
@@ -143,7 +169,7 @@ public final class SharedFiles {
     scope.start(
         "scrub",
         () -> {
-          if (!isIntact(file, segments)) {
+          if (!isIntact(file, segments) && isMounted()) {
             scope.post(dataset::missingFromSharedStorage, List.of(file));
           }
         },
