@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import http.client
 import json
+import math
 import os
 import select
 import ssl
@@ -17,6 +18,7 @@ from . import errors
 
 _CONNECT_SECONDS = 3
 # A controller answers within 10 seconds, even if only to say that it found no leader.
+# Only a scan for the top rows takes longer, so each unanswered attempt doubles this.
 _RESPONSE_SECONDS = 15
 _FIRST_PAUSE_SECONDS = 0.02
 _LONGEST_PAUSE_SECONDS = 0.5
@@ -78,11 +80,16 @@ class Transport:
         pause = _FIRST_PAUSE_SECONDS
         may_have_counted = False
         rejections = 0
+        patience = _RESPONSE_SECONDS
         while True:
             controller = self._current
-            status, answer = self._attempt(controller, method, path, content, deadline)
+            began = time.monotonic()
+            until = min(deadline, began + patience)
+            status, answer = self._attempt(controller, method, path, content, until)
             if status == 200:
                 return answer
+            if time.monotonic() >= began + patience:
+                patience *= 2
             problem = answer["message"]
             # One rejection may be of a connection that was opened with since replaced credentials.
             rejections += status == _UNAUTHORIZED
@@ -111,7 +118,7 @@ class Transport:
         status_if_broken = _UNAVAILABLE
         try:
             connection = self._take_idle() or self._connect(controller, deadline)
-            connection.sock.settimeout(_seconds_until(deadline, _RESPONSE_SECONDS))
+            connection.sock.settimeout(_seconds_until(deadline, math.inf))
             status_if_broken = 504
             connection.request(method, path, content, {"Content-Type": "application/json"})
             response = connection.getresponse()

@@ -97,6 +97,8 @@ class ServedTable:
         self._transport = transport
         self._path = ("jobs", job, "tables", name)
         self._query = {} if submission is None else {"submission": submission}
+        self._follows_name = submission is None
+        self._last_submission: str | None = None
         self._stamp = ("", -float("inf"))
 
     def __repr__(self) -> str:
@@ -127,11 +129,31 @@ class ServedTable:
         return path_of(*self._path, *segments, **self._query)
 
     def _send(self, updates: list[dict], needs_stamp: bool) -> None:
+        """Every repeat names one submission, or it could count in a later job of the name."""
+        if not self._follows_name:
+            return self._send_to(self._query, updates, needs_stamp)
+        submission = self._last_submission or self._look_up_submission()
+        try:
+            return self._send_to({"submission": submission}, updates, needs_stamp)
+        except (errors.BadRequest, errors.NotFound, errors.Refused):
+            # Nothing has changed, so it may go to the job that has the name now.
+            later = self._look_up_submission()
+            if later == submission:
+                raise
+        self._stamp = ("", -float("inf"))
+        return self._send_to({"submission": later}, updates, needs_stamp)
+
+    def _look_up_submission(self) -> str:
+        submission = self._transport.read(path_of(*self._path[:2], "submission"))["submission"]
+        self._last_submission = submission
+        return submission
+
+    def _send_to(self, query: dict, updates: list[dict], needs_stamp: bool) -> None:
         request: dict[str, Any] = {"updates": updates}
         if needs_stamp:
             # These identify the updates, so that the transport's repeats count once.
             request.update(stamp=self._recent_stamp(), nonce=str(secrets.randbits(62)))
-        answer = self._transport.change("POST", self._path_to("updates"), request)
+        answer = self._transport.change("POST", path_of(*self._path, "updates", **query), request)
         if answer["expired"]:
             raise errors.OutcomeUnknown(
                 "too many other updates came meanwhile to tell whether this one counted;"

@@ -51,6 +51,32 @@ class TransportTest(unittest.TestCase):
         self.assertIsNone(request["memory"])
         self.assertEqual(request["checkpoint_every"], 0)
 
+    def test_answer_that_takes_long_is_waited_for_by_a_later_attempt(self):
+        transport, now = ScriptedTransport(timeout=200), [0]
+
+        def attempt(controller, method, path, content, deadline):
+            allowed = deadline - now[0]
+            now[0] += min(40, allowed)
+            self.assertLessEqual(allowed, max(15, now[0]))
+            return (200, "rows") if allowed >= 40 else (504, {"message": "timed out"})
+
+        transport._attempt = attempt
+        with mock.patch("time.monotonic", lambda: now[0]):
+            self.assertEqual(transport.read("/"), "rows")
+
+    def test_update_by_name_goes_to_one_job_and_to_a_later_one_only_if_refused(self):
+        transport = mock.MagicMock()
+        transport.read.side_effect = [{"submission": "1"}, {"submission": "2"}]
+        saved = {"expired": 0, "refused": 0}
+        transport.change.side_effect = [tessera.OutcomeUnknown(""), tessera.Refused(""), saved]
+        table = tessera.Job(transport, "counters").table("counts")
+
+        self.assertRaises(tessera.OutcomeUnknown, table.update, 7, 1, id="a")
+        table.update(7, 1, id="b")
+
+        queries = [call.args[1].partition("?")[2] for call in transport.change.call_args_list]
+        self.assertEqual(queries, ["submission=1", "submission=1", "submission=2"])
+
     def test_refusal_is_definite_if_no_earlier_attempt_was_delivered(self):
         self.assertRaises(tessera.Refused, ScriptedTransport(503, 409).change, "POST", "/")
 
