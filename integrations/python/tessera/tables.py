@@ -98,7 +98,7 @@ class ServedTable:
         self._path = ("jobs", job, "tables", name)
         self._query = {} if submission is None else {"submission": submission}
         self._follows_name = submission is None
-        self._last_submission: str | None = None
+        self._last_job: dict = {}
         self._stamp = ("", -float("inf"))
 
     def __repr__(self) -> str:
@@ -132,21 +132,25 @@ class ServedTable:
         """Every repeat names one submission, or it could count in a later job of the name."""
         if not self._follows_name:
             return self._send_to(self._query, updates, needs_stamp)
-        submission = self._last_submission or self._look_up_submission()
+        query = self._last_job or self._look_up_job()
         try:
-            return self._send_to({"submission": submission}, updates, needs_stamp)
+            return self._send_to(query, updates, needs_stamp)
         except (errors.BadRequest, errors.NotFound, errors.Refused):
             # Nothing has changed, so it may go to the job that has the name now.
-            later = self._look_up_submission()
-            if later == submission:
+            later = self._look_up_job()
+            if later == query:
                 raise
         self._stamp = ("", -float("inf"))
-        return self._send_to({"submission": later}, updates, needs_stamp)
+        return self._send_to(later, updates, needs_stamp)
 
-    def _look_up_submission(self) -> str:
-        submission = self._transport.read(path_of(*self._path[:2], "submission"))["submission"]
-        self._last_submission = submission
-        return submission
+    def _look_up_job(self) -> dict:
+        """Names no submission if there is no such job, or the cluster is of an earlier release."""
+        try:
+            found = self._transport.read(path_of(*self._path[:2], "submissions"))["submissions"]
+        except errors.NotFound:
+            found = []
+        query = self._last_job = {"submission": found[0]} if found else {}
+        return query
 
     def _send_to(self, query: dict, updates: list[dict], needs_stamp: bool) -> None:
         request: dict[str, Any] = {"updates": updates}
