@@ -1,6 +1,6 @@
 # One damaged bit in a Parquet schema, or in Hadoop's snappy, gave another graph
 
-Date: 2027-01-06. Status: fixed.
+Date: 2027-01-06. Status: fixed in part.
 
 **Found** by a tester of the connectors, as `one-damaged-bit-gives-another-graph`, in a sweep over every byte of small files.
 
@@ -10,7 +10,7 @@ Date: 2027-01-06. Status: fixed.
 Serving jobs of earlier releases read as they did.
 
 **What cannot be fixed.** Where no checksum covers a bit, its change can give another valid file, which no reader can tell from one that was written so. That holds for the literals of snappy without a `.crc` file,
-for Parquet pages without checksums, and for a footer that stays consistent. The reference now says so.
+for Parquet pages without checksums, and for a footer that stays consistent. The case `damaged-bit-without-checksum-goes-unnoticed` shows it.
 
 **Test.** `ParquetInputTest.anOptionalColumnIsNotReadAsRequired` and `ListingTest.hadoopsSnappyIsComparedWithTheChecksumsBesideIt`.
 

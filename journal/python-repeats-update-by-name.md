@@ -6,6 +6,6 @@ Date: 2027-01-06. Status: fixed.
 
 **Cause.** A table from `cluster.job(name).table(...)` repeated an unanswered update by the job's name alone. If that job had been replaced meanwhile, the update could count in both.
 
-**Fix.** It looks up the job's submission, and every repeat names that. Only an update that was certainly refused goes on to a later job.
+**Fix.** HTTP's `stamp` now also gives the job's submission, and every repeat names that. Only an update that was certainly refused goes on to a later job.
 
 **Test.** `test_update_by_name_goes_to_one_job_and_to_a_later_one_only_if_refused`. **Cost:** one more request before a table's first update. **Affected:** a job that reused a name within a client's timeout.

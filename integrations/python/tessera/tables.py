@@ -98,7 +98,7 @@ class ServedTable:
         self._path = ("jobs", job, "tables", name)
         self._query = {} if submission is None else {"submission": submission}
         self._follows_name = submission is None
-        self._last_job: dict = {}
+        self._last_job: dict | None = None
         self._stamp = ("", -float("inf"))
 
     def __repr__(self) -> str:
@@ -132,7 +132,7 @@ class ServedTable:
         """Every repeat names one submission, or it could count in a later job of the name."""
         if not self._follows_name:
             return self._send_to(self._query, updates, needs_stamp)
-        query = self._last_job or self._look_up_job()
+        query = self._look_up_job() if self._last_job is None else self._last_job
         try:
             return self._send_to(query, updates, needs_stamp)
         except (errors.BadRequest, errors.NotFound, errors.Refused):
@@ -140,16 +140,13 @@ class ServedTable:
             later = self._look_up_job()
             if later == query:
                 raise
-        self._stamp = ("", -float("inf"))
         return self._send_to(later, updates, needs_stamp)
 
     def _look_up_job(self) -> dict:
-        """Names no submission if there is no such job, or the cluster is of an earlier release."""
-        try:
-            found = self._transport.read(path_of(*self._path[:2], "submissions"))["submissions"]
-        except errors.NotFound:
-            found = []
-        query = self._last_job = {"submission": found[0]} if found else {}
+        """A cluster of an earlier release names no submission."""
+        answer = self._transport.read(self._path_to("stamp"))
+        self._stamp = (answer["stamp"], time.monotonic())
+        query = self._last_job = {key: answer[key] for key in answer.keys() & {"submission"}}
         return query
 
     def _send_to(self, query: dict, updates: list[dict], needs_stamp: bool) -> None:

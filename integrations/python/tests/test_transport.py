@@ -66,7 +66,7 @@ class TransportTest(unittest.TestCase):
 
     def test_update_by_name_goes_to_one_job_and_to_a_later_one_only_if_refused(self):
         transport = mock.MagicMock()
-        transport.read.side_effect = [{"submissions": ["1"]}, {"submissions": ["2"]}]
+        transport.read.side_effect = [{"stamp": "0", "submission": each} for each in "12"]
         saved = {"expired": 0, "refused": 0}
         transport.change.side_effect = [tessera.OutcomeUnknown(""), tessera.Refused(""), saved]
         table = tessera.Job(transport, "counters").table("counts")

@@ -12,6 +12,8 @@ import tessera.api.TableReply;
 import tessera.api.TableRequest;
 import tessera.cli.command.Json;
 import tessera.client.Client;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
 
 /** Reads and updates of a {@link ServedTable} of a running job. */
 final class ServedTableEndpoints {
@@ -24,7 +26,12 @@ final class ServedTableEndpoints {
   }
 
   static Json stamp(ApiRequest request) {
-    return new Json().put("stamp", String.valueOf(newStamp(request)));
+    // The role that sends updates has no other way to learn which job it sends them to.
+    Request identify = new Request.Identify(request.name(), /* toControl= */ false);
+    Reply.Identified job = (Reply.Identified) Client.await(request.leader().send(identify));
+    return new Json()
+        .put("submission", String.valueOf(job.submissions().getLast()))
+        .put("stamp", String.valueOf(newStamp(request)));
   }
 
   /** An update without an id of its own gets one from the stamp, the nonce and its position. */
