@@ -7,7 +7,7 @@ Only the workers' marks could then show it, and they lag by up to a second.
 
 **Cause.** A backup holds its disk's id, so it passed for a disk that was only restarted. After restarts a leader must not wait for a dead worker.
 
-**Fix.** A controller notes the inode number and the time of birth of the file with the id. No copy keeps those, so files that were copied back count as a new disk, and the leader waits for every possible witness.
+**Fix.** A controller notes the inode number and [the time of change](backup-copied-over-controllers-undoes-update.md) of the file with the id. No copy keeps those, so files that were copied back count as a new disk, and the leader waits for every possible witness.
 
 **Test.** `DataDirectoryTest.filesThatWerePutBackFromABackupAreANewDisk`. `ControllerDisksTest` shows what a leader does about new disks.
 
@@ -22,7 +22,7 @@ So the leader sees exactly what it would see in a harmless case, in which it has
 
 | It should wait if | It must go on if |
 |---|---|
-| Two disks went back and left no trace, the third controller was behind, and the witness is away. A snapshot of a block device leaves none, and nor does a log that was cut or overwritten in place | All machines lost power, and one worker never returns |
+| Two disks went back and left no trace, the third controller was behind, and the witness is away. A snapshot of a block device leaves none, and nor does a log that alone was cut or overwritten, as by `rsync` | All machines lost power, and one worker never returns |
 | Two disks are lost, the third controller has been down since before the witness joined, every worker that followed the lost leader is away, and others join | Two disks are lost, and no such workers ever existed |
 
 | Option | Why not |

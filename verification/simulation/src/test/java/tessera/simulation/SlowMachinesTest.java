@@ -60,15 +60,16 @@ public class SlowMachinesTest {
     assertThat(workersAfterChanges(ending)).first().isEqualTo(WORKERS - 1);
   }
 
-  @Test
-  void jobWithoutCheckpointsStartsAgainWithoutASlowMachine() {
+  @ParameterizedTest
+  @CsvSource({"processor", "link"})
+  void jobWithoutCheckpointsStartsAgainWithoutASlowMachine(String fault) {
     try (World world = new World(new SeededRandom(1), Latencies.USUAL)) {
       Cluster cluster = new Cluster(world, ClusterShape.plain(WORKERS));
       cluster.offer(
           "job",
           () -> ledgerWith(_ -> IntStream.range(0, WORK_A_KERNEL).forEach(_ -> world.compute())));
       Submission job = submission(cluster, 1, size, SingleJobRun.OUTPUT, JobSpec.NEVER);
-      job.onRound(3, () -> cluster.workers().get(5).setSlowness(10));
+      job.onRound(3, () -> slow(new SingleJobRun.Stage(cluster, job), 5, fault));
 
       SingleJobRun.Ending ending = SingleJobRun.runToEnd(world, job).requireDone();
 

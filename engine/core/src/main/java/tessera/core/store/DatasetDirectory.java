@@ -112,4 +112,9 @@ public record DatasetDirectory(FileStore files, String location) {
   private static boolean isCheckpointFile(FileStore.Entry entry) {
     return !entry.directory() && SavedFileName.parse(entry.name()).isPresent();
   }
+
+  /** An object store has no mount, and shows no directory once its last file is gone. */
+  boolean mayLackItsMount() throws IOException {
+    return location.startsWith("/") && files.describe(location).isEmpty();
+  }
 }

@@ -139,9 +139,9 @@ public final class SharedFiles {
         () -> sweeping = false);
   }
 
-  /** On a task. If the directory itself has been removed, the workers' writes fail. */
+  /** On a task. If a mounted directory has itself been removed, the workers' writes fail. */
   private boolean isMounted() throws IOException {
-    return hasSeenAFile && directoryExists();
+    return hasSeenAFile && !directory.mayLackItsMount();
   }
 
   private boolean directoryExists() throws IOException {

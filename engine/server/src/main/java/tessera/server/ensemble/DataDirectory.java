@@ -113,9 +113,9 @@ final class DataDirectory {
     return Long.parseLong(known.get());
   }
 
-  /** What no copy of a file keeps. The time tells it from an earlier file with the same number. */
+  /** What no copy of a file keeps, even one that is written over the original. */
   private static String inodeOf(Path file) throws IOException {
-    return Files.getAttribute(file, "unix:ino") + " " + Files.getAttribute(file, "creationTime");
+    return Files.getAttribute(file, "unix:ino") + " " + Files.getAttribute(file, "unix:ctime");
   }
 
   /** Puts a snapshot from the leader in place of the history. A crash only makes it start over. */

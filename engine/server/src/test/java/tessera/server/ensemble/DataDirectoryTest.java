@@ -77,6 +77,24 @@ class DataDirectoryTest {
   }
 
   @Test
+  void filesThatWereWrittenOverFromABackupAreANewDisk() throws IOException {
+    DataDirectory data = new DataDirectory(state);
+    FileTxnSnapLog files = data.open();
+    long id = data.diskId();
+    files.save(new DataTree(), new ConcurrentHashMap<>(), false);
+    files.close();
+
+    Path file = state.resolve("zookeeper/version-2/disk-id");
+    Object changed = Files.getAttribute(file, "unix:ctime");
+    // The file system's clock may be coarse.
+    while (changed.equals(Files.getAttribute(file, "unix:ctime"))) {
+      Files.write(file, Files.readAllBytes(file));
+    }
+
+    assertThat(data.diskId()).isNotEqualTo(id);
+  }
+
+  @Test
   void diskOfAnEarlierReleaseKeepsItsId() throws IOException {
     DataDirectory data = new DataDirectory(state);
     FileTxnSnapLog files = data.open();
