@@ -10,6 +10,7 @@ import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -52,6 +53,17 @@ public record Authority(Path folder, String clusterId) {
 
   /** Makes a new key and its certificate, and writes them over any in the folder given. */
   Grant issue(String name, Role role, Duration validity, Path credentials) throws IOException {
+    return issue(name, role, validity, credentials, SignerLoader.signer(), InstantSource.system());
+  }
+
+  Grant issue(
+      String name,
+      Role role,
+      Duration validity,
+      Path credentials,
+      CertificateSigner signer,
+      InstantSource clock)
+      throws IOException {
     if (!name.matches(Certificates.NAME)) {
       throw new BadInputException(
           "--name takes up to 64 letters, digits, dots, dashes and underscores, not \"%s\""
@@ -60,21 +72,25 @@ public record Authority(Path folder, String clusterId) {
     Path ownFile = folder.resolve(KeyMaterial.CERTIFICATE_FILE);
     X509Certificate own = Pem.readCertificate(ownFile);
     PrivateKey ownKey = Pem.readKey(folder.resolve(KeyMaterial.KEY_FILE));
-    Instant expiry = Instant.now().plus(validity);
+    X500Principal issuer = own.getSubjectX500Principal();
+    X500Principal subject = Certificates.subject(name, role.label(), clusterId);
+    KeyPair keys = KeyMaterial.newKeys();
+    long serial = newSerial();
+    Usage usage = role == Role.NODE ? Usage.CLIENT_AND_SERVER : Usage.CLIENT;
+    // A first signature loads the library, which on a busy machine would take seconds from the
+    // validity. So it is spent on a certificate that has expired, and that is thrown away.
+    var unused =
+        signer.sign(
+            new Content(subject, keys.getPublic(), serial, Instant.EPOCH, usage), issuer, ownKey);
+
+    Instant expiry = clock.instant().plus(validity);
     if (expiry.isAfter(own.getNotAfter().toInstant())) {
       throw new BadInputException(
           "the cluster's authority expires at %s; give a shorter --valid-for"
               .formatted(own.getNotAfter().toInstant()));
     }
-    KeyPair keys = KeyMaterial.newKeys();
-    Content content =
-        new Content(
-            Certificates.subject(name, role.label(), clusterId),
-            keys.getPublic(),
-            newSerial(),
-            expiry,
-            role == Role.NODE ? Usage.CLIENT_AND_SERVER : Usage.CLIENT);
-    byte[] certificate = SignerLoader.signer().sign(content, own.getSubjectX500Principal(), ownKey);
+    Content content = new Content(subject, keys.getPublic(), serial, expiry, usage);
+    byte[] certificate = signer.sign(content, issuer, ownKey);
 
     // The copy comes first, so that there is no certificate that cannot be found and revoked.
     DurableFiles.createPrivateDirectory(folder.resolve(ISSUED));

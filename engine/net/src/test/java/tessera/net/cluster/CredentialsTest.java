@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,6 +48,23 @@ class CredentialsTest {
       assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(directory)))
           .isEqualTo("rwx------");
     }
+  }
+
+  @Test
+  void timeToLoadTheSignerIsNotTakenFromTheValidity() throws IOException {
+    Instant loaded = Instant.now().plusSeconds(15);
+    AtomicReference<Instant> now = new AtomicReference<>(loaded.minusSeconds(15));
+    CertificateSigner slowAtFirst =
+        (content, issuer, key) -> {
+          now.set(loaded);
+          return SignerLoader.signer().sign(content, issuer, key);
+        };
+    Path folder = work.resolve("issued");
+
+    cluster.requireAuthority().issue("nodes", Role.NODE, DAY, folder, slowAtFirst, now::get);
+
+    assertThat(KeyMaterial.read(folder).identity().expiryEpochSecond())
+        .isEqualTo(loaded.plus(DAY).getEpochSecond());
   }
 
   @Test
