@@ -1,11 +1,14 @@
 package tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static tessera.testkit.world.EventQueue.MILLISECOND;
 import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +16,7 @@ import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,6 +28,7 @@ import tessera.api.Job;
 import tessera.api.Merge;
 import tessera.api.Partition;
 import tessera.api.Partitioner;
+import tessera.api.Points;
 import tessera.api.Records;
 import tessera.api.ServedTable;
 import tessera.core.health.Symptom;
@@ -31,6 +36,7 @@ import tessera.core.input.MemoryCheck;
 import tessera.core.shuffle.ShuffleSettings;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
+import tessera.graph.saved.Import;
 import tessera.jobs.counters.Counters;
 import tessera.jobs.ledger.Ledger;
 import tessera.protocol.Event;
@@ -45,8 +51,10 @@ import tessera.testkit.cluster.Cluster;
 import tessera.testkit.cluster.ClusterShape;
 import tessera.testkit.cluster.SimulatedClient;
 import tessera.testkit.cluster.Submission;
+import tessera.testkit.world.Disk;
 import tessera.testkit.world.Latencies;
 import tessera.testkit.world.Machine;
+import tessera.testkit.world.Observer;
 import tessera.testkit.world.SeededRandom;
 import tessera.testkit.world.SimulatedLauncher.SimulatedChild;
 import tessera.testkit.world.SimulatedProcess;
@@ -64,6 +72,7 @@ class JobFateTest {
   private Cluster cluster;
   private SimulatedClient client;
   private Submission job;
+  private int submissions;
   private boolean mayEnd;
 
   @ParameterizedTest
@@ -126,6 +135,26 @@ class JobFateTest {
     assertThat(job.failure().map(Failure::kind)).contains(Failure.Kind.MEMORY);
     assertThat(job.events())
         .noneMatch(each -> each.get("message").orElse("").contains("for memory"));
+  }
+
+  /** Only the number of a job's earlier workers is recorded, and not which were drained. */
+  @Test
+  @Tag("known-bug")
+  void newLeaderDoesNotWaitForADrainedWorkerThatHasStopped() {
+    start(4);
+    run(outOfMemoryAtItsEnd());
+    await(() -> count("checkpoint") > 0);
+    drain(3);
+    cluster.workers().getLast().kill();
+    restartLeader();
+    world.eventQueue().runFor(20 * SECOND);
+
+    mayEnd = true;
+
+    world.eventQueue().runFor(MINUTE);
+    assertThrows(AssertionError.class, () -> assertThat(job.state()).isEqualTo(JobState.FAILED));
+    assertThat(job.events())
+        .anyMatch(each -> each.get("message").orElse("").contains("for memory"));
   }
 
   @Test
@@ -517,6 +546,28 @@ class JobFateTest {
     assertThat(leader()).isNotEqualTo(leader);
   }
 
+  /** A leader resigns only if a majority without it is fit to lead. */
+  @Test
+  @Tag("known-bug")
+  void leaderThatCannotRunJobsStepsDownWhileAnotherControllerIsDown() {
+    start(3, 3);
+    serve();
+    Machine leader = leader();
+    Machine down =
+        cluster.controllers().stream()
+            .filter(each -> !each.equals(leader))
+            .findFirst()
+            .orElseThrow();
+
+    down.kill();
+    breakDrivers(leader);
+    world.eventQueue().runFor(2 * MINUTE);
+
+    assertThrows(AssertionError.class, () -> assertThat(leader()).isNotEqualTo(leader));
+    cluster.start(down);
+    await(() -> count("recovery") > 0);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"drivers", "workers"})
   void faultThatEveryControllerHasCausesNoElection(String lacking) {
@@ -554,21 +605,39 @@ class JobFateTest {
     finishes();
   }
 
+  @ParameterizedTest
+  @CsvSource({"graph, 1", "graph, 4", "vectors, 1", "vectors, 4"})
+  void workersThatLackTheMountOfABinaryInputFailNoJob(String input, int lacking) {
+    start(4);
+    runOnBinaryInput(input);
+    List<Machine> late = workers(0, lacking);
+
+    late.forEach(each -> each.setMounted(false));
+    late.forEach(Machine::kill);
+    late.forEach(cluster::start);
+    world.eventQueue().runFor(MINUTE);
+    late.forEach(each -> each.setMounted(true));
+
+    finishes();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"graph", "vectors"})
+  void binaryInputThatHasGoneIsNoMissingMount(String input) {
+    start(4);
+    runOnBinaryInput(input);
+
+    cluster.machines().forEach(each -> each.setMounted(false));
+    cluster.workers().getFirst().kill();
+
+    world.eventQueue().runUntil(() -> job.state().stopped(), 10 * SECOND);
+    assertThat(job.failure().map(Failure::kind)).contains(Failure.Kind.BAD_INPUT);
+  }
+
   @Test
   void leaderThatLacksTheMountOfTheOutputWaitsForIt() {
     start(3);
-    run(
-        new Ledger(),
-        "--rounds",
-        "50",
-        "--senders",
-        "2",
-        "--updates",
-        "20",
-        "--keys",
-        "10",
-        "--output",
-        World.SHARED + "/out");
+    runWithOutput();
     await(() -> count("checkpoint") > 0);
     Machine leader = leader();
 
@@ -578,6 +647,49 @@ class JobFateTest {
     assertThat(job.state().stopped()).isFalse();
     leader.setMounted(true);
 
+    finishes();
+  }
+
+  @Test
+  @Tag("known-bug")
+  void leaderThatLacksTheMountOfTheInputTakesANewJob() {
+    start(3, 3);
+    await(() -> cluster.ensemble().leader() != null);
+
+    leader().setMounted(false);
+    run(filling(0.1), "--input", INPUT);
+    world.eventQueue().runFor(MINUTE);
+    cluster.controllers().forEach(each -> each.setMounted(true));
+
+    assertThrows(AssertionError.class, this::finishes);
+    assertThat(job.failure().map(Failure::kind)).contains(Failure.Kind.BAD_INPUT);
+  }
+
+  @Test
+  @Tag("known-bug")
+  void leaderThatLacksTheMountOfAnInheritedCommitWaitsForIt() {
+    start(3);
+    Machine leader = cluster.controllers().getFirst();
+    List<String> committed = new ArrayList<>();
+    world.addObserver(
+        new Observer() {
+          @Override
+          public void created(Machine machine, Disk disk, String location) {
+            if (location.startsWith(World.SHARED + "/out/part-")) {
+              committed.add(location);
+            }
+          }
+        });
+    runWithOutput();
+    await(() -> !committed.isEmpty());
+
+    leader.setMounted(false);
+    restartLeader();
+    world.eventQueue().runFor(MINUTE);
+    leader.setMounted(true);
+
+    assertThrows(AssertionError.class, this::finishes);
+    job.resume();
     finishes();
   }
 
@@ -673,9 +785,56 @@ class JobFateTest {
     int workers = cluster.workers().size();
     var spec =
         new JobSpec(
-            "job", 1, "job", new byte[0], List.of(arguments), "/", workers, 5, "", 4 * workers, 0);
+            "job",
+            ++submissions,
+            "job",
+            new byte[0],
+            List.of(arguments),
+            "/",
+            workers,
+            5,
+            "",
+            4 * workers,
+            0);
     job = new Submission(cluster, spec);
     job.submit();
+  }
+
+  private void runWithOutput() {
+    run(
+        new Ledger(),
+        "--rounds",
+        "50",
+        "--senders",
+        "2",
+        "--updates",
+        "20",
+        "--keys",
+        "10",
+        "--output",
+        World.SHARED + "/out");
+  }
+
+  /** Runs a job on a saved graph or on vectors, until its first checkpoint. */
+  private void runOnBinaryInput(String input) {
+    String path = World.SHARED + "/" + input;
+    if (input.equals("graph")) {
+      run(new Import(), "--input", INPUT, "--output", path);
+      await(() -> job.state() == JobState.DONE);
+      run(filling(0.1), "--input", path);
+    } else {
+      ByteBuffer vectors = ByteBuffer.allocate(800).order(ByteOrder.LITTLE_ENDIAN);
+      while (vectors.hasRemaining()) {
+        vectors.putInt(1).putFloat(vectors.position());
+      }
+      world.shared().put(path + "/0.fvecs", vectors.array());
+      run(
+          (tables, options) -> {
+            var _ = Points.declare(tables, "points", FileInput.of(path));
+            return rounds(_ -> {}).declare(tables, options);
+          });
+    }
+    await(() -> count("checkpoint") > 0);
   }
 
   private void serve() {

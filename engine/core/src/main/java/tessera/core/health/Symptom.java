@@ -3,6 +3,7 @@ package tessera.core.health;
 import java.util.List;
 import java.util.regex.Pattern;
 import tessera.core.input.LocalFile;
+import tessera.core.input.Scan;
 import tessera.protocol.Failure;
 
 /**
@@ -32,8 +33,7 @@ public enum Symptom {
       Pattern.compile(": (no such file or directory|permission denied)$");
 
   /** Had the file really gone, the driver would find that out in the next epoch. */
-  private static final String LISTED_BUT_MISSING =
-      ": no such file; the input changed after the job started";
+  private static final String LISTED_BUT_MISSING = Scan.MISSING;
 
   private static final Pattern DEFINITE =
       Pattern.compile(

@@ -29,6 +29,9 @@ import tessera.protocol.Wire;
  * checksum.
  */
 public final class Scan {
+  /** How the message of {@link #missing} ends. */
+  public static final String MISSING = ": no such file; the input changed after the job started";
+
   public static final long MAX_SPLIT_BYTES = 32 << 20;
 
   private static final long MIN_SPLIT_BYTES = 1 << 20;
@@ -172,6 +175,14 @@ public final class Scan {
     return new BadInputException(
         location
             + ": the input changed after the job started; put it back and resume the job, or run the job again");
+  }
+
+  /**
+   * The error for a file that was listed and that this machine cannot find. The leader knows it by
+   * its words, and allows that the machine may lack a mount.
+   */
+  public static BadInputException missing(String location) {
+    return new BadInputException(location + MISSING);
   }
 
   /** Depends neither on how the files were split, nor on where the store keeps their replicas. */

@@ -115,7 +115,7 @@ public record RecordFiles(FileStore files) {
     try {
       return new OpenSplit(split, files.open(split.location()), fileBytes, files);
     } catch (NoSuchFileException _) {
-      throw missing(split);
+      throw Scan.missing(split.location());
     } catch (AccessDeniedException _) {
       throw forbidden(split.location());
     }
@@ -123,15 +123,10 @@ public record RecordFiles(FileStore files) {
 
   private FileStore.Entry unchanged(Split split) throws IOException {
     Optional<FileStore.Entry> file = files.describe(split.location());
-    if (!file.orElseThrow(() -> missing(split)).version().equals(split.version())) {
+    if (!file.orElseThrow(() -> Scan.missing(split.location())).version().equals(split.version())) {
       throw Scan.changed(split.location());
     }
     return file.get();
-  }
-
-  private static BadInputException missing(Split split) {
-    return new BadInputException(
-        split.location() + ": no such file; the input changed after the job started");
   }
 
   private static BadInputException forbidden(String location) {

@@ -88,10 +88,12 @@ final class PartitionReader {
       long offset = file.headerBytes() + at * recordBytes;
       flaw = file.location() + ": vector " + at + " at byte " + offset + ": " + e.getMessage();
     } catch (NoSuchFileException _) {
-      throw Scan.changed(file.location());
+      throw Scan.missing(file.location());
     }
     // Checked last, so that a change during the read is seen too, and is not taken for a flaw.
-    if (!store.describe(file.location()).equals(Optional.of(file.entry()))) {
+    FileStore.Entry now =
+        store.describe(file.location()).orElseThrow(() -> Scan.missing(file.location()));
+    if (!now.equals(file.entry())) {
       throw Scan.changed(file.location());
     }
   }

@@ -11,6 +11,7 @@ import java.util.Optional;
 import tessera.api.BadInputException;
 import tessera.api.Codec;
 import tessera.api.Row;
+import tessera.core.input.Scan;
 import tessera.core.spi.FileStore;
 import tessera.formats.compression.Compression;
 import tessera.internal.ByteSink;
@@ -71,7 +72,11 @@ public record GraphManifest(long vertices, long edges, int idTypeCode, List<Part
         }
         return Compression.ZSTD.decompress(new ByteArrayInputStream(stored));
       } catch (NoSuchFileException _) {
-        throw damaged(location, "is missing");
+        // If the manifest is missing too, this machine may only lack the mount.
+        String manifest = location.substring(0, location.lastIndexOf('/') + 1) + FILE;
+        throw files.describe(manifest).isPresent()
+            ? damaged(location, "is missing")
+            : Scan.missing(location);
       }
     }
   }
