@@ -34,6 +34,9 @@ public final class Credentials {
   private volatile KeyMaterial current;
   private String lastComplaint = "";
 
+  /** The text of files that proved to hold {@link #current}. Parsing them every second is dear. */
+  private Optional<String> textInUse = Optional.empty();
+
   Credentials(Path folder) throws IOException {
     this.folder = folder;
     current = KeyMaterial.read(folder);
@@ -133,8 +136,14 @@ public final class Credentials {
       if (!Files.exists(file)) {
         return;
       }
+      Optional<String> text = text();
+      if (text.isPresent() && text.equals(textInUse)) {
+        return;
+      }
+      textInUse = Optional.empty();
       KeyMaterial found = KeyMaterial.read(folder);
       if (found.certificate().equals(current.certificate()) && found.key().equals(current.key())) {
+        textInUse = text.equals(text()) ? text : Optional.empty();
         return;
       }
       Identity next = verify(found.certificate());
@@ -153,6 +162,17 @@ public final class Credentials {
       complain("the new ones are not from this cluster's authority");
     } catch (IOException | BadInputException e) {
       complain(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private Optional<String> text() {
+    try {
+      return Optional.of(
+          Files.readString(folder.resolve(KeyMaterial.KEY_FILE))
+              + Files.readString(folder.resolve(KeyMaterial.CERTIFICATE_FILE)));
+    } catch (IOException e) {
+      // Parsing them will say what is wrong.
+      return Optional.empty();
     }
   }
 

@@ -68,6 +68,20 @@ class CredentialsTest {
   }
 
   @Test
+  void renewalIsTakenUpAfterReloadsThatFoundNoChange() throws IOException {
+    Credentials credentials = cluster.credentials();
+    for (int renewals = 0; renewals < 2; renewals++) {
+      credentials.reload();
+      credentials.reload();
+      Identity renewed = cluster.renew(DAY).identity();
+
+      credentials.reload();
+
+      assertThat(credentials.identity()).isEqualTo(renewed);
+    }
+  }
+
+  @Test
   void aDirectoryOfAnEarlierReleaseMayHaveHeldEarlierCredentialsOfItsName() throws IOException {
     Path billing = work.resolve("billing");
     Identity first = cluster.grant("billing", Role.READ, DAY, work.resolve("moved")).identity();
