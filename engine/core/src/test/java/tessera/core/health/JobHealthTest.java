@@ -1,11 +1,13 @@
 package tessera.core.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static tessera.core.health.FakeCluster.workers;
 
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tessera.core.health.HealthLedger.Finding;
 import tessera.core.health.Judge.Action;
@@ -153,6 +155,15 @@ class JobHealthTest {
     assertThat(job.decide(members, CHEAP)).isEqualTo(Action.MOVE);
   }
 
+  /** The costs are those of a worker that ran a seventh of the time, among four on four cores. */
+  @Test
+  @Tag("known-bug")
+  void processorThatStaysJustUnderTheMarginIsLeftOut() {
+    assertThat(isLeftOutAtCost(5, 1.6)).isTrue();
+    boolean leftOut = isLeftOutAtCost(4, 1.6);
+    assertThrows(AssertionError.class, () -> assertThat(leftOut).isTrue());
+  }
+
   @Test
   void stalledDiskIsNamedOnlyIfItStaysSlowWhileOthersWork() {
     Member stalled = workers(1).getFirst();
@@ -198,6 +209,30 @@ class JobHealthTest {
       job.charge(members, new JobHealth.Activity(false, true, awaited));
       job.decide(members, CHEAP);
     }
+  }
+
+  /** For ten minutes, three workers do the same work as a slower fourth, and wait for it. */
+  private static boolean isLeftOutAtCost(double slowCost, double usualCost) {
+    FakeCluster cluster = new FakeCluster();
+    JobHealth job = cluster.newJob(false);
+    List<Member> members = workers(4);
+    long nanos = FakeCluster.SAMPLE_NANOS;
+    long work = (long) (nanos / slowCost);
+    for (int tick = 0; tick < 600 * Ticks.PER_SECOND; tick++) {
+      long number = 1 + cluster.clock.now() / FakeCluster.SAMPLE_TICKS;
+      for (Member member : members) {
+        long busy = member.equals(members.getFirst()) ? nanos : (long) (work * usualCost);
+        Health.Usage processor = new Health.Usage(busy, work);
+        cluster.report(
+            member, new Health(number, nanos, processor, Health.Usage.NONE, 0, 0, 0), false, 0);
+      }
+      cluster.tick();
+      job.charge(members, new JobHealth.Activity(false, true, _ -> false));
+      if (job.decide(members, CHEAP) != Action.STAY) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static Judge.Suspect suspect(Resource resource, double waitedSeconds) {
