@@ -2,6 +2,7 @@ package tessera.formats;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,6 +17,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +28,7 @@ import tessera.core.output.OutputDirectory;
 import tessera.core.output.Publication;
 import tessera.core.spi.FileStore;
 import tessera.core.store.DatasetDirectory;
+import tessera.formats.hdfs.HadoopFiles;
 
 /** What a job leaves alone in a real output directory. */
 class OutputDirectoryTest {
@@ -212,6 +215,34 @@ class OutputDirectoryTest {
     output.publish(publication);
 
     assertThat(output.whyNotPublished()).isEmpty();
+  }
+
+  /** Without versions to go by, a moved part is known only by its name and length. */
+  @ParameterizedTest
+  @Tag("known-bug")
+  @ValueSource(strings = {"earlier release", "new times", "connector"})
+  void anOldPartOfTheSameLengthIsNoticedWithoutVersions(String cause) throws IOException {
+    long claim = claim(true).claim();
+    OutputDirectory output =
+        cause.equals("connector")
+            ? new OutputDirectory(new HadoopFiles(), OtherConnector.ROOT + directory, claim)
+            : new OutputDirectory(FILES, location(), claim);
+    Publication publication = prepare(output, "part-00000", "part-00001");
+    Path staging = directory.resolve(OutputDirectory.stagingName(claim));
+    FILES.delete(staging + "/_bin");
+    Path part = directory.resolve("part-00000");
+    Files.move(staging.resolve(publication.winners().get("part-00000")), part);
+    if (cause.equals("earlier release")) {
+      Files.delete(staging.resolve("_versions-1"));
+    } else if (cause.equals("new times")) {
+      Files.setLastModifiedTime(
+          Path.of(output.stagedSuccessFile(publication)), FileTime.fromMillis(0));
+    }
+    Files.setLastModifiedTime(Files.writeString(part, "x"), FileTime.fromMillis(0));
+
+    boolean finishes = output.canFinish(publication);
+
+    assertThrows(AssertionError.class, () -> assertThat(finishes).isFalse());
   }
 
   @Test

@@ -434,6 +434,42 @@ public class CopiesTest {
   }
 
   @Test
+  void statusSaysThatTheLeaderLacksTheCheckpointStoreUntilItHasIt() {
+    Machine leader = serveUnderALeaderWithoutTheMount();
+    assertThat(status().jobs().getFirst().detail()).contains("cannot see", Cluster.CHECKPOINTS);
+
+    leader.setMounted(true);
+    world.eventQueue().runFor(30 * SECOND);
+
+    assertThat(status().jobs().getFirst().detail()).isEmpty();
+  }
+
+  /** Only the leader looks after the files in {@code --checkpoints}. */
+  @Test
+  @Tag("known-bug")
+  void lostFilesAreWrittenAgainThoughTheLeaderLacksTheCheckpointStore() {
+    serveUnderALeaderWithoutTheMount();
+
+    loseEveryFile();
+    world.eventQueue().runFor(PATIENCE);
+
+    var files = world.shared().filesUnder(Cluster.CHECKPOINTS);
+    assertThrows(AssertionError.class, () -> assertThat(files).isNotEmpty());
+  }
+
+  private Machine serveUnderALeaderWithoutTheMount() {
+    start(3, 0, 0);
+    serve(Cluster.CHECKPOINTS);
+    Machine leader = cluster.ensemble().leader();
+    leader.kill();
+    leader.setMounted(false);
+    cluster.start(leader);
+    updateEveryKey();
+    world.eventQueue().runFor(30 * SECOND);
+    return leader;
+  }
+
+  @Test
   void servingJobThatHadThreeCopiesIsNotSavedOnOneDiskByAnyLeader() {
     start(1, 2, 0);
     serve("");

@@ -1,6 +1,7 @@
 package tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.util.ArrayList;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -221,6 +223,26 @@ class JobProcessesTest {
     }
 
     assertThat(jobs).allSatisfy(job -> assertThat(kinds(job)).doesNotContain("fault", "failed"));
+  }
+
+  /** A worker evicts in the very call that asks for a collection. */
+  @Test
+  @Tag("known-bug")
+  void jobsWhoseGarbageOutrunsACollectionAreNotKilledForIt() {
+    List<Submission> jobs =
+        List.of(running("one", JobSpec.DEFAULT_MEMORY), running("two", JobSpec.DEFAULT_MEMORY));
+
+    for (String name : List.of("one", "two")) {
+      SimulatedChild executor = child(Role.EXECUTOR, name);
+      executor.shrinkTo(GIB / 8);
+      executor.setResidentBytes(executor.heapBytes());
+    }
+    world.eventQueue().runFor(10 * SECOND);
+
+    List<JobState> states = jobs.stream().map(Submission::state).toList();
+    assertThrows(AssertionError.class, () -> assertThat(states).doesNotContain(JobState.FAILED));
+    assertThat(jobs)
+        .anyMatch(job -> job.failure().map(Failure::kind).orElse(null) == Failure.Kind.MEMORY);
   }
 
   @Test

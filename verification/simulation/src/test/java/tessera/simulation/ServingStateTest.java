@@ -3,6 +3,7 @@ package tessera.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.io.IOException;
@@ -45,6 +46,7 @@ import tessera.api.TableReply;
 import tessera.api.TableRequest;
 import tessera.api.Tables;
 import tessera.core.backup.BackupClient;
+import tessera.core.backup.BackupContents;
 import tessera.core.backup.BackupDirectory;
 import tessera.core.coordinator.checkpoint.SavedHistory;
 import tessera.core.driver.Origin;
@@ -358,6 +360,30 @@ class ServingStateTest {
         .hasMessageContainingAll("BAD_INPUT", "differ between the backup and its code", kind);
   }
 
+  /** Such a backup does not say what its job declared, and names each table by its index. */
+  @Test
+  @Tag("known-bug")
+  void jarWithTablesInAnotherOrderIsRefusedForABackupOfFormat5() {
+    serve(this::withNamedTables, List.of());
+    terminal.backUp();
+    TableReply saved = call("job", new TableRequest.Get(1));
+    tableNames = tableNames.reversed();
+    Runnable restore =
+        () -> terminal.restore(Optional.of(new byte[] {1, 2, 3}), ServingStateTest::withoutOrigin);
+
+    assertThrows(AssertionError.class, () -> assertThatThrownBy(restore::run));
+    assertThat(call("copy", new TableRequest.Get(1))).isNotEqualTo(saved);
+  }
+
+  private static BackupContents withoutOrigin(BackupContents backup) {
+    BackupContents.Job job = (BackupContents.Job) backup.subject();
+    JobMetadata.Inputs now = job.inputs().orElseThrow();
+    var then =
+        new JobMetadata.Inputs(now.epoch(), now.loaded().subList(0, now.loaded().size() - 1));
+    return new BackupContents(
+        new BackupContents.Job(job.spec(), Optional.of(then), job.fixedTables()), backup.data());
+  }
+
   @Test
   void aggregateThatAJarAddsAtTheEndIsEmptyInARoundThatIsReplayed() {
     serve(ServingStateTest::withEveryKind, List.of());
@@ -634,9 +660,18 @@ class ServingStateTest {
     }
 
     void restore(Optional<byte[]> jar) {
+      restore(jar, backup -> backup);
+    }
+
+    void restore(Optional<byte[]> jar, UnaryOperator<BackupContents> change) {
       var settings =
           new BackupClient.JobSettings(1, "", Optional.empty(), Optional.empty(), "", jar);
-      run(() -> backups.restoreJob(12, "copy", directory.verify(), settings));
+      run(
+          () -> {
+            BackupDirectory.Stored stored = directory.verify();
+            var changed = new BackupDirectory.Stored(stored.id(), change.apply(stored.backup()));
+            backups.restoreJob(12, "copy", changed, settings);
+          });
     }
 
     private void run(Scope.Body command) {

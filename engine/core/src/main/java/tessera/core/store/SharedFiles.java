@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.core.spi.FileStore;
@@ -44,6 +45,9 @@ public final class SharedFiles {
 
   /** A leader that lacks the mount sees no file at all, which is no evidence against any. */
   private volatile boolean hasSeenAFile;
+
+  /** Whether the latest sweep missed the directory, in which no file was ever seen. */
+  private volatile boolean lacksMount;
 
   private int listings;
   private long ticksSinceListing;
@@ -115,6 +119,15 @@ public final class SharedFiles {
     return listings > 0 && ticksSinceListing < LISTING_PATIENCE_TICKS;
   }
 
+  /** What keeps this leader from looking after the files, for status. */
+  public Optional<String> problem() {
+    return lacksMount
+        ? Optional.of(
+            "the leader cannot see %s, so it notices no lost files there and deletes no old ones; mount it on every controller"
+                .formatted(directory.location()))
+        : Optional.empty();
+  }
+
   /** Deletes, in the background, the files that the dataset does not keep. */
   public void sweep() {
     if (sweeping) {
@@ -131,6 +144,7 @@ public final class SharedFiles {
           if (missing.size() < retention.keep().size()) {
             hasSeenAFile = true;
           }
+          lacksMount = !missing.isEmpty() && !hasSeenAFile && directory.mayLackItsMount();
           if (!missing.isEmpty() && (hasSeenAFile || directoryExists())) {
             scope.post(dataset::missingFromSharedStorage, missing);
           }

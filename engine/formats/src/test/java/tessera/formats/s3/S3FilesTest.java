@@ -3,6 +3,7 @@ package tessera.formats.s3;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static tessera.formats.s3.FakeS3.answer;
 
 import com.sun.net.httpserver.HttpHandler;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -129,6 +131,26 @@ class S3FilesTest {
     assertThat(files.list("s3://bucket/out"))
         .map(FileStore.Entry::name)
         .containsExactly("_SUCCESS", "notes", "part-00000");
+  }
+
+  /** A bin beside a moved part is taken to mean that somebody removed the staged file. */
+  @Test
+  @Tag("known-bug")
+  void commitCanBeFinishedAfterALatePutHasMadeItsBinAgain() throws IOException {
+    Claims claims = new Claims(files, new Claims.Known(Map.of(), List.of()), _ -> {});
+    long claim = claims.acquire("s3://bucket/out", true, "job", 1, _ -> {});
+    OutputDirectory output = new OutputDirectory(files, "s3://bucket/out", claim);
+    String staged = output.stage("part-00000", CONTENT, 1);
+    var publication = output.prepare(Map.of("part-00000", staged), true, 1);
+    String bin = output.staging() + "/_bin";
+    files.delete(bin);
+    files.move(Map.of(output.staging() + "/" + staged, "s3://bucket/out/part-00000"));
+    assertThat(output.canFinish(publication)).isTrue();
+
+    files.makeBin(bin);
+
+    boolean finishes = output.canFinish(publication);
+    assertThrows(AssertionError.class, () -> assertThat(finishes).isTrue());
   }
 
   @Test

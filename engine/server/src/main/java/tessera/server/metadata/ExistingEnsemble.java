@@ -26,6 +26,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.BadInputException;
 import tessera.net.cluster.ClusterDirectory;
+import tessera.net.cluster.Credentials;
 import tessera.protocol.encoding.Bytes;
 
 /**
@@ -55,6 +56,7 @@ public final class ExistingEnsemble implements Ensemble {
   private static final Duration STEP_DOWN_PAUSE = Duration.ofSeconds(2);
 
   private final ClusterDirectory cluster;
+  private final Credentials credentials;
   private final ZKClientConfig config = new ZKClientConfig();
   private final byte[] password;
   private volatile String problem = "";
@@ -64,8 +66,9 @@ public final class ExistingEnsemble implements Ensemble {
 
   private ExistingEnsemble(ClusterDirectory cluster) throws IOException {
     this.cluster = cluster;
+    credentials = cluster.credentials();
     role = cluster.ports().size() == 1 ? Role.LEADER : Role.UNKNOWN;
-    password = ("tessera:" + Bytes.sha256(cluster.credentials().secret())).getBytes(US_ASCII);
+    password = ("tessera:" + Bytes.sha256(credentials.secret())).getBytes(US_ASCII);
     cluster
         .zooKeeperSettings()
         .forEach((name, value) -> config.setProperty((String) name, (String) value));
@@ -251,7 +254,7 @@ public final class ExistingEnsemble implements Ensemble {
         if (steppingDown) {
           // Closing the session has removed the leader's node.
           LOG.warn(
-              "stepping down as the leader: this controller is cut off, or cannot write to its disk");
+              "stepping down as the leader: this controller is cut off, was revoked, or cannot write to its disk");
           role = Role.FOLLOWER;
           Thread.sleep(STEP_DOWN_PAUSE);
           steppingDown = false;
@@ -262,17 +265,23 @@ public final class ExistingEnsemble implements Ensemble {
     }
   }
 
+  /** The ensemble knows only the password, and would let it lead nodes that all refuse it. */
+  private boolean isRevoked() {
+    return credentials.revoked().contains(credentials.identity().serial());
+  }
+
   private void observe(ZooKeeper client) throws InterruptedException {
     String path = new ZnodeLayout(root()).seat();
     try {
       Stat holder = client.exists(path, false);
-      boolean takes = holder == null && !abstaining;
+      boolean abstains = abstaining || isRevoked();
+      boolean takes = holder == null && !abstains;
       if (takes) {
         client.create(path, new byte[0], access(), CreateMode.EPHEMERAL);
       }
       boolean mine =
           takes || (holder != null && holder.getEphemeralOwner() == client.getSessionId());
-      if (mine && abstaining) {
+      if (mine && abstains) {
         steppingDown = true;
       }
       role = mine ? Role.LEADER : Role.FOLLOWER;

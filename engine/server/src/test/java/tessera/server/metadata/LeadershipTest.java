@@ -284,6 +284,20 @@ class LeadershipTest {
   }
 
   @Test
+  void revokedControllerLeavesTheSeatToAnother() throws Exception {
+    ClusterDirectory cluster = ClusterDirectory.createLocal(directory.resolve("two"), 2, servers);
+    Ensemble revoked = ensembleOf(cluster);
+    await().until(() -> revoked.role() == Ensemble.Role.LEADER);
+
+    cluster.credentials().revoked().addAll(List.of(cluster.credentials().identity().serial()));
+
+    Ensemble other = ensembleOf(ClusterDirectory.open(cluster.path()));
+    await()
+        .until(
+            () -> other.role() == Ensemble.Role.LEADER && revoked.role() == Ensemble.Role.FOLLOWER);
+  }
+
+  @Test
   void seatIsTakenAgainOnAnEnsembleThatWasErased() throws Exception {
     ClusterDirectory cluster = ClusterDirectory.createLocal(directory.resolve("two"), 2, servers);
     Ensemble holder = ensembleOf(cluster);

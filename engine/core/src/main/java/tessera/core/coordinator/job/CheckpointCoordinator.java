@@ -156,6 +156,10 @@ final class CheckpointCoordinator implements Dataset.Owner {
     return currentCut != null && !unsaved && state.isIdle() && !dataset.hasLostFiles();
   }
 
+  Optional<String> sharedFilesProblem() {
+    return shared.flatMap(SharedFiles::problem);
+  }
+
   /** During an epoch. */
   void tick() {
     advance();

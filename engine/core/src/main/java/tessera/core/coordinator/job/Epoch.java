@@ -369,6 +369,7 @@ final class Epoch {
     return tables
         .problem()
         .or(this::saveProblem)
+        .or(checkpoints::sharedFilesProblem)
         .orElse(busy ? "its driver has been in " + driverPlace + " for " + seconds + " s" : "");
   }
 
