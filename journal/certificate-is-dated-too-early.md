@@ -8,6 +8,6 @@ Date: 2027-01-06. Status: fixed.
 
 **Fix.** It does those first, with a trial signature that it throws away, and reads the clock last. Only one signature and four small writes follow.
 
-**Test.** `CredentialsTest.timeToLoadTheSignerIsNotTakenFromTheValidity`.
+**Test.** `CredentialsTest.timeToLoadTheSignerIsNotTakenFromTheValidity`. The scenario [has since held](../verification/faults/results/ffb42b58.md) with the same seed on two cores.
 
 **Cost.** One more signature, not measured. **Affected:** no results or stored data.

@@ -9,7 +9,7 @@ The bugs that have a test are in [the README's known issues](../README.md#known-
 
 ## Progress
 
-- **Starved cores.** `nights_under_load` [misses its time limits on three cores](../verification/faults/results/33b22c0c.md), where idle timers and cold JVMs take most of the time, and `renewal` and `steadily_slow_worker` fail on two. Slower timers help, but not enough.
+- **Starved cores.** `nights_under_load` [misses its time limits on three cores](../verification/faults/results/ffb42b58.md), where idle timers and cold JVMs take most of the time, and `steadily_slow_worker` fails on two. Slower timers [help, but not enough](../verification/faults/results/33b22c0c.md).
   The limits that [79020be4](../verification/faults/results/79020be4.md) and [13fc7636](../verification/faults/results/13fc7636.md) missed look the same. On real machines, under bursts of faults, a serving job of [e0dbc5b0](../verification/faults/results/e0dbc5b0.md) saved nothing for 169 s; that has not been run again.
 
 ## Limits
