@@ -36,8 +36,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
@@ -128,9 +130,15 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
           ASSUMED_PARTITIONS * asked.getSerializedSize(),
           () -> {
             int queues = (int) Math.min(most, Math.max(partitions.count(), window.queues()));
-            Leasing.Handout handout =
-                leasing.lease(wanted, queues, Context.current()::isCancelled, crawler);
-            done.set(new Step(handout, handout.queues < queues || wanted.key().isPresent()));
+            AtomicBoolean behind = new AtomicBoolean();
+            BooleanSupplier stop =
+                () -> {
+                  behind.set(!call.isSentWithin(Leasing.QUICK_NANOS));
+                  return behind.get() || Context.current().isCancelled();
+                };
+            Leasing.Handout handout = leasing.lease(wanted, queues, stop, crawler);
+            boolean exhausted = handout.queues < queues && !behind.get();
+            done.set(new Step(handout, exhausted || wanted.key().isPresent()));
           });
       Step step = Objects.requireNonNull(done.get());
       window.sent(step.handout.queues, bytes.get() - bytesBefore);

@@ -8,11 +8,11 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executor;
+import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
@@ -54,7 +54,7 @@ final class Leasing {
   private static final long LEAST_PATIENCE_MILLIS = 30_000;
 
   /** URLs that leave within this time need no extension. */
-  private static final long QUICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  static final long QUICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** How much one call may take in URLs that are each larger than their partition's share. */
   private static final int LARGE_URL_BYTES = 12 << 20;
@@ -79,18 +79,18 @@ final class Leasing {
    * Shares the number of queues among the partitions, and then what they left unused among those
    * that have more, or that need more room for their next URL.
    *
+   * @param stop asked before each round trip. It must say so while URLs wait for the crawler, since
+   *     only those of the last round trip are extended
    * @param crawler takes each URL, and the time by which it must have left
    */
-  Handout lease(
-      Wanted wanted, int queues, BooleanSupplier cancelled, ObjLongConsumer<Url> crawler) {
+  Handout lease(Wanted wanted, int queues, BooleanSupplier stop, ObjLongConsumer<Url> crawler) {
     List<Integer> candidates = candidates(wanted);
     Map<Integer, Integer> rooms = new HashMap<>();
     int spareBytes = LARGE_URL_BYTES;
     Handout handout = new Handout(wanted.termMillis());
     while (handout.queues < queues && !candidates.isEmpty()) {
       long token = tokens.nextLong();
-      InTime inTime =
-          leaseInTime(token, wanted, queues - handout.queues, candidates, rooms, cancelled);
+      InTime inTime = leaseInTime(token, wanted, queues - handout.queues, candidates, rooms, stop);
       List<Integer> again = new ArrayList<>();
       for (int partition : candidates) {
         Leased answer = inTime.answers.get(partition);
@@ -136,7 +136,7 @@ final class Leasing {
   /** The leases whose URLs one step has given to the outbox. */
   final class Handout {
     private final long termMillis;
-    private final Map<Long, List<Integer>> partitionsByToken = new LinkedHashMap<>();
+    private final SequencedMap<Long, List<Integer>> partitionsByToken = new LinkedHashMap<>();
 
     /** How many queues gave URLs. */
     int queues;
@@ -147,38 +147,48 @@ final class Leasing {
 
     /** Keeps the leases alive until their URLs have left. */
     void awaitDelivery(Outbox outbox) throws InterruptedException {
-      LongFunction<Command> delivered = token -> new Delivered(token, termMillis);
-      if (outbox.awaitSent(QUICK_NANOS)) {
-        if (termMillis < SHORT_TERM_MILLIS) {
-          tell(outbox::askCluster, delivered);
-        }
-        return;
+      if (!partitionsByToken.isEmpty() && !outbox.awaitSent(QUICK_NANOS)) {
+        awaitSlowCrawler(outbox, partitionsByToken.pollLastEntry());
       }
+      if (termMillis < SHORT_TERM_MILLIS) {
+        partitionsByToken.forEach(
+            (token, owners) ->
+                outbox.askCluster(() -> tell(owners, new Delivered(token, termMillis))));
+      }
+    }
+
+    private void awaitSlowCrawler(Outbox outbox, Map.Entry<Long, List<Integer>> last)
+        throws InterruptedException {
       long patienceMillis = Math.max(termMillis, LEAST_PATIENCE_MILLIS);
       long endNanos = nanoTime.getAsLong() + TimeUnit.MILLISECONDS.toNanos(patienceMillis);
-      tell(outbox::askCluster, token -> new Extend(token, termMillis, patienceMillis));
-      outbox.keepUntil(endNanos);
+      Command extend = new Extend(last.getKey(), termMillis, patienceMillis);
+      AtomicBoolean asked = new AtomicBoolean();
       try {
+        outbox.askCluster(
+            () -> {
+              asked.set(true);
+              tell(last.getValue(), extend);
+            });
+        outbox.keepUntil(endNanos);
         if (!outbox.awaitSent(endNanos - nanoTime.getAsLong())) {
           outbox.drop();
         }
       } finally {
         // Even if the call has ended, or its URLs would be withheld for the whole extension.
-        tell(Context.ROOT::run, delivered);
+        if (asked.get()) {
+          Context.ROOT.run(() -> tell(last.getValue(), new Delivered(last.getKey(), termMillis)));
+        }
       }
     }
 
-    private void tell(Executor asker, LongFunction<Command> command) {
-      partitionsByToken.forEach(
-          (token, owners) -> {
-            Map<Integer, Command> commands = new LinkedHashMap<>();
-            owners.forEach(partition -> commands.put(partition, command.apply(token)));
-            asker.execute(() -> partitions.ask(commands, Done.class));
-          });
+    private void tell(List<Integer> owners, Command command) {
+      Map<Integer, Command> commands = new LinkedHashMap<>();
+      owners.forEach(partition -> commands.put(partition, command));
+      partitions.ask(commands, Done.class);
     }
   }
 
-  /** Answers that came before their grace ended; none if the call was cancelled. */
+  /** Answers that came before their grace ended; none if the call is to stop. */
   private record InTime(Map<Integer, Leased> answers, long leaveByNanos) {}
 
   private List<Integer> candidates(Wanted wanted) {
@@ -197,11 +207,11 @@ final class Leasing {
       int queues,
       List<Integer> candidates,
       Map<Integer, Integer> rooms,
-      BooleanSupplier cancelled) {
+      BooleanSupplier stop) {
     Map<Integer, Leased> answers = new LinkedHashMap<>();
     long grace = firstGraceMillis();
     long tookBeforeNanos = 0;
-    while (!cancelled.getAsBoolean()) {
+    while (!stop.getAsBoolean()) {
       // The second grace lengthens only the term, and not the queues' delays.
       Wanted longer =
           new Wanted(wanted.crawl(), wanted.key(), wanted.perQueue(), wanted.termMillis() + grace);

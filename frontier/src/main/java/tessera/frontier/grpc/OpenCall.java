@@ -164,6 +164,15 @@ final class OpenCall implements Leasing.Outbox {
     notifyAll();
   }
 
+  /** As {@link #awaitSent}, for a short time. */
+  boolean isSentWithin(long nanos) {
+    try {
+      return awaitSent(nanos);
+    } catch (InterruptedException _) {
+      throw Status.CANCELLED.asRuntimeException();
+    }
+  }
+
   /** When the client last took all that was queued for it. */
   synchronized long emptiedNanos() {
     sending();

@@ -298,6 +298,44 @@ class SlowClusterTest {
   }
 
   @Test
+  void slowCrawlerCostsOneExtensionWhichIsGivenBackEvenIfItsAnswerIsLost() {
+    // Each queue's URLs fill one round trip.
+    for (String host : List.of("a", "b", "c")) {
+      List<Command.Item> items =
+          IntStream.range(0, 99)
+              .mapToObj(i -> new Url(new QueueName("crawl", host), "x:" + i, new byte[200_000]))
+              .map(url -> new Command.Item(url, Optional.empty()))
+              .toList();
+      frontier.call(List.of(Envelope.of(0, 1, new Command.Put(items, 0))));
+    }
+    List<Command> asked = new ArrayList<>();
+    FrontierJob losingExtensions =
+        envelopes -> {
+          asked.add(envelopes.getFirst().open().orElseThrow());
+          List<Answer> answers = frontier.call(envelopes);
+          if (asked.getLast() instanceof Command.Extend) {
+            throw Status.CANCELLED.asRuntimeException();
+          }
+          return answers;
+        };
+    var wanted = new Command.Wanted(Optional.empty(), Optional.empty(), 99, 10_000);
+    Leasing.Handout handout =
+        new Leasing(new Partitions(losingExtensions), frontier::nanoTime)
+            .lease(wanted, 3, () -> false, (_, _) -> {});
+    long lastToken = ((Command.Lease) asked.getLast()).token();
+    assertThat(asked).filteredOn(Command.Lease.class::isInstance).hasSizeGreaterThan(1);
+    asked.clear();
+
+    assertThatThrownBy(() -> handout.awaitDelivery(new ReadAfter(Duration.ofSeconds(5))))
+        .hasMessage("CANCELLED");
+
+    assertThat(asked)
+        .containsExactly(
+            new Command.Extend(lastToken, 10_000, 30_000),
+            new Command.Delivered(lastToken, 10_000));
+  }
+
+  @Test
   void urlThatItsCrawlerNeverReadsIsDroppedAndLeasedAgain() {
     assertThatThrownBy(() -> leaseOne().awaitDelivery(new ReadAfter(Duration.ofDays(1))))
         .hasMessage("dropped");
