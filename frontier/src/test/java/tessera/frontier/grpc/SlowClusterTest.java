@@ -299,20 +299,20 @@ class SlowClusterTest {
 
   @Test
   void slowCrawlerCostsOneExtensionWhichIsGivenBackEvenIfItsAnswerIsLost() {
-    // Each queue's URLs fill one round trip.
-    for (String host : List.of("a", "b", "c")) {
-      List<Command.Item> items =
-          IntStream.range(0, 99)
-              .mapToObj(i -> new Url(new QueueName("crawl", host), "x:" + i, new byte[200_000]))
-              .map(url -> new Command.Item(url, Optional.empty()))
-              .toList();
-      frontier.call(List.of(Envelope.of(0, 1, new Command.Put(items, 0))));
-    }
+    // One of two partitions has all the queues, and so is asked a second time.
+    FakeFrontier uneven = new FakeFrontier(2);
+    List<Command.Item> items =
+        IntStream.range(0, 99)
+            .mapToObj(host -> new QueueName("crawl", "host" + host))
+            .filter(queue -> queue.partition(2) == 0)
+            .map(queue -> new Command.Item(new Url(queue, "x:1", new byte[0]), Optional.empty()))
+            .toList();
+    uneven.call(List.of(Envelope.of(0, 2, new Command.Put(items, 0))));
     List<Command> asked = new ArrayList<>();
     FrontierJob losingExtensions =
         envelopes -> {
           asked.add(envelopes.getFirst().open().orElseThrow());
-          List<Answer> answers = frontier.call(envelopes);
+          List<Answer> answers = uneven.call(envelopes);
           if (asked.getLast() instanceof Command.Extend) {
             throw Status.CANCELLED.asRuntimeException();
           }

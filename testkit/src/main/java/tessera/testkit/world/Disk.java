@@ -13,6 +13,7 @@ import tessera.core.spi.FileStore.Entry;
 
 /** What one disk or store holds, and what damage does to that. Nothing here takes time. */
 public final class Disk {
+  private String versionPrefix = "v";
   private static final long DELETES_SETTLE = 5 * EventQueue.SECOND;
 
   private final World world;
@@ -36,7 +37,9 @@ public final class Disk {
 
   Optional<Entry> describe(String location) {
     return Optional.ofNullable(entries.get(location))
-        .map(found -> new Entry(location, found.directory, found.length, "v" + found.version));
+        .map(
+            found ->
+                new Entry(location, found.directory, found.length, versionPrefix + found.version));
   }
 
   /** A directory's children in name order. */
@@ -222,5 +225,10 @@ public final class Disk {
       backup.forEach((location, content) -> entries.put(location, content.copy()));
       losePower();
     };
+  }
+
+  /** Makes every file's version so long that a few files stand in for very many. */
+  public void lengthenVersions(int characters) {
+    versionPrefix = "v".repeat(characters);
   }
 }

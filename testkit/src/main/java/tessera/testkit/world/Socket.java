@@ -73,6 +73,7 @@ public final class Socket implements Network.Connection {
   @Override
   public void close() {
     if (open) {
+      awaitsAnswer = false;
       vanish();
       dispatch(null);
     }

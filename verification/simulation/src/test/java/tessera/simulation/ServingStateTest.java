@@ -126,6 +126,21 @@ class ServingStateTest {
   }
 
   @Test
+  void inputWithTooManyFilesToDigestIsStillServed() {
+    world.shared().lengthenVersions(40_000);
+    for (int file = 0; file < 850; file++) {
+      world.shared().put(World.SHARED + "/input/" + file, "1 2\n".getBytes(UTF_8));
+    }
+
+    Submission job = serveWithInput(ServingStateTest::onGraph);
+
+    assertThat(get("job")).isEqualTo(100);
+    assertThat(job.events().toString()).contains("too many files");
+    restart();
+    assertThat(get("job")).isEqualTo(100);
+  }
+
+  @Test
   void addedFileOfVectorsFailsTheJobUntilItIsRemoved() {
     byte[] vector = {1, 0, 0, 0, 0, 0, 0, 0};
     world.shared().put(INPUT + ".fvecs", vector);

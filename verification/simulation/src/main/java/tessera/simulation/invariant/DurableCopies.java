@@ -88,9 +88,10 @@ final class DurableCopies implements Observer {
   }
 
   /** For shared storage, only an outage since the given time counts. */
-  boolean mayHaveBeenSilent(Place place, long sinceNanos) {
+  boolean mayHaveBeenSilent(Place place, long sinceNanos, boolean serves) {
+    // Only a batch job may start again instead of waiting for its store.
     return place.holder.equals(STORE)
-        ? damage.storeWasDownSince(sinceNanos)
+        ? !serves && damage.storeWasDownSince(sinceNanos)
         : reachable(place).filter(copy -> damage.mayHaveBeenSilent(copy.machine)).isPresent();
   }
 

@@ -53,7 +53,11 @@ public final class SavedMeansDurable extends Invariant implements Observer {
   private final Set<Long> endedUnrecoverable = new HashSet<>();
 
   private record Saved(
-      long job, JobSpec spec, Manifest manifest, List<SavedCheckpointFile> checkpointFiles) {
+      long job,
+      JobSpec spec,
+      boolean serves,
+      Manifest manifest,
+      List<SavedCheckpointFile> checkpointFiles) {
     long round() {
       return manifest.round();
     }
@@ -161,7 +165,15 @@ public final class SavedMeansDurable extends Invariant implements Observer {
     int workers = read(JobMetadata.Owners.class, "owners-" + job).members().size();
     List<SavedCheckpointFile> checkpointFiles =
         manifest.files().stream().map(file -> locate(job, spec, file)).toList();
-    Saved before = byJob.put(spec.name(), new Saved(job, spec, manifest, checkpointFiles));
+    Saved before =
+        byJob.put(
+            spec.name(),
+            new Saved(
+                job,
+                spec,
+                read(JobMetadata.Submitted.class, "job-" + job).serves(),
+                manifest,
+                checkpointFiles));
     int due = Math.min(COPIES, workers);
     List<SavedCheckpointFile> untouched = List.of();
     if (before != null && before.manifest.id() == manifest.id()) {
@@ -296,7 +308,7 @@ public final class SavedMeansDurable extends Invariant implements Observer {
                     checkpointFile.lossesThatDestroyIt(
                             place ->
                                 copies.isIntact(place)
-                                    && !copies.mayHaveBeenSilent(place, sinceNanos))
+                                    && !copies.mayHaveBeenSilent(place, sinceNanos, saved.serves))
                         == 0);
     if (!excused && !isUnrecoverable(saved)) {
       broken("%s gave up round %d, which could be restored", saved.spec.name(), saved.round());
