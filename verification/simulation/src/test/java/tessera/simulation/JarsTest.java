@@ -28,6 +28,7 @@ import tessera.protocol.encoding.Bytes;
 import tessera.testkit.cluster.Cluster;
 import tessera.testkit.cluster.ClusterShape;
 import tessera.testkit.cluster.Submission;
+import tessera.testkit.world.Disk;
 import tessera.testkit.world.Latencies;
 import tessera.testkit.world.Machine;
 import tessera.testkit.world.Observer;
@@ -106,6 +107,24 @@ class JarsTest {
     await(() -> job.state() == JobState.FAILED);
     assertThat(job.accepted()).isFalse();
     assertThat(job.failure().orElseThrow().message()).contains("a majority of the controllers");
+  }
+
+  @Test
+  void aRefusedJarLeavesNothingBehind() {
+    world.addObserver(
+        new Observer() {
+          @Override
+          public void created(Machine machine, Disk disk, String location) {
+            if (location.startsWith(JARS)) {
+              world.eventQueue().after(SECOND / 2, disk.health().fill());
+            }
+          }
+        });
+    Submission job = submit(3);
+    await(() -> job.state() == JobState.FAILED);
+    assertThat(job.failure().orElseThrow().message()).contains("No space left");
+
+    await(() -> leader().disk().filesUnder(JARS).isEmpty());
   }
 
   @Test

@@ -113,6 +113,10 @@ public record JarDirectory(FileStore files, String stateDirectory) {
     files.delete(file.entry.location());
   }
 
+  void deleteTemporary(String name) throws IOException {
+    files.delete(location() + "/" + name);
+  }
+
   private String locationOf(String digest, long stamp) {
     return location() + "/" + digest + "-" + Long.toHexString(stamp);
   }

@@ -35,6 +35,7 @@ import tessera.protocol.Request;
  */
 public final class JarStore {
   private static final Logger LOG = LoggerFactory.getLogger(JarStore.class);
+  private static final String RECEIVING = "receiving";
 
   private final JarDirectory directory;
   private final RequestClient requests;
@@ -47,6 +48,12 @@ public final class JarStore {
 
   /** The jobs whose jars are being copied from their checkpoints. */
   private final Set<String> recovering = new HashSet<>();
+
+  /**
+   * The jar whose write failed, or empty. Its part stays while the jar is in use, since a disk that
+   * is seen to be full keeps its controller from leading without that jar.
+   */
+  private volatile String unfinished = "";
 
   private JarsInUse inUse = new JarsInUse(0, Map.of());
   private Map<String, Long> held = Map.of();
@@ -93,7 +100,9 @@ public final class JarStore {
 
   public void tick() {
     // A file may also be lost, or be written by JarDirectory.extractJar.
-    outdated |= ++tick % Ticks.PER_SECOND == 0 && !(inUse.since().isEmpty() && held.isEmpty());
+    outdated |=
+        ++tick % Ticks.PER_SECOND == 0
+            && !(inUse.since().isEmpty() && held.isEmpty() && unfinished.isEmpty());
     if (outdated && !updating) {
       outdated = false;
       updating = true;
@@ -130,7 +139,9 @@ public final class JarStore {
     change(
         () -> {
           byte[] content = jar.verified().orElseThrow(() -> new IOException(mismatch));
-          directory.write(jar.digest, stamp, content, "receiving");
+          unfinished = jar.digest;
+          directory.write(jar.digest, stamp, content, RECEIVING);
+          unfinished = "";
           verified.add(jar.digest);
         },
         onWritten);
@@ -180,6 +191,10 @@ public final class JarStore {
   }
 
   private void update(JarsInUse list) throws IOException {
+    if (!unfinished.isEmpty() && !list.since().containsKey(unfinished)) {
+      directory.deleteTemporary(RECEIVING);
+      unfinished = "";
+    }
     for (JarFile file : directory.list()) {
       Long since = list.since().get(file.digest());
       if (since == null && file.stamp() < list.stamp()) {
