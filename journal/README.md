@@ -170,27 +170,41 @@ The names in the entries are those of cases that show the bugs on real processes
 - [Almost sorted input loaded for ever](almost-sorted-input-loads-forever.md)
 - [`--attach` guessed which arguments are relative paths](attach-depends-on-files-in-working-directory.md)
 - [`--attach` succeeded although the table was lost](attach-succeeds-for-lost-table.md)
+- [A backup that was copied over a controller's files still passed for a restart](backup-copied-over-controllers-undoes-update.md)
 - [The backup of a long history killed the controllers](backup-of-long-history-kills-controllers.md)
 - [A backup turned to a later job of the same name](backup-switches-to-later-job-of-the-name.md)
+- [A backup waited for missing credentials](backup-waits-for-missing-credentials.md)
+- [A bad record was taken for a missing file, and a wrong path for an outage](bad-record-is-taken-for-a-missing-file.md)
 - [A batch job failed when its checkpoint could not be read from its store](batch-job-fails-without-its-checkpoint-store.md)
 - [`--by host` gave other hosts and counts on a saved graph](by-host-bad-records-differ.md)
 - [`--by host` on a saved graph counted tables for every page](by-host-of-saved-graph-is-refused.md)
+- [A job that was cancelled during its admission could still run](cancel-during-admission-is-forgotten.md)
 - [A job could not be cancelled while its output store hung](cancel-hangs-on-hung-output-store.md)
 - [A job that caught an error went on to a wrong answer](caught-exact-sum-overflow-gives-wrong-sum.md)
+- [A certificate was dated before the slow part of making it](certificate-is-dated-too-early.md)
 - [Files that only seemed empty were taken for no data](changes-cut-to-no-bytes-are-ignored.md)
 - [A checkpoint of many segments could not be restored](checkpoint-of-many-segments-cannot-be-restored.md)
+- [A checkpoint of PageRank takes longer than a round](checkpoint-takes-longer-than-a-round.md) (open)
+- [Clients with short timeouts never left a silent controller](clients-never-leave-silent-controller.md)
 - [Cluster directories were readable by every user](cluster-directory-is-readable-by-everyone.md)
 - [`cluster init` and `cluster up` overwrote keys](cluster-init-overwrites-keys.md)
+- [A commit was finished over old parts that had been copied back](commit-mixes-parts-copied-back-without-marker.md)
 - [What is not text was read as text if it was compressed](compressed-utf16-is-read-as-garbage.md)
+- [On a user's ensemble, a new controller was listed before it had the jobs' jars](controller-is-listed-before-it-has-jars.md)
+- [A serving job built on a corrupt file in `--checkpoints`](corrupt-file-in-checkpoint-store.md)
 - [A serving job on two workers never failed of its own bug](crashing-service-on-two-workers-never-fails.md)
+- [A gateway that was cut off deleted later URLs](cut-off-gateway-deletes-later-urls.md)
 - [A disk that failed under a live worker was never repaired](dead-disk-is-never-repaired.md)
 - [A folder beside `--state` opened a debugger port](debug-folder-beside-state-opens-debugger.md)
 - [Declarations that differed between nodes went unnoticed](declarations-differ-between-nodes-unnoticed.md)
 - [An update that waited at a paused controller counted in a later job](delayed-update-counts-in-later-job.md)
 - [`link/../x` named another file than it does to the system](dot-dot-after-symlink-names-another-directory.md)
 - [A drain took a published table from three copies to one](drain-takes-table-down-to-one-copy.md)
+- [An emptied S3 prefix passed for a missing mount](emptied-s3-prefix-passes-for-missing-mount.md)
+- [Controllers waited in silence once a user's ensemble was erased under them](erased-ensemble-refuses-sessions-for-ever.md)
 - [An export lost the names of columns](export-loses-column-names.md)
 - [An export wrote line breaks in ids as they were](export-writes-line-breaks-of-ids.md)
+- [After a failed candidacy, no standby took over from a paused leader](failed-candidacy-leaves-no-leader.md)
 - [A commit that stopped half way left neither output](failed-commit-destroys-old-output.md)
 - [A failed job could not be backed up after its controllers had lost its jar](failed-job-cannot-be-backed-up-after-disk-loss.md)
 - [`file://localhost/dir` was taken for a relative path](file-uri-with-host-names-another-directory.md)
@@ -198,31 +212,40 @@ The names in the entries are those of cases that show the bugs on real processes
 - [One answer had more than `max_urls_per_queue`](frontier-answer-exceeds-max-urls-per-queue.md)
 - [One bad URL ended a stream](frontier-bad-url-ends-the-stream.md) (fixed in part)
 - [A late checkpoint broke a queue's delay](frontier-delay-broken-by-late-checkpoint.md)
-- [A lease can end while its extension waits](frontier-lease-ends-while-extension-waits.md) (open)
+- [A lease could end while its extension waited](frontier-lease-ends-while-extension-waits.md)
 - [A lease ran out while its URL waited in the gateway](frontier-lease-runs-out-inside-gateway.md)
 - [A repeated completion undid a later one](frontier-repeat-undoes-later-completion.md)
 - [A repeat with its metadata in another order was taken as new](frontier-repeat-with-reordered-metadata.md)
 - [Two frontiers with one submission number had one gateway](frontiers-with-one-submission-share-a-gateway.md)
+- [On a user's ensemble, a controller with a full disk led](full-controller-leads-on-outside-zookeeper.md)
 - [With every disk full, a job that could not load took too long to say so](full-disks-are-reported-too-late.md)
+- [A job was killed for its garbage](garbage-counts-as-memory-in-use.md)
+- [A job is still killed for garbage that outruns a collection](garbage-of-two-threads-kills-job.md) (open)
 - [`generate --part` deleted other programs' files](generate-part-deletes-spark-file.md)
 - [A glob was refused because of the job's own output](glob-is-refused-for-the-jobs-own-output.md)
+- [A glob left out an unfinished output, or was refused for the job's own](glob-leaves-out-uncommitted-named-output.md)
 - [Globs read other files than they named](glob-matches-other-files.md)
 - [A glob with a final slash also read plain files](glob-with-final-slash-reads-files.md)
 - [Going back a release failed every job with a jar](going-back-a-release-fails-jar-jobs.md)
+- [Files named `*.tsv.gzip` were split at spaces](gzip-suffix-is-not-understood.md)
 - [A checkpoint on HDFS was saved with one copy](hdfs-checkpoint-is-saved-with-one-copy.md)
 - [One file under two names counted twice](hdfs-file-under-two-names-counts-twice.md)
+- [HDFS could keep too few copies of updates and backups](hdfs-keeps-too-few-copies-of-updates.md)
 - [A lagging Observer NameNode failed commits](hdfs-observer-namenode-fails-commit.md)
 - [A silent DataNode stalled erasure-coded input again and again](hdfs-silent-datanode-stalls-erasure-coded-input.md)
 - [An HDFS file that was never closed was read in part](hdfs-unclosed-file-is-read-in-part.md)
+- [`-h` or `--help` in the place of a value exited with 0](help-in-place-of-a-value-exits-with-0.md)
 - [An HTTP drop ignored a version in its body](http-drop-ignores-version-in-body.md)
 - [A hung disk held up a load for ever](hung-disk-in-load-hangs-job.md)
 - [A leader whose disk hung stopped the cluster](hung-disk-of-leader-stops-cluster.md)
 - [With a standby's disk hung, restarting the leader stopped the cluster](hung-standby-blocks-election-after-leader-restart.md)
 - [Import dropped links for weights that no job used](import-drops-links-for-unused-weights.md)
 - [An interrupted fault check filled the machine's own disk](interrupted-check-fills-the-machines-disk.md)
+- [An interrupted `generate --overwrite` left neither output](interrupted-generate-leaves-neither-output.md)
 - [After a cluster was erased, a running client read another table](java-client-reads-other-table-after-restore.md)
 - [Single lookups outlasted the client's time limit](java-lookups-outlast-their-timeout.md)
 - [Different ids and keys were taken for one in the Java client](java-update-ids-collide-on-surrogates.md)
+- [A job without checkpoints waited for a slow machine to its end](job-without-checkpoints-keeps-slow-machine.md)
 - [A kept part no longer matched the kernel's other output](kept-part-misaligns-two-outputs.md)
 - [`forEachChanged` visited the unchanged entries of a kept table](kept-table-shows-unchanged-entries.md)
 - [A kernel's argument leaked between partitions](kernel-argument-leaks-between-partitions.md)
@@ -232,11 +255,13 @@ The names in the entries are those of cases that show the bugs on real processes
 - [Nothing could be saved where a file system has large blocks](large-block-file-system-saves-nothing.md)
 - [A large cluster refused a graph that `plan` accepted](large-cluster-refuses-what-plan-accepts.md)
 - [A large input had too many splits for one message](large-input-has-too-many-splits.md)
-- [With a controller down, a jar that did not fit in the metadata had other jobs refused too](large-jars-fill-metadata-while-a-controller-is-down.md) (fixed in part)
+- [Jobs with large jars were refused while a controller was down](large-jars-fill-metadata-while-a-controller-is-down.md)
 - [A large lookup failed on healthy disks](large-lookup-fails-on-healthy-disks.md)
 - [With much metadata and a slow network, no leader was ever established](large-metadata-never-elects.md)
 - [A short outage used up a job's attempts](late-hdfs-after-power-loss-fails-job.md)
 - [A layout that seemed to fit filled the heap](layout-that-seems-to-fit-fills-heap.md)
+- [A leader without the mount of `--checkpoints` stopped a serving job](leader-without-checkpoint-mount-floods-store.md)
+- [A leader without the mount of `--checkpoints` misses lost files](leader-without-checkpoint-mount-misses-lost-files.md) (open)
 - [A recovery needed more room than the run](long-history-fails-job-after-recovery.md)
 - [A long job was forgotten as soon as it stopped](long-job-is-forgotten-as-it-stops.md)
 - [A file name that was too long was waited for as an outage](long-output-name-is-waited-for.md)
@@ -244,57 +269,92 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A loop's state differed after a recovery](loop-state-differs-after-recovery.md)
 - [Records of small blocks filled the heap](many-edges-fill-heap-with-block-records.md)
 - [Many partitions filled the heap while loading](many-partitions-fill-heap-while-loading.md)
+- [Millions of seeds fill the heap](many-seeds-fill-heap.md) (open)
+- [A job whose members' disks all fail cannot save](members-disks-all-fail.md) (open)
 - [The first check of memory refused graphs that fit](memory-check-refuses-graphs-that-fit.md)
+- [A missing mount failed a job](missing-mount-is-bad-input.md)
 - [A move waited for a checkpoint that needed the move](move-waits-for-stuck-checkpoint.md)
+- [A new leader let a serving job go down to one copy](new-leader-forgets-three-copies.md)
+- [The Python client could not scan, cancel or resume on a cluster of an earlier release](new-python-client-fails-on-earlier-release.md)
 - [The nightly example failed on one `mailto:` link](nightly-example-fails-on-mailto.md)
 - [A .npy file of no bytes was skipped](npy-cut-to-no-bytes-is-skipped.md)
+- [A backup of format 5 is not checked against a new jar](old-backup-is-not-checked-against-a-new-jar.md) (open)
 - [An old Python `Job` read and updated a later job of its name](old-python-job-stands-for-a-later-one.md)
 - [Copies went only to a job's own workers](one-copy-on-four-workers.md)
+- [One damaged bit in a Parquet schema, or in Hadoop's snappy, gave another graph](one-damaged-bit-gives-another-graph.md) (fixed in part)
+- [One lost worker of ten failed a growing job for memory](one-lost-worker-of-ten-fails-growing-job.md)
 - [A user's directory named `_staging-20270105` was deleted](output-deletes-users-staging-directory.md)
 - [More than 2^31 edges of one vertex or partition overflowed](over-two-billion-edges-overflow.md)
 - [`--overwrite` replaced an input that was named through another connector](overwrite-replaces-input-through-viewfs-fallback.md)
 - [`--overwrite` replaced files that the job had read](overwrite-replaces-subdirectory-of-input.md)
-- [After a drain, a job's own lack of memory is waited for](own-memory-bug-waits-after-a-drain.md) (open)
+- [After a drain, a job's own lack of memory was waited for](own-memory-bug-waits-after-a-drain.md)
 - [`./tessera package DIR` deleted what any `lib/files.txt` listed](package-deletes-listed-files.md)
 - [A `--start` file with spaces beside its tabs was ignored](padded-start-file-is-ignored.md)
-- [`pagerank --start` fills the heap](pagerank-start-fills-heap.md) (open)
+- [`pagerank --start` filled the heap](pagerank-start-fills-heap.md)
 - [`--start` took a tiny rank for a missing one](pagerank-start-revives-untrusted-pages.md)
 - [Parquet decimals lost digits when read as text](parquet-decimals-lose-digits-as-text.md)
 - [Damage to a Parquet footer dropped rows](parquet-footer-damage-drops-rows.md)
 - [Parquet output held strings that are not UTF-8](parquet-output-with-invalid-utf8.md)
+- [Some commits know their moved parts only by name and length](parts-known-only-by-name-and-length.md) (open)
 - [A process could die at its start, while two threads set up logging](process-dies-at-start-in-logger-race.md)
 - [On three workers, publishing waits for a full disk](publishing-waits-for-a-left-out-full-disk.md) (open)
+- [Python's `checkpoints=False` made a directory named `False`](python-checkpoints-false-names-a-directory.md)
+- [Python never got a `top` that took over 15 s](python-gives-up-long-top.md)
 - [A run that Python reported as refused started later](python-refused-run-starts-later.md)
+- [Python could repeat an update in a later job of the name](python-repeats-update-by-name.md)
 - [Copies were left on one machine or in one rack](rack-label-puts-copies-on-one-machine.md)
 - [A reader could fail a serving job with long names](read-role-fails-serving-job-with-long-service-names.md)
 - [Lines with more fields than the header were read in the wrong columns](record-wider-than-header-shifts-columns.md)
+- [A job stayed stuck although a hung disk had recovered](recovered-disk-does-not-unblock-service.md)
+- [A short stall cancelled the call of a crawler that was still reading](recovery-cancels-slow-crawlers-call.md)
+- [A refused jar kept the controllers' disks full](refused-jar-fills-controllers-disks.md)
 - [Updates were refused, and yet were in the output](refused-update-counts-when-serving-job-ends.md)
 - [Renumbering a saved graph read the disk for each link](renumbering-reads-disk-for-each-link.md)
+- [A repeated request could reach a later job of the same name](repeated-request-reaches-later-job.md)
+- [The repeat of an accepted submission was refused for its jar](repeated-submission-is-refused-for-its-jar.md)
+- [The reports of a load's splits outgrew a message](reports-of-splits-outgrow-a-message.md)
 - [A Slurm job that was requeued failed as bad input](requeued-slurm-job-fails-as-bad-input.md)
+- [A job read a later version of a required table](required-version-changes-during-first-load.md)
 - [A leader that resigned beside a standby with a hung disk was never replaced](resigned-leader-is-never-replaced.md)
 - [Restarts hid an old metadata store, and three controllers hid the reason for stopping](restarts-defeat-rollback-check.md)
+- [`restore --jar` accepted a jar that did not fit the backup](restore-accepts-jar-that-does-not-fit.md)
+- [`restore` discarded the checkpoint of a failed batch job](restore-discards-failed-batch-job.md)
 - [A restore hung after a worker's pause](restore-hangs-after-worker-pause.md)
 - [A restore never gave up while one disk hung](restore-never-gives-up-on-hung-disk.md)
+- [Two controllers that were put back from backups did not wait for the witness](restored-controller-files-pass-for-a-restart.md)
+- [`resume` replaced a later job's table, or the output of a later job after an upgrade](resume-publishes-over-later-table.md)
 - [`resume` replaced a later job's output](resume-replaces-later-jobs-output.md)
 - [On over 20 workers, one that returned stayed idle](returning-worker-is-never-taken-in.md)
+- [A reused executor kept the last job's memory](reused-executor-keeps-last-jobs-memory.md)
 - [Revoking a directory left its earlier credentials valid](revoke-by-directory-misses-replaced-credentials.md)
 - [Revoking left HTTP connections open](revoke-leaves-http-connections-open.md)
+- [A revoked controller could lead on an outside ensemble](revoked-controller-takes-the-seat.md)
 - [An empty or cut answer from S3 counted as success](s3-empty-answer-is-taken-for-success.md)
 - [A directory on S3 was missed](s3-empty-object-hides-directory.md)
 - [The start of an S3 object was taken for any range of it](s3-ignored-range-gives-wrong-bytes.md)
 - [On S3, a late request left a tombstone among the parts](s3-late-copy-leaves-tombstone-in-output.md)
 - [A late delete could remove a saved checkpoint file](s3-late-delete-removes-saved-checkpoint.md)
+- [On S3, a very late request can have a commit given up](s3-late-put-gives-up-a-commit.md) (open)
 - [Changes to a saved graph with names filled every heap](saved-graph-changes-fill-every-heap.md)
 - [A load gave one saved graph's names another's links](saved-graph-replaced-during-load-mixes-graphs.md)
 - [A recovery mixed a saved graph with its replacement](saved-graph-replaced-under-a-job.md)
 - [Checkpoints were saved on top of a file that was gone](saves-on-top-of-lost-file.md)
+- [A scan could mix the rows of two tables after a cluster was erased](scan-of-erased-clusters-snapshot.md)
 - [A second frontier took the first one's port](second-frontier-takes-the-port.md)
 - [A serving job over many files failed as it digested them](serving-job-on-many-files-fails-to-digest.md)
+- [A serving job on vectors ignored an added file](serving-job-on-vectors-misses-added-file.md)
+- [Every update waited for all shared values to be saved again](shared-values-are-saved-for-every-update.md)
 - [A short network outage suspended most workers](short-network-outage-suspends-most-workers.md)
 - [A job that had fitted failed for memory when workers were away](short-pause-fails-job-that-fills-memory.md)
+- [A slow cluster cut short the answer to a quick crawler](slow-cluster-cuts-answer-short.md)
+- [On a slow cluster, every `GetURLs` took three round trips](slow-cluster-starves-hasty-crawler.md)
+- [A slow disk cancelled a slow crawler's call, and an ended call kept its extension](slow-disk-cancels-slow-crawlers-call.md)
+- [An export failed over a slow link](slow-link-fails-export.md)
 - [Small temporary blocks came back with zeroed words](small-blocks-are-read-with-zeroed-words.md)
+- [A state directory named `link/../x` was made in another place](state-directory-after-symlink.md)
 - [The controllers' true state was refused once a new worker had followed an empty one](state-put-back-is-refused-for-a-new-worker.md)
 - [While records waited for a third disk, `status` said that no controller was leading](status-fails-while-records-wait-for-a-third-disk.md)
+- [A short outage of the store failed a backup or restore as it began](store-outage-at-start-fails-backup.md)
 - [A store's failure at submission was reported as bad input](store-outage-at-submit-is-bad-input.md)
 - [One slow connection without credentials kept a controller out of the ensemble](stranger-blocks-election-port.md)
 - [A stranger could exhaust an executor's memory](stranger-exhausts-executor-memory.md)
@@ -302,24 +362,36 @@ The names in the entries are those of cases that show the bugs on real processes
 - [Codecs merged different keys](string-codec-merges-different-keys.md)
 - [An aggregate failed on `Map.of`](sum-by-key-aggregate-fails-on-map-of.md)
 - [Commands exited with 0 although their standard output had failed](table-top-ignores-failed-write.md)
+- [`status --token` exited with 2 for a client's role](token-without-role-exits-with-2.md)
+- [A new time on one of very many input files stranded a serving job](touched-file-among-many-strands-serving-job.md)
 - [A new time on an input file stranded a serving job's updates](touched-input-strands-serving-job.md)
 - [Tab-separated files were split at spaces](tsv-empty-field-shifts-columns.md)
 - [Workers that kept restarting or pausing starved a job](two-flapping-workers-starve-job.md)
 - [One machine's fault ended a job](two-full-disks-fail-job.md)
 - [Two hung disks stopped a serving job](two-hung-disks-stop-service.md)
 - [Two lost controllers' disks undid an acknowledged update, or stopped the cluster](two-lost-controller-disks.md)
+- [Two `yarn up` commands in one directory could delete each other's keys](two-yarn-ups-delete-keys.md)
+- [Another job's unfinished output beside the input failed a recovery](uncommitted-output-fails-recovery.md)
+- [An unfinished directory of vertices and edges was read](uncommitted-vertices-and-edges-are-read.md)
 - [More memory made a graph with uneven vertices fail](uneven-vertices-refused-with-more-memory.md)
+- [A leader that could run no job did not step down](unfit-leader-does-not-step-down.md)
 - [After two lost disks, a witness that the surviving controller never knew was passed over](unlisted-witness-is-never-asked-again.md)
 - [One unread answer kept other crawlers from its queues](unread-answer-stalls-other-crawlers.md)
+- [After a mere restart, the leader waited for dead workers for ever](unrecorded-term-makes-leader-wait-for-dead-workers.md)
 - [An update of vertex 0 from an empty partition failed the job](update-of-vertex-zero-from-empty-partition.md)
+- [Updates were acknowledged on top of a file that had just been deleted](update-on-top-of-just-deleted-file-is-lost.md)
+- [New rules for paths stranded the serving jobs of an earlier release](upgrade-strands-serving-job-on-path.md)
 - [Stricter readers stranded the serving jobs of an earlier release](upgrade-strands-serving-job-on-stricter-input.md)
 - [An upgrade stranded a serving job on text ids](upgrade-strands-serving-job-on-text-ids.md)
 - [A jar that no longer linked stranded a serving job](upgrade-strands-serving-job.md)
 - [A value that starts with `-h` printed the help, and exited with 0](value-starting-with-dash-h-prints-help.md)
 - [A list of vertices was misread](vertex-list-is-misread.md)
+- [`webhdfs://` failed for want of a class](webhdfs-lacks-a-class.md)
 - [Weights that --columns left out got no note](weighted-run-ignores-weight-column-silently.md)
 - [A leader that woke from a pause said that a running job was done](woken-leader-says-running-job-is-done.md)
 - [A standby that woke repeated an update or a cancel in a later job](woken-standby-repeats-update-in-later-job.md)
+- [One worker without the mount of a saved graph, or of vectors, failed the job](worker-without-mount-fails-job-on-saved-graph.md)
 - [`yarn down` deleted the keys of a running cluster](yarn-down-with-other-hadoop-deletes-keys.md)
 - [A zeroed compressed file was taken for empty, or for one bad record](zeroed-compressed-file-is-skipped.md)
+- [A client of the ensemble with the controllers' subject could touch the metadata](zookeeper-admits-same-certificate-subject.md)
 - [Another user of a shared ZooKeeper could take over the metadata](zookeeper-neighbour-takes-over-metadata.md)

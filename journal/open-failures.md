@@ -6,14 +6,22 @@ The bugs that have a test are in [the README's known issues](../README.md#known-
 
 ## Leads that could lose data or give a wrong answer
 
+- If a live executor loses its mount of `--checkpoints`, a restore may take the checkpoint for lost.
+- A gateway whose whole machine is cut off may not learn that a crawler without a deadline has left. Its `DeleteQueue` could then begin after [the crawler's repeat](cut-off-gateway-deletes-later-urls.md).
 
 ## Progress
 
 - **Starved cores.** `nights_under_load` [misses its time limits on three cores](../verification/faults/results/ffb42b58.md), where idle timers and cold JVMs take most of the time, and `steadily_slow_worker` fails on two. Slower timers [help, but not enough](../verification/faults/results/33b22c0c.md).
   The limits that [79020be4](../verification/faults/results/79020be4.md) and [13fc7636](../verification/faults/results/13fc7636.md) missed look the same. On real machines, under bursts of faults, a serving job of [e0dbc5b0](../verification/faults/results/e0dbc5b0.md) saved nothing for 169 s; that has not been run again.
+- An input that is missing on every machine for a few seconds after a loss of power fails the job at once. `resume` continues it.
+- On an outside ZooKeeper, a full controller gives way even to one that cannot reach ZooKeeper, so nobody might lead. A controller that is elected but has not begun cannot resign for a hung disk.
+- A jar that fits on the leader's disk but on neither standby's may [keep both full](refused-jar-fills-controllers-disks.md). A worker fetches the jars that it keeps in any order, so on a slow link a new one could miss its 45 s.
+- A job with `--checkpoint-every 0` might [start again](job-without-checkpoints-keeps-slow-machine.md) without end, if machines are slow in turn.
+- A mounted store whose rename changes a file's time would give up a commit that is repeated.
 
 ## Limits
 
+- HTTP ends a `top` that takes over 60 s, which a table of some hundred million rows could.
 - `cdlp` and `lcc` cannot serve one vertex with 2^31 edges.
 - [Renumbering a saved graph](renumbering-reads-disk-for-each-link.md) is very slow beyond a third of the heap.
 - A graph with hashed ids in one partition once ran out of heap in `IdIndex`, with `--memory 320m`. That could not be repeated with 1.0 to 2.8 million ids.
