@@ -16,4 +16,15 @@ The first run of all was on a cold machine. This graph fits in memory, so the fi
 
 **A serving job's update** took 24 to 25 ms against 21 to 22, in two noisy runs of each build; see [the records on three disks](two-lost-controller-disks.md#costs).
 
+**The fixes since 33b22c0c** add about 1 to 2 ms to an update. These builds took turns on a quiet machine of 32 cores, with one controller, and a new cluster for each run.
+
+| | 33b22c0c | a2e4dc15 |
+|---|--:|--:|
+| PageRank, 30 rounds on 500M generated links and four workers, in s | 13.6, 9.7, 9.9 | 10.0, 10.0, 10.1 |
+| An update from Python, median of 500, in ms | 20.1, 19.9, 21.2 | 20.8, 22.0, 22.5 |
+| Its 99th percentile | 42, 38, 39 | 41, 48, 47 |
+| The frontier's median at 50,000 new URLs a second (`RATE=50000 bench/frontier/run PACKAGE WORK hostile 10`), in ms | 60, 45, 51 | 54, 57, 50 |
+| Its thousands of leases a second | 10.8, 12.9, 10.8 | 12.0, 11.0, 11.2 |
+| The same beside a crawler that reads nothing | 4.2, 11.2, 10.4 | 9.0, 9.8, 9.6 |
+
 **Availability.** Each bug's entry has its own costs. The two largest come from waiting for a third copy: [of a controller's record](two-lost-controller-disks.md#costs), and [of a checkpoint or table](one-copy-on-four-workers.md).

@@ -2,7 +2,7 @@
 
 Date: 2027-01-06. Status: fixed.
 
-A developer saw that, with 60 MB of shared values, an update of a serving job took tens of seconds.
+**Found by** a developer, who saw that, with 60 MB of shared values, an update of a serving job took tens of seconds.
 
 **Cause.** Each step of a loop records all shared values in the program's history, and a serving job takes a step for each batch of calls. The leader wrote them to the metadata store again each time, one page after another, before it answered.
 
