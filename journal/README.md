@@ -252,6 +252,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [k-means crashed on vectors in a struct](kmeans-crashes-on-vector-in-struct.md)
 - [The sums of k-means outgrew a message](kmeans-fails-on-widely-spread-values.md)
 - [A file of vectors that was added before a recovery went unnoticed](kmeans-misses-file-added-before-recovery.md)
+- [On Kubernetes, every start of a controller counted as a new disk](kubernetes-fs-group-makes-a-new-disk.md)
 - [Nothing could be saved where a file system has large blocks](large-block-file-system-saves-nothing.md)
 - [A large cluster refused a graph that `plan` accepted](large-cluster-refuses-what-plan-accepts.md)
 - [A large input had too many splits for one message](large-input-has-too-many-splits.md)

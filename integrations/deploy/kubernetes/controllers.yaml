@@ -65,6 +65,8 @@ spec:
         runAsNonRoot: true
         runAsUser: 7400
         fsGroup: 7400
+        # Otherwise each start changes every file, which the controller takes for a restored backup.
+        fsGroupChangePolicy: OnRootMismatch
       # A node is safe to kill at any moment.
       terminationGracePeriodSeconds: 5
       volumes:

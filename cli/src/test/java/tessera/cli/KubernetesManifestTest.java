@@ -1,0 +1,15 @@
+package tessera.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+
+class KubernetesManifestTest {
+  @Test
+  void startingAControllersPodLeavesItsFilesUntouched() {
+    assertThat(Path.of("../integrations/deploy/kubernetes/controllers.yaml"))
+        .content()
+        .contains("fsGroupChangePolicy: OnRootMismatch");
+  }
+}
