@@ -6,4 +6,4 @@ A tester of [the fix that caused it](update-on-top-of-just-deleted-file-is-lost.
 
 **Fix.** Before a checkpoint or the scrub takes a file for lost, the leader must see the job's directory, and must have seen one of its files there. The sweep needs either. `CopiesTest.leaderThatLacksTheCheckpointStoreDoesNotTakeItsFilesForLost` shows it.
 
-**Cost.** Such a leader cannot notice lost files, nor delete old ones, until it has the mount. That is [an open bug](leader-without-checkpoint-mount-misses-lost-files.md).
+**Cost.** Such a leader cannot notice lost files, nor delete old ones, until it has the mount. [A later fix](leader-without-checkpoint-mount-misses-lost-files.md) replaced this rule, and has a worker look instead.

@@ -1,14 +1,24 @@
-# A backup of format 5 is not checked against a new jar
+# A backup of format 5 was not checked against a new jar
 
-Date: 2027-01-06. Status: open.
+Date: 2027-01-06. Status: fixed, unless the backup's own jar no longer runs.
 
-**Found by** a developer, as what [an earlier fix](restore-accepts-jar-that-does-not-fit.md) leaves. `restore --jar` accepts a jar that declares its tables in another order, and each then answers with another's data.
+**Found by** a developer, as what [an earlier fix](restore-accepts-jar-that-does-not-fit.md) left. `restore --jar` accepted a jar that declared its tables in another order, and each then answered with another's data.
 
 **Cause.** Such a backup names tables and aggregates by their indexes, and does not say what its job declared.
 
-**Considered, but not tried.** Only the backup's own jar can tell, by running its `declare`. But `--jar` is meant for a jar that no longer runs on this release, so that would not always work, and refusing `--jar` would strand that job's data.
-Comparing with the old jar whenever it does run would narrow the bug.
+**Fix.** The client uploads the backup's own jar as well. The driver that admits the job runs the `declare` of both, and compares them as it does for a later backup.
+If the old one fails, the tables and aggregates that it has declared until then are compared.
 
-**Test.** `ServingStateTest.jarWithTablesInAnotherOrderIsRefusedForABackupOfFormat5`, which is expected to fail.
+**Tests.** `ServingStateTest`: `jarWithTablesInAnotherOrderIsRefusedForABackupOfFormat5` and `backupOfFormat5IsRestoredWithAJarThatAddsATable`.
+
+**Cost.** A second jar is uploaded and run for such a restore, and the request has a new field. Nothing stored changes.
 
 **Affected.** Jobs restored from such a backup with a jar that moved a table or an aggregate. The backup stays as it is, so restore it again with the old order.
+
+## What cannot be fixed
+
+Take two jobs that declare the same two tables in opposite orders, and hold the same data under the same indexes. Their backups differ only in the code of their jars, and a new jar is right for just one of them.
+So only running that code can tell. If it fails before it declares the tables, as when a library that it needs has gone, nothing can. Refusing then would strand the data of the very jobs that `--jar` is for, so the new jar is accepted.
+No part of the API has been removed since format 5, so a jar that uses only the API does run.
+
+`ServingStateTest.jarWithTablesInAnotherOrderIsRefusedThoughTheOldJarNoLongerRuns` shows what is left, and is expected to fail.

@@ -12,6 +12,6 @@ An aggregate that is added at the end is empty in the rounds that are replayed; 
 
 **Tests.** `ServingStateTest`: `jarThatDeclaresSomethingBeforeTheOldHandlesIsRefusedByRestore` and `aggregateThatAJarAddsAtTheEndIsEmptyInARoundThatIsReplayed`.
 
-**Cost.** A jar that moves an aggregate is refused even if its program never reads it. A backup of format 5 has no declarations, so it still cannot be checked.
+**Cost.** A jar that moves an aggregate is refused even if its program never reads it. A backup of format 5 has no declarations, so [its own jar is asked](old-backup-is-not-checked-against-a-new-jar.md).
 
 **Affected.** A job that was restored with a jar that moved its aggregates, if its program read them.

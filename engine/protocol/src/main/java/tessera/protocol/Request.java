@@ -257,12 +257,20 @@ public sealed interface Request {
    * @param offset how much of the backup was sent ahead, by {@link PutBackup}
    * @param backup the rest of it
    * @param overwrite whether it may replace a published table
+   * @param formerJar the digest of the jar that saved the job, if another replaces it and the
+   *     backup does not say what it declared
    */
   record Restore(
-      long id, String name, String location, int offset, byte[] backup, boolean overwrite)
+      long id,
+      String name,
+      String location,
+      int offset,
+      byte[] backup,
+      boolean overwrite,
+      Optional<byte[]> formerJar)
       implements OfBackups {
     public Restore(long id, String name, String location, byte[] backup, boolean overwrite) {
-      this(id, name, location, 0, backup, overwrite);
+      this(id, name, location, 0, backup, overwrite, Optional.empty());
     }
   }
 

@@ -1,6 +1,7 @@
 package tessera.testkit.cluster;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -149,6 +150,15 @@ public final class Cluster {
     jobs.put(code, job);
   }
 
+  /** Makes a job that takes the place of that one when it is run from this jar. */
+  public void offer(String code, byte[] jar, Supplier<Job> job) {
+    jobs.put(keyOf(code, jar), job);
+  }
+
+  private static String keyOf(String code, byte[] jar) {
+    return code + "@" + Arrays.hashCode(jar);
+  }
+
   public void addWorker() {
     addWorker(MEMORY_BYTES);
   }
@@ -274,7 +284,7 @@ public final class Cluster {
   }
 
   private Job load(String code, byte[] jar) {
-    Supplier<Job> job = jobs.get(code);
+    Supplier<Job> job = jobs.getOrDefault(keyOf(code, jar), jobs.get(code));
     if (job == null) {
       throw new BadInputException("there is no job called " + code);
     }

@@ -444,17 +444,94 @@ public class CopiesTest {
     assertThat(status().jobs().getFirst().detail()).isEmpty();
   }
 
-  /** Only the leader looks after the files in {@code --checkpoints}. */
   @Test
-  @Tag("known-bug")
   void lostFilesAreWrittenAgainThoughTheLeaderLacksTheCheckpointStore() {
     serveUnderALeaderWithoutTheMount();
 
     loseEveryFile();
     world.eventQueue().runFor(PATIENCE);
 
-    var files = world.shared().filesUnder(Cluster.CHECKPOINTS);
-    assertThrows(AssertionError.class, () -> assertThat(files).isNotEmpty());
+    assertThat(world.shared().filesUnder(Cluster.CHECKPOINTS)).isNotEmpty();
+    worker(0).kill();
+    checkCounts();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leaderThatLacksTheCheckpointStoreAcknowledgesNothingOnTopOfLostFiles(boolean hadIt) {
+    if (hadIt) {
+      start(3, 0, 0);
+      serve(Cluster.CHECKPOINTS);
+      cluster.ensemble().leader().setMounted(false);
+    } else {
+      serveUnderALeaderWithoutTheMount();
+    }
+
+    loseEveryFile();
+    assertThat(ask(updateOfAnotherKey())).isInstanceOf(Reply.Served.class);
+    worker(0).kill();
+
+    checkCounts();
+  }
+
+  @Test
+  void corruptFilesAreWrittenAgainAndDeletedThoughTheLeaderLacksTheCheckpointStore() {
+    serveUnderALeaderWithoutTheMount();
+    List<String> corrupt = world.shared().filesUnder(Cluster.CHECKPOINTS);
+
+    forEveryFile((disk, file) -> disk.put(file, new byte[disk.read(file).orElseThrow().length]));
+    world.eventQueue().runFor(PATIENCE);
+
+    assertThat(world.shared().filesUnder(Cluster.CHECKPOINTS)).doesNotContainAnyElementsOf(corrupt);
+    worker(0).kill();
+    checkCounts();
+  }
+
+  @Test
+  void filesOfACancelledJobAreRemovedThoughTheLeaderLacksTheCheckpointStore() {
+    serveUnderALeaderWithoutTheMount();
+
+    var _ = ask(new Request.Cancel("job"));
+
+    await(() -> world.shared().filesUnder(Cluster.CHECKPOINTS).isEmpty());
+  }
+
+  @Test
+  void servingJobIsRestoredWithoutALiveExecutorThatHasLostItsMount() {
+    start(4, 0, 0);
+    serve(Cluster.CHECKPOINTS);
+
+    worker(1).setMounted(false);
+    worker(0).kill();
+
+    checkCounts();
+    updateEveryKey();
+  }
+
+  @Test
+  void servingJobWaitsWhileEveryLiveExecutorHasLostItsMount() {
+    start(3, 0, 0);
+    serve(Cluster.CHECKPOINTS);
+
+    cluster.workers().forEach(worker -> worker.setMounted(false));
+    worker(0).kill();
+    world.eventQueue().runFor(OUTAGE);
+    cluster.workers().forEach(worker -> worker.setMounted(true));
+
+    checkCounts();
+  }
+
+  @Test
+  void batchJobKeepsItsCheckpointThoughALiveExecutorHasLostItsMount() {
+    start(4, 0, 0);
+    submit(counting(1, 200), List.of(), Cluster.CHECKPOINTS, 0);
+    await(() -> hasEvent("checkpoint"));
+
+    worker(1).setMounted(false);
+    worker(0).kill();
+
+    await(() -> job.state() == JobState.DONE);
+    assertThat(hasEvent("checkpoint_lost")).isFalse();
   }
 
   private Machine serveUnderALeaderWithoutTheMount() {

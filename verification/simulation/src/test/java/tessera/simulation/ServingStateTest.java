@@ -59,6 +59,7 @@ import tessera.graph.Graph;
 import tessera.graph.GraphInput;
 import tessera.protocol.Failure;
 import tessera.protocol.Frames;
+import tessera.protocol.JarPart;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
 import tessera.protocol.Reply;
@@ -376,18 +377,66 @@ class ServingStateTest {
   }
 
   /** Such a backup does not say what its job declared, and names each table by its index. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void jarWithTablesInAnotherOrderIsRefusedForABackupOfFormat5(boolean oldJarFailsLater) {
+    serve(this::withNamedTables, List.of());
+    terminal.backUp();
+    List<String> oldNames = tableNames;
+    tableNames = tableNames.reversed();
+    Job old =
+        (tables, options) -> {
+          var program = withTables(tables, oldNames);
+          return oldJarFailsLater ? unlinkable(tables, options) : program;
+        };
+
+    assertThatThrownBy(() -> restoreFormat5InPlaceOf(old))
+        .hasMessageContainingAll("BAD_INPUT", "differ between the backup and its code", "table");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupOfFormat5IsRestoredWithAJarThatAddsATable(boolean oldJarFails) {
+    serve(this::withNamedTables, List.of());
+    terminal.backUp();
+    List<String> oldNames = tableNames;
+    tableNames = List.of("counts", "others", "more");
+
+    restoreFormat5InPlaceOf(
+        oldJarFails ? ServingStateTest::unlinkable : (tables, _) -> withTables(tables, oldNames));
+
+    assertThat(get("copy")).isEqualTo(100);
+  }
+
+  /** Nothing then says what the job had declared. */
   @Test
   @Tag("known-bug")
-  void jarWithTablesInAnotherOrderIsRefusedForABackupOfFormat5() {
+  void jarWithTablesInAnotherOrderIsRefusedThoughTheOldJarNoLongerRuns() {
     serve(this::withNamedTables, List.of());
     terminal.backUp();
     TableReply saved = call("job", new TableRequest.Get(1));
     tableNames = tableNames.reversed();
-    Runnable restore =
-        () -> terminal.restore(Optional.of(new byte[] {1, 2, 3}), ServingStateTest::withoutOrigin);
+    Runnable restore = () -> restoreFormat5InPlaceOf(ServingStateTest::unlinkable);
 
     assertThrows(AssertionError.class, () -> assertThatThrownBy(restore::run));
     assertThat(call("copy", new TableRequest.Get(1))).isNotEqualTo(saved);
+  }
+
+  private static Program unlinkable(Tables tables, Options options) {
+    throw new NoClassDefFoundError("a library that has gone");
+  }
+
+  private void restoreFormat5InPlaceOf(Job old) {
+    byte[] oldJar = new byte[3 * JarPart.MAX_BYTES];
+    cluster.offer("job", oldJar, () -> old);
+    terminal.restore(
+        Optional.of(new byte[] {1, 2, 3}),
+        backup -> {
+          var job = (BackupContents.Job) withoutOrigin(backup).subject();
+          return new BackupContents(
+              new BackupContents.Job(job.spec().withJar(oldJar), job.inputs(), job.fixedTables()),
+              backup.data());
+        });
   }
 
   private static BackupContents withoutOrigin(BackupContents backup) {
@@ -588,7 +637,11 @@ class ServingStateTest {
   }
 
   private Program withNamedTables(Tables tables, Options options) {
-    for (String name : tableNames) {
+    return withTables(tables, tableNames);
+  }
+
+  private static Program withTables(Tables tables, List<String> names) {
+    for (String name : names) {
       ServedTable.declare(tables, tables.longs(name, Partitioner.hash(), Merge.sum()));
     }
     return Controller::serveForever;

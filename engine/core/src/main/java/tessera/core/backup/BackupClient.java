@@ -180,7 +180,7 @@ public record BackupClient(BackupDirectory directory, Session session, Duration 
   /** Returns once the table is published under the name. */
   public void restoreTable(long id, String name, BackupDirectory.Stored stored, boolean overwrite) {
     PublishedInput.requireValidName(name);
-    new Poller(id, restore(id, name, stored, overwrite), () -> {}).await();
+    new Poller(id, restore(id, name, stored, overwrite, Optional.empty()), () -> {}).await();
   }
 
   /** Returns once the job is recorded with its checkpoint. It then outlives this client. */
@@ -211,13 +211,39 @@ public record BackupClient(BackupDirectory directory, Session session, Duration 
     var changed =
         new BackupDirectory.Stored(
             stored.id(), new BackupContents(subject, stored.backup().data()));
-    new Poller(id, restore(id, name, changed, false), () -> JarPart.upload(spec, session::ask))
-        .await();
+    Optional<JobSpec> former =
+        Optional.of(old)
+            .filter(_ -> !Arrays.equals(old.jar(), spec.jar()))
+            .filter(_ -> stored.backup().data().isPresent() && stored.backup().outline().isEmpty());
+    Optional<byte[]> formerJar = former.map(each -> each.withJarDigest().jar());
+    Runnable upload =
+        () ->
+            former
+                .filter(each -> each.jar().length > 0)
+                .ifPresentOrElse(
+                    each -> uploadBoth(id, spec, each), () -> JarPart.upload(spec, session::ask));
+    new Poller(id, restore(id, name, changed, false, formerJar), upload).await();
+  }
+
+  /** The polls keep the leader from deleting one jar while the other is on its way. */
+  private void uploadBoth(long id, JobSpec one, JobSpec other) {
+    for (JobSpec job : List.of(one, other)) {
+      JarPart.upload(
+          job,
+          part -> {
+            var _ = session.ask(new Request.PollTransfer(id));
+            return session.ask(part);
+          });
+    }
   }
 
   /** Returns what sends the restore's requests. */
   private Supplier<Reply> restore(
-      long id, String name, BackupDirectory.Stored stored, boolean overwrite) {
+      long id,
+      String name,
+      BackupDirectory.Stored stored,
+      boolean overwrite,
+      Optional<byte[]> formerJar) {
     byte[] backup = Wire.encode(BackupContents.class, stored.backup());
     String location = directory.dataLocation(stored.id());
     return () -> {
@@ -230,7 +256,8 @@ public record BackupClient(BackupDirectory directory, Session session, Duration 
         }
       }
       byte[] rest = Arrays.copyOfRange(backup, offset, backup.length);
-      return session.ask(new Request.Restore(id, name, location, offset, rest, overwrite));
+      return session.ask(
+          new Request.Restore(id, name, location, offset, rest, overwrite, formerJar));
     };
   }
 

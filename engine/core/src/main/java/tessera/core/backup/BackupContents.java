@@ -2,6 +2,8 @@ package tessera.core.backup;
 
 import java.util.Map;
 import java.util.Optional;
+import tessera.core.driver.Origin;
+import tessera.core.job.Outline;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.store.Manifest;
 import tessera.protocol.JobSpec;
@@ -38,6 +40,13 @@ public record BackupContents(Subject subject, Optional<Manifest> data) {
   /** The data, which has no files if nothing was saved. */
   public Manifest manifest() {
     return data.orElse(Manifest.EMPTY);
+  }
+
+  /** What the job had declared, if it has saved anything. Stored format 5 does not say. */
+  public Optional<Outline> outline() {
+    return subject instanceof Job job && data.isPresent()
+        ? job.inputs.flatMap(inputs -> Origin.in(inputs.loaded())).map(Origin::outline)
+        : Optional.empty();
   }
 
   /** For messages: "the job counters at round 12". */

@@ -19,10 +19,10 @@ import tessera.core.coordinator.catalog.Catalog;
 import tessera.core.coordinator.checkpoint.SavedHistory;
 import tessera.core.coordinator.job.JobRun;
 import tessera.core.coordinator.job.Jobs;
+import tessera.core.driver.DriverMessage;
 import tessera.core.driver.Origin;
 import tessera.core.driver.program.History;
 import tessera.core.health.HealthLedger;
-import tessera.core.job.Outline;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.store.Dataset;
@@ -134,10 +134,8 @@ final class BackupRequests {
     }
     transfer.polledTick = clock.now();
     Optional<Reply> aboutJar =
-        transfer.isCopying()
-                && transfer instanceof Import restore
-                && restore.backup.subject() instanceof BackupContents.Job job
-            ? submissions.checkJar(job.spec())
+        transfer.isCopying() && transfer instanceof Import restore
+            ? restore.checkJars()
             : Optional.empty();
     if (aboutJar.isPresent()) {
       client.accept(aboutJar.get());
@@ -423,6 +421,16 @@ final class BackupRequests {
       }
     }
 
+    /** The reply, while a jar is missing. Both are asked about, since that keeps them. */
+    Optional<Reply> checkJars() {
+      if (!(backup.subject() instanceof BackupContents.Job job)) {
+        return Optional.empty();
+      }
+      Optional<Reply> aboutFormer =
+          request.formerJar().map(job.spec()::withJar).flatMap(submissions::checkJar);
+      return submissions.checkJar(job.spec()).or(() -> aboutFormer);
+    }
+
     /** The reply, if the restore is done already or cannot be done. */
     private Optional<Reply> checkJob(BackupContents.Job job) {
       Optional<Reply> missingTable =
@@ -487,14 +495,10 @@ final class BackupRequests {
           };
       boolean firstRules =
           job.inputs().filter(old -> Origin.keepsFirstRules(old.loaded())).isPresent();
-      Optional<Outline> outline =
-          job.inputs()
-              .filter(_ -> backup.data().isPresent())
-              .flatMap(inputs -> Origin.in(inputs.loaded()))
-              .map(Origin::outline);
+      var declared = new DriverMessage.Restoring(backup.outline(), request.formerJar());
       submissions.submit(
           job.spec(),
-          Optional.of(new Submissions.Restored(dataset.id(), outline, firstRules, state)),
+          Optional.of(new Submissions.Restored(dataset.id(), declared, firstRules, state)),
           reply -> {
             writing = false;
             unpin.run();

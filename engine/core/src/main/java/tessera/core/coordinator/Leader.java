@@ -166,7 +166,7 @@ final class Leader {
     jars.tick(
         Stream.concat(
             jobs.all().stream().filter(JobRun::mayRunAgain).map(job -> job.metadata().spec()),
-            submissions.open()));
+            Stream.concat(submissions.open(), submissions.withFormerJars())));
     inheritedWithJars.removeIf(
         job ->
             !job.mayRunAgain()

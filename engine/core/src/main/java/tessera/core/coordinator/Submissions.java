@@ -23,7 +23,6 @@ import tessera.core.driver.Admission;
 import tessera.core.driver.DriverMessage;
 import tessera.core.driver.Origin;
 import tessera.core.job.Arguments;
-import tessera.core.job.Outline;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.MetadataEntry;
 import tessera.core.metadata.Term;
@@ -72,19 +71,18 @@ final class Submissions {
   /** One write can change only so many keys. */
   private static final int MAX_FORGOTTEN_AT_ONCE = 10;
 
-  private record Submitter(JobSpec spec, Consumer<Reply> client) {}
+  private record Submitter(JobSpec spec, Optional<byte[]> formerJar, Consumer<Reply> client) {}
 
   /**
    * The saved state of a job from a backup, which is durable already.
    *
    * @param id a staged dataset, which the submitter releases once it is answered
-   * @param outline what the job had declared, if the backup says
    * @param firstRules see {@link tessera.core.spi.FileStore#keepsFirstRules}
    * @param state adds that state to the write that records the job
    */
   record Restored(
       long id,
-      Optional<Outline> outline,
+      DriverMessage.Restoring declared,
       boolean firstRules,
       BiConsumer<JobMetadata, Term.Changes> state) {}
 
@@ -152,6 +150,12 @@ final class Submissions {
   /** The new jobs that are being checked or recorded. */
   Stream<JobSpec> open() {
     return submitters.values().stream().map(Submitter::spec);
+  }
+
+  /** Those of them that are compared with a backup's own jar, with that jar in place of theirs. */
+  Stream<JobSpec> withFormerJars() {
+    return submitters.values().stream()
+        .flatMap(each -> each.formerJar.map(each.spec::withJar).stream());
   }
 
   /** The answer to a submission, if the job that now has its name decides it. */
@@ -230,6 +234,7 @@ final class Submissions {
     Optional<Reply> notYet = checkSize(spec).or(() -> checkJar(spec));
     Optional<Reply> decided =
         (restored.isPresent() ? checkNameToRestore(spec) : checkName(spec)).or(this::checkRoom);
+    Optional<byte[]> formerJar = restored.flatMap(each -> each.declared.formerJar());
     if (notYet.isPresent()) {
       client.accept(notYet.get());
     } else if (admissions.isNameTaken(spec)) {
@@ -240,7 +245,7 @@ final class Submissions {
                   + " is being submitted already; cancel it, or choose another --name"));
     } else if (submitters.containsKey(spec.name()) && admissions.isOpen(spec.name())) {
       // The outcome goes to the latest copy of the request: earlier connections may have closed.
-      Objects.requireNonNull(submitters.put(spec.name(), new Submitter(spec, client)))
+      Objects.requireNonNull(submitters.put(spec.name(), new Submitter(spec, formerJar, client)))
           .client
           .accept(new Reply.Busy());
     } else if (isReserved(spec.name())) {
@@ -250,7 +255,7 @@ final class Submissions {
     } else if (decided.isPresent()) {
       client.accept(decided.get());
     } else {
-      submitters.put(spec.name(), new Submitter(spec, client));
+      submitters.put(spec.name(), new Submitter(spec, formerJar, client));
       Consumer<Reply> latest =
           reply -> Objects.requireNonNull(submitters.remove(spec.name())).client.accept(reply);
       BiConsumer<DriverMessage.Admitted, Term.Changes> record =
@@ -258,11 +263,10 @@ final class Submissions {
       var past =
           new DriverMessage.FirstRelease(
               restored.filter(Restored::firstRules).isPresent(), Optional.empty());
-      Optional<Outline> outline = restored.flatMap(Restored::outline);
       admit(
           spec,
           restored.isPresent(),
-          outline,
+          restored.map(Restored::declared),
           Optional.empty(),
           Optional.empty(),
           past,
@@ -418,7 +422,7 @@ final class Submissions {
   private void admit(
       JobSpec spec,
       boolean hasRun,
-      Optional<Outline> restored,
+      Optional<DriverMessage.Restoring> restored,
       Optional<DriverMessage.Resumed> resumed,
       Optional<JobMetadata.Context> context,
       DriverMessage.FirstRelease firstRelease,

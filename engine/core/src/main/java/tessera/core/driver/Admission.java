@@ -18,6 +18,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tessera.api.BadInputException;
 import tessera.api.Input;
+import tessera.api.Job;
 import tessera.api.Output;
 import tessera.api.Partitioner;
 import tessera.api.PublishedInput;
@@ -77,7 +78,7 @@ public record Admission(Environment environment) {
     JobSpec spec = request.spec();
     Arguments arguments = argumentsOf(request);
     Declarations job = check(spec, arguments, request.hasRun());
-    Optional<String> misfit = request.restored().flatMap(Outline.of(job)::whyNotFitting);
+    Optional<String> misfit = whyNotFitting(request, Outline.of(job));
     if (misfit.isPresent()) {
       throw new BadInputException(
           "the job's declarations differ between the backup and its code: %s. Keep them in their order, add tables and aggregates only at the end, and add no shared value"
@@ -125,6 +126,25 @@ public record Admission(Environment environment) {
         new JobMetadata.Submitted(spec, location, claim, !job.allServices().isEmpty(), needs),
         Optional.of(new JobMetadata.Context(arguments.hasRelativePaths(), replaced)),
         fixedTables(job));
+  }
+
+  /** Why a restored job cannot go on with what its backup has saved. */
+  private Optional<String> whyNotFitting(DriverMessage.Admit request, Outline outline) {
+    Optional<byte[]> formerJar = request.restored().flatMap(DriverMessage.Restoring::formerJar);
+    if (formerJar.isEmpty()) {
+      return request
+          .restored()
+          .flatMap(DriverMessage.Restoring::outline)
+          .flatMap(outline::whyNotFitting);
+    }
+    Job former;
+    try {
+      former = environment.jobs().load(request.spec().code(), formerJar.get());
+    } catch (BadInputException _) {
+      // It no longer runs, and only the new jar can read its data.
+      return Optional.empty();
+    }
+    return outline.whyNotReplacing(former, argumentsOf(request));
   }
 
   private static List<DriverMessage.FixedTable> fixedTables(Declarations job) {

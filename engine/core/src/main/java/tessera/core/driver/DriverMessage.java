@@ -60,7 +60,7 @@ public final class DriverMessage {
    *
    * @param stamp differs from that of every other attempt to admit this job
    * @param hasRun whether it is resumed or restored, and so may have checkpoint files
-   * @param restored what it had declared, if it is restored from a backup that says
+   * @param restored present if it comes from a backup
    * @param resumed present if it has failed, and goes on with the files that it has staged
    * @param context present if it has failed, unless an earlier release admitted it
    */
@@ -69,11 +69,18 @@ public final class DriverMessage {
       long stamp,
       Claims.Known claims,
       boolean hasRun,
-      Optional<Outline> restored,
+      Optional<Restoring> restored,
       Optional<Resumed> resumed,
       Optional<JobMetadata.Context> context,
       FirstRelease firstRelease)
       implements ToDriver {}
+
+  /**
+   * What a restored job had declared: the backup's word for it, or else the digest of a jar that is
+   * being replaced. Neither is there if nothing was saved, or if the jar stays and the backup does
+   * not say.
+   */
+  public record Restoring(Optional<Outline> outline, Optional<byte[]> formerJar) {}
 
   /**
    * What matters only for a job that began with release 0.1.0.

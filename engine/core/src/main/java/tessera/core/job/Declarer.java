@@ -79,6 +79,11 @@ final class Declarer implements Tables {
       throw new BadInputException(
           "--publish is for jobs that end by themselves, and this one serves");
     }
+    return declaredWith(program);
+  }
+
+  /** What has been declared so far. */
+  Declarations declaredWith(Program program) {
     return new Declarations(
         program,
         tables,

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import tessera.api.Aggregate;
 import tessera.api.DoubleTable;
 import tessera.api.Input;
+import tessera.api.Job;
 import tessera.api.Kernel;
 import tessera.api.Keys;
 import tessera.api.LongTable;
@@ -117,6 +118,23 @@ public record Outline(Map<String, List<String>> handles) {
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * The same, for what another job declares when it is run now. If that fails, the tables and
+   * aggregates that it has declared until then are compared.
+   */
+  public Optional<String> whyNotReplacing(Job former, Arguments arguments) {
+    Declarer declarer = new Declarer(arguments);
+    try {
+      return whyNotFitting(of(declarer.declare(former)));
+    } catch (RuntimeException | LinkageError _) {
+      Outline begun = of(declarer.declaredWith(_ -> {}));
+      Map<String, List<String>> known = new TreeMap<>(handles);
+      List.of(TABLE, LONG_AGGREGATE, DOUBLE_AGGREGATE, AGGREGATE)
+          .forEach(kind -> known.put(kind, begun.of(kind)));
+      return whyNotFitting(new Outline(known));
+    }
   }
 
   private boolean hasMovedAny(String kind, Outline saved) {

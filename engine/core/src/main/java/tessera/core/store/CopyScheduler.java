@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -62,7 +63,9 @@ final class CopyScheduler {
   enum Kind {
     TOP_UP(16, Ticks.PER_SECOND),
     REPAIR(16, 10 * Ticks.PER_SECOND),
-    TRANSFER(4, 2 * Ticks.PER_SECOND);
+    TRANSFER(4, 2 * Ticks.PER_SECOND),
+    /** {@link SharedFiles} limits and repeats these itself. */
+    INSPECTION(Integer.MAX_VALUE, 0);
 
     final int tasksPerWorker;
     final int retryTicks;
@@ -143,6 +146,22 @@ final class CopyScheduler {
     }
     submit(holder, Kind.REPAIR, new FileCopier.Verify(dataset, source), source.bytes(), done, lost);
     return true;
+  }
+
+  /** Has a worker look at shared storage. The result is empty if it could not. */
+  void inspect(
+      Member worker, FileCopier.Inspect work, Consumer<Optional<List<SavedFileName>>> done) {
+    long bytes =
+        work.inspection() instanceof Inspection.Scrub scrub
+            ? scrub.segments().stream().mapToLong(Segment::bytes).sum()
+            : 0;
+    submit(
+        worker,
+        Kind.INSPECTION,
+        work,
+        bytes,
+        report -> done.accept(FileCopier.Inspect.badFilesIn(report)),
+        () -> done.accept(Optional.empty()));
   }
 
   /** Returns what withdraws the task. */

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -214,6 +215,20 @@ public final class Dataset {
   /** These files in shared storage are gone or corrupt. */
   void missingFromSharedStorage(List<SavedFileName> files) {
     repair.missingFromSharedStorage(files);
+  }
+
+  /**
+   * Has one of the epoch's workers look at shared storage. Returns false between epochs.
+   *
+   * @param turn which of them, counted round and round
+   * @param done takes the bad files, or nothing if the worker could not look
+   */
+  boolean inspectOnWriter(
+      int turn, FileCopier.Inspect work, Consumer<Optional<List<SavedFileName>>> done) {
+    Optional<List<Member>> writers = owner.flatMap(Owner::writers);
+    writers.ifPresent(
+        all -> store.scheduler.inspect(all.get(Math.floorMod(turn, all.size())), work, done));
+    return writers.isPresent();
   }
 
   /** Begins to copy those of a manifest's new files that are not safe. One runs at a time. */

@@ -113,8 +113,18 @@ public record DatasetDirectory(FileStore files, String location) {
     return !entry.directory() && SavedFileName.parse(entry.name()).isPresent();
   }
 
+  /**
+   * Throws if a file that could not be opened may only have been hidden, by a mount that is missing
+   * or has just returned.
+   */
+  void confirmAbsent(SavedFileName file) throws IOException {
+    if (mayLackItsMount() || files.describe(locationOf(file)).isPresent()) {
+      throw new IOException("a worker cannot see " + location + "; mount it there, or put it back");
+    }
+  }
+
   /** An object store has no mount, and shows no directory once its last file is gone. */
-  boolean mayLackItsMount() throws IOException {
+  public boolean mayLackItsMount() throws IOException {
     return location.startsWith("/") && files.describe(location).isEmpty();
   }
 }

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tessera.core.spi.FileStore;
 import tessera.core.task.Scope;
 import tessera.core.task.TaskQueue;
@@ -69,6 +70,20 @@ public final class FileCopier {
   /** Compares this worker's copy of a file with its checksums. */
   public record Verify(long dataset, Source source) implements Task {}
 
+  /** Looks at a job's directory in shared storage, for a leader that cannot. */
+  public record Inspect(String location, Inspection inspection) implements Task {
+    /** The report's problem is the bad files' names. Empty if the worker could not look. */
+    static Optional<List<SavedFileName>> badFilesIn(ReplicaReport report) {
+      Stream<String> names = report.problem().lines();
+      return report.outcome() == Outcome.FAILED
+          ? Optional.empty()
+          : Optional.of(names.flatMap(name -> SavedFileName.parse(name).stream()).toList());
+    }
+  }
+
+  /** A checkpoint waits for a listing, which must not wait for a sweep, a scrub or another job. */
+  private static final int INSPECTIONS_AT_ONCE = 16;
+
   private final WorkerStore store;
   private final String self;
   private final Scope scope;
@@ -78,6 +93,7 @@ public final class FileCopier {
   private final TaskQueue transfers;
 
   private final TaskQueue topUps;
+  private final TaskQueue inspections;
 
   private final Map<Long, ReplicaReport> reports = new TreeMap<>();
   private volatile Set<Long> wanted = Set.of();
@@ -90,6 +106,7 @@ public final class FileCopier {
     repairs = new TaskQueue(scope, "replicate", 1);
     transfers = new TaskQueue(scope, "transfer", 1);
     topUps = new TaskQueue(scope, "top-up", 1);
+    inspections = new TaskQueue(scope, "inspect", INSPECTIONS_AT_ONCE);
   }
 
   /** Takes the leader's list of open tasks. None is run twice, which would truncate its copy. */
@@ -111,6 +128,7 @@ public final class FileCopier {
       case Copy copy when copy.urgent -> topUps;
       case Copy copy when copy.from.isShared() || copy.to.isShared() -> transfers;
       case Copy _, Verify _ -> repairs;
+      case Inspect _ -> inspections;
     };
   }
 
@@ -132,6 +150,7 @@ public final class FileCopier {
           switch (task) {
             case Copy copy -> copy(copy);
             case Verify verify -> verify(verify);
+            case Inspect inspect -> inspect(inspect);
           };
       return new ReplicaReport(
           id, problem.isEmpty() ? Outcome.DONE : Outcome.UNREADABLE, problem.orElse(""));
@@ -180,6 +199,14 @@ public final class FileCopier {
       part.release();
     }
     return parts.isPresent();
+  }
+
+  private Optional<String> inspect(Inspect work) throws IOException {
+    return Optional.of(
+            work.inspection.findBad(store.directoryAt(new Place(0, work.location))).stream()
+                .map(SavedFileName::fileName)
+                .collect(Collectors.joining("\n")))
+        .filter(names -> !names.isEmpty());
   }
 
   /** Returns what is wrong. A stripe has no checksum of its own, so only its length is checked. */

@@ -1,27 +1,33 @@
 package tessera.core.store;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.core.spi.FileStore;
 import tessera.core.store.Manifest.SavedFile;
 import tessera.core.store.Manifest.Segment;
 import tessera.core.task.Scope;
 import tessera.core.task.Ticks;
 import tessera.protocol.EpochMessage.ExpectedFile;
-import tessera.protocol.Message;
-import tessera.protocol.Payload;
 import tessera.protocol.SavedFileName;
 import tessera.protocol.spi.Scheduler;
 
 /**
  * Looks after a running job's files in {@code --checkpoints}, where they have no holder to do so.
  * It deletes those that are not needed, and tells the {@link Dataset} of those that are gone or
- * corrupt, while the job's memory still has their contents. Runs on the event loop.
+ * corrupt, while the job's memory still has their contents. Runs on the event loop. Each {@link
+ * Inspection} goes through these states:
+ *
+ * <pre>
+ * on the leader --it finds a good file--------------------------------------------> done
+ *      `--it finds none, fails or hangs--> on a member of the epoch --it answers--'
+ * </pre>
+ *
+ * <p>The leader may lack the mount, so its finding nothing is no evidence. A member's is, since
+ * members write the files: what they save again, they also see.
  */
 public final class SharedFiles {
   private static final Logger LOG = LoggerFactory.getLogger(SharedFiles.class);
@@ -29,7 +35,10 @@ public final class SharedFiles {
   /** How often the directory is listed while no checkpoint is saved. */
   private static final int SWEEP_TICKS = 5 * Ticks.PER_SECOND;
 
-  /** A store that hangs holds up a checkpoint that has nothing to write for this long, once. */
+  /**
+   * A listing that takes this long hangs. If the store hangs for the workers too, it holds up a
+   * checkpoint that has nothing to write for this long, once.
+   */
   private static final int LISTING_PATIENCE_TICKS = 30 * Ticks.PER_SECOND;
 
   /** The scrub reads at most one file a second, and 4 MB a second on average. */
@@ -43,11 +52,17 @@ public final class SharedFiles {
   private boolean sweeping;
   private int ticksSinceSweep = SWEEP_TICKS;
 
-  /** A leader that lacks the mount sees no file at all, which is no evidence against any. */
-  private volatile boolean hasSeenAFile;
+  /** Those that the leader's own tasks have not finished. */
+  private final List<Look> ownLooks = new ArrayList<>();
 
-  /** Whether the latest sweep missed the directory, in which no file was ever seen. */
-  private volatile boolean lacksMount;
+  /** Whether a member has found files where the leader did not, and the leader none since. */
+  private boolean lacksMount;
+
+  /** Whether the member that was asked last could not look. */
+  private boolean memberFailed;
+
+  /** Picks the member to ask. It is the same one for as long as that finds files. */
+  private int turn;
 
   private int listings;
   private long ticksSinceListing;
@@ -76,6 +91,10 @@ public final class SharedFiles {
   /** During an epoch. */
   public void tick() {
     ticksSinceListing++;
+    ownLooks.forEach(look -> look.ticks++);
+    if (hangsHere()) {
+      List.copyOf(ownLooks).forEach(look -> look.askMember(List.of()));
+    }
     if (++ticksSinceSweep >= SWEEP_TICKS && dataset.recorded().isPresent()) {
       sweep();
     }
@@ -90,24 +109,15 @@ public final class SharedFiles {
    * @param done runs once the dataset knows of those that are gone, or the store has failed
    */
   public void lookFor(List<SavedFile> files, Runnable done) {
-    if (files.isEmpty() || (listings > 0 && !isLooking())) {
+    if (files.isEmpty() || (listings > 0 && !isLooking()) || (hangsHere() && memberFailed)) {
       return;
     }
     List<ExpectedFile> expected =
         files.stream().map(file -> file.expectedOn(SavedFile.SHARED)).toList();
     listings++;
     ticksSinceListing = 0;
-    scope.start(
-        "list",
-        () -> {
-          List<SavedFileName> missing = directory.missingOrShort(expected);
-          if (missing.size() < expected.size()) {
-            hasSeenAFile = true;
-          }
-          if (!missing.isEmpty() && isMounted()) {
-            scope.post(dataset::missingFromSharedStorage, missing);
-          }
-        },
+    inspect(
+        new Inspection.Listing(expected),
         () -> {
           listings--;
           done.run();
@@ -123,7 +133,7 @@ public final class SharedFiles {
   public Optional<String> problem() {
     return lacksMount
         ? Optional.of(
-            "the leader cannot see %s, so it notices no lost files there and deletes no old ones; mount it on every controller"
+            "the leader cannot see %s, so workers look after it, which is slower; mount it on every controller"
                 .formatted(directory.location()))
         : Optional.empty();
   }
@@ -135,31 +145,7 @@ public final class SharedFiles {
     }
     sweeping = true;
     ticksSinceSweep = 0;
-    Message.Retention retention = dataset.retentionOn(SavedFile.SHARED);
-    scope.start(
-        "sweep",
-        () -> {
-          // Apart from the deleting, which may fail.
-          List<SavedFileName> missing = directory.missing(retention.keep());
-          if (missing.size() < retention.keep().size()) {
-            hasSeenAFile = true;
-          }
-          lacksMount = !missing.isEmpty() && !hasSeenAFile && directory.mayLackItsMount();
-          if (!missing.isEmpty() && (hasSeenAFile || directoryExists())) {
-            scope.post(dataset::missingFromSharedStorage, missing);
-          }
-          var _ = directory.sweep(retention.deletableBefore(), retention.keep());
-        },
-        () -> sweeping = false);
-  }
-
-  /** On a task. If a mounted directory has itself been removed, the workers' writes fail. */
-  private boolean isMounted() throws IOException {
-    return hasSeenAFile && !directory.mayLackItsMount();
-  }
-
-  private boolean directoryExists() throws IOException {
-    return directory.files().describe(directory.location()).isPresent();
+    inspect(new Inspection.Sweep(dataset.retentionOn(SavedFile.SHARED)), () -> sweeping = false);
   }
 
   /** A pass takes the files that there were when it began, so that new ones cannot prolong it. */
@@ -180,32 +166,90 @@ public final class SharedFiles {
     long bytes = segments.stream().mapToLong(Segment::bytes).sum();
     ticksToScrub = Math.max(ticksToScrub, bytes / SCRUB_BYTES_PER_TICK);
     scrubbing = true;
-    scope.start(
-        "scrub",
-        () -> {
-          if (!isIntact(file, segments) && isMounted()) {
-            scope.post(dataset::missingFromSharedStorage, List.of(file));
-          }
-        },
-        () -> scrubbing = false);
+    inspect(new Inspection.Scrub(file, segments), () -> scrubbing = false);
   }
 
-  /** On a task. Throws if it is the whole store that fails. */
-  private boolean isIntact(SavedFileName file, List<Segment> segments) throws IOException {
-    try (FileStore.Reader reader = directory.open(file)) {
-      byte[] buffer = new byte[Payload.CAPACITY];
-      for (Segment segment : segments) {
-        if (!segment.isIntactIn(reader, buffer)) {
-          LOG.warn("{} fails its checksum", directory.locationOf(file));
-          return false;
-        }
+  private void inspect(Inspection work, Runnable done) {
+    Look look = new Look(work, done);
+    if (hangsHere()) {
+      look.askMember(List.of());
+    } else {
+      ownLooks.add(look);
+      scope.start("inspect", look::runHere);
+    }
+  }
+
+  /** The scrub of a large file may take long on a sound store. */
+  private boolean hangsHere() {
+    return ownLooks.stream()
+        .anyMatch(
+            look ->
+                look.ticks >= LISTING_PATIENCE_TICKS && !(look.work instanceof Inspection.Scrub));
+  }
+
+  private final class Look {
+    final Inspection work;
+    private final Runnable done;
+    long ticks;
+    private boolean askedMember;
+
+    Look(Inspection work, Runnable done) {
+      this.work = work;
+      this.done = done;
+    }
+
+    /** On a task. */
+    void runHere() throws IOException {
+      Optional<List<SavedFileName>> bad = Optional.empty();
+      try {
+        bad = Optional.of(work.findBad(directory));
+      } finally {
+        scope.post(this::ranHere, bad);
       }
-      return true;
-    } catch (IOException | UncheckedIOException e) {
-      if (directory.files().describe(directory.locationOf(file)).isPresent()) {
-        LOG.warn("cannot read {}: {}", directory.locationOf(file), e.toString());
+    }
+
+    private void ranHere(Optional<List<SavedFileName>> bad) {
+      ownLooks.remove(this);
+      if (!askedMember && bad.filter(this::sparesAFile).isPresent()) {
+        lacksMount = false;
+        finish(bad.get());
+      } else {
+        askMember(bad.orElse(List.of()));
       }
-      return false;
+    }
+
+    /** If the member cannot look, the files that the leader doubts are saved again. */
+    void askMember(List<SavedFileName> doubted) {
+      if (askedMember) {
+        return;
+      }
+      askedMember = true;
+      int asked = turn;
+      boolean inEpoch =
+          dataset.inspectOnWriter(
+              asked,
+              new FileCopier.Inspect(directory.location(), work),
+              bad -> {
+                memberFailed = bad.isEmpty();
+                if (bad.filter(this::sparesAFile).isPresent()) {
+                  lacksMount |= !(work instanceof Inspection.Scrub);
+                } else {
+                  turn = asked + 1;
+                }
+                finish(bad.orElse(doubted));
+              });
+      if (!inEpoch) {
+        finish(List.of());
+      }
+    }
+
+    private boolean sparesAFile(List<SavedFileName> bad) {
+      return bad.isEmpty() || bad.size() < work.size();
+    }
+
+    private void finish(List<SavedFileName> bad) {
+      dataset.missingFromSharedStorage(bad);
+      done.run();
     }
   }
 }

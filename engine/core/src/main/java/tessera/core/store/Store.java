@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import tessera.core.health.FailureDetector;
 import tessera.core.health.HealthLedger;
@@ -137,6 +138,19 @@ public final class Store {
             .filter(dataset -> dataset.neededFrom(holder.name()).contains(file))
             .forEach(dataset -> dataset.repair.suspect(holder, file));
       }
+    }
+  }
+
+  /** Has some worker remove a job's directory in shared storage, and says whether it could. */
+  public void removeShared(String location, Consumer<Boolean> done) {
+    List<Member> workers = staying();
+    if (workers.isEmpty()) {
+      done.accept(false);
+    } else {
+      scheduler.inspect(
+          workers.get(Math.floorMod(nextStamp(), workers.size())),
+          new FileCopier.Inspect(location, new Inspection.Removal()),
+          result -> done.accept(result.isPresent()));
     }
   }
 

@@ -72,7 +72,7 @@ public final class Jobs {
     this.store = store;
     this.catalog = catalog;
     this.shuffleSettings = shuffleSettings;
-    storageCleanup = new StorageCleanup(environment, term);
+    storageCleanup = new StorageCleanup(environment, term, store);
   }
 
   public void inherit() {

@@ -10,6 +10,7 @@ import tessera.core.metadata.Term;
 import tessera.core.output.OutputDirectory;
 import tessera.core.spi.Environment;
 import tessera.core.store.DatasetDirectory;
+import tessera.core.store.Store;
 import tessera.core.task.Scope;
 
 /**
@@ -39,9 +40,11 @@ public final class StorageCleanup {
 
   private final Environment environment;
   private final Term term;
+  private final Store store;
   private final Scope scope;
 
-  StorageCleanup(Environment environment, Term term) {
+  StorageCleanup(Environment environment, Term term, Store store) {
+    this.store = store;
     this.environment = environment;
     this.term = term;
     scope = new Scope(environment.scheduler(), failure -> LOG.warn(failure.message()));
@@ -130,7 +133,7 @@ public final class StorageCleanup {
               } else if (OutputDirectory.isStaged(directory)) {
                 environment.files().delete(directory);
               } else {
-                new DatasetDirectory(environment.files(), directory).remove();
+                removeCheckpoints(new DatasetDirectory(environment.files(), directory));
               }
             }
             scope.post(() -> removeLater(key, directories, times - 1));
@@ -140,6 +143,16 @@ public final class StorageCleanup {
           }
           scope.post(tried);
         });
+  }
+
+  /** On a task. */
+  private void removeCheckpoints(DatasetDirectory directory) throws IOException {
+    if (!directory.mayLackItsMount()) {
+      directory.remove();
+    } else if (!scope.<Boolean>call(
+        removed -> store.removeShared(directory.location(), removed::complete))) {
+      throw new IOException("the leader cannot see it, and no worker could remove it");
+    }
   }
 
   private void removeLater(String key, List<String> directories, int times) {

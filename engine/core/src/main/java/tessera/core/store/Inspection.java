@@ -1,0 +1,99 @@
+package tessera.core.store;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.core.spi.FileStore;
+import tessera.core.store.Manifest.Segment;
+import tessera.protocol.EpochMessage.ExpectedFile;
+import tessera.protocol.Message;
+import tessera.protocol.Payload;
+import tessera.protocol.SavedFileName;
+
+/** One look at a job's files in {@code --checkpoints}, which the leader or a worker can take. */
+public sealed interface Inspection {
+  /** How many files it looks for. */
+  int size();
+
+  /** On a task. Returns the files that are gone or damaged, and throws if the store fails. */
+  List<SavedFileName> findBad(DatasetDirectory directory) throws IOException;
+
+  /** Looks for the files that a checkpoint builds on. */
+  record Listing(List<ExpectedFile> expected) implements Inspection {
+    @Override
+    public int size() {
+      return expected.size();
+    }
+
+    @Override
+    public List<SavedFileName> findBad(DatasetDirectory directory) throws IOException {
+      return directory.missingOrShort(expected);
+    }
+  }
+
+  /** Deletes the files that are not kept, and looks for the others. */
+  record Sweep(Message.Retention retention) implements Inspection {
+    private static final Logger LOG = LoggerFactory.getLogger(Sweep.class);
+
+    @Override
+    public int size() {
+      return retention.keep().size();
+    }
+
+    @Override
+    public List<SavedFileName> findBad(DatasetDirectory directory) throws IOException {
+      try {
+        return directory.sweep(retention.deletableBefore(), retention.keep());
+      } catch (IOException | UncheckedIOException e) {
+        // A file that cannot be deleted must not hide one that is missing.
+        LOG.warn("cannot sweep {}: {}", directory.location(), e.toString());
+        return directory.missing(retention.keep());
+      }
+    }
+  }
+
+  /** Removes the directory of a job that has stopped for good. */
+  record Removal() implements Inspection {
+    @Override
+    public int size() {
+      return 0;
+    }
+
+    @Override
+    public List<SavedFileName> findBad(DatasetDirectory directory) throws IOException {
+      directory.remove();
+      return List.of();
+    }
+  }
+
+  /** Compares one file with its checksums. */
+  record Scrub(SavedFileName file, List<Segment> segments) implements Inspection {
+    private static final Logger LOG = LoggerFactory.getLogger(Scrub.class);
+
+    @Override
+    public int size() {
+      return 1;
+    }
+
+    @Override
+    public List<SavedFileName> findBad(DatasetDirectory directory) throws IOException {
+      try (FileStore.Reader reader = directory.open(file)) {
+        byte[] buffer = new byte[Payload.CAPACITY];
+        for (Segment segment : segments) {
+          if (!segment.isIntactIn(reader, buffer)) {
+            LOG.warn("{} fails its checksum", directory.locationOf(file));
+            return List.of(file);
+          }
+        }
+        return List.of();
+      } catch (IOException | UncheckedIOException e) {
+        if (directory.files().describe(directory.locationOf(file)).isPresent()) {
+          LOG.warn("cannot read {}: {}", directory.locationOf(file), e.toString());
+        }
+        return List.of(file);
+      }
+    }
+  }
+}
