@@ -13,4 +13,4 @@ A new leader's `Lease` takes a missing or empty output directory for no revocati
 **Test.** `JobFateTest`: `mountThatComesLateAfterARestartIsWaitedFor`, `leaderThatLacksTheMountOfTheOutputWaitsForIt` and `inputThatHasGoneEverywhereIsNoMissingMount`.
 
 **Cost.** A new kind of step. The job waits for most workers' mounts, instead of going on with the few others: that is how an outage of the file server looks too, and a move to a few workers would reload everything, or not fit.
-A leader without the mount does not step down, and still refuses a new job on that path. If it inherits a commit that has begun, the job fails, and `resume` finishes it. **Affected:** no results or stored data.
+A leader without the mount does not step down. [New jobs](leader-without-mount-refuses-new-job.md) and [commits](leader-without-mount-fails-inherited-commit.md) were mended later. **Affected:** no results or stored data.

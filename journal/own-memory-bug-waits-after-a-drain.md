@@ -12,5 +12,5 @@ The message of that wait now says how many workers to add, which a developer had
 
 **Test.** `JobFateTest.jobThatOutgrowsItsWorkersAfterADrainFailsAtOnce`, and others there for the waits that remain.
 
-**Cost.** A job that outgrows its workers during a rolling restart fails, and must be resumed. Only the number of a job's earlier workers is recorded, so a new leader cannot tell a drained worker that has ended from a dead one, and waits for it.
+**Cost.** A job that outgrows its workers during a rolling restart fails, and must be resumed. [New leaders](new-leader-waits-for-drained-worker.md) were mended later.
 **Affected:** no results or stored data.

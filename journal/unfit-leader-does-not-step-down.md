@@ -10,7 +10,7 @@ Date: 2027-01-06. Status: fixed.
 
 **Test.** `JobFateTest`: `leaderThatCannotRunJobsStepsDown` and `faultThatEveryControllerHasCausesNoElection`; `EmbeddedEnsembleIT.leaderThatResignsAgainAndAgainIsReplaced`.
 
-**Cost.** Controllers' heartbeats have one more field. Jobs that still had a driver recover once. While another controller of three is down, such a leader stays. **Affected:** no results or stored data.
+**Cost.** Controllers' heartbeats have one more field. Jobs that still had a driver recover once. [A leader beside only one other](unfit-leader-stays-while-a-controller-is-down.md) was mended later. **Affected:** no results or stored data.
 
 **What is no bug.** A job's record of bad machines is lost with the leader, and a worker's restart ends its suspension and its mark as slow. Each is learnt again, at a bounded cost for each election or restart, and fails no job.
 `JobFateTest` shows that in `everyNewLeaderFindsTheBadMachineAgain` and `unreachableWorkerThatKeepsRestartingOnlyDelaysAJob`.

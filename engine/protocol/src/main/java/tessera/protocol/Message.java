@@ -84,12 +84,16 @@ public sealed interface Message {
    * A controller's heartbeat: to the others, and from a standby in answer to a heartbeat.
    *
    * @param hears the addresses of the controllers whose heartbeats reach it
+   * @param voting whether it is in touch with its ensemble, and so could be elected
+   * @param listed whether it has caught up, or has a problem to report
    * @param fit whether it hears a worker and can start drivers, as a leader must
    * @param jars the stamp of each jar on its disk, by digest
    */
   record ControllerHeartbeat(
       Status.ControllerInfo controller,
       List<String> hears,
+      boolean voting,
+      boolean listed,
       boolean fit,
       Map<String, Long> jars,
       Optional<SidecarJobs> sidecars,

@@ -50,6 +50,12 @@ public sealed interface Request {
   record KeepJars(Message.JarsInUse jars, String source) implements Request {}
 
   /**
+   * From the leader to a worker. Answered by {@link Reply.Accepted} if the worker has a file at the
+   * path, or a directory that is not empty, and refused otherwise.
+   */
+  record FindFiles(String path) implements Request {}
+
+  /**
    * Continues the job if it has failed. Answered by {@link Reply.Accepted}.
    *
    * @param submission if present, a job of that name with another one refuses the request

@@ -141,6 +141,24 @@ class EmbeddedEnsembleIT {
   }
 
   @Test
+  void leaderThatResignsBesideOneOtherLosesTheTieWhateverItsId() throws IOException {
+    try (EnsembleProcesses ensemble = new EnsembleProcesses(directory, 3)) {
+      ensemble.leader().write("kept", 10);
+      ensemble.except(ensemble.leader()).getFirst().kill();
+      for (int turn = 0; turn < 2; turn++) {
+        Member unfit = ensemble.leader();
+        long followed = unfit.timesSaid("following in epoch ");
+        ensemble.await(
+            () -> {
+              unfit.tell("resign");
+              return unfit.timesSaid("following in epoch ") > followed;
+            });
+        assertThat(ensemble.leader().keys()).containsExactly("kept");
+      }
+    }
+  }
+
+  @Test
   void strangersHoldUpNoPortAndAreDroppedInTime() throws IOException {
     try (EnsembleProcesses ensemble = new EnsembleProcesses(directory, 3)) {
       Member leader = ensemble.leader();

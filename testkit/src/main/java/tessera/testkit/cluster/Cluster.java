@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tessera.api.BadInputException;
@@ -52,6 +53,8 @@ public final class Cluster {
   private final Map<Machine, Identity> workers = new LinkedHashMap<>();
   private final Map<String, Supplier<Job>> jobs = new HashMap<>();
   private final List<Submission> submissions = new ArrayList<>();
+  private final Map<Machine, ControllerNode> nodes = new HashMap<>();
+  private final List<Machine> notVoting = new ArrayList<>();
   private int names;
   private long controllersStarted;
 
@@ -226,10 +229,22 @@ public final class Cluster {
             var node =
                 new ControllerNode(
                     environment, launcher, settings, shape.shuffleSettings(), new Voter(machine));
+            nodes.put(machine, node);
             node.start();
             ensemble.stand(process, node::lead, node::standBy);
           });
     }
+  }
+
+  /** The controller that was last started on a machine. */
+  public ControllerNode controllerOn(Machine machine) {
+    return Objects.requireNonNull(nodes.get(machine));
+  }
+
+  /** Cuts a controller off from the ensemble for good, and lets it know. */
+  public void cutFromEnsemble(Machine controller) {
+    notVoting.add(controller);
+    var _ = world.cut((from, to) -> from.equals(controller) && to.equals(ensemble.machine()));
   }
 
   /** A controller's place in the ensemble. */
@@ -242,13 +257,13 @@ public final class Cluster {
 
     @Override
     public boolean isVoting() {
-      return true;
+      return !notVoting.contains(machine);
     }
 
     @Override
     public void resign() {
       if (machine.equals(ensemble.leader())) {
-        ensemble.depose(0);
+        ensemble.resign();
       }
     }
   }

@@ -37,6 +37,7 @@ public final class SimulatedEnsemble {
 
   private final Map<Machine, Member> members = new LinkedHashMap<>();
   private @Nullable Term leader;
+  private @Nullable Candidate resigned;
   private long terms;
 
   /** Counts the times that lost disks have set {@link #terms} back. */
@@ -161,6 +162,12 @@ public final class SimulatedEnsemble {
     }
   }
 
+  /** The leader gives up, and wins the next election only if nobody else can. */
+  public void resign() {
+    resigned = leader == null ? null : leader.holder;
+    depose(0);
+  }
+
   private void tick() {
     candidates.removeIf(candidate -> !candidate.process.alive);
     long now = world.eventQueue().now();
@@ -183,7 +190,9 @@ public final class SimulatedEnsemble {
     if (candidates.stream().anyMatch(believers::contains)) {
       world.reach("two controllers believed that they led");
     }
-    Candidate winner = world.random().among(able);
+    List<Candidate> others = able.stream().filter(each -> !each.equals(resigned)).toList();
+    Candidate winner = world.random().among(others.isEmpty() ? able : others);
+    resigned = null;
     replicate();
     Term term = new Term(winner);
     leader = term;

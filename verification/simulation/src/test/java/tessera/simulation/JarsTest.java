@@ -214,7 +214,8 @@ class JarsTest {
             if (from.equals(replaced)
                 && cluster.controllers().contains(to)
                 && Frames.decode(frame.duplicate()).message()
-                    instanceof Message.ControllerHeartbeat heartbeat) {
+                    instanceof Message.ControllerHeartbeat heartbeat
+                && heartbeat.listed()) {
               announced.add(heartbeat.jars());
             }
           }

@@ -1,7 +1,6 @@
 package tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static tessera.testkit.world.EventQueue.MILLISECOND;
 import static tessera.testkit.world.EventQueue.SECOND;
 
@@ -15,8 +14,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -73,6 +72,7 @@ class JobFateTest {
   private SimulatedClient client;
   private Submission job;
   private int submissions;
+  private int checkpointEvery = 5;
   private boolean mayEnd;
 
   @ParameterizedTest
@@ -137,9 +137,7 @@ class JobFateTest {
         .noneMatch(each -> each.get("message").orElse("").contains("for memory"));
   }
 
-  /** Only the number of a job's earlier workers is recorded, and not which were drained. */
   @Test
-  @Tag("known-bug")
   void newLeaderDoesNotWaitForADrainedWorkerThatHasStopped() {
     start(4);
     run(outOfMemoryAtItsEnd());
@@ -152,9 +150,25 @@ class JobFateTest {
     mayEnd = true;
 
     world.eventQueue().runFor(MINUTE);
-    assertThrows(AssertionError.class, () -> assertThat(job.state()).isEqualTo(JobState.FAILED));
+    assertThat(job.state()).isEqualTo(JobState.FAILED);
     assertThat(job.events())
-        .anyMatch(each -> each.get("message").orElse("").contains("for memory"));
+        .noneMatch(each -> each.get("message").orElse("").contains("for memory"));
+  }
+
+  @Test
+  void newLeaderWaitsForADeadWorkerThoughADrainedOneHasStopped() {
+    start(4);
+    run(outOfMemoryAtItsEnd());
+    await(() -> count("checkpoint") > 0);
+    drain(3);
+    workers(2, 4).forEach(Machine::kill);
+    restartLeader();
+    world.eventQueue().runFor(20 * SECOND);
+
+    mayEnd = true;
+
+    world.eventQueue().runFor(30 * SECOND);
+    assertThat(status().jobs().getFirst().detail()).endsWith("add about 1");
   }
 
   @Test
@@ -512,6 +526,34 @@ class JobFateTest {
   }
 
   @Test
+  void jobWithoutCheckpointsEndsThoughMachinesAreSlowInTurn() {
+    int workers = 8;
+    start(workers);
+    checkpointEvery = JobSpec.NEVER;
+    run(
+        (tables, _) -> {
+          var work =
+              tables.kernel("work", _ -> IntStream.range(0, 25).forEach(_ -> world.compute()));
+          return controller -> IntStream.range(0, 100).forEach(_ -> controller.round(work));
+        });
+
+    for (int turn = 0; turn < 40 && !job.state().stopped(); turn++) {
+      Machine slow = cluster.workers().get(turn % workers);
+      slow.setSlowness(10);
+      long recoveries = count("recovery");
+      world.eventQueue().runUntil(() -> count("recovery") > recoveries, 3 * MINUTE);
+      slow.setSlowness(1);
+      if (!job.state().stopped() && partitionsOf(turn % workers) == 0) {
+        slow.kill();
+        cluster.start(slow);
+      }
+    }
+
+    assertThat(job.state()).isEqualTo(JobState.DONE);
+    assertThat(count("recovery")).isPositive();
+  }
+
+  @Test
   void oneReturningWorkerIsTakenInOnALargeCluster() {
     start(24);
     serve();
@@ -546,9 +588,7 @@ class JobFateTest {
     assertThat(leader()).isNotEqualTo(leader);
   }
 
-  /** A leader resigns only if a majority without it is fit to lead. */
   @Test
-  @Tag("known-bug")
   void leaderThatCannotRunJobsStepsDownWhileAnotherControllerIsDown() {
     start(3, 3);
     serve();
@@ -563,9 +603,35 @@ class JobFateTest {
     breakDrivers(leader);
     world.eventQueue().runFor(2 * MINUTE);
 
-    assertThrows(AssertionError.class, () -> assertThat(leader()).isNotEqualTo(leader));
-    cluster.start(down);
-    await(() -> count("recovery") > 0);
+    assertThat(leader()).isNotEqualTo(leader);
+    assertThat(count("recovery")).isPositive();
+  }
+
+  @Test
+  void controllerThatCannotReachTheEnsembleIsNoReplacement() {
+    start(2, 3);
+    serve();
+    var leading = cluster.controllerOn(leader());
+    assertThat(leading.hearsASoundController()).isTrue();
+
+    cluster.controllers().stream()
+        .filter(each -> !each.equals(leader()))
+        .forEach(cluster::cutFromEnsemble);
+    world.eventQueue().runFor(SECOND);
+
+    assertThat(leading.hearsASoundController()).isFalse();
+  }
+
+  /** One that is elected may hang on its disk before it begins. */
+  @Test
+  void controllersKnowOfReplacementsBeforeAnyHasLed() {
+    cluster = new Cluster(world, new ClusterShape(3, 3, 1, 0, 2 * SECOND, ShuffleSettings.DEFAULT));
+    var _ = world.cut((_, to) -> to.equals(cluster.ensemble().machine()));
+
+    world.eventQueue().runFor(10 * SECOND);
+
+    assertThat(cluster.ensemble().leader()).isNull();
+    assertThat(cluster.controllers()).allMatch(each -> cluster.controllerOn(each).isReplaceable());
   }
 
   @ParameterizedTest
@@ -651,7 +717,6 @@ class JobFateTest {
   }
 
   @Test
-  @Tag("known-bug")
   void leaderThatLacksTheMountOfTheInputTakesANewJob() {
     start(3, 3);
     await(() -> cluster.ensemble().leader() != null);
@@ -659,17 +724,79 @@ class JobFateTest {
     leader().setMounted(false);
     run(filling(0.1), "--input", INPUT);
     world.eventQueue().runFor(MINUTE);
+    assertThat(status().jobs().getFirst().detail()).endsWith("mount it there");
     cluster.controllers().forEach(each -> each.setMounted(true));
 
-    assertThrows(AssertionError.class, this::finishes);
-    assertThat(job.failure().map(Failure::kind)).contains(Failure.Kind.BAD_INPUT);
+    finishes();
   }
 
   @Test
-  @Tag("known-bug")
-  void leaderThatLacksTheMountOfAnInheritedCommitWaitsForIt() {
+  void leaderThatLacksTheMountOfTheOutputTakesANewJob() {
     start(3);
-    Machine leader = cluster.controllers().getFirst();
+
+    leader().setMounted(false);
+    runWithOutput();
+    world.eventQueue().runFor(MINUTE);
+    leader().setMounted(true);
+
+    finishes();
+  }
+
+  @Test
+  void newJobWaitsForTheLeadersMountOnlySoLong() {
+    start(3);
+
+    leader().setMounted(false);
+    run(filling(0.1), "--input", INPUT);
+
+    await(() -> job.state().stopped());
+    assertThat(job.failure().orElseThrow().message()).endsWith("mount it there");
+  }
+
+  @Test
+  void inputThatOnlyOneWorkerHasIsRefusedAtOnce() {
+    start(3);
+
+    leader().setMounted(false);
+    workers(1, 3).forEach(each -> each.setMounted(false));
+    run(filling(0.1), "--input", INPUT);
+
+    world.eventQueue().runFor(3 * SECOND);
+    assertThat(job.failure().map(Failure::kind)).contains(Failure.Kind.BAD_INPUT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"leader, 10", "everyone, 1"})
+  void leaderThatLacksTheMountOfAnInheritedCommitWaitsForIt(String lacking, int minutes) {
+    runUntilItCommits();
+    List<Machine> late = lacking.equals("leader") ? cluster.controllers() : cluster.machines();
+
+    late.forEach(each -> each.setMounted(false));
+    restartLeader();
+    world.eventQueue().runFor(minutes * MINUTE);
+    assertThat(status().jobs().getFirst().detail()).startsWith("waiting for storage");
+    late.forEach(each -> each.setMounted(true));
+
+    finishes();
+  }
+
+  @Test
+  void commitWhoseMountStaysAwayFailsInTheEndAndCanBeResumed() {
+    runUntilItCommits();
+    leader().setMounted(false);
+    restartLeader();
+    world.eventQueue().runFor(35 * MINUTE);
+    assertThat(job.failure().orElseThrow().message()).contains("mount it there", "Resume");
+
+    job.resume();
+    world.eventQueue().runFor(MINUTE);
+    leader().setMounted(true);
+
+    await(() -> job.state() == JobState.DONE);
+  }
+
+  private void runUntilItCommits() {
+    start(3);
     List<String> committed = new ArrayList<>();
     world.addObserver(
         new Observer() {
@@ -682,15 +809,6 @@ class JobFateTest {
         });
     runWithOutput();
     await(() -> !committed.isEmpty());
-
-    leader.setMounted(false);
-    restartLeader();
-    world.eventQueue().runFor(MINUTE);
-    leader.setMounted(true);
-
-    assertThrows(AssertionError.class, this::finishes);
-    job.resume();
-    finishes();
   }
 
   @Test
@@ -792,7 +910,7 @@ class JobFateTest {
             List.of(arguments),
             "/",
             workers,
-            5,
+            checkpointEvery,
             "",
             4 * workers,
             0);

@@ -10,9 +10,11 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import tessera.core.coordinator.job.MountPoll;
 import tessera.core.coordinator.job.StorageCleanup;
 import tessera.core.driver.DriverMessage;
 import tessera.core.health.Retries;
+import tessera.core.job.MountCheck;
 import tessera.core.metadata.Term;
 import tessera.core.process.ProcessPool;
 import tessera.core.spi.Environment;
@@ -53,10 +55,13 @@ final class Admissions {
   private final Environment environment;
   private final ProcessPool drivers;
   private final StorageCleanup cleanup;
+  private final MountPoll mountPoll;
   private final Map<String, Attempt> open = new LinkedHashMap<>();
   private final SequencedMap<String, Aborted> aborted = new LinkedHashMap<>();
 
-  Admissions(Environment environment, ProcessPool drivers, StorageCleanup cleanup) {
+  Admissions(
+      Environment environment, ProcessPool drivers, StorageCleanup cleanup, MountPoll mountPoll) {
+    this.mountPoll = mountPoll;
     this.cleanup = cleanup;
     this.environment = environment;
     this.drivers = drivers;
@@ -121,6 +126,7 @@ final class Admissions {
     private final long sinceNanos = environment.scheduler().nowNanos();
     private ProcessPool.Lease driver;
     private Optional<StorageCleanup.PendingClaim> claim = Optional.empty();
+    private Optional<String> missingMount = Optional.empty();
 
     Attempt(JobSpec spec, Applicant applicant) {
       this.spec = spec;
@@ -137,7 +143,19 @@ final class Admissions {
     @Override
     public void received(byte[] bytes) {
       switch (Wire.decode(DriverMessage.ToLeader.class, bytes)) {
+        case DriverMessage.FindOnWorkers(String path) -> {
+          ProcessPool.Lease asker = driver;
+          mountPoll.ask(
+              path,
+              found -> {
+                missingMount = Optional.of(path).filter(_ -> found);
+                asker.send(
+                    Wire.encode(
+                        DriverMessage.ToDriver.class, new DriverMessage.FoundOnWorkers(found)));
+              });
+        }
         case DriverMessage.Claiming(String staging) -> {
+          missingMount = Optional.empty();
           releaseClaim();
           ProcessPool.Lease asker = driver;
           byte[] answer =
@@ -192,7 +210,11 @@ final class Admissions {
 
     Status.Job status() {
       long seconds = (environment.scheduler().nowNanos() - sinceNanos) / 1_000_000_000;
-      return status(JobState.WAITING, "its driver has been in declare for " + seconds + " s");
+      return status(
+          JobState.WAITING,
+          missingMount
+              .map(path -> "waiting for storage: " + MountCheck.describe(path))
+              .orElse("its driver has been in declare for " + seconds + " s"));
     }
 
     private Status.Job status(JobState state, String detail) {

@@ -162,14 +162,12 @@ public final class ControllerNode {
     return settings.controllers().size() > 1;
   }
 
-  /**
-   * Whether a majority of the controllers is answering and has no problem, even without this one.
-   */
+  /** Whether a majority of the controllers is voting and has no problem, even without this one. */
   public boolean isReplaceable() {
     return controllers.soundOthers() >= controllers.majority();
   }
 
-  /** Whether another controller is answering, and has no problem. */
+  /** Whether another controller is answering, reaches its ensemble, and has no problem. */
   public boolean hearsASoundController() {
     return controllers.soundOthers() > 0;
   }
@@ -233,6 +231,8 @@ public final class ControllerNode {
     return new Message.ControllerHeartbeat(
         controllers.self(leader != null),
         List.of(),
+        quorumParticipant.isVoting(),
+        true,
         unfitness().isEmpty(),
         Map.of(),
         Optional.empty(),

@@ -14,8 +14,8 @@ import tessera.protocol.Status;
 import tessera.protocol.spi.Network;
 
 /**
- * Exchanges heartbeats with the other controllers. The result is only reported to clients: the
- * metadata store decides who leads. Runs on the event loop.
+ * Exchanges heartbeats with the other controllers. They tell clients who answers, and a leader
+ * whether to resign: the metadata store decides who leads. Runs on the event loop.
  */
 final class Controllers {
   private static final int HEARTBEAT_TICKS = 3;
@@ -30,6 +30,8 @@ final class Controllers {
   private record Heard(
       Status.ControllerInfo controller,
       boolean hearsThis,
+      boolean voting,
+      boolean listed,
       boolean fit,
       Map<String, Long> jars,
       long tick) {}
@@ -50,24 +52,29 @@ final class Controllers {
     network = node.environment.network();
   }
 
-  /** A new controller sends nothing, and so is not listed, until it votes and has caught up. */
+  /**
+   * A new controller is not listed until it votes and has caught up. It speaks as soon as it votes,
+   * since it cannot catch up with one that is elected and unable to begin.
+   */
   void tick(boolean leading, Optional<SidecarJobs> sidecars, Optional<JarsInUse> inUse) {
     List<String> hears = List.copyOf(others.keySet());
-    var heartbeat =
-        new Message.ControllerHeartbeat(
-            self(leading), hears, node.unfitness().isEmpty(), node.jars.held(), sidecars, inUse);
     tick++;
     others.values().removeIf(heard -> tick - heard.tick > ABSENT_TICKS);
     // Only a leader's heartbeat says which jars are in use.
     boolean hasJars =
         others.values().stream().anyMatch(heard -> heard.controller.leader())
             && node.jars.missing().isEmpty();
-    joined |= quorumParticipant.isVoting() && (leading || hasJars);
+    boolean voting = quorumParticipant.isVoting();
+    joined |= voting && (leading || hasJars);
     // One that cannot catch up must be able to say why.
-    boolean speaks = joined || (quorumParticipant.isVoting() && !ownProblem().isEmpty());
+    boolean listed = joined || (voting && !ownProblem().isEmpty());
+    boolean fit = node.unfitness().isEmpty();
+    var heartbeat =
+        new Message.ControllerHeartbeat(
+            self(leading), hears, voting, listed, fit, node.jars.held(), sidecars, inUse);
     // A submission may be waiting for news of its jar.
     List<Object> ofJars = List.of(heartbeat.jars(), heartbeat.jarsInUse());
-    if (!speaks || (tick % HEARTBEAT_TICKS != 1 && ofJars.equals(sentOfJars))) {
+    if (!(listed || voting) || (tick % HEARTBEAT_TICKS != 1 && ofJars.equals(sentOfJars))) {
       return;
     }
     sentOfJars = ofJars;
@@ -86,12 +93,20 @@ final class Controllers {
     Status.ControllerInfo other = heartbeat.controller();
     boolean hearsThis = heartbeat.hears().contains(network.address());
     others.put(
-        other.address(), new Heard(other, hearsThis, heartbeat.fit(), heartbeat.jars(), tick));
+        other.address(),
+        new Heard(
+            other,
+            hearsThis,
+            heartbeat.voting(),
+            heartbeat.listed(),
+            heartbeat.fit(),
+            heartbeat.jars(),
+            tick));
   }
 
   /** The addresses of the others that have a jar on their disks, with at least this stamp. */
   List<String> holdersOf(String digest, long stamp) {
-    return others.values().stream()
+    return listed()
         .filter(heard -> heard.jars.getOrDefault(digest, -1L) >= stamp)
         .map(heard -> heard.controller.address())
         .toList();
@@ -104,17 +119,30 @@ final class Controllers {
 
   /** How many are answering, with this one. */
   int answering() {
-    return 1 + others.size();
+    return 1 + (int) listed().count();
   }
 
   long soundOthers() {
-    return others.values().stream().filter(heard -> heard.controller.problem().isEmpty()).count();
+    return sound().count();
   }
 
-  /** Whether a majority is answering without this one, and any of those would do as the leader. */
+  private Stream<Heard> listed() {
+    return others.values().stream().filter(Heard::listed);
+  }
+
+  /** The others that could win an election. */
+  private Stream<Heard> sound() {
+    return others.values().stream()
+        .filter(heard -> heard.voting && heard.controller.problem().isEmpty());
+  }
+
+  /**
+   * Whether an election would give a fit leader: the fit others are a majority, or they make one
+   * with this controller and have no unfit rival.
+   */
   boolean othersAreFit() {
-    return soundOthers() >= majority()
-        && others.values().stream().filter(Heard::fit).count() >= majority();
+    long fit = sound().filter(Heard::fit).count();
+    return fit >= majority() || (fit > 0 && fit + 1 == majority() && fit == soundOthers());
   }
 
   int majority() {
@@ -156,8 +184,7 @@ final class Controllers {
   /** All controllers in name order, as the leader reports them: every other one is a standby. */
   List<Status.ControllerInfo> asLeaderSees() {
     return Stream.concat(
-            Stream.of(self(true)),
-            others.values().stream().map(heard -> heard.controller.standingBy()))
+            Stream.of(self(true)), listed().map(heard -> heard.controller.standingBy()))
         .sorted(Comparator.comparing(Status.ControllerInfo::id))
         .toList();
   }

@@ -324,6 +324,7 @@ final class Leader {
       case Request.OfBackups ofBackups -> backups.answer(ofBackups, client);
       case Request.OfWitness _, Request.KeepJars _ ->
           client.accept(Reply.error("only a worker is a witness"));
+      case Request.FindFiles _ -> client.accept(Reply.error("only a worker is asked for files"));
       case Request.Log log -> fetch(log, client);
       case Request.Revoke revoke -> revocations.revoke(revoke, reporter.status(), client);
       case Request.ListRevoked _ -> client.accept(new Reply.Revoked(revocations.serials()));

@@ -141,6 +141,7 @@ final class OpenRequests {
           Request.ReadRange _,
           Request.OfWitness _,
           Request.KeepJars _,
+          Request.FindFiles _,
           Request.PutBackup _,
           Request.ReadBackup _,
           Request.PollTransfer _ ->

@@ -131,7 +131,7 @@ final class Submissions {
       Runnable onStarted) {
     this.jars = jars;
     this.onStarted = onStarted;
-    admissions = new Admissions(environment, drivers, jobs.storageCleanup);
+    admissions = new Admissions(environment, drivers, jobs.storageCleanup, jobs.mountPoll);
     this.environment = environment;
     this.term = term;
     this.store = store;

@@ -22,9 +22,11 @@ import tessera.api.Job;
 import tessera.api.Output;
 import tessera.api.Partitioner;
 import tessera.api.PublishedInput;
+import tessera.core.health.Retries;
 import tessera.core.job.Arguments;
 import tessera.core.job.Declarations;
 import tessera.core.job.Glob;
+import tessera.core.job.MountCheck;
 import tessera.core.job.Outline;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.output.Claims;
@@ -35,6 +37,7 @@ import tessera.core.spi.Environment;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.JobLoader;
 import tessera.core.store.DatasetDirectory;
+import tessera.core.task.Ticks;
 import tessera.protocol.Failure;
 import tessera.protocol.JobSpec;
 
@@ -61,7 +64,8 @@ public record Admission(Environment environment) {
     for (int attempt = 1; ; attempt++) {
       try {
         return request.resumed().isPresent()
-            ? new DriverMessage.Admitted(readmit(request, claims), Optional.empty(), List.of())
+            ? new DriverMessage.Admitted(
+                readmit(request, claims, leader), Optional.empty(), List.of())
             : admitNew(request, claims, leader, attempt);
       } catch (IOException | UncheckedIOException e) {
         if (isWrongLocation(e) || attempt == ATTEMPTS) {
@@ -77,7 +81,7 @@ public record Admission(Environment environment) {
       throws IOException {
     JobSpec spec = request.spec();
     Arguments arguments = argumentsOf(request);
-    Declarations job = check(spec, arguments, request.hasRun());
+    Declarations job = check(spec, arguments, request.hasRun(), leader);
     Optional<String> misfit = whyNotFitting(request, Outline.of(job));
     if (misfit.isPresent()) {
       throw new BadInputException(
@@ -88,6 +92,9 @@ public record Admission(Environment environment) {
     long claim = 0;
     String replaced = "";
     if (!location.isEmpty()) {
+      if (location.startsWith("/") && !isNewBesideOthers(location)) {
+        awaitMount(location, leader);
+      }
       long seed = Partitioner.mix(spec.submission()) + Partitioner.mix(request.stamp());
       boolean overwrite = job.declaredOutput().orElseThrow().overwrite();
       Consumer<String> announce =
@@ -164,15 +171,16 @@ public record Admission(Environment environment) {
   }
 
   /** Checks that a failed job can go on with the files that it has staged, or has published. */
-  private JobMetadata.Submitted readmit(DriverMessage.Admit request, Claims claims)
-      throws IOException {
+  private JobMetadata.Submitted readmit(
+      DriverMessage.Admit request, Claims claims, LeaderProxy leader) throws IOException {
     DriverMessage.Resumed resumed = request.resumed().orElseThrow();
     JobMetadata.Submitted job = resumed.job();
     Optional<Publication> publication = resumed.publication();
     OutputDirectory output = new OutputDirectory(environment.files(), job.output(), job.staging());
     if (publication.isEmpty()) {
-      check(job.spec(), argumentsOf(request), true);
+      check(job.spec(), argumentsOf(request), true, leader);
     }
+    awaitMount(output.staging(), leader);
     if (publication.isPresent() ? output.isPending(publication.get()) : output.isClaimed()) {
       claims.reacquire(job.output());
     } else {
@@ -214,7 +222,8 @@ public record Admission(Environment environment) {
     return false;
   }
 
-  private Declarations check(JobSpec spec, Arguments arguments, boolean hasRun) throws IOException {
+  private Declarations check(JobSpec spec, Arguments arguments, boolean hasRun, LeaderProxy leader)
+      throws IOException {
     if (!spec.name().matches("[A-Za-z0-9][A-Za-z0-9._-]{0,99}")) {
       throw new BadInputException(
           "--name takes letters, digits, dots, dashes and underscores, not \""
@@ -234,7 +243,12 @@ public record Admission(Environment environment) {
     FileStore files = environment.files();
     for (Input<?> input : job.allInputs()) {
       for (String location : input.locations()) {
-        checkInput(input, location, job.declaredOutput(), files);
+        try {
+          checkInput(input, location, job.declaredOutput(), files);
+        } catch (BadInputException _) {
+          awaitMount(location, leader);
+          checkInput(input, location, job.declaredOutput(), files);
+        }
       }
     }
     Optional<DatasetDirectory> checkpoints = DatasetDirectory.shared(files, spec);
@@ -244,10 +258,39 @@ public record Admission(Environment environment) {
         throw new BadInputException(
             location + " is not empty; choose another name, submission or --checkpoints");
       }
-      files.makeDirectory(location);
+      try {
+        files.makeDirectory(location);
+      } catch (IOException _) {
+        awaitMount(location, leader);
+        files.makeDirectory(location);
+      }
       files.tryMakePrivate(location);
     }
     return job;
+  }
+
+  /** That is usual for an output, and no sign of a missing mount. */
+  private boolean isNewBesideOthers(String location) throws IOException {
+    return !exists(environment.files(), location)
+        && MountCheck.firstGap(environment.files(), location).equals(Optional.of(location));
+  }
+
+  /** Waits while the workers find files on the way to a location, where this machine finds none. */
+  private void awaitMount(String location, LeaderProxy leader) {
+    Retries retries = new Retries(false);
+    for (long tick = 0; ; tick += Ticks.PER_SECOND) {
+      Optional<String> gap = MountCheck.firstGap(environment.files(), location);
+      if (gap.isEmpty()
+          || !((DriverMessage.FoundOnWorkers)
+                  leader.ask(new DriverMessage.FindOnWorkers(gap.get())))
+              .found()) {
+        return;
+      }
+      if (!retries.mayWait(tick, false)) {
+        throw new Failure.Expected(MountCheck.describe(gap.get()));
+      }
+      leader.scope.sleep(Duration.ofSeconds(1));
+    }
   }
 
   private static void checkInput(

@@ -25,7 +25,7 @@ import tessera.protocol.TableInfo;
  * one epoch, so no message needs to say which.
  *
  * <pre>
- * Admit    is answered by [Claiming...,] Admitted.
+ * Admit    is answered by [FindOnWorkers...,] [Claiming...,] Admitted.
  * RunEpoch is answered by Begin, Step..., Loaded, Restore, Restored, then for each round
  *          [TakeCalls,] [AboutToPass,] Step, Reached, and at last Finished.
  * </pre>
@@ -110,6 +110,12 @@ public final class DriverMessage {
 
   /** The next entries of the recorded history, encoded; at least one. */
   public record HistoryRead(List<byte[]> entries) implements ToDriver {}
+
+  /** The driver of an admission finds no files at this path, and asks whether the workers do. */
+  public record FindOnWorkers(String path) implements ToLeader {}
+
+  /** The answer to {@link FindOnWorkers}. */
+  public record FoundOnWorkers(boolean found) implements ToDriver {}
 
   /** The driver may make the staging directory that it announced. */
   public record ClaimRecorded() implements ToDriver {}

@@ -102,6 +102,9 @@ public final class JobHealth {
 
   private Backoff removals = new Backoff();
 
+  /** The length of all attempts that a job without checkpoints has given up for slow workers. */
+  private double abandonedSeconds;
+
   /** The slow workers that the job does without. No move takes one back, except a move to do so. */
   private final Set<Member> leftOut = new LinkedHashSet<>();
 
@@ -256,12 +259,20 @@ public final class JobHealth {
         .forEach(each -> ledger.nameSlow(each.finding()));
     // Each new epoch loads the machines and may make another look slow, so removals back off.
     int recent = removals.isActive(ledger.now()) ? removals.failures() : 0;
-    Judge.Costs raised = costs.plus(recent < 2 ? 0 : 1 << Math.min(recent, 6));
+    Judge.Costs raised = costs.plus(abandonedSeconds + (recent < 2 ? 0 : 1 << Math.min(recent, 6)));
     return spared(available, 1).stream()
         .filter(suspects::containsKey)
         .map(worker -> Judge.decide(Objects.requireNonNull(suspects.get(worker)), raised))
         .max(Comparator.naturalOrder())
         .orElse(Action.STAY);
+  }
+
+  /**
+   * A job without checkpoints gives up an attempt. The next must wait for as long as all of those
+   * took before it does the same, so one of them ends even if machines are slow in turn.
+   */
+  public void startsAgainAfter(double seconds) {
+    abandonedSeconds += seconds;
   }
 
   /** Those of the workers that are named slow, and that a new epoch would do without. */

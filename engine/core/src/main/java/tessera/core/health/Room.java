@@ -26,6 +26,9 @@ public final class Room {
   /** The workers with which it last had the most heap, as far as they are known. */
   private List<Member> mostWorkers = List.of();
 
+  /** How many those were. */
+  private int mostCount;
+
   private long mostBytes;
   private long tooFewBytes;
   private int tooFewWorkers;
@@ -44,6 +47,7 @@ public final class Room {
     if (bytes >= mostBytes) {
       mostBytes = bytes;
       mostWorkers = workers;
+      mostCount = count;
     }
   }
 
@@ -87,8 +91,19 @@ public final class Room {
     if (!gone.isEmpty()) {
       mostWorkers = mostWorkers.stream().filter(not(gone::contains)).toList();
       mostBytes -= bytesOf(gone);
+      mostCount -= gone.size();
       had(workers, workers.size());
     }
+  }
+
+  /** The workers with which it had the most heap, as far as they are known. */
+  public List<Member> mostWorkers() {
+    return mostWorkers;
+  }
+
+  /** How many those were, with the unknown ones. */
+  public int mostCount() {
+    return mostCount;
   }
 
   public void progressed() {

@@ -1,16 +1,23 @@
 package tessera.core.job;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
 import tessera.api.BadInputException;
+import tessera.core.spi.Environment;
 import tessera.core.spi.FileStore;
 import tessera.core.step.Step;
 import tessera.core.step.Steps;
+import tessera.core.task.Scope;
+import tessera.protocol.Reply;
 import tessera.protocol.Wire;
 
 /**
  * Tells files that have gone from a mount that the leader lacks. They look alike to the driver, so
- * it asks the workers.
+ * it asks the workers: by a step in an epoch, and through the leader's {@code MountPoll} outside
+ * one.
  */
 public final class MountCheck {
   private MountCheck() {}
@@ -20,10 +27,50 @@ public final class MountCheck {
     if (location.startsWith("/")
         && !hasFiles(files, location)
         && Wire.decode(Boolean.class, steps.run(Wire.encode(String.class, location), Map.of()))) {
-      throw new IOException(
-          "workers see %s, but the leading controller does not; mount it there"
-              .formatted(location));
+      throw new IOException(describe(location));
     }
+  }
+
+  public static String describe(String location) {
+    return "workers see %s, but the leading controller does not; mount it there"
+        .formatted(location);
+  }
+
+  /**
+   * The highest path on the way to a location at which this machine finds no files, as at a mount
+   * point with nothing mounted. Empty if the location has files, or is not a local path.
+   */
+  public static Optional<String> firstGap(FileStore files, String location) {
+    Optional<String> gap = Optional.empty();
+    for (String path = location;
+        path.startsWith("/");
+        path = path.substring(0, path.lastIndexOf('/'))) {
+      try {
+        Optional<FileStore.Entry> entry = files.describe(path);
+        if (entry.isPresent()) {
+          return isEmptyDirectory(files, entry.get()) ? Optional.of(path) : gap;
+        }
+      } catch (IOException | UncheckedIOException | BadInputException _) {
+        // Whoever uses the location will report that.
+        return gap;
+      }
+      gap = Optional.of(path);
+    }
+    return gap;
+  }
+
+  /** On a worker's event loop: answers a {@link tessera.protocol.Request.FindFiles}. */
+  public static void answer(Environment environment, String path, Consumer<Reply> leader) {
+    Scope scope =
+        new Scope(environment.scheduler(), failure -> leader.accept(new Reply.Refused(failure)));
+    scope.start(
+        "find-files",
+        () ->
+            scope.post(
+                leader,
+                hasFiles(environment.files(), path)
+                    ? new Reply.Accepted()
+                    : Reply.error("no files at " + path)));
   }
 
   /** A worker's part. On a task. */
@@ -35,10 +82,14 @@ public final class MountCheck {
   /** A mount point with nothing mounted is an empty directory. */
   private static boolean hasFiles(FileStore files, String location) throws IOException {
     try {
-      FileStore.Entry first = Glob.expand(files, location).getFirst();
-      return !first.directory() || !files.list(first.location()).isEmpty();
+      return !isEmptyDirectory(files, Glob.expand(files, location).getFirst());
     } catch (BadInputException _) {
       return false;
     }
+  }
+
+  private static boolean isEmptyDirectory(FileStore files, FileStore.Entry entry)
+      throws IOException {
+    return entry.directory() && files.list(entry.location()).isEmpty();
   }
 }

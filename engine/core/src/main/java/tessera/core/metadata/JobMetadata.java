@@ -32,6 +32,8 @@ public final class JobMetadata {
   /** Has no content: see {@link #hadAllCopies}. */
   private static final String ALL_COPIES = "all-copies-";
 
+  private static final String MOST_ROOM = "most-room-";
+
   /**
    * A job that was accepted.
    *
@@ -101,6 +103,7 @@ public final class JobMetadata {
   public final HistoryPages historyPages;
 
   private boolean hadAllCopies;
+  private Optional<Owners> mostRoom;
 
   /** Reads what the term inherited of a job, which is nothing if the job is new. */
   public JobMetadata(Term term, Scheduler scheduler, long id) {
@@ -116,6 +119,7 @@ public final class JobMetadata {
     ending = new MetadataEntry<>(term, "ending-" + id, Ending.class);
     pins = new MetadataEntry<>(term, "pins-" + id, Pins.class);
     hadAllCopies = term.inherited(ALL_COPIES + id, byte[].class).isPresent();
+    mostRoom = term.inherited(MOST_ROOM + id, Owners.class);
     historyPages = new HistoryPages(term, "history-" + id + "-");
     events = new EventLog(term, scheduler, "events-" + id + "-", this::log);
   }
@@ -173,6 +177,22 @@ public final class JobMetadata {
     }
   }
 
+  /**
+   * The workers with which the job had the most memory, and their number, without partitions. It is
+   * recorded only once one of them has been drained: see {@link tessera.core.health.Room}.
+   */
+  public Optional<Owners> mostRoom() {
+    return mostRoom;
+  }
+
+  /** Writes that, if it has changed. */
+  public void noteMostRoom(List<Member> workers, int count) {
+    if (mostRoom.filter(old -> old.members.equals(workers) && old.mostWorkers == count).isEmpty()) {
+      mostRoom = Optional.of(new Owners(workers, new int[0], count));
+      term.write(new Term.Changes().put(MOST_ROOM + id, Owners.class, mostRoom.get()));
+    }
+  }
+
   public boolean hasPinned(long version) {
     return pins.get().filter(each -> each.versions.containsValue(version)).isPresent();
   }
@@ -193,6 +213,10 @@ public final class JobMetadata {
     if (hadAllCopies) {
       hadAllCopies = false;
       changes.delete(ALL_COPIES + id);
+    }
+    if (mostRoom.isPresent()) {
+      mostRoom = Optional.empty();
+      changes.delete(MOST_ROOM + id);
     }
     submitted.set(job().mapSpec(JobSpec::withJarDigest), changes);
   }

@@ -5,6 +5,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.core.jar.JarStore;
+import tessera.core.job.MountCheck;
 import tessera.core.metadata.WitnessFiles;
 import tessera.core.process.LogFile;
 import tessera.core.published.ShardServer;
@@ -149,6 +150,11 @@ public final class WorkerNode {
           jarSources = List.of(keep.source());
           jars.follow(keep.jars());
           Peers.reply(from, new Message.ClientReply(id, new Reply.JarsHeld(jars.held())));
+        }
+        case Message.ClientRequest(long id, Request.FindFiles(String path)) -> {
+          heartbeats.keepConnections();
+          MountCheck.answer(
+              environment, path, reply -> Peers.reply(from, new Message.ClientReply(id, reply)));
         }
         case Message.ClientRequest(long id, Request.ReadJar read) ->
             jars.answer(read, reply -> Peers.reply(from, new Message.ClientReply(id, reply)));

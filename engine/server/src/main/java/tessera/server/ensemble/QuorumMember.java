@@ -70,6 +70,7 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
   private volatile @Nullable Leader resigned;
   private volatile @Nullable EpochFile current;
   private volatile @Nullable EpochFile accepted;
+  private volatile boolean yielding;
   private volatile boolean writeFailed;
   private volatile boolean portLost;
   private volatile LogPosition settled = LogPosition.START;
@@ -242,7 +243,8 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
 
   /** ZooKeeper holds another election if this throws. */
   private Vote elect(Election election) throws IOException, InterruptedException {
-    if (resigned != null) {
+    boolean hasResigned = resigned != null;
+    if (hasResigned) {
       resigned = null;
       Thread.sleep(ABSTAINING);
     }
@@ -255,9 +257,21 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
       portLost = true;
       throw e;
     }
-    Vote vote = election.lookForLeader();
+    Vote vote;
+    try {
+      yielding = hasResigned;
+      vote = election.lookForLeader();
+    } finally {
+      yielding = false;
+    }
     if (vote == null) {
       return vote;
+    }
+    if (hasResigned
+        && vote.getId() != getMyId()
+        && vote.getPeerEpoch() == getCurrentEpoch()
+        && vote.getZxid() < getLastLoggedZxid()) {
+      throw new IOException("the winner's log is shorter than this one, so it was no tie");
     }
     setCurrentVote(vote);
     if (!guard.mayAccept((int) vote.getId(), GUARD_TIMEOUT)) {
@@ -269,6 +283,16 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
       setAcceptedEpoch(promise);
     }
     return vote;
+  }
+
+  /**
+   * If the others need the vote of a leader that has resigned, it must lose the tie, which would go
+   * to the higher id. So in that one election it claims a write less than it has.
+   */
+  @Override
+  public long getLastLoggedZxid() {
+    boolean understates = yielding && Thread.currentThread().equals(this);
+    return super.getLastLoggedZxid() - (understates ? 1 : 0);
   }
 
   @Override

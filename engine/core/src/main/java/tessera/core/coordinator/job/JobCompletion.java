@@ -8,6 +8,8 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import tessera.core.coordinator.catalog.Catalog;
 import tessera.core.coordinator.checkpoint.SavedHistory;
+import tessera.core.health.Retries;
+import tessera.core.job.MountCheck;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.output.Lease;
@@ -17,6 +19,7 @@ import tessera.core.spi.Environment;
 import tessera.core.store.Dataset;
 import tessera.core.store.DatasetDirectory;
 import tessera.core.task.Scope;
+import tessera.core.task.Ticks;
 import tessera.protocol.Event.Field;
 import tessera.protocol.Failure;
 import tessera.protocol.JobState;
@@ -28,12 +31,15 @@ import tessera.protocol.TableInfo;
  * loop.
  */
 final class JobCompletion {
+  private static final int MOUNT_PAUSE_TICKS = 2 * Ticks.PER_SECOND;
+
   /** The job's checkpoint files, which are kept for as long as it may run again. */
   final Dataset dataset;
 
   private final Environment environment;
   private final Catalog catalog;
   private final StorageCleanup storageCleanup;
+  private final MountPoll mountPoll;
   private final JobMetadata metadata;
   private final Scope scope;
   private Optional<Lease> lease = Optional.empty();
@@ -44,16 +50,19 @@ final class JobCompletion {
   private boolean publishing;
   private boolean stopping;
   private boolean recordingTable;
+  private String waitingFor = "";
 
   JobCompletion(
       Environment environment,
       Catalog catalog,
       StorageCleanup storageCleanup,
+      MountPoll mountPoll,
       JobMetadata metadata,
       Dataset dataset) {
     this.environment = environment;
     this.catalog = catalog;
     this.storageCleanup = storageCleanup;
+    this.mountPoll = mountPoll;
     this.metadata = metadata;
     this.dataset = dataset;
     scope =
@@ -74,6 +83,11 @@ final class JobCompletion {
 
   Optional<JobMetadata.Ending> ended() {
     return ended;
+  }
+
+  /** What keeps the commit from going on, or empty. */
+  String waitingFor() {
+    return waitingFor;
   }
 
   /** False only once the metadata store is known to have its end. */
@@ -120,6 +134,7 @@ final class JobCompletion {
     }
     lease.ifPresent(Lease::close);
     stopping = true;
+    waitingFor = "";
     announce(state, failure);
     metadata.ending.set(new JobMetadata.Ending(state, failure), changes);
     List<String> directories = new ArrayList<>();
@@ -215,12 +230,42 @@ final class JobCompletion {
   }
 
   private void publish(Publication publication) throws IOException {
+    awaitMount();
     output().publishPatiently(publication, scope::sleep);
     scope.post(() -> stop(JobState.DONE, Optional.empty()));
   }
 
-  private OutputDirectory output() {
+  /**
+   * Without the output's mount, the commit would seem to have been revoked. After a loss of power
+   * no worker may have it yet either, so an output with no files at all is given some time anyway.
+   */
+  private void awaitMount() {
+    String staging = output().staging();
+    Retries retries = new Retries(false);
+    for (long tick = 0; ; tick += MOUNT_PAUSE_TICKS) {
+      Optional<String> gap = MountCheck.firstGap(environment.files(), staging);
+      boolean seen =
+          gap.isPresent() && scope.<Boolean>call(poll -> mountPoll.ask(gap.get(), poll::complete));
+      if (!seen && gap.filter(path -> !path.equals(staging)).isEmpty()) {
+        scope.post(() -> waitingFor = "");
+        return;
+      }
+      String why =
+          seen
+              ? MountCheck.describe(gap.get())
+              : "the leading controller finds no files in %s, which was removed or is not mounted"
+                  .formatted(output().location());
+      if (!(seen && metadata.job().serves()) && !retries.mayWait(tick, seen)) {
+        throw new Failure.Expected(
+            "cannot finish the commit: %s. Resume the job once its files are there, or else run it again"
+                .formatted(why));
+      }
+      scope.post(() -> waitingFor = "waiting for storage: " + why);
+      scope.sleep(Ticks.LENGTH.multipliedBy(MOUNT_PAUSE_TICKS));
+    }
+  }
 
+  private OutputDirectory output() {
     return new OutputDirectory(
         environment.files(), metadata.job().output(), metadata.job().staging());
   }

@@ -147,20 +147,22 @@ public final class JobRun implements Launcher.Listener {
     this.epochs = epochs;
     retries = new Retries(metadata.job().serves());
     room = new Room(health::heapBytesOf);
-    metadata
-        .owners
-        .get()
-        .ifPresent(
-            last ->
-                room.inherit(
-                    last.members(),
-                    Math.max(last.mostWorkers(), metadata.spec().minWorkers()),
-                    health.drained()));
+    metadata.owners.get().ifPresent(this::inheritRoom);
     lastEpochsRound = metadata.lastRound();
     over = metadata.ending.get().isPresent();
     invalidateEpoch();
     checkpoints.onRecorded(this::checkpointRecorded);
     completion.start(this::failed);
+  }
+
+  private void inheritRoom(JobMetadata.Owners last) {
+    Optional<JobMetadata.Owners> most = metadata.mostRoom();
+    if (most.isPresent()) {
+      room.had(most.get().members(), most.get().mostWorkers());
+    } else {
+      int count = Math.max(last.mostWorkers(), metadata.spec().minWorkers());
+      room.inherit(last.members(), count, health.drained());
+    }
   }
 
   public void tick() {
@@ -286,8 +288,9 @@ public final class JobRun implements Launcher.Listener {
             downtime.isRebalancing(),
             worker -> computeTimes.getOrDefault(worker, 1.0),
             this::tableRoom);
-    metadata.term.write(metadata.owners.changeTo(tight ? spreadByMemory(owners) : owners));
     room.had(members, members.size());
+    recordRoom();
+    metadata.term.write(metadata.owners.changeTo(tight ? spreadByMemory(owners) : owners));
     state = downtime.isOn() ? JobState.RECOVERING : JobState.RUNNING;
     waitingFor = "";
     hadEpoch = true;
@@ -558,6 +561,15 @@ public final class JobRun implements Launcher.Listener {
     room.progressed();
     if (epoch != null && state == JobState.RUNNING) {
       room.ranOn(epoch.members(), health::isDrained);
+      recordRoom();
+    }
+  }
+
+  /** From the owners alone, a new leader could not tell a drained worker from a dead one. */
+  private void recordRoom() {
+    if (metadata.mostRoom().isPresent()
+        || room.mostWorkers().stream().anyMatch(health::isDrained)) {
+      metadata.noteMostRoom(room.mostWorkers(), room.mostCount());
     }
   }
 
@@ -779,7 +791,7 @@ public final class JobRun implements Launcher.Listener {
   public Status.Job status() {
 
     return status(
-        epoch().map(Epoch::delay).orElse(waitingFor),
+        epoch().map(Epoch::delay).orElse(waitingFor()),
         openStep(),
         epoch().map(each -> each.barrier.waitingFor()).orElse(List.of()),
         isStopping() ? List.of() : metadata.events.counts());
@@ -787,7 +799,11 @@ public final class JobRun implements Launcher.Listener {
 
   /** The status without events, and without anything that takes a look at every worker. */
   public Status.Job summary() {
-    return status(waitingFor, Optional.empty(), List.of(), List.of());
+    return status(waitingFor(), Optional.empty(), List.of(), List.of());
+  }
+
+  private String waitingFor() {
+    return over ? completion.waitingFor() : waitingFor;
   }
 
   public Optional<Status.OpenStep> openStep() {

@@ -131,6 +131,7 @@ final class Rebalancing {
       // With no checkpoint it cannot move, but by now starting again costs less than waiting.
       List<Member> slow = slowMembers(available);
       if (!slow.isEmpty()) {
+        health.startsAgainAfter((double) now / Ticks.PER_SECOND);
         return Optional.of(new Epoch.Fault(areSlow(slow)));
       }
     }
