@@ -1,5 +1,6 @@
 package tessera.core.health;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -27,7 +28,8 @@ import tessera.protocol.Message;
  * </pre>
  *
  * <p>Outliers add up and other samples take from the sum, as in a cumulative sum control chart
- * (Page, 1954). A slow disk is named without any waiting, since storage goes around it.
+ * (Page, 1954). A slow disk is named without any waiting, since storage goes around it. A processor
+ * that lags by less than the margin counts as an outlier once it has done so for a long time.
  *
  * <p>Apart from that, no job uses a worker that is drained, or that is suspended because others
  * could not reach it.
@@ -45,6 +47,9 @@ public final class HealthLedger {
   private static final double SAMPLE_SECONDS = 0.5;
 
   private static final double AVOIDED_SECONDS = 2;
+
+  /** A lag is noise until it has lasted twice as long as on any healthy machine on record. */
+  private static final double LASTING_SECONDS = 5;
 
   /** Several jobs on one worker sample the same half seconds, which must count once. */
   private static final int MIN_TICKS_BETWEEN_SAMPLES = 3;
@@ -86,6 +91,9 @@ public final class HealthLedger {
     boolean outlier;
     long outlierTick;
     long confirmedTick;
+
+    /** Like the outlier seconds, for the samples in which the processor lagged. */
+    double laggingSeconds;
 
     /** The part of the disk's outlier seconds in which another disk worked at a normal speed. */
     double comparedSeconds;
@@ -141,6 +149,7 @@ public final class HealthLedger {
       machine.outlier &= machine.inEpoch;
       if (!machine.inEpoch && !isFresh(machine)) {
         Arrays.fill(machine.outlierSeconds, 0);
+        machine.laggingSeconds = 0;
       }
     }
     machines.values().removeIf(this::canForget);
@@ -305,10 +314,13 @@ public final class HealthLedger {
       Set<Machine> outliers = new HashSet<>(working);
       outliers.removeIf(each -> !each.sample.isOutlier(resource, median, bytesPerSecond));
       boolean widespread =
-          outliers.size() > Math.max(1, working.size() / 4)
+          areMany(outliers.size(), working)
               || (resource == Resource.PROCESSOR && median >= STARVED_PROCESSOR_COST)
               // Two workers both measure the path between them.
               || (resource == Resource.LINK && working.size() <= 2);
+      if (resource == Resource.PROCESSOR) {
+        outliers.addAll(weighLags(sampled, working, median));
+      }
       for (Machine machine : sampled) {
         if (resource == Resource.DISK
             && machine.sample.diskMib() > 0
@@ -322,6 +334,30 @@ public final class HealthLedger {
             median);
       }
     }
+  }
+
+  private static boolean areMany(long count, List<Machine> working) {
+    return count > Math.max(1, working.size() / 4);
+  }
+
+  /** Returns those of the sampled machines whose processor lags, and has for a long time. */
+  private static List<Machine> weighLags(
+      List<Machine> sampled, List<Machine> working, double median) {
+    boolean widespread =
+        median >= STARVED_PROCESSOR_COST
+            || areMany(working.stream().filter(each -> each.sample.lags(median)).count(), working);
+    List<Machine> lasting = new ArrayList<>();
+    for (Machine machine : sampled) {
+      boolean lags = !widespread && machine.sample.lags(median);
+      double seconds =
+          SAMPLE_SECONDS * Math.max(Sample.MIN_BUSY, machine.sample.busy(Resource.PROCESSOR));
+      double sum = machine.laggingSeconds + (lags ? seconds : -seconds);
+      machine.laggingSeconds = Math.clamp(sum, 0, LASTING_SECONDS + AVOIDED_SECONDS);
+      if (lags && sum >= LASTING_SECONDS) {
+        lasting.add(machine);
+      }
+    }
+    return lasting;
   }
 
   private void weigh(Machine machine, Resource resource, boolean outlier, double median) {

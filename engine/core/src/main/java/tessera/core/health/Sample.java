@@ -32,6 +32,12 @@ record Sample(Health health, long roundTripNanos, boolean contended) {
 
   private static final double LOADED_BYTES_PER_SECOND = 25 << 20;
 
+  /** A processor lags only if its threads get at most half of the time that they ask for. */
+  private static final double LEAST_LAGGING_COST = 2;
+
+  /** And only if the median machine's get this many times as much. */
+  private static final double LAGGING_TIMES_MEDIAN = 1.5;
+
   static Optional<Sample> of(Message.Heartbeat heartbeat) {
     List<Health> all =
         heartbeat.jobs().stream()
@@ -71,6 +77,14 @@ record Sample(Health health, long roundTripNanos, boolean contended) {
     return (resource == Resource.DISK || !contended)
         && busy(resource) >= MIN_BUSY
         && cost(resource) - own >= resource.slowCost(medianCost);
+  }
+
+  /** Whether the processor was slower than the median machine's, if by less than the margin. */
+  boolean lags(double medianCost) {
+    return !contended
+        && busy(Resource.PROCESSOR) >= MIN_BUSY
+        && cost(Resource.PROCESSOR)
+            >= Math.max(LEAST_LAGGING_COST, LAGGING_TIMES_MEDIAN * medianCost);
   }
 
   /**

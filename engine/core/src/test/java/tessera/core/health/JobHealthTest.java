@@ -1,13 +1,11 @@
 package tessera.core.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static tessera.core.health.FakeCluster.workers;
 
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tessera.core.health.HealthLedger.Finding;
 import tessera.core.health.Judge.Action;
@@ -157,11 +155,17 @@ class JobHealthTest {
 
   /** The costs are those of a worker that ran a seventh of the time, among four on four cores. */
   @Test
-  @Tag("known-bug")
   void processorThatStaysJustUnderTheMarginIsLeftOut() {
-    assertThat(isLeftOutAtCost(5, 1.6)).isTrue();
-    boolean leftOut = isLeftOutAtCost(4, 1.6);
-    assertThrows(AssertionError.class, () -> assertThat(leftOut).isTrue());
+    assertThat(isLeftOutAtCost(5, 1.6, 8)).isTrue();
+    assertThat(isLeftOutAtCost(4, 1.6, 30)).isTrue();
+    assertThat(isLeftOutAtCost(2.5, 1, 30)).isTrue();
+  }
+
+  @Test
+  void processorThatLagsBrieflyOrLittleIsKept() {
+    assertThat(isLeftOutAtCost(4, 1.6, 8)).isFalse();
+    assertThat(isLeftOutAtCost(1.9, 1, 600)).isFalse();
+    assertThat(isLeftOutAtCost(4, 2.9, 600)).isFalse();
   }
 
   @Test
@@ -212,13 +216,13 @@ class JobHealthTest {
   }
 
   /** For ten minutes, three workers do the same work as a slower fourth, and wait for it. */
-  private static boolean isLeftOutAtCost(double slowCost, double usualCost) {
+  private static boolean isLeftOutAtCost(double slowCost, double usualCost, int seconds) {
     FakeCluster cluster = new FakeCluster();
     JobHealth job = cluster.newJob(false);
     List<Member> members = workers(4);
     long nanos = FakeCluster.SAMPLE_NANOS;
     long work = (long) (nanos / slowCost);
-    for (int tick = 0; tick < 600 * Ticks.PER_SECOND; tick++) {
+    for (int tick = 0; tick < seconds * Ticks.PER_SECOND; tick++) {
       long number = 1 + cluster.clock.now() / FakeCluster.SAMPLE_TICKS;
       for (Member member : members) {
         long busy = member.equals(members.getFirst()) ? nanos : (long) (work * usualCost);
