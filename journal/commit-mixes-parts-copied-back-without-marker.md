@@ -13,9 +13,9 @@ A copy on S3 may get another tag, so it carries its source's version as metadata
 **Test.** `OutputDirectoryTest.aCommitIsNotFinishedWithAnOldPartOfTheSameLength` and `S3FilesTest.movedObjectIsKnownThoughItsCopyHasAnotherTag`.
 
 **Cost.** One more small file in the staging directory, `_versions-EPOCH`, which earlier releases ignore; the time was not measured. Parts on S3 have the metadata `tessera-moved-from`.
-Lengths alone still decide for a commit that an earlier release prepared, and on Hadoop's connectors to other stores, whose renames may change a file's time.
+Lengths alone still decided for a commit that an earlier release prepared, and on Hadoop's connectors to other stores, whose renames may change a file's time.
 
 **Affected.** Only an output into which files were copied between a failed commit and its end. Run that job again.
 
 **Mended after testing.** A tester of this fix moved the whole directory to another disk, which gave its files new times, and the commit was given up (`new-file-times-give-up-a-failed-commit`).
-If the staged marker has a new version too, lengths alone now decide, as they did before (`OutputDirectoryTest.aCommitIsFinishedAfterAllItsFilesHaveGotNewTimes`).
+If the staged marker had a new version too, lengths alone then decided (`OutputDirectoryTest.aCommitIsFinishedAfterAllItsFilesHaveGotNewTimes`). [Checksums now do](parts-known-only-by-name-and-length.md), in all of these cases.

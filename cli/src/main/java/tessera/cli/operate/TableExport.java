@@ -108,6 +108,7 @@ final class TableExport {
     attempts++;
     String extension = output.format().extension() + output.compression().extension();
     Map<String, String> winners = new TreeMap<>();
+    Map<String, Integer> checksums = new TreeMap<>();
     Map<String, byte[]> stored = ProtocolClient.storedFilesOf(version);
     Output declared =
         new Output(
@@ -131,9 +132,11 @@ final class TableExport {
           version.scanShard(shard, row -> row.writeTo(checked));
           if (lines.commit()) {
             winners.put(part + extension, staged);
+            checksums.put(staged, lines.checksum());
           }
         }
       }
+      directory.recordChecksums(checksums, attempts);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -213,9 +213,9 @@ final class FilesByScheme implements FileStore {
   }
 
   @Override
-  public boolean mayBeMovedFrom(Entry file, String version) throws IOException {
+  public boolean isMovedFrom(Entry file, String version) throws IOException {
     String target = unmounted(file.location());
-    return storeOf(target).mayBeMovedFrom(renamed(file, target), version);
+    return storeOf(target).isMovedFrom(renamed(file, target), version);
   }
 
   @Override

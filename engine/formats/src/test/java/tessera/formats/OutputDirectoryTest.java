@@ -2,7 +2,6 @@ package tessera.formats;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,7 +16,6 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -217,9 +215,7 @@ class OutputDirectoryTest {
     assertThat(output.whyNotPublished()).isEmpty();
   }
 
-  /** Without versions to go by, a moved part is known only by its name and length. */
   @ParameterizedTest
-  @Tag("known-bug")
   @ValueSource(strings = {"earlier release", "new times", "connector"})
   void anOldPartOfTheSameLengthIsNoticedWithoutVersions(String cause) throws IOException {
     long claim = claim(true).claim();
@@ -228,21 +224,78 @@ class OutputDirectoryTest {
             ? new OutputDirectory(new HadoopFiles(), OtherConnector.ROOT + directory, claim)
             : new OutputDirectory(FILES, location(), claim);
     Publication publication = prepare(output, "part-00000", "part-00001");
-    Path staging = directory.resolve(OutputDirectory.stagingName(claim));
-    FILES.delete(staging + "/_bin");
-    Path part = directory.resolve("part-00000");
-    Files.move(staging.resolve(publication.winners().get("part-00000")), part);
+    Path part = moveFirstPart(output, publication);
     if (cause.equals("earlier release")) {
-      Files.delete(staging.resolve("_versions-1"));
+      removeVersionsAndChecksums(output);
     } else if (cause.equals("new times")) {
       Files.setLastModifiedTime(
           Path.of(output.stagedSuccessFile(publication)), FileTime.fromMillis(0));
     }
     Files.setLastModifiedTime(Files.writeString(part, "x"), FileTime.fromMillis(0));
 
-    boolean finishes = output.canFinish(publication);
+    output.finishInterruptedCommit();
+    assertThatThrownBy(() -> output.publish(publication)).hasMessageEndingWith("run the job again");
 
-    assertThrows(AssertionError.class, () -> assertThat(finishes).isFalse());
+    assertThat(directory.resolve("_SUCCESS")).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCommitIsFinishedOnAStoreWhoseMovesChangeTimes(boolean connector) throws IOException {
+    long claim = claim(true).claim();
+    OutputDirectory output =
+        connector
+            ? new OutputDirectory(new HadoopFiles(), OtherConnector.ROOT + directory, claim)
+            : new OutputDirectory(FILES, location(), claim);
+    Publication publication = prepare(output, "part-00000", "part-00001");
+    Files.setLastModifiedTime(moveFirstPart(output, publication), FileTime.fromMillis(0));
+
+    output.publish(publication);
+
+    assertThat(output.whyNotPublished()).isEmpty();
+  }
+
+  @Test
+  void aCommitOfAnEarlierReleaseIsKeptUntilTheUserVouchesForItsMovedParts() throws IOException {
+    OutputDirectory output = claim(true);
+    Publication publication = prepare(output, "part-00000", "part-00001");
+    moveFirstPart(output, publication);
+    removeVersionsAndChecksums(output);
+    String unchanged = output.staging() + "/_unchanged";
+    assertThatThrownBy(() -> output.publish(publication)).hasMessageContaining(unchanged);
+    assertThat(output.canFinish(publication)).isTrue();
+
+    Files.createFile(Path.of(unchanged));
+    output.publish(publication);
+
+    assertThat(directory.toFile().list()).containsOnly("part-00000", "part-00001", "_SUCCESS");
+  }
+
+  @Test
+  void anOldPartDoesNotPassForAStagedOneThatWasRemoved() throws IOException {
+    Files.writeString(directory.resolve("part-00000"), "x");
+    OutputDirectory output = claim(true);
+    Publication publication = prepare(output, "part-00000", "part-00001");
+    Files.setLastModifiedTime(directory.resolve("part-00000"), FileTime.fromMillis(0));
+    FILES.delete(output.staging() + "/" + publication.winners().get("part-00000"));
+
+    assertThatThrownBy(() -> output.publish(publication)).hasMessageContaining("were removed");
+  }
+
+  /** Leaves a commit as if it had been interrupted, and returns the part that it has moved. */
+  private Path moveFirstPart(OutputDirectory output, Publication publication) throws IOException {
+    Path staging = directory.resolve(OutputDirectory.stagingName(output.claim()));
+    FILES.delete(staging + "/_bin");
+    return Files.move(
+        staging.resolve(publication.winners().get("part-00000")), directory.resolve("part-00000"));
+  }
+
+  private static void removeVersionsAndChecksums(OutputDirectory output) throws IOException {
+    for (FileStore.Entry entry : FILES.list(output.staging())) {
+      if (entry.name().matches("_(versions|checksums)-.*")) {
+        FILES.delete(entry.location());
+      }
+    }
   }
 
   @Test

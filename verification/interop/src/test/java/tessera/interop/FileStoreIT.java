@@ -102,7 +102,7 @@ class FileStoreIT {
     for (String source : new String[] {"staged", "old"}) {
       FILES.move(Map.of(directory + "/" + source, directory + "/part"));
       Entry part = FILES.describe(directory + "/part").orElseThrow();
-      assertThat(FILES.mayBeMovedFrom(part, version)).isEqualTo(source.equals("staged"));
+      assertThat(FILES.isMovedFrom(part, version)).isEqualTo(source.equals("staged"));
     }
     FILES.delete(directory);
   }

@@ -177,6 +177,19 @@ class OutputOwnershipTest {
     assertThat(marker()).contains("\"second\"");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aMovedPartIsKnownByItsContentOnceEveryFileHasAnotherVersion(boolean replaced) {
+    Submission job = failAfterTheFirstPart();
+    world.shared().put(OUTPUT + "/part-00000", (replaced ? "9\n" : "0\n").getBytes(UTF_8));
+    world.shared().lengthenVersions(2);
+
+    job.resume();
+
+    assertThat(awaitStop(job)).isEqualTo(replaced ? JobState.FAILED : JobState.DONE);
+    assertThat(world.shared().read(OUTPUT + "/_SUCCESS").isEmpty()).isEqualTo(replaced);
+  }
+
   @Test
   void theCommitOfAFailedJobIsFinishedWhenTheJobIsForgotten() {
     JobSpec failed = failAfterTheFirstPart().spec();

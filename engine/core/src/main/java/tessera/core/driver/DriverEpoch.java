@@ -179,6 +179,7 @@ public final class DriverEpoch {
     } catch (RuntimeException e) {
       throw new Failure.At(command.label(), e);
     }
+    output.ifPresent(directory -> recordChecksums(directory, command, report));
     report.advice().stream().filter(shownAdvice::add).forEach(leader::note);
     List<Reply> replies = dispatch.replies(report);
     long nanos = leader.scope.nowNanos() - startNanos;
@@ -193,6 +194,24 @@ public final class DriverEpoch {
             latest.hasRows || wroteRows,
             expectedRounds > 0 && command.round() == expectedRounds && output.isPresent());
     return report.outcome();
+  }
+
+  /** Before the round is recorded, since a later epoch may commit its parts without running it. */
+  private void recordChecksums(
+      OutputDirectory directory, RoundCommand command, RoundReport report) {
+    Map<String, Integer> checksums = new TreeMap<>();
+    int[] parts = report.outcome().parts();
+    for (int i = 0; i < parts.length; i++) {
+      String name = ProgramRun.stagedName(parts[i], report.outcome(), command.partSuffix());
+      checksums.put(name, report.checksums()[i]);
+    }
+    try {
+      if (!checksums.isEmpty()) {
+        directory.recordChecksums(checksums, number);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** The round has reached its barrier, and this is where a checkpoint of it would stand. */

@@ -268,10 +268,13 @@ final class ProgramRun implements Controller {
       Output output = job.allOutputs().get(number / partitions());
       String part = output.partPrefix() + RoundCommand.digitsOf(number % partitions());
       String name = (earlier == 0 ? part : part + "-" + earlier) + job.partExtension();
-      String suffix = ran.outcome().keptParts().getOrDefault(number, ran.partSuffix());
-      parts.put(name, PART + RoundCommand.digitsOf(number) + suffix);
+      parts.put(name, stagedName(number, ran.outcome(), ran.partSuffix()));
     }
     return parts;
+  }
+
+  static String stagedName(int part, RoundReport.Outcome outcome, String roundSuffix) {
+    return PART + RoundCommand.digitsOf(part) + outcome.keptParts().getOrDefault(part, roundSuffix);
   }
 
   /** Records the start of a loop's step, and returns its encoded state. */

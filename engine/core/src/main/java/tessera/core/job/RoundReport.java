@@ -6,6 +6,7 @@ import java.util.Map;
 /**
  * The result of a round.
  *
+ * @param checksums the CRC-32C of each of the outcome's parts, in their order
  * @param replies encoded, by {@link RoundCommand.Call#id}; without the last ones if they do not all
  *     fit
  * @param magnitudes whatever the tables need to check exact sums against their bounds
@@ -15,6 +16,7 @@ import java.util.Map;
  */
 public record RoundReport(
     Outcome outcome,
+    int[] checksums,
     Map<Integer, byte[]> replies,
     long[] magnitudes,
     int[] updated,

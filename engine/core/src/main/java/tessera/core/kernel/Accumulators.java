@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -14,6 +13,7 @@ import tessera.api.DoubleAggregate;
 import tessera.api.LongAggregate;
 import tessera.core.job.Declarations;
 import tessera.core.job.RoundReport;
+import tessera.core.kernel.output.PartitionParts;
 import tessera.core.table.NumberTable;
 import tessera.core.table.OwnedTable;
 import tessera.core.table.primitive.Merger;
@@ -41,7 +41,7 @@ final class Accumulators {
   /** To outside requests, by their ids. */
   final Map<Integer, byte[]> replies = new HashMap<>();
 
-  private final TreeSet<Integer> parts = new TreeSet<>();
+  private final Map<Integer, Integer> checksumsByPart = new TreeMap<>();
   private final TreeSet<String> advice = new TreeSet<>();
   private final Map<Integer, String> keptParts = new HashMap<>();
 
@@ -104,10 +104,9 @@ final class Accumulators {
     objects.put(index, after);
   }
 
-  /** Notes a durable output file, and how its name ends if an earlier epoch wrote it. */
-  void addPart(int number, Optional<String> keptSuffix) {
-    parts.add(number);
-    keptSuffix.ifPresent(suffix -> keptParts.put(number, suffix));
+  void addPart(int number, PartitionParts.Committed part) {
+    checksumsByPart.put(number, part.checksum());
+    part.keptSuffix().ifPresent(suffix -> keptParts.put(number, suffix));
   }
 
   void addTable(OwnedTable<?> table) {
@@ -139,6 +138,7 @@ final class Accumulators {
     RoundReport.Outcome outcome = report.outcome();
     if (outcome.longs().length != longMergers.length
         || outcome.doubles().length != doubleMergers.length
+        || report.checksums().length != outcome.parts().length
         || report.magnitudes().length != magnitudeCount) {
       throw new WireException("a report does not fit this job's declarations");
     }
@@ -147,7 +147,9 @@ final class Accumulators {
     outcome
         .objects()
         .forEach((index, bytes) -> merge(index, aggregateAt(index).codec().decode(bytes)));
-    Arrays.stream(outcome.parts()).forEach(parts::add);
+    for (int i = 0; i < outcome.parts().length; i++) {
+      checksumsByPart.put(outcome.parts()[i], report.checksums()[i]);
+    }
     keptParts.putAll(outcome.keptParts());
     replies.putAll(report.replies());
     advice.addAll(report.advice());
@@ -173,8 +175,9 @@ final class Accumulators {
             Arrays.copyOf(longs, longMergers.length),
             Arrays.copyOf(doubles, doubleMergers.length),
             encoded,
-            parts.stream().mapToInt(Integer::intValue).toArray(),
+            checksumsByPart.keySet().stream().mapToInt(Integer::intValue).toArray(),
             keptParts),
+        checksumsByPart.values().stream().mapToInt(Integer::intValue).toArray(),
         repliesThatFit(),
         Arrays.copyOf(magnitudes, magnitudeCount),
         updatedIndexes().toArray(),

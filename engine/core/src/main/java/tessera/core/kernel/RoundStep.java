@@ -54,7 +54,8 @@ final class RoundStep implements Step {
   private final Map<Integer, byte[]> replies = new ConcurrentHashMap<>();
   private final Fragments fragments = new Fragments();
   private final Map<Integer, Accumulators> accumulatorsByThread = new ConcurrentSkipListMap<>();
-  private final Map<Integer, Optional<String>> committedParts = new ConcurrentSkipListMap<>();
+  private final Map<Integer, PartitionParts.Committed> committedParts =
+      new ConcurrentSkipListMap<>();
 
   /** By thread: the partition that it is at, plus one; or 0. */
   private final AtomicIntegerArray busy;

@@ -26,6 +26,7 @@ import tessera.core.job.Glob;
 import tessera.core.output.OutputFiles.Marker;
 import tessera.core.spi.FileStore;
 import tessera.protocol.Failure;
+import tessera.protocol.encoding.Bytes;
 
 /**
  * The output commit protocol: one job's claim on its output directory, and the moving of its staged
@@ -50,6 +51,7 @@ import tessera.protocol.Failure;
  * <p>A commit that has begun is finished. Whoever has begun it keeps the staging directory for as
  * long as it {@link #canFinish}. If it never comes back, the next job to claim the directory
  * finishes the commit from the <em>plan</em>, a copy of the {@link Publication} that is staged too.
+ * A file that was moved before the interruption is known by its version, or else by its checksum.
  *
  * <p>The old files are the {@link OutputFiles} that were there when the claim was made, and those
  * that the jobs of earlier claims have published since. Nothing else is ever removed or replaced.
@@ -64,6 +66,9 @@ public record OutputDirectory(FileStore files, String location, long claim) {
   private static final String PLAN = "_plan-";
   private static final String VERSIONS = "_versions-";
 
+  /** Made by the user, to vouch for moved files that have no checksum. */
+  private static final String UNCHANGED = "_unchanged";
+
   /** An epoch is a stamp: a term, and then a small count in 38 bits. No date looks like that. */
   private static final String EPOCH = "[0-9a-f]*[048c]00[0-9a-f]{7}";
 
@@ -76,6 +81,16 @@ public record OutputDirectory(FileStore files, String location, long claim) {
 
   private static final int PUBLISH_ATTEMPTS = 10;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
+
+  /** What an attempt at publishing finds. */
+  private enum Progress {
+    NOTHING_MOVED,
+    SOME_MOVED,
+    /** Some have been moved, and nothing shows whether they are still the same. */
+    UNVERIFIED,
+    /** Somebody has removed a file, or has copied files of another output among the new ones. */
+    CHANGED
+  }
 
   /** Where kernels write. A machine that does not see it has a different directory at this path. */
   public String staging() {
@@ -126,9 +141,20 @@ public record OutputDirectory(FileStore files, String location, long claim) {
 
   /** Stages a file that the program made, and returns its staged name. */
   public String stage(String name, byte[] content, long epoch) throws IOException {
+    String staged = write(name, content, epoch);
+    recordChecksums(Map.of(staged, Bytes.checksum(content, content.length)), epoch);
+    return staged;
+  }
+
+  private String write(String name, byte[] content, long epoch) throws IOException {
     String staged = name + "-" + Long.toHexString(epoch);
     files.write(staging() + "/" + staged, content);
     return staged;
+  }
+
+  /** Keeps the CRC-32C of parts that have been staged, by their staged names. */
+  public void recordChecksums(Map<String, Integer> checksums, long epoch) throws IOException {
+    Checksums.record(files, staging(), checksums, epoch);
   }
 
   /** Checks that the winners are all there, and works out what publishing them will take. */
@@ -140,7 +166,7 @@ public record OutputDirectory(FileStore files, String location, long claim) {
     Map<String, String> all = new TreeMap<>(winners);
     List<Long> bytes = all.values().stream().map(name -> lengths.getOrDefault(name, 0L)).toList();
     Marker marker = new Marker(job, claim, List.copyOf(all.keySet()), bytes);
-    all.put(SUCCESS, stage(SUCCESS, marker.encode(), epoch));
+    all.put(SUCCESS, write(SUCCESS, marker.encode(), epoch));
     // Listed after the marker was staged: whoever removes the owner entry later will see it.
     staged = files.list(staging());
     if (!isClaimed(staged)) {
@@ -178,20 +204,14 @@ public record OutputDirectory(FileStore files, String location, long claim) {
     files.write(versionsFile(publication), lines.getBytes(UTF_8));
   }
 
-  /**
-   * By staged name. Empty for a publication that an earlier release prepared. Empty too if even the
-   * staged marker has another version: the whole directory has then been copied, as to a sound
-   * disk.
-   */
+  /** By staged name. Empty for a publication that an earlier release prepared. */
   private Map<String, String> recordedVersions(Publication publication) throws IOException {
     Map<String, String> versions = new TreeMap<>();
     OutputFiles.read(files, versionsFile(publication)).stream()
         .flatMap(String::lines)
         .map(line -> line.split("/", 2))
         .forEach(fields -> versions.put(fields[0], fields[fields.length - 1]));
-    String ofMarker = versions.get(publication.winners().get(SUCCESS));
-    Optional<FileStore.Entry> marker = files.describe(stagedSuccessFile(publication));
-    return marker.filter(now -> now.version().equals(ofMarker)).isPresent() ? versions : Map.of();
+    return versions;
   }
 
   /** Its name ends with the epoch, as that of the staged marker does. */
@@ -209,10 +229,14 @@ public record OutputDirectory(FileStore files, String location, long claim) {
   }
 
   /**
-   * Whether a publication is pending, and would give a whole output. It would not if somebody has
+   * Whether a publication is pending, and may give a whole output. It cannot if somebody has
    * removed a file of it, or has copied another output over the files that it has moved.
    */
   public boolean canFinish(Publication publication) throws IOException {
+    return progressOf(publication) != Progress.CHANGED && isPending(publication);
+  }
+
+  private Progress progressOf(Publication publication) throws IOException {
     // In this order, since files only move from the staging directory to the output.
     Set<String> staged = OutputFiles.lengthsOf(files.list(staging())).keySet();
     List<String> moved =
@@ -220,16 +244,21 @@ public record OutputDirectory(FileStore files, String location, long claim) {
             .filter(file -> !staged.contains(file.getValue()))
             .map(Map.Entry::getKey)
             .toList();
-    boolean whole =
-        files.describe(bin()).isPresent() ? moved.isEmpty() : isAsItWasLeft(publication, moved);
-    return whole && isPending(publication);
+    boolean hasBin = files.describe(bin()).isPresent();
+    if (hasBin && moved.isEmpty()) {
+      return Progress.NOTHING_MOVED;
+    }
+    Progress progress = progressAfterDiscard(publication, moved);
+    // Beside a bin, a staged file was more likely removed than moved.
+    return hasBin && progress == Progress.UNVERIFIED ? Progress.CHANGED : progress;
   }
 
   /**
-   * Once the bin is gone, so are the old marker and the old parts that no new one replaces, and
-   * each moved file is the one that was staged.
+   * By now the old marker is gone, and so are the old parts that no new one replaces. Each moved
+   * file is the one that was staged.
    */
-  private boolean isAsItWasLeft(Publication publication, List<String> moved) throws IOException {
+  private Progress progressAfterDiscard(Publication publication, List<String> moved)
+      throws IOException {
     // What a late discard leaves is cleared next, so only a file in both listings counts.
     Set<String> others =
         files.list(location).stream()
@@ -244,20 +273,47 @@ public record OutputDirectory(FileStore files, String location, long claim) {
     files.list(location).forEach(entry -> found.put(entry.name(), entry));
     if ((present.isPresent() && !present.equals(own))
         || others.stream().anyMatch(found::containsKey)) {
-      return false;
+      return Progress.CHANGED;
     }
     Map<String, Long> lengths = own.flatMap(Marker::parse).map(Marker::lengths).orElse(Map.of());
     Map<String, String> versions = recordedVersions(publication);
+    Map<String, FileStore.Entry> doubtful = new TreeMap<>();
     for (String name : moved) {
       FileStore.Entry file = found.get(name);
-      String version = versions.get(publication.winners().get(name));
       if (file == null
-          || lengths.getOrDefault(name, file.bytes()) != file.bytes()
-          || (version != null && !files.mayBeMovedFrom(file, version))) {
-        return false;
+          || file.directory()
+          || lengths.getOrDefault(name, file.bytes()) != file.bytes()) {
+        return Progress.CHANGED;
+      }
+      String staged = publication.winners().get(name);
+      String version = versions.get(staged);
+      if (version == null || !files.isMovedFrom(file, version)) {
+        doubtful.put(staged, file);
       }
     }
-    return true;
+    if (!doubtful.isEmpty()) {
+      return verify(doubtful);
+    }
+    return moved.isEmpty() ? Progress.NOTHING_MOVED : Progress.SOME_MOVED;
+  }
+
+  /**
+   * Reads moved files, given by their staged names. Another version proves nothing: some stores
+   * give one with each move, and so does copying the whole directory to a sound disk.
+   */
+  private Progress verify(Map<String, FileStore.Entry> moved) throws IOException {
+    List<FileStore.Entry> staged = files.list(staging());
+    Map<String, Integer> checksums = Checksums.recordedAmong(files, staged);
+    for (Map.Entry<String, FileStore.Entry> file : moved.entrySet()) {
+      Integer checksum = checksums.get(file.getKey());
+      if (checksum != null && !Checksums.matches(files, file.getValue(), checksum)) {
+        return Progress.CHANGED;
+      }
+    }
+    boolean known =
+        checksums.keySet().containsAll(moved.keySet())
+            || staged.stream().anyMatch(entry -> entry.name().equals(UNCHANGED));
+    return known ? Progress.SOME_MOVED : Progress.UNVERIFIED;
   }
 
   private void clearAfterDiscard(Publication publication) throws IOException {
@@ -305,7 +361,7 @@ public record OutputDirectory(FileStore files, String location, long claim) {
     Optional<Publication> plan =
         OutputFiles.read(files, latest.get().location())
             .flatMap(text -> Publication.parse(location, text));
-    if (plan.isPresent() && hasBegun(plan.get()) && canFinish(plan.get())) {
+    if (plan.isPresent() && hasBegun(plan.get()) && isPending(plan.get())) {
       LOG.info("finishing the interrupted commit of {}", staging());
       try {
         publish(plan.get());
@@ -339,15 +395,28 @@ public record OutputDirectory(FileStore files, String location, long claim) {
   /** Carries out a recorded publication, from wherever an earlier attempt stopped. */
   public void publish(Publication publication) throws IOException {
     if (isPending(publication)) {
-      if (!canFinish(publication) && isPending(publication)) {
+      Progress progress = progressOf(publication);
+      if (progress == Progress.CHANGED && isPending(publication)) {
         throw new Failure.Expected(
             location
                 + " was changed during the commit: files were removed or written; run the job again");
       }
+      if (progress == Progress.UNVERIFIED && isPending(publication)) {
+        throw new Failure.Expected(
+            ("an earlier release recorded no checksums of the files that were moved into %s. If"
+                    + " nothing has been copied there since, make the empty file %s and resume the"
+                    + " job; otherwise remove %s and run the job again")
+                .formatted(location, staging() + "/" + UNCHANGED, staging()));
+      }
       for (String name : publication.earlierStagings()) {
         revoke(location + "/" + name);
       }
-      discardOld(publication);
+      if (progress == Progress.SOME_MOVED) {
+        // It is gone, unless the store has carried out the request that made it a second time.
+        files.delete(bin());
+      } else {
+        discardOld(publication);
+      }
     }
     // Asked again: if the bin was gone because of a revocation, the old files are still there.
     if (isPending(publication)) {

@@ -182,11 +182,8 @@ public interface FileStore {
    */
   void move(Map<String, String> targets) throws IOException;
 
-  /**
-   * Whether a file can be the one that had this version before it was moved. A store whose moves
-   * change versions must tell in another way, and says yes if it cannot.
-   */
-  default boolean mayBeMovedFrom(Entry file, String version) throws IOException {
+  /** Whether a file is known to be the one that had this version before it was moved. */
+  default boolean isMovedFrom(Entry file, String version) throws IOException {
     return file.version().equals(version);
   }
 

@@ -16,6 +16,8 @@ import tessera.api.LongTable;
 import tessera.api.Merge;
 import tessera.api.Output;
 import tessera.api.Partitioner;
+import tessera.core.job.RoundReport;
+import tessera.protocol.encoding.Bytes;
 
 class KeptPartsTest {
   private static final Output OUTPUT = new Output("/out", false, Output.Format.TEXT);
@@ -32,6 +34,14 @@ class KeptPartsTest {
     assertThat(write("-b", FIRST)).isEqualTo(Map.of(0, "-a"));
     assertThat(write("-c", FIRST)).isEqualTo(Map.of(0, "-a"));
     assertThat(workers.files.committed).containsOnlyKeys("part-00000-a");
+  }
+
+  @Test
+  void aKeptPartIsReportedWithTheChecksumOfItsFile() {
+    write("-a", lines -> pairs(lines, 1, 2, 3, 4));
+    RoundReport again = report("-b", lines -> pairs(lines, 3, 4, 1, 2));
+    byte[] file = "1 2\n3 4\n".getBytes(StandardCharsets.UTF_8);
+    assertThat(again.checksums()).containsExactly(Bytes.checksum(file, file.length));
   }
 
   @Test
@@ -161,15 +171,16 @@ class KeptPartsTest {
   }
 
   private Map<Integer, String> write(String suffix, Consumer<Output.Lines> lines) {
+    return report(suffix, lines).outcome().keptParts();
+  }
+
+  private RoundReport report(String suffix, Consumer<Output.Lines> lines) {
     workers.partSuffix = suffix;
-    return workers
-        .round(
-            partition -> {
-              if (partition.index() == 0) {
-                lines.accept(partition.of(OUTPUT));
-              }
-            })
-        .outcome()
-        .keptParts();
+    return workers.round(
+        partition -> {
+          if (partition.index() == 0) {
+            lines.accept(partition.of(OUTPUT));
+          }
+        });
   }
 }

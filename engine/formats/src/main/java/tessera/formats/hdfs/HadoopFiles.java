@@ -242,14 +242,6 @@ public final class HadoopFiles implements FileStore {
         targets.entrySet(), PARALLEL_MOVES, move -> move(move.getKey(), move.getValue()));
   }
 
-  /** A connector to an object store renames by copying, which gives the file a new time. */
-  @Override
-  public boolean mayBeMovedFrom(Entry file, String version) throws IOException {
-    return file.version().equals(version)
-        || !at(file.location(), (files, path) -> String.valueOf(files.resolvePath(path)))
-            .matches("(?s)(file|hdfs|s?webhdfs):.*");
-  }
-
   private void move(String source, String target) throws IOException {
     try {
       run(

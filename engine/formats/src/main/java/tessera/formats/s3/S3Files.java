@@ -126,7 +126,7 @@ public final class S3Files implements FileStore {
   }
 
   @Override
-  public boolean mayBeMovedFrom(Entry file, String version) throws IOException {
+  public boolean isMovedFrom(Entry file, String version) throws IOException {
     return file.version().equals(version)
         || S3Key.of(file.location())
             .headIfPresent()

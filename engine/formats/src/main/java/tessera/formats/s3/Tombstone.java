@@ -21,9 +21,20 @@ record Tombstone(String bin) {
   private static final String TEXT = "being removed by way of ";
   private static final int MOST_BYTES = 4096;
 
-  /** No other object has its content, and so none has its copies' tag. */
+  /**
+   * No other object has its content, and so none has its copies' tag. It is uploaded in parts since
+   * an upload ends only once, whereas a plain PUT that came late would bring the bin back.
+   */
   void make() throws IOException {
-    at().put(RequestBody.fromString(TEXT + bin));
+    try (Upload upload = Upload.start(at(), Map.of())) {
+      upload.addPart(RequestBody.fromString(TEXT + bin));
+      upload.complete();
+    } catch (NoSuchFileException e) {
+      // A request that was sent twice finds the upload ended.
+      if (at().headIfPresent().isEmpty()) {
+        throw e;
+      }
+    }
   }
 
   void bury(S3Key target) throws IOException {

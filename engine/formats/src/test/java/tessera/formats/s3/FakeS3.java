@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
 
 /** One bucket in memory, at which this JVM's client points. A fault may answer in its place. */
@@ -38,6 +39,10 @@ final class FakeS3 {
   }
 
   final Map<String, byte[]> objects = new ConcurrentSkipListMap<>();
+
+  /** The last part of each upload that has not ended, by the upload's id. */
+  final Map<String, byte[]> uploads = new ConcurrentSkipListMap<>();
+
   volatile Fault fault = (_, _) -> false;
 
   private FakeS3() {
@@ -77,8 +82,10 @@ final class FakeS3 {
       return;
     }
     byte[] found = objects.get(source == null ? key : source.replaceFirst("/?bucket/", ""));
-    if (found == null
-        && Set.of(Operation.COPY, Operation.HEAD, Operation.GET).contains(operation)) {
+    String upload = query.get("uploadId");
+    if ((upload != null && !uploads.containsKey(upload))
+        || (found == null
+            && Set.of(Operation.COPY, Operation.HEAD, Operation.GET).contains(operation))) {
       answer(request, 404, "");
       return;
     }
@@ -90,10 +97,17 @@ final class FakeS3 {
         objects.put(key, found);
         answer(request, 200, "<CopyObjectResult><ETag>tag</ETag></CopyObjectResult>");
       }
-      case START -> answer(request, 200, "<Result><UploadId>1</UploadId></Result>");
-      case COMPLETE -> answer(request, 200, "<Result><ETag>tag</ETag></Result>");
+      case START -> {
+        String id = UUID.randomUUID().toString();
+        uploads.put(id, new byte[0]);
+        answer(request, 200, "<Result><UploadId>" + id + "</UploadId></Result>");
+      }
+      case COMPLETE -> {
+        objects.put(key, uploads.remove(upload));
+        answer(request, 200, "<Result><ETag>tag</ETag></Result>");
+      }
       case PUT -> {
-        objects.put(query.containsKey("partNumber") ? "part" : key, body);
+        (upload == null ? objects : uploads).put(upload == null ? key : upload, body);
         answer(request, 200, "");
       }
       case HEAD -> {
@@ -106,7 +120,7 @@ final class FakeS3 {
         answer(request, 206, Arrays.copyOfRange(found, Integer.parseInt(range[1]), end));
       }
       case DELETE -> {
-        objects.remove(query.containsKey("uploadId") ? "part" : key);
+        (upload == null ? objects : uploads).remove(upload == null ? key : upload);
         answer(request, 204, "");
       }
     }

@@ -3,17 +3,19 @@ package tessera.formats.s3;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static tessera.formats.s3.FakeS3.answer;
 
 import com.sun.net.httpserver.HttpHandler;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -87,10 +89,10 @@ class S3FilesTest {
           return false;
         };
     files.move(Map.of(FILE, moved.location()));
-    assertThat(files.mayBeMovedFrom(moved, version)).isTrue();
+    assertThat(files.isMovedFrom(moved, version)).isTrue();
 
     kept.clear();
-    assertThat(files.mayBeMovedFrom(moved, version)).isFalse();
+    assertThat(files.isMovedFrom(moved, version)).isFalse();
   }
 
   @Test
@@ -133,9 +135,43 @@ class S3FilesTest {
         .containsExactly("_SUCCESS", "notes", "part-00000");
   }
 
-  /** A bin beside a moved part is taken to mean that somebody removed the staged file. */
   @Test
-  @Tag("known-bug")
+  void binDoesNotComeBackIfTheRequestsThatMadeItAreCarriedOutAgain() throws IOException {
+    String bin = "s3://bucket/out/_bin";
+    List<HttpRequest> sent = new CopyOnWriteArrayList<>();
+    store.fault =
+        (_, request) -> {
+          URI uri = URI.create(System.getProperty("aws.endpointUrl") + request.getRequestURI());
+          var body = HttpRequest.BodyPublishers.ofString("late");
+          sent.add(HttpRequest.newBuilder(uri).method(request.getRequestMethod(), body).build());
+          return false;
+        };
+    files.makeBin(bin);
+    store.fault = (_, _) -> false;
+    assertThat(files.describe(bin)).isPresent();
+    files.delete(bin);
+
+    try (HttpClient late = HttpClient.newHttpClient()) {
+      sent.forEach(each -> late.sendAsync(each, HttpResponse.BodyHandlers.discarding()).join());
+    }
+
+    assertThat(files.describe(bin)).isEmpty();
+  }
+
+  @Test
+  void binIsMadeThoughTheAnswerToItsLastRequestIsLost() throws IOException {
+    once(
+        Operation.COMPLETE,
+        request -> {
+          store.uploads.clear();
+          store.objects.put("out/_bin/tombstone", CONTENT);
+          answer(request, 500, "");
+        });
+    files.makeBin("s3://bucket/out/_bin");
+    assertThat(files.describe("s3://bucket/out/_bin")).isPresent();
+  }
+
+  @Test
   void commitCanBeFinishedAfterALatePutHasMadeItsBinAgain() throws IOException {
     Claims claims = new Claims(files, new Claims.Known(Map.of(), List.of()), _ -> {});
     long claim = claims.acquire("s3://bucket/out", true, "job", 1, _ -> {});
@@ -149,8 +185,11 @@ class S3FilesTest {
 
     files.makeBin(bin);
 
-    boolean finishes = output.canFinish(publication);
-    assertThrows(AssertionError.class, () -> assertThat(finishes).isTrue());
+    assertThat(output.canFinish(publication)).isTrue();
+    output.publish(publication);
+    assertThat(files.list("s3://bucket/out"))
+        .map(FileStore.Entry::name)
+        .containsExactly("_SUCCESS", "part-00000");
   }
 
   @Test

@@ -66,6 +66,11 @@ public final class ComparedPart extends TypedLines implements Closeable {
     return earlier.filter(_ -> held != null).map(WrittenParts.Written::suffix);
   }
 
+  /** After {@link #commit}: that of the file, or of the earlier one that stands in for it. */
+  int checksum() {
+    return held == null ? file.checksum() : earlier.orElseThrow().checksum();
+  }
+
   @Override
   public void addNumber(Row.Type type, long bits) {
     ByteBuffer room = begin(type.ordinal(), bits, Long.BYTES);

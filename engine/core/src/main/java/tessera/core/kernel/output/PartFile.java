@@ -6,6 +6,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Output;
 import tessera.api.Row;
@@ -30,6 +31,7 @@ public abstract sealed class PartFile extends TypedLines implements Closeable
 
   private final FileStore files;
   private final String location;
+  private final CRC32C checksum = new CRC32C();
   private FileStore.@Nullable Writer writer;
   private @Nullable IOException failure;
   private boolean ended;
@@ -39,6 +41,7 @@ public abstract sealed class PartFile extends TypedLines implements Closeable
       ByteWriter.streamTo(
           (bytes, offset, length) -> {
             if (writer != null) {
+              checksum.update(bytes, offset, length);
               writer.write(bytes, offset, length);
             }
           });
@@ -123,6 +126,11 @@ public abstract sealed class PartFile extends TypedLines implements Closeable
     write(_ -> whole.commit());
     writer = null;
     return true;
+  }
+
+  /** The CRC-32C of the file, once it is committed. */
+  public final int checksum() {
+    return (int) checksum.getValue();
   }
 
   /** Remembers that the file cannot be whole, and returns what to throw. */

@@ -20,6 +20,13 @@ import tessera.protocol.rows.TypedLines;
  * that were not committed.
  */
 public final class PartitionParts implements Closeable {
+  /**
+   * A durable file.
+   *
+   * @param keptSuffix how its name ends, if an earlier epoch wrote it
+   */
+  public record Committed(Optional<String> keptSuffix, int checksum) {}
+
   private final PartFactory parts;
   private final RoundCommand command;
   private final KernelRun run;
@@ -59,12 +66,9 @@ public final class PartitionParts implements Closeable {
     return checked.getLast();
   }
 
-  /**
-   * Makes the files durable, and reports each by its number, with how the name ends of an earlier
-   * file that stands in for it.
-   */
+  /** Makes the files durable, and reports each by its number. */
   public void commitInBackground(
-      BiConsumer<Integer, Optional<String>> report, Function<Throwable, RuntimeException> blame)
+      BiConsumer<Integer, Committed> report, Function<Throwable, RuntimeException> blame)
       throws IOException {
     checked.forEach(CheckedLines::finish);
     if (byNumber.isEmpty()) {
@@ -77,15 +81,15 @@ public final class PartitionParts implements Closeable {
   }
 
   private void commit(
-      BiConsumer<Integer, Optional<String>> report, Function<Throwable, RuntimeException> blame) {
+      BiConsumer<Integer, Committed> report, Function<Throwable, RuntimeException> blame) {
     try {
       for (Map.Entry<Integer, ComparedPart> each : byNumber.entrySet()) {
         ComparedPart part = each.getValue();
         if (part.commit()) {
           if (part.keptSuffix().isEmpty()) {
-            parts.written().add(command, each.getKey(), part.fingerprint());
+            parts.written().add(command, each.getKey(), part.fingerprint(), part.checksum());
           }
-          report.accept(each.getKey(), part.keptSuffix());
+          report.accept(each.getKey(), new Committed(part.keptSuffix(), part.checksum()));
         }
       }
     } catch (RuntimeException e) {

@@ -20,7 +20,8 @@ public final class WrittenParts {
     }
   }
 
-  record Written(String prefix, int writingRound, String suffix, Fingerprint fingerprint) {}
+  record Written(
+      String prefix, int writingRound, String suffix, Fingerprint fingerprint, int checksum) {}
 
   /** Only a file that was meant for the same final name will do: it cannot be given two. */
   Optional<Written> earlier(RoundCommand command, int number) {
@@ -29,10 +30,14 @@ public final class WrittenParts {
         .filter(file -> file.writingRound == command.writingRound());
   }
 
-  void add(RoundCommand command, int number, Fingerprint fingerprint) {
+  void add(RoundCommand command, int number, Fingerprint fingerprint, int checksum) {
     byNumber.put(
         number,
         new Written(
-            command.partPrefix(), command.writingRound(), command.partSuffix(), fingerprint));
+            command.partPrefix(),
+            command.writingRound(),
+            command.partSuffix(),
+            fingerprint,
+            checksum));
   }
 }
