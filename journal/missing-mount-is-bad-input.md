@@ -8,7 +8,7 @@ If a new leader, or most workers, came up before the file system of a job's inpu
 **Cause.** To each of them the files looked deleted.
 
 **Fix.** A driver that finds nothing at the path of an input or of the staging directory asks the workers (`MountCheck`). If one of them sees files there, it is an outage. So is a file that the driver has listed and most workers cannot find, once the job has loaded.
-A new leader's `Lease` takes a missing or empty output directory for no revocation. An input that no machine sees still fails the job at once.
+A new leader's `Lease` takes a missing or empty output directory for no revocation. An input that no machine sees fails the job, [after a minute](late-mount-everywhere-fails-job.md) if the leader has changed.
 
 **Test.** `JobFateTest`: `mountThatComesLateAfterARestartIsWaitedFor`, `leaderThatLacksTheMountOfTheOutputWaitsForIt` and `inputThatHasGoneEverywhereIsNoMissingMount`.
 

@@ -15,5 +15,4 @@ a serving job of release 0.1.0 with such a path looked for its input in another 
 
 **Affected.** The data of stranded jobs was kept, and they can now be resumed or restored.
 
-**Still open.** Release 0.1.0 recorded no digests, so its backups need their input files' old times. It recorded only a hash of all names and times, and checksums for some kinds of input. Nothing else could tell that
-the content is the same, and to go on without knowing could give wrong answers. `ServingStateTest.jobOfTheFirstReleaseKnowsItsInputByItsContent` shows it, and is expected to fail.
+Release 0.1.0 recorded no digests, so its backups also needed their input files' old times. That took [another fix](new-times-strand-serving-job-without-digests.md).

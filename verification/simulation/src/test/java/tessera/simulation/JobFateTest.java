@@ -824,6 +824,26 @@ class JobFateTest {
     assertThat(job.failure().map(Failure::kind)).contains(Failure.Kind.BAD_INPUT);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void inputThatNoMachineSeesAfterALossOfPowerIsWaitedForAWhile(boolean comes) {
+    start(4);
+    run(filling(0.1), "--input", INPUT);
+    await(() -> count("checkpoint") > 0);
+
+    cluster.machines().forEach(each -> each.setMounted(false));
+    cluster.machines().forEach(Machine::kill);
+    cluster.machines().forEach(cluster::start);
+    world.eventQueue().runFor(comes ? 50 * SECOND : 2 * MINUTE);
+
+    if (comes) {
+      cluster.machines().forEach(each -> each.setMounted(true));
+      finishes();
+    } else {
+      assertThat(job.failure().map(Failure::kind)).contains(Failure.Kind.BAD_INPUT);
+    }
+  }
+
   /** The record of bad machines is in the leader's memory, so each leader pays for it once. */
   @Test
   void everyNewLeaderFindsTheBadMachineAgain() {

@@ -137,6 +137,7 @@ class ServingStateTest {
 
     assertThat(get("job")).isEqualTo(100);
     assertThat(job.events().toString()).contains("too many files");
+    world.shared().put(INPUT, LINKS.getBytes(UTF_8));
     restart();
     assertThat(get("job")).isEqualTo(100);
   }
@@ -159,29 +160,7 @@ class ServingStateTest {
 
   @Test
   void recordsThatAreWrittenAgainWithTheSameBytesAreReadAgain() {
-    serveWithInput(
-        (tables, options) -> {
-          var lines =
-              Records.declare(
-                  tables,
-                  "lines",
-                  Records.lines(FileInput.from(options), line -> line.getString(0)));
-          var all = tables.broadcast("all", lines, Collectors.toList());
-          serveCounts(tables);
-          var read =
-              tables.kernel(
-                  "read",
-                  partition ->
-                      partition
-                          .of(lines)
-                          .forEach(line -> assertThat(partition.get(all)).contains(line)));
-          return controller -> {
-            while (true) {
-              controller.round(read);
-              controller.serve();
-            }
-          };
-        });
+    serveWithInput(onLines(lines -> lines));
     world.shared().put(INPUT, LINKS.getBytes(UTF_8));
     restart();
 
@@ -567,11 +546,43 @@ class ServingStateTest {
     assertThat(get("copy")).isEqualTo(100);
   }
 
-  /** That release recorded nothing by which most files' content could be known. */
+  @ParameterizedTest
+  @ValueSource(strings = {"graph", "text ids", "vectors", "cached records"})
+  void jobOfTheFirstReleaseKnowsItsInputByItsContent(String kind) {
+    boolean vectors = kind.equals("vectors");
+    byte[] content = vectors ? new byte[] {1, 0, 0, 0, 0, 0, 0, 0} : LINKS.getBytes(UTF_8);
+    byte[] other = vectors ? new byte[] {1, 0, 0, 0, 1, 0, 0, 0} : "2 1\n2 3\n".getBytes(UTF_8);
+    List<String> options =
+        List.of(
+            (kind.equals("text ids") ? "--input input --ids text" : "--input input").split(" "));
+    Job code =
+        switch (kind) {
+          case "vectors" -> ServingStateTest::onVectors;
+          case "cached records" -> onLines(lines -> lines.cached(Codec.STRING));
+          default -> ServingStateTest::onGraph;
+        };
+    world.shared().put(INPUT, content);
+    Submission job = serve(code, options);
+
+    world.shared().put(INPUT, other);
+    restartAsOfTheFirstRelease(options);
+    await(() -> job.state() == JobState.FAILED);
+    assertThat(job.failure().orElseThrow().message()).contains("the input changed");
+
+    world.shared().put(INPUT, content);
+    job.resume();
+    await(() -> job.state() == JobState.RUNNING);
+    assertThat(get("job")).isEqualTo(100);
+    world.shared().put(INPUT, content);
+    restart();
+    assertThat(get("job")).isEqualTo(100);
+  }
+
+  /** That release recorded nothing about the content of records that only kernels read. */
   @Test
   @Tag("known-bug")
-  void jobOfTheFirstReleaseKnowsItsInputByItsContent() {
-    serveWithInput(ServingStateTest::onGraph);
+  void jobOfTheFirstReleaseKnowsInputWithoutChecksumsByItsContent() {
+    serveWithInput(onLines(lines -> lines));
     world.shared().put(INPUT, LINKS.getBytes(UTF_8));
     restartAsOfTheFirstRelease(List.of("--input", "input"));
 
@@ -628,6 +639,28 @@ class ServingStateTest {
         entry.setValue(Wire.encode(JobMetadata.Inputs.class, then));
       }
     }
+  }
+
+  private static Job onLines(UnaryOperator<Records.Source<String>> settings) {
+    return (tables, options) -> {
+      var source = Records.lines(FileInput.from(options), line -> line.getString(0));
+      var lines = Records.declare(tables, "lines", settings.apply(source));
+      var all = tables.broadcast("all", lines, Collectors.toList());
+      serveCounts(tables);
+      var read =
+          tables.kernel(
+              "read",
+              partition ->
+                  partition
+                      .of(lines)
+                      .forEach(line -> assertThat(partition.get(all)).contains(line)));
+      return controller -> {
+        while (true) {
+          controller.round(read);
+          controller.serve();
+        }
+      };
+    };
   }
 
   private static Program onVectors(Tables tables, Options options) {

@@ -11,7 +11,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import tessera.api.BadInputException;
-import tessera.api.Input;
 import tessera.core.checkpoint.RestorePlan;
 import tessera.core.driver.DriverMessage.Step;
 import tessera.core.driver.program.Dispatch;
@@ -27,6 +26,7 @@ import tessera.core.kernel.InputProvider;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.RoundResults;
 import tessera.core.metadata.JobMetadata;
+import tessera.core.metadata.Term;
 import tessera.core.output.OutputDirectory;
 import tessera.core.output.Publication;
 import tessera.core.published.RowCollector;
@@ -106,9 +106,14 @@ public final class DriverEpoch {
     try {
       leader.tell(new DriverMessage.Loaded(load(start.inputs.map(JobMetadata.Inputs::loaded))));
     } catch (BadInputException e) {
-      for (Input<?> input : job.allInputs()) {
-        requireMounted(input.locations());
+      List<String> locations =
+          job.allInputs().stream().flatMap(input -> input.locations().stream()).toList();
+      // A leader that took the job in has seen its input, so its mounts are not merely late.
+      if (Term.of(plan.job()) < Term.of(number)) {
+        MountCheck.requireGone(
+            locations, environment.files(), stepsOf(StepKind.CHECK_MOUNT, 0), leader.scope::sleep);
       }
+      requireMounted(locations);
       throw e;
     }
 

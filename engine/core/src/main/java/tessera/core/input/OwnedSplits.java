@@ -100,9 +100,14 @@ public final class OwnedSplits<T> {
   /** In the driver: brings back what was lost of an earlier load. */
   public static void reload(Steps steps, Scan.Source source, Layout layout, String location)
       throws IOException {
-    Command command = new Command(true, layout.partitions, layout.description);
-    Scan.listAgain(source, layout.fingerprint, location)
-        .readAtOwners(steps, Wire.encode(Command.class, command), layout.partitions);
+    Scan scan = Scan.listAgain(source, layout.fingerprint, location);
+    reload(steps, scan, layout.partitions, layout.description);
+  }
+
+  /** The same, from splits that have been {@link Scan#listAgain listed again}. */
+  public static void reload(Steps steps, Scan scan, int[] partitions, byte[] description) {
+    Command command = new Command(true, partitions, description);
+    scan.readAtOwners(steps, Wire.encode(Command.class, command), partitions);
   }
 
   /** The {@link Layout#description} in a step's command. */

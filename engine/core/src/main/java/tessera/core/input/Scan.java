@@ -160,9 +160,26 @@ public final class Scan {
   /** Lists an input in the same splits as an earlier load, or says that it has changed. */
   public static Scan listAgain(Source source, Fingerprint recorded, String location)
       throws IOException {
+    return listAgain(source, recorded, location, /* byChecksums= */ false);
+  }
+
+  /**
+   * The same, but if every split has a checksum, it may be left to each read to notice a change.
+   *
+   * @param byChecksums see {@link tessera.core.spi.FileStore#goesByChecksums}
+   */
+  public static Scan listAgain(
+      Source source, Fingerprint recorded, String location, boolean byChecksums)
+      throws IOException {
     Scan scan = new Scan(source, recorded.splitBytes);
-    if ((hashOfFiles(scan.splits) != recorded.files
-            && hashOfFiles(scan.splits, false) != recorded.files)
+    boolean sameFiles =
+        hashOfFiles(scan.splits) == recorded.files
+            || hashOfFiles(scan.splits, false) == recorded.files;
+    // A read that takes no checksum, as on HDFS and S3, reports 0.
+    boolean verifiable =
+        Arrays.stream(recorded.checksums)
+            .allMatch(checksum -> checksum != 0 && checksum != ScanStep.UNKNOWN_CHECKSUM);
+    if (!(sameFiles || (byChecksums && verifiable))
         || scan.splits.size() != recorded.checksums.length) {
       throw changed(location);
     }

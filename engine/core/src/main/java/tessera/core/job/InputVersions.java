@@ -116,6 +116,9 @@ public final class InputVersions {
   private final boolean listsAgain;
   private volatile Rules rules = Rules.PRESENT;
 
+  /** In the driver; see {@link FileStore#goesByChecksums}. */
+  private volatile boolean byChecksums;
+
   /**
    * @param listsAgain see {@link FileStore#listsAgain}. On a worker it is always so, since the
    *     driver lists first
@@ -138,6 +141,7 @@ public final class InputVersions {
             return switch (method.getName()) {
               case "keepsFirstRules" -> rules == Rules.FIRST;
               case "keepsEarlierRules" -> rules != Rules.PRESENT;
+              case "goesByChecksums" -> byChecksums;
               case "listsAgain" -> listsAgain;
               case "isOwnStaging" -> ((Entry) arguments[0]).name().equals(staging);
               default -> asRecorded(method.invoke(files, arguments));
@@ -176,7 +180,7 @@ public final class InputVersions {
             .sum();
     if (bytes > MAX_RECORD_BYTES) {
       steps.note(
-          "the input has too many files to record their digests, so they must keep their times for as long as this job or a backup of it is needed");
+          "the input has too many files to record their digests, so they should keep their times for as long as this job or a backup of it is needed");
     } else {
       record.addAll(0, digest(found, steps).values());
     }
@@ -233,6 +237,8 @@ public final class InputVersions {
         recorded.stream().anyMatch(Digested::isInFull)
             || (listsAgain && recorded.isEmpty() && servesFromFiles(job));
     rules = keepsFirstRules ? Rules.FIRST : second ? Rules.SECOND : Rules.PRESENT;
+    // An earlier release's job may have got its digests only after its files' versions had changed.
+    byChecksums = rules != Rules.PRESENT || recorded.equals(List.of(Digested.placeholder(rules)));
     Map<String, Digested> byName = new TreeMap<>();
     recorded.stream()
         .map(Digested::shortened)

@@ -2,6 +2,9 @@ package tessera.core.job;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -20,6 +23,9 @@ import tessera.protocol.Wire;
  * one.
  */
 public final class MountCheck {
+  private static final Duration MOUNTING = Duration.ofMinutes(1);
+  private static final Duration POLL = Duration.ofSeconds(2);
+
   private MountCheck() {}
 
   /** In the driver: throws if it finds nothing at a path where a worker finds files. */
@@ -71,6 +77,35 @@ public final class MountCheck {
                 hasFiles(environment.files(), path)
                     ? new Reply.Accepted()
                     : Reply.error("no files at " + path)));
+  }
+
+  /**
+   * In the driver: waits a while for the paths at which it finds nothing, since after a loss of
+   * power no machine may have mounted them yet. Throws as soon as any machine finds files there.
+   */
+  public static void requireGone(
+      List<String> locations, FileStore files, Steps steps, Consumer<Duration> sleep)
+      throws IOException {
+    List<String> missing = new ArrayList<>();
+    for (String location : locations) {
+      if (location.startsWith("/") && !hasFiles(files, location)) {
+        missing.add(location);
+      }
+    }
+    for (long poll = 0; poll < MOUNTING.dividedBy(POLL) && !missing.isEmpty(); poll++) {
+      if (poll == 0) {
+        steps.note(
+            "no files at %s; waiting up to %d s in case it is being mounted"
+                .formatted(missing.getFirst(), MOUNTING.toSeconds()));
+      }
+      sleep.accept(POLL);
+      for (String location : missing) {
+        require(location, files, steps);
+        if (hasFiles(files, location)) {
+          throw new IOException(location + " was not mounted yet");
+        }
+      }
+    }
   }
 
   /** A worker's part. On a task. */

@@ -82,6 +82,14 @@ public interface FileStore {
   }
 
   /**
+   * Whether an input file with another version is to be read all the same, and known by the
+   * checksums of its first read. That is for a serving job which may have recorded no digests.
+   */
+  default boolean goesByChecksums() {
+    return false;
+  }
+
+  /**
    * Whether the job has listed its input before. What it lists now is compared with that, so it no
    * longer matters whether another job has files there that are yet to be committed.
    */

@@ -85,9 +85,14 @@ public final class RecordTable<T> implements KernelInput {
     Scan.Source source = splitBytes -> List.of(files.split(input(), splitBytes));
     if (recorded.isPresent()) {
       byte[] bytes = recorded.get().layout();
-      Optional<Layout> layout = Layout.decode(bytes);
-      OwnedSplits.reload(
-          steps, source, layout.isPresent() ? layout.get() : upgrade(bytes), input().name());
+      Optional<Layout> decoded = Layout.decode(bytes);
+      Layout layout = decoded.isPresent() ? decoded.get() : upgrade(bytes);
+      Scan again =
+          Scan.listAgain(
+              source, layout.fingerprint(), input().name(), files.files().goesByChecksums());
+      // Not the recorded hash, since the files may now be known by their checksums alone.
+      byte[] hash = Wire.encode(Long.class, Scan.hashOfFiles(again.splits()));
+      OwnedSplits.reload(steps, again, layout.partitions(), hash);
       return recorded.get();
     }
     Scan scan = Scan.list(source, steps.placement().partitions(), MIN_SPLIT_BYTES);

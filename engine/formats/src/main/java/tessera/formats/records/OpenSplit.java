@@ -37,8 +37,12 @@ public final class OpenSplit implements Closeable {
     this.split = split;
     this.reader = reader;
     this.fileBytes = fileBytes;
-    // These stores give every change a new version.
-    summed = !split.location().matches("(hdfs|s3a?)://.*");
+    summed = isSummed(split.location());
+  }
+
+  /** Whether reads there have checksums. HDFS and S3 give every change a new version instead. */
+  public static boolean isSummed(String location) {
+    return !location.matches("(hdfs|s3a?)://.*");
   }
 
   /** Of the bytes that were read, in that order. The same reads of the same file give the same. */

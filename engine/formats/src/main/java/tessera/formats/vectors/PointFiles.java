@@ -24,6 +24,7 @@ import tessera.core.input.Split;
 import tessera.core.spi.FileStore;
 import tessera.formats.generate.Recipes;
 import tessera.formats.records.Footer;
+import tessera.formats.records.OpenSplit;
 import tessera.formats.records.RecordFiles;
 import tessera.formats.records.Schema;
 import tessera.formats.records.ValueType;
@@ -94,6 +95,22 @@ public record PointFiles(int dimensions, Optional<ValueType> idType, List<PointF
     if (!versions.isEmpty()) {
       throw Scan.changed(versions.keySet().iterator().next());
     }
+  }
+
+  /** Takes each file's present version, where a run's checksum will show any change of content. */
+  PointFiles withPresentVersions(FileStore store) throws IOException {
+    List<PointFile> present = new ArrayList<>();
+    for (PointFile file : files) {
+      boolean summed = file.encoding() != Encoding.PARQUET || OpenSplit.isSummed(file.location());
+      FileStore.Entry entry =
+          store
+              .describe(file.location())
+              .filter(now -> summed && now.bytes() == file.entry().bytes())
+              .orElse(file.entry());
+      present.add(
+          new PointFile(entry, file.encoding(), file.count(), file.headerBytes(), file.columns()));
+    }
+    return new PointFiles(dimensions, idType, present);
   }
 
   private static Collection<FileStore.Entry> filesOf(List<Split> blocks) {

@@ -89,6 +89,11 @@ public final class PointTable implements KernelInput {
       byte[] bytes = recorded.get().layout();
       Layout layout = Layout.decode(bytes).orElseGet(() -> upgrade(bytes, count));
       PointFiles input = Wire.decode(PointFiles.class, layout.description());
+      if (store.goesByChecksums()) {
+        input = input.withPresentVersions(store);
+        byte[] description = Wire.encode(PointFiles.class, input);
+        layout = new Layout(layout.fingerprint(), layout.partitions(), description);
+      }
       if (!store.keepsEarlierRules()) {
         input.requireSameFiles(store, points);
       }

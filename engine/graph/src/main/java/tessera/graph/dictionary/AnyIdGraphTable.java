@@ -380,7 +380,8 @@ public final class AnyIdGraphTable implements KernelInput {
                   ? loader.load(source)
                   : loader.reload(
                       source,
-                      recorded.get().names.orElseThrow(() -> Scan.changed(input.location()))));
+                      recorded.get().names.orElseThrow(() -> Scan.changed(input.location())),
+                      store.goesByChecksums()));
       return names.get();
     }
 

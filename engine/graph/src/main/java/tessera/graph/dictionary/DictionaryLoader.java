@@ -157,7 +157,7 @@ final class DictionaryLoader {
   }
 
   /** The same in a later epoch. */
-  Recorded reload(Scan.Source source, Recorded recorded) throws IOException {
+  Recorded reload(Scan.Source source, Recorded recorded, boolean byChecksums) throws IOException {
     if (recorded.splits.files() + saved.fingerprint() != recorded.loadId) {
       throw Scan.changed(location);
     }
@@ -165,7 +165,10 @@ final class DictionaryLoader {
     long keys =
         lost.length == 0
             ? number(1, _ -> List.of(), true)
-            : number(Scan.listAgain(source, recorded.splits, location), lost, recorded.loadId);
+            : number(
+                Scan.listAgain(source, recorded.splits, location, byChecksums),
+                lost,
+                recorded.loadId);
     if (keys != recorded.keys) {
       throw Scan.changed(location);
     }

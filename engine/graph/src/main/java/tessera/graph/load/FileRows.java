@@ -87,7 +87,8 @@ public final class FileRows implements RowSource {
         IntStream.range(0, first.extents.size())
             .filter(split -> wanted.test(first.extents.get(split)))
             .toArray();
-    Scan.listAgain(files, first.fingerprint, input.location()).read(steps, READ, splits);
+    Scan.listAgain(files, first.fingerprint, input.location(), files.store().goesByChecksums())
+        .read(steps, READ, splits);
   }
 
   @Override

@@ -269,7 +269,9 @@ class DictionaryLoaderTest {
     DictionaryLoader loader =
         new DictionaryLoader(steps, directory.toString(), false, new SavedNames(false, saved));
     Recorded recorded =
-        earlier.isEmpty() ? loader.load(this::split) : loader.reload(this::split, earlier.get());
+        earlier.isEmpty()
+            ? loader.load(this::split)
+            : loader.reload(this::split, earlier.get(), false);
 
     if (earlier.isEmpty()) {
       Stream<String> read = edges.stream().flatMap(edge -> Stream.of(edge.source, edge.target));
