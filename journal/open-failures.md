@@ -6,7 +6,6 @@ The bugs that have a test are in [the README's known issues](../README.md#known-
 
 ## Leads that could lose data or give a wrong answer
 
-- A gateway whose whole machine is cut off may not learn that a crawler without a deadline has left. Its `DeleteQueue` could then begin after [the crawler's repeat](cut-off-gateway-deletes-later-urls.md).
 
 ## Progress
 

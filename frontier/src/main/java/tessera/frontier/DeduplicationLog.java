@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.LongSupplier;
+import tessera.frontier.protocol.Answer;
 import tessera.frontier.protocol.Change;
 import tessera.frontier.protocol.Command;
 import tessera.frontier.protocol.QueueName;
@@ -23,6 +24,9 @@ final class DeduplicationLog {
   private final Map<Long, Saved> latestByToken = new HashMap<>();
   private long nextSerial;
 
+  /** No delete has this serial or a later one. */
+  private long afterDeletes;
+
   DeduplicationLog(RoundWrites round, int partition) {
     this.partition = partition;
     round
@@ -32,27 +36,49 @@ final class DeduplicationLog {
               latestByToken.merge(receipt.token, receipt, (a, b) -> a.serial > b.serial ? a : b);
               nextSerial = Math.max(nextSerial, receipt.serial + 1);
             });
+    afterDeletes = nextSerial;
   }
 
   long nextSerial() {
     return nextSerial;
   }
 
-  long once(RoundWrites round, Command.Once asked, LongSupplier change) {
+  /** Whether the queue may have been deleted since {@link #nextSerial} was this. */
+  boolean mayBeDeletedSince(QueueName queue, long began) {
+    return began < afterDeletes
+        && (isForgotten(began)
+            || isChangedSince(subject(new Change.Delete(queue)), began)
+            || isChangedSince(subject(new Change.DeleteCrawl(queue.crawl())), began));
+  }
+
+  Answer once(RoundWrites round, Command.Once asked, LongSupplier change) {
     Saved earlier = latestByToken.get(asked.token());
     if (earlier != null) {
-      return earlier.result;
+      return new Answer.Done(earlier.result);
     }
     long subject = subject(asked.change());
-    Saved latest = latestByToken.get(subject);
-    if (latest != null && latest.serial >= asked.began()) {
+    if (isChangedSince(subject, asked.began())) {
       add(round, asked.token(), 0);
-      return 0;
+      return new Answer.Done(0);
+    } else if (isForgotten(asked.began())) {
+      return new Answer.Expired();
     }
     long result = change.getAsLong();
     add(round, asked.token(), result);
     add(round, subject, 0);
-    return result;
+    if (asked.change() instanceof Change.Delete || asked.change() instanceof Change.DeleteCrawl) {
+      afterDeletes = nextSerial;
+    }
+    return new Answer.Done(result);
+  }
+
+  private boolean isChangedSince(long subject, long serial) {
+    Saved latest = latestByToken.get(subject);
+    return latest != null && latest.serial >= serial;
+  }
+
+  private boolean isForgotten(long serial) {
+    return serial < nextSerial - KEPT;
   }
 
   private void add(RoundWrites round, long token, long result) {

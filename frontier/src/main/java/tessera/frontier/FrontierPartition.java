@@ -103,10 +103,7 @@ final class FrontierPartition {
 
   private Answer run(RoundWrites round, Command command) {
     return switch (command) {
-      case Command.Put(var items, long today) -> {
-        items.forEach(item -> put(round, item, today));
-        yield new Answer.Done(items.size());
-      }
+      case Command.Put put -> putAll(round, put);
       case Command.Lease lease ->
           settings.active()
               ? ifRoom(new LeaseBatch(round, lease)::make)
@@ -116,7 +113,7 @@ final class FrontierPartition {
       case Command.Extend extend -> new Answer.Done(extend(round, extend));
       case Command.BeginChange _ -> new Answer.Done(deduplicationLog.nextSerial());
       case Command.Once once ->
-          new Answer.Done(deduplicationLog.once(round, once, () -> make(round, once.change())));
+          deduplicationLog.once(round, once, () -> make(round, once.change()));
       case Command.Total total -> QueueQueries.total(queues, total);
       case Command.ListQueues list -> ifRoom(() -> QueueQueries.list(queues, list));
       case Command.Search search -> QueueQueries.search(round, queues, search);
@@ -151,6 +148,21 @@ final class FrontierPartition {
     }
     listedThisRound = true;
     return QueueQueries.listUrls(round, queues, list);
+  }
+
+  private Answer putAll(RoundWrites round, Command.Put asked) {
+    List<Integer> deferred = new ArrayList<>();
+    for (int at = 0; at < asked.items().size(); at++) {
+      Command.Item item = asked.items().get(at);
+      if (deduplicationLog.mayBeDeletedSince(item.url().queue(), asked.began())) {
+        deferred.add(at);
+      } else {
+        put(round, item, asked.today());
+      }
+    }
+    return deferred.isEmpty()
+        ? new Answer.Done(asked.items().size())
+        : new Answer.Deferred(deferred, deduplicationLog.nextSerial());
   }
 
   private void put(RoundWrites round, Command.Item item, long today) {

@@ -5,7 +5,11 @@ import io.grpc.netty.shaded.io.netty.buffer.UnpooledByteBufAllocator;
 import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
 import io.grpc.netty.shaded.io.netty.channel.ChannelInboundHandlerAdapter;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
+import io.grpc.netty.shaded.io.netty.channel.ChannelPipeline;
+import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2ConnectionHandler;
 import java.net.InetSocketAddress;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -36,6 +40,7 @@ final class CrawlerConnection extends ChannelInboundHandlerAdapter
   private final Consumer<CrawlerConnection> whenClosed;
   private volatile long lastUsedNanos = System.nanoTime();
   private volatile @Nullable ChannelHandlerContext context;
+  private volatile @Nullable Pings pings;
   private volatile boolean disconnected;
 
   CrawlerConnection(InetSocketAddress remote, Consumer<CrawlerConnection> whenClosed) {
@@ -58,6 +63,19 @@ final class CrawlerConnection extends ChannelInboundHandlerAdapter
   public void channelUnregistered(ChannelHandlerContext closed) {
     whenClosed.accept(this);
     closed.fireChannelUnregistered();
+  }
+
+  /** Runs on the event loop when HTTP/2 has begun, before any call. */
+  void ready() {
+    ChannelPipeline pipeline = Objects.requireNonNull(context).pipeline();
+    Http2ConnectionHandler http2 = pipeline.get(Http2ConnectionHandler.class);
+    pings = new Pings(pipeline.context(http2), http2);
+    http2.decoder().frameListener(pings);
+  }
+
+  /** See {@link Pings#send}. */
+  CompletableFuture<Void> ping() {
+    return Objects.requireNonNull(pings).send();
   }
 
   @Override

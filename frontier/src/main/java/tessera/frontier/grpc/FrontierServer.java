@@ -1,10 +1,12 @@
 package tessera.frontier.grpc;
 
+import io.grpc.Attributes;
 import io.grpc.Grpc;
 import io.grpc.Metadata;
 import io.grpc.Server;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
+import io.grpc.ServerTransportFilter;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
@@ -81,6 +83,15 @@ final class FrontierServer implements AutoCloseable {
             .keepAliveTime(1, TimeUnit.MINUTES)
             .permitKeepAliveTime(1, TimeUnit.SECONDS)
             .permitKeepAliveWithoutCalls(true)
+            .addTransportFilter(
+                new ServerTransportFilter() {
+                  @Override
+                  public Attributes transportReady(Attributes transport) {
+                    connectionOf(transport).ifPresent(CrawlerConnection::ready);
+                    return transport;
+                  }
+                })
+            .addStreamTracerFactory(OpenCall.StreamEnd.FACTORY)
             .addService(
                 RequestParser.parsedFor(new FrontierService(new Partitions(job)).bindService()))
             .intercept(this::countCall);
@@ -145,13 +156,17 @@ final class FrontierServer implements AutoCloseable {
     limiter.add(connection);
   }
 
-  private <Q, A> ServerCall.Listener<Q> countCall(
-      ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> handler) {
-    CrawlerConnection connection =
+  private Optional<CrawlerConnection> connectionOf(Attributes transport) {
+    return Optional.ofNullable(
         connections.get(
             new Addresses(
-                call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR),
-                call.getAttributes().get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR)));
+                transport.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR),
+                transport.get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR))));
+  }
+
+  private <Q, A> ServerCall.Listener<Q> countCall(
+      ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> handler) {
+    CrawlerConnection connection = connectionOf(call.getAttributes()).orElse(null);
     if (connection == null) {
       call.close(Status.UNAVAILABLE.withDescription("the connection is closed"), new Metadata());
       return new ServerCall.Listener<>() {};

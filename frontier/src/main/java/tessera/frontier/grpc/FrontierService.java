@@ -66,6 +66,9 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
   /** A question is copied for each partition, and needs its room before their number is known. */
   private static final long ASSUMED_PARTITIONS = 4096;
 
+  /** The objects of one partition's command, or of its entry in a map. */
+  static final long COMMAND_BYTES = 128;
+
   /** So many of the longest ids fit in the 4 MiB that a gRPC client takes by default. */
   private static final int MAX_LISTED_CRAWLS = 5_000;
 
@@ -271,19 +274,19 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
 
   @Override
   public void deleteCrawl(DeleteCrawlMessage asked, StreamObserver<Urlfrontier.Long> out) {
-    answer(asked, out, () -> number(changeAll(new Change.DeleteCrawl(crawl(asked.getValue())))));
+    reply(out, () -> number(changeAll(asked, new Change.DeleteCrawl(crawl(asked.getValue())))));
   }
 
   @Override
   public void setCrawlLimit(CrawlLimitParams asked, StreamObserver<Empty> out) {
     long limit = Integer.toUnsignedLong(asked.getLimit());
     Function<QueueName, Change> change = queue -> new Change.Limit(queue, limit);
-    confirm(asked, out, () -> change(asked.getCrawlID(), asked.getKey(), change));
+    confirm(out, () -> change(asked, asked.getCrawlID(), asked.getKey(), change));
   }
 
   @Override
   public void setLogLevel(LogLevelParams asked, StreamObserver<Empty> out) {
-    confirm(asked, out, () -> setLogLevel(asked));
+    confirm(out, () -> setLogLevel(asked));
   }
 
   /** Only for the frontier's own log, in this process: a crawler must not reach any other. */
@@ -302,31 +305,30 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
 
   @Override
   public void deleteQueue(QueueWithinCrawlParams asked, StreamObserver<Urlfrontier.Long> out) {
-    answer(
-        asked, out, () -> number(change(asked.getCrawlID(), asked.getKey(), Change.Delete::new)));
+    reply(out, () -> number(change(asked, asked.getCrawlID(), asked.getKey(), Change.Delete::new)));
   }
 
   @Override
   public void blockQueueUntil(BlockQueueParams asked, StreamObserver<Empty> out) {
     Function<QueueName, Change> change =
         queue -> new Change.Block(queue, Dates.fromApi(asked.getTime()));
-    confirm(asked, out, () -> change(asked.getCrawlID(), asked.getKey(), change));
+    confirm(out, () -> change(asked, asked.getCrawlID(), asked.getKey(), change));
   }
 
   @Override
   public void setDelay(QueueDelayParams asked, StreamObserver<Empty> out) {
     int seconds = unsigned(asked.getDelayRequestable(), 0);
     if (asked.getKey().isEmpty()) {
-      confirm(asked, out, () -> changeAll(new Change.DefaultDelay(seconds)));
+      confirm(out, () -> changeAll(asked, new Change.DefaultDelay(seconds)));
     } else {
       Function<QueueName, Change> change = queue -> new Change.Delay(queue, seconds);
-      confirm(asked, out, () -> change(asked.getCrawlID(), asked.getKey(), change));
+      confirm(out, () -> change(asked, asked.getCrawlID(), asked.getKey(), change));
     }
   }
 
   @Override
   public void setActive(Active asked, StreamObserver<Empty> out) {
-    confirm(asked, out, () -> changeAll(new Change.Activate(asked.getState())));
+    confirm(out, () -> changeAll(asked, new Change.Activate(asked.getState())));
   }
 
   @Override
@@ -338,30 +340,30 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
     return partitions.ask(0, new Command.IsActive(), Answer.Activity.class).active();
   }
 
-  private long change(String crawl, String key, Function<QueueName, Change> change) {
+  private long change(Message asked, String crawl, String key, Function<QueueName, Change> change) {
     require(
         !key.isEmpty() && Math.max(key.length(), crawl.length()) <= Items.MOST_KEY_CHARACTERS,
         "expected a queue's key, and at most 255 characters of key or crawl id");
     QueueName queue = new QueueName(normaliseCrawlID(crawl), key);
-    return make(change.apply(queue), Map.of(partitions.of(queue), new Command.BeginChange()));
+    return make(
+        asked, change.apply(queue), () -> Map.of(partitions.of(queue), new Command.BeginChange()));
   }
 
-  private long changeAll(Change change) {
-    return make(change, partitions.toAll(new Command.BeginChange()));
+  private long changeAll(Message asked, Change change) {
+    return make(asked, change, () -> partitions.toAll(new Command.BeginChange()));
   }
 
-  private long make(Change change, Map<Integer, Command.BeginChange> owners) {
+  private long make(
+      Message asked, Change change, Supplier<Map<Integer, Command.BeginChange>> owners) {
     long token = tokens.nextLong();
     Map<Integer, Command> commands = new LinkedHashMap<>();
-    partitions
-        .ask(owners, Answer.Done.class)
+    askCluster(asked, () -> partitions.ask(owners.get(), Answer.Done.class))
         .forEach(
             (owner, began) -> commands.put(owner, new Command.Once(token, began.count(), change)));
+    OpenCall.current().hold(COMMAND_BYTES * commands.size());
     // A crawler that has left may have repeated its call before the change began.
-    if (Context.current().isCancelled()) {
-      throw Status.CANCELLED.asRuntimeException();
-    }
-    return partitions.ask(commands, Answer.Done.class).values().stream()
+    OpenCall.current().confirmCrawlerWaits();
+    return askCluster(asked, () -> partitions.ask(commands, Answer.Done.class)).values().stream()
         .mapToLong(Answer.Done::count)
         .sum();
   }
@@ -397,9 +399,8 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
     return Urlfrontier.Long.newBuilder().setValue(value).build();
   }
 
-  private static void confirm(Message asked, StreamObserver<Empty> out, Runnable work) {
-    answer(
-        asked,
+  private static void confirm(StreamObserver<Empty> out, Runnable work) {
+    reply(
         out,
         () -> {
           work.run();
@@ -408,9 +409,19 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
   }
 
   private static <T> void answer(Message asked, StreamObserver<T> out, Supplier<T> work) {
+    reply(out, () -> askCluster(asked, work));
+  }
+
+  private static <T> T askCluster(Message asked, Supplier<T> request) {
+    AtomicReference<T> result = new AtomicReference<>();
+    long bytes = ASSUMED_PARTITIONS * asked.getSerializedSize();
+    OpenCall.current().askCluster(bytes, () -> result.set(request.get()));
+    return Objects.requireNonNull(result.get());
+  }
+
+  private static <T> void reply(StreamObserver<T> out, Supplier<T> work) {
     try {
-      long bytes = ASSUMED_PARTITIONS * asked.getSerializedSize();
-      OpenCall.current().askCluster(bytes, () -> out.onNext(work.get()));
+      out.onNext(work.get());
       out.onCompleted();
     } catch (StatusRuntimeException e) {
       out.onError(e);

@@ -11,11 +11,15 @@ import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
+import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import java.io.InputStream;
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +46,8 @@ final class OpenCall implements Leasing.Outbox {
 
   private static final int MAX_REQUEST_BYTES = 4 << 20;
 
+  private static final int PING_SECONDS = 60;
+
   /** Sending this very object resets the stream; see {@link #resetting}. */
   private static final URLInfo RESET = URLInfo.newBuilder().setUrl("reset").build();
 
@@ -53,6 +59,7 @@ final class OpenCall implements Leasing.Outbox {
   final String authority;
 
   private final Context context = Context.current();
+  private final StreamEnd streamEnd = StreamEnd.KEY.get();
   private boolean leases;
   private long heldBytes;
   private long queuedBytes;
@@ -291,6 +298,59 @@ final class OpenCall implements Leasing.Outbox {
   /** The same, after first waiting for a permit of a stricter limit. */
   void askCluster(Semaphore limit, long bytes, Runnable request) {
     holding(limit, 1, () -> askCluster(bytes, request));
+  }
+
+  /**
+   * Returns only if the crawler was still waiting for this call at some moment after this method
+   * began. That the call has not ended does not show it: no news reaches a machine that is cut off.
+   * The caller must hold no room for requests to the cluster, which a silent crawler would keep.
+   */
+  void confirmCrawlerWaits() {
+    CompletableFuture<Void> answered = connection.ping();
+    Context.CancellationListener giveUp = _ -> answered.cancel(false);
+    context.addListener(giveUp, Runnable::run);
+    try {
+      answered.orTimeout(PING_SECONDS, TimeUnit.SECONDS).join();
+    } catch (CancellationException _) {
+      throw Status.CANCELLED.asRuntimeException();
+    } catch (CompletionException _) {
+      throw Status.UNAVAILABLE
+          .withDescription("the crawler did not answer a ping within " + PING_SECONDS + " s")
+          .asRuntimeException();
+    } finally {
+      context.removeListener(giveUp);
+    }
+    if (streamEnd.closed || context.isCancelled()) {
+      throw Status.CANCELLED.asRuntimeException();
+    }
+  }
+
+  /**
+   * Learns that a stream was reset before the connection's next frame is read. The call's context
+   * is cancelled only later, on another thread.
+   */
+  static final class StreamEnd extends ServerStreamTracer {
+    static final Factory FACTORY =
+        new Factory() {
+          @Override
+          public ServerStreamTracer newServerStreamTracer(String method, Metadata headers) {
+            return new StreamEnd();
+          }
+        };
+
+    private static final Context.Key<StreamEnd> KEY = Context.key("end");
+
+    private volatile boolean closed;
+
+    @Override
+    public Context filterContext(Context call) {
+      return call.withValue(KEY, this);
+    }
+
+    @Override
+    public void streamClosed(Status status) {
+      closed = true;
+    }
   }
 
   /** The work of a call that streams its answer. */

@@ -63,10 +63,7 @@ final class Partitions {
       Iterator<Envelope> asked = call.iterator();
       for (Answer answer : job.call(call)) {
         int partition = asked.next().partition();
-        if (kind.isInstance(answer)) {
-          answers.put(partition, kind.cast(answer));
-          OpenCall.holdInCurrent(heapBytes(answer));
-        } else if (answer instanceof Answer.Later) {
+        if (answer instanceof Answer.Later) {
           if (Context.current().isCancelled()) {
             throw Status.CANCELLED.asRuntimeException();
           }
@@ -75,6 +72,14 @@ final class Partitions {
           throw Status.RESOURCE_EXHAUSTED
               .withDescription("partition " + partition + " can hold no more queues; delete some")
               .asRuntimeException();
+        } else if (answer instanceof Answer.Expired) {
+          throw Status.UNAVAILABLE
+              .withDescription("too many other changes overtook this one; send it again")
+              .asRuntimeException();
+        } else if (kind.isInstance(answer)
+            && !(answer instanceof Answer.Resized || answer instanceof Answer.Unreadable)) {
+          answers.put(partition, kind.cast(answer));
+          OpenCall.holdInCurrent(heapBytes(answer));
         } else {
           throw Status.UNAVAILABLE
               .withDescription("another job has taken this frontier's name: " + answer)

@@ -9,6 +9,7 @@ import io.grpc.stub.StreamObserver;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -55,6 +57,9 @@ final class PutStream implements StreamObserver<URLItem> {
 
   /** Batches can overtake one another, so a URL's next completion waits for its last. */
   private final Set<Completing> completing = new HashSet<>();
+
+  /** By partition, the latest {@link Command.Put#began} after which the crawler answered a ping. */
+  private final Map<Integer, Long> began = new ConcurrentHashMap<>();
 
   private long bytes;
   private int credit;
@@ -144,10 +149,17 @@ final class PutStream implements StreamObserver<URLItem> {
   private void send(long gatherNanos) {
     LockSupport.parkNanos(gatherNanos);
     long batchBytes = unsentBytes();
+    Deferred deferred = new Deferred();
     try {
-      call.askCluster(batchBytes, () -> save(takeBatch(batchBytes)));
+      call.askCluster(batchBytes, () -> save(takeBatch(batchBytes), deferred));
     } catch (StatusRuntimeException _) {
       // The call ended while it waited for room, and what it had not sent was dropped.
+    }
+    synchronized (this) {
+      senders--;
+    }
+    for (Deferred left = deferred; !left.items.isEmpty(); ) {
+      left = saveAgain(left);
     }
   }
 
@@ -160,24 +172,77 @@ final class PutStream implements StreamObserver<URLItem> {
     return total;
   }
 
-  private void save(List<Pending> batch) {
+  /** Settles the items of a batch, apart from those that it adds to the deferred ones. */
+  private void save(List<Pending> batch, Deferred deferred) {
     AckMessage.Status status = AckMessage.Status.FAIL;
+    List<Pending> settled = batch;
     try {
-      long today = Dates.today();
-      Map<Integer, Command.Put> puts = new LinkedHashMap<>();
+      Map<Integer, List<Pending>> shares = new LinkedHashMap<>();
       for (Pending pending : batch) {
         int partition = partitions.of(pending.item.url().queue());
-        puts.computeIfAbsent(partition, _ -> new Command.Put(new ArrayList<>(), today))
-            .items()
-            .add(pending.item);
+        shares.computeIfAbsent(partition, _ -> new ArrayList<>()).add(pending);
       }
-      partitions.ask(puts, Answer.Done.class);
+      long today = Dates.today();
+      Map<Integer, Command.Put> puts = new LinkedHashMap<>();
+      shares.forEach(
+          (partition, share) -> {
+            List<Command.Item> items = share.stream().map(Pending::item).toList();
+            puts.put(partition, new Command.Put(items, today, began.getOrDefault(partition, 0L)));
+          });
+      settled = deferred.takeFrom(shares, partitions.ask(puts, Answer.class));
       status = AckMessage.Status.OK;
     } catch (RuntimeException e) {
       LoggerFactory.getLogger(PutStream.class)
           .warn("{} URLs may not have been saved: {}", batch.size(), e.toString());
     } finally {
-      settle(batch, status);
+      settle(settled, status);
+    }
+  }
+
+  /** Returns those that were deferred once more. */
+  private Deferred saveAgain(Deferred deferred) {
+    Deferred again = new Deferred();
+    long heldBytes = deferred.items.stream().mapToLong(Pending::bytes).sum();
+    call.hold(heldBytes);
+    try {
+      call.confirmCrawlerWaits();
+      learn(deferred.beganByPartition);
+      call.askCluster(heldBytes, () -> save(deferred.items, again));
+    } catch (StatusRuntimeException _) {
+      settle(deferred.items, AckMessage.Status.FAIL);
+    } finally {
+      call.hold(-heldBytes);
+    }
+    return again;
+  }
+
+  private synchronized void learn(Map<Integer, Long> confirmed) {
+    int before = began.size();
+    confirmed.forEach((partition, serial) -> began.merge(partition, serial, Math::max));
+    call.hold(FrontierService.COMMAND_BYTES * (began.size() - before));
+  }
+
+  /** The items of a batch whose queues may have been deleted since their crawler was heard. */
+  private static final class Deferred {
+    final List<Pending> items = new ArrayList<>();
+    final Map<Integer, Long> beganByPartition = new HashMap<>();
+
+    /** Takes those that were not stored, and returns the others. */
+    List<Pending> takeFrom(Map<Integer, List<Pending>> shares, Map<Integer, Answer> answers) {
+      List<Pending> stored = new ArrayList<>();
+      shares.forEach(
+          (partition, share) -> {
+            if (answers.get(partition) instanceof Answer.Deferred answer) {
+              beganByPartition.put(partition, answer.began());
+              Set<Integer> left = new HashSet<>(answer.items());
+              for (int at = 0; at < share.size(); at++) {
+                (left.contains(at) ? items : stored).add(share.get(at));
+              }
+            } else {
+              stored.addAll(share);
+            }
+          });
+      return stored;
     }
   }
 
@@ -196,7 +261,6 @@ final class PutStream implements StreamObserver<URLItem> {
   }
 
   private synchronized void settle(List<Pending> batch, AckMessage.Status status) {
-    senders--;
     for (Pending pending : batch) {
       pending.completing().ifPresent(completing::remove);
       account(-pending.bytes);

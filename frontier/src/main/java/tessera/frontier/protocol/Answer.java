@@ -10,6 +10,17 @@ public sealed interface Answer {
   record Done(long count) implements Answer {}
 
   /**
+   * All items were stored but those at these positions. If their crawler still waits, send them
+   * again with this {@link Command.Put#began}.
+   */
+  record Deferred(List<Integer> items, long began) implements Answer {}
+
+  /**
+   * The change was not made, because the partition has forgotten what was changed since it began.
+   */
+  record Expired() implements Answer {}
+
+  /**
    * The URLs, how many queues they came from, and whether more queues could have given some.
    *
    * @param neededBytes if there are none only because the next is too large, the {@link

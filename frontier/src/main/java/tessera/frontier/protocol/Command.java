@@ -9,8 +9,19 @@ import java.util.Optional;
  * job itself never reads a wall clock.
  */
 public sealed interface Command {
-  /** Stores URLs. Answered by {@link Answer.Done}. */
-  record Put(List<Item> items, long today) implements Command {}
+  /**
+   * Stores URLs. Answered by {@link Answer.Done} or {@link Answer.Deferred}.
+   *
+   * @param began how far the partition's changes had come while the crawler was known to wait; 0 if
+   *     nothing is known. An item whose queue has been deleted since is not stored, as it may be a
+   *     late copy of one that was stored before that.
+   */
+  record Put(List<Item> items, long today, long began) implements Command {
+    /** One that no delete overtakes. */
+    public Put(List<Item> items, long today) {
+      this(items, today, Long.MAX_VALUE);
+    }
+  }
 
   /**
    * A URL that was discovered, which changes nothing if it is known, or else one that was fetched.
@@ -58,7 +69,8 @@ public sealed interface Command {
   record Wanted(Optional<String> crawl, Optional<String> key, int perQueue, long termMillis) {}
 
   /**
-   * Makes a change once, however often its random token arrives. Answered by {@link Answer.Done}.
+   * Makes a change once, however often its random token arrives. Answered by {@link Answer.Done} or
+   * {@link Answer.Expired}.
    *
    * @param began what {@link BeginChange} answered. If the same thing has been changed since, this
    *     change counts as made just before that, and so does nothing. It may be a late copy of a
