@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -59,6 +60,17 @@ final class Leasing {
   /** How much one call may take in URLs that are each larger than their partition's share. */
   private static final int LARGE_URL_BYTES = 12 << 20;
 
+  private static final int MAX_NEEDS = 1 << 14;
+
+  /** Where one crawl, or any if it is empty, takes its next URL from. */
+  private record Source(Optional<String> crawl, int partition) {}
+
+  /**
+   * The room that each source last said its next URL needs, oldest first. A later call begins with
+   * it, since a slow crawler's call never has a second round trip.
+   */
+  private final SequencedMap<Source, Integer> needs = new LinkedHashMap<>();
+
   private final SecureRandom tokens = new SecureRandom();
   private final AtomicInteger turn = new AtomicInteger();
   private final Partitions partitions;
@@ -87,6 +99,13 @@ final class Leasing {
     List<Integer> candidates = candidates(wanted);
     Map<Integer, Integer> rooms = new HashMap<>();
     int spareBytes = LARGE_URL_BYTES;
+    for (int partition : candidates) {
+      int needed = lastNeeded(wanted, partition);
+      if (needed > 0 && needed <= spareBytes) {
+        spareBytes -= needed;
+        rooms.put(partition, needed);
+      }
+    }
     Handout handout = new Handout(wanted.termMillis());
     while (handout.queues < queues && !candidates.isEmpty()) {
       long token = tokens.nextLong();
@@ -99,6 +118,7 @@ final class Leasing {
         }
         answer.urls().forEach(url -> crawler.accept(url, inTime.leaveByNanos));
         handout.queues += answer.queues();
+        noteNeed(wanted, partition, answer);
         if (!answer.urls().isEmpty()) {
           rooms.remove(partition);
           handout.partitionsByToken.computeIfAbsent(token, _ -> new ArrayList<>()).add(partition);
@@ -114,6 +134,28 @@ final class Leasing {
       candidates = again;
     }
     return handout;
+  }
+
+  private synchronized int lastNeeded(Wanted wanted, int partition) {
+    return needs.getOrDefault(new Source(wanted.crawl(), partition), 0);
+  }
+
+  /**
+   * A call for one queue has no URLs waiting when it asks again, and says nothing of the others.
+   */
+  private synchronized void noteNeed(Wanted wanted, int partition, Leased answer) {
+    if (wanted.key().isPresent()) {
+      return;
+    }
+    Source source = new Source(wanted.crawl(), partition);
+    if (answer.neededBytes() > 0) {
+      needs.putLast(source, answer.neededBytes());
+      if (needs.size() > MAX_NEEDS) {
+        needs.pollFirstEntry();
+      }
+    } else if (!answer.urls().isEmpty() || !answer.more()) {
+      needs.remove(source);
+    }
   }
 
   /** The URLs of one call that the gateway has queued for its crawler. */

@@ -12,10 +12,12 @@ import io.grpc.Status;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import tessera.frontier.protocol.Answer;
+import tessera.frontier.protocol.Command;
 import tessera.frontier.protocol.Envelope;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
@@ -50,6 +52,21 @@ class ManyPartitionsTest {
     stubs.put(large("http://a/"), large("http://b/"));
     assertThat(stubs.get(GetParams.newBuilder().setKey("a"))).containsExactly("http://a/");
     assertThat(stubs.get(GetParams.newBuilder().setMaxQueues(1))).containsExactly("http://b/");
+  }
+
+  @Test
+  void largeUrlReachesACrawlerThatIsAlwaysBehind() throws Exception {
+    stubs.put(large("http://large/"));
+    Leasing leasing = new Leasing(new Partitions(this::callWithinLimits), frontier::nanoTime);
+    var wanted = new Command.Wanted(Optional.empty(), Optional.empty(), 9, 10_000);
+    List<String> leased = new ArrayList<>();
+    for (String small : List.of("http://a/", "http://b/")) {
+      stubs.put(discovered(small));
+      int before = leased.size();
+      leasing.lease(
+          wanted, PARTITIONS, () -> leased.size() > before, (url, _) -> leased.add(url.text()));
+    }
+    assertThat(leased).containsExactlyInAnyOrder("http://a/", "http://b/", "http://large/");
   }
 
   @Test
