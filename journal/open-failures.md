@@ -15,7 +15,6 @@ The bugs that have a test are in [the README's known issues](../README.md#known-
 
 ## Limits
 
-- HTTP ends a `top` that takes over 60 s, which a table of some hundred million rows could.
 - `cdlp` and `lcc` cannot serve one vertex with 2^31 edges.
 - [Renumbering a saved graph](renumbering-reads-disk-for-each-link.md) is very slow beyond a third of the heap.
 - A graph with hashed ids in one partition once ran out of heap in `IdIndex`, with `--memory 320m`. That could not be repeated with 1.0 to 2.8 million ids.

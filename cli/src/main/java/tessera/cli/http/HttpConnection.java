@@ -50,6 +50,11 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
   /** Answers a complete request. It may block. */
   public interface Handler {
     HttpReply answer(HttpRequest head, byte[] body) throws IOException;
+
+    /** Whether it limits its own waits, and stops when the client leaves, so needs no deadline. */
+    default boolean endsByItself() {
+      return false;
+    }
   }
 
   /**
@@ -57,7 +62,8 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
    *
    * @param client its name for the {@link ConnectionLimiter}
    * @param requestSeconds for it to send its next request
-   * @param responseSeconds for it to be answered, and again to read the response
+   * @param responseSeconds for it to be answered, unless {@link Handler#endsByItself}, and again to
+   *     read the response
    */
   public record Limits(String client, int bodyBytes, int requestSeconds, int responseSeconds) {}
 
@@ -145,6 +151,9 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
    */
   private void answerUnlessGone(HttpRequest headers, byte[] content) {
     if (channel.isActive()) {
+      if (handler.endsByItself()) {
+        deadline.cancel(false);
+      }
       Thread.startVirtualThread(() -> answer(headers, content));
     }
   }

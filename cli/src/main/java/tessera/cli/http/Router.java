@@ -107,6 +107,12 @@ record Router(ProtocolClient leader, Identity peer, Credentials credentials, Fai
     }
   }
 
+  /** Each request to the leader has a time limit, and a {@code top} may need any number of them. */
+  @Override
+  public boolean endsByItself() {
+    return true;
+  }
+
   private HttpReply route(String method, QueryStringDecoder uri, byte[] body) {
     if (credentials.hasLapsed(peer)) {
       throw new ApiException(Code.UNAUTHORIZED, "these credentials have expired or were revoked");

@@ -3,12 +3,16 @@ package tessera.cli.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.HttpRequest;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.channels.ServerSocketChannel;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -42,6 +46,42 @@ class HttpConnectionTest {
       server.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
     }
     assertThat(handled).containsOnly("/new");
+  }
+
+  /** A {@code top} that reads a large table may take any time. */
+  @Test
+  void answerThatEndsByItselfHasNoDeadline() throws Exception {
+    CompletableFuture<Void> begun = new CompletableFuture<>();
+    CompletableFuture<HttpReply> reply = new CompletableFuture<>();
+    HttpConnection.Handler slow =
+        new HttpConnection.Handler() {
+          @Override
+          public HttpReply answer(HttpRequest head, byte[] body) {
+            begun.complete(null);
+            return reply.join();
+          }
+
+          @Override
+          public boolean endsByItself() {
+            return true;
+          }
+        };
+    EmbeddedChannel channel = new EmbeddedChannel();
+    var limiter = new ConnectionLimiter(100, 1 << 20, System::nanoTime);
+    HttpConnection.install(
+        channel, new HttpConnection.Limits("client", 100, 60, 60), limiter, slow);
+    channel.writeInbound(Unpooled.copiedBuffer("GET /top HTTP/1.1\r\n\r\n", UTF_8));
+    while (!begun.isDone()) {
+      channel.runScheduledPendingTasks();
+      Thread.yield();
+    }
+
+    channel.advanceTimeBy(1, TimeUnit.HOURS);
+    channel.runScheduledPendingTasks();
+
+    assertThat(channel.isOpen()).isTrue();
+    channel.finishAndReleaseAll();
+    reply.complete(HttpReply.text(200, "done"));
   }
 
   private EventLoopGroup serve(ServerSocketChannel port) {
