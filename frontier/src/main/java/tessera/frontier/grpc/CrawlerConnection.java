@@ -71,6 +71,7 @@ final class CrawlerConnection extends ChannelInboundHandlerAdapter
     Http2ConnectionHandler http2 = pipeline.get(Http2ConnectionHandler.class);
     pings = new Pings(pipeline.context(http2), http2);
     http2.decoder().frameListener(pings);
+    http2.decoder().frameListener(new OversizedMessages(http2, this::addHeld));
   }
 
   /** See {@link Pings#send}. */

@@ -38,9 +38,6 @@ import tessera.net.ConnectionLimiter;
  * cluster has yet to answer cannot be freed, so they wait for room first; see {@link OpenCall}.
  */
 final class FrontierServer implements AutoCloseable {
-  /** Far above what is stored, so that an oversized URL is skipped and does not end its stream. */
-  private static final int MAX_MESSAGE_BYTES = 16 << 20;
-
   private static final int HANDSHAKE_SECONDS = 15;
   private static final int MAX_CALLS_PER_CONNECTION = 256;
   private static final int MAX_UNANSWERED_BYTES = 64 << 20;
@@ -76,7 +73,8 @@ final class FrontierServer implements AutoCloseable {
             .bossEventLoopGroup(loops)
             .workerEventLoopGroup(loops)
             .executor(Thread::startVirtualThread)
-            .maxInboundMessageSize(MAX_MESSAGE_BYTES)
+            // OversizedMessages bounds what arrives, and RequestParser what it is inflated to.
+            .maxInboundMessageSize(Integer.MAX_VALUE)
             .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
             .flowControlWindow(WINDOW_BYTES)
             .handshakeTimeout(HANDSHAKE_SECONDS, TimeUnit.SECONDS)

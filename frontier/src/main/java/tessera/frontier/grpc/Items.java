@@ -27,7 +27,7 @@ final class Items {
   private static final byte[] NO_METADATA = {};
 
   /** At three bytes each, within the 4 MiB that a gRPC client takes unless told otherwise. */
-  private static final int MOST_ID_CHARACTERS = 1 << 20;
+  static final int MOST_ID_CHARACTERS = 1 << 20;
 
   private Items() {}
 

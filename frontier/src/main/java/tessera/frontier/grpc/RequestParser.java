@@ -1,24 +1,18 @@
 package tessera.frontier.grpc;
 
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
-import com.google.protobuf.WireFormat;
-import crawlercommons.urlfrontier.Urlfrontier.DiscoveredURLItem;
-import crawlercommons.urlfrontier.Urlfrontier.KnownURLItem;
-import crawlercommons.urlfrontier.Urlfrontier.URLInfo;
 import crawlercommons.urlfrontier.Urlfrontier.URLItem;
 import io.grpc.KnownLength;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.SequenceInputStream;
+import java.nio.ByteBuffer;
 
 /**
  * Parses crawlers' messages into objects of bounded size. Many short fields take tens of times more
@@ -28,6 +22,14 @@ import java.io.SequenceInputStream;
 final class RequestParser {
   /** Above the limits on an item's URL, key and metadata together. */
   private static final int MAX_ITEM_BYTES = 512 << 10;
+
+  /** Enough for as much of a name as an acknowledgement repeats. */
+  private static final int MAX_NAME_BYTES = 3 * Items.MOST_ID_CHARACTERS;
+
+  /** A name is sought no further, since a few compressed bytes could hold a processor for long. */
+  private static final int MAX_INFLATED_BYTES = 128 << 20;
+
+  private static final int PART_BYTES = 8 << 10;
 
   private RequestParser() {}
 
@@ -55,7 +57,8 @@ final class RequestParser {
           @Override
           public Q parse(InputStream in) {
             try {
-              return type.cast(type == URLItem.class ? readItem(parser, in) : parser.parseFrom(in));
+              return type.cast(
+                  type == URLItem.class ? readItem(parser, in) : readOther(parser, in));
             } catch (IOException e) {
               throw Status.INTERNAL.withCause(e).asRuntimeException();
             }
@@ -78,53 +81,26 @@ final class RequestParser {
       try {
         return parser.parseFrom(start);
       } catch (InvalidProtocolBufferException _) {
-        // Text that is not UTF-8, most likely. Broken framing fails again below.
+        // Text that is not UTF-8, most likely.
       }
     }
-    CodedInputStream item =
-        CodedInputStream.newInstance(new SequenceInputStream(new ByteArrayInputStream(start), in));
-    String id = "";
-    String url = "";
-    for (int tag = item.readTag(); tag != 0; tag = item.readTag()) {
-      if (isField(tag, URLItem.ID_FIELD_NUMBER)) {
-        id = item.readString();
-      } else if (isField(tag, URLItem.DISCOVERED_FIELD_NUMBER)) {
-        url = readNested(item, DiscoveredURLItem.INFO_FIELD_NUMBER, RequestParser::readUrl);
-      } else if (isField(tag, URLItem.KNOWN_FIELD_NUMBER)) {
-        url = readNested(item, KnownURLItem.INFO_FIELD_NUMBER, RequestParser::readUrl);
-      } else {
-        item.skipField(tag);
-      }
+    ItemName name = new ItemName(MAX_NAME_BYTES);
+    long left = MAX_INFLATED_BYTES;
+    for (byte[] part = start; part.length > 0 && left > 0; part = in.readNBytes(PART_BYTES)) {
+      left -= part.length;
+      name.read(ByteBuffer.wrap(part));
     }
-    return URLItem.newBuilder().setID(id.isEmpty() ? url : id).build();
+    return name.toItem();
   }
 
-  private static String readUrl(CodedInputStream info) throws IOException {
-    return readNested(info, URLInfo.URL_FIELD_NUMBER, CodedInputStream::readString);
-  }
-
-  private interface FieldReader {
-    String read(CodedInputStream in) throws IOException;
-  }
-
-  /** Reads one field of the message that comes next, and skips the others. */
-  private static String readNested(CodedInputStream in, int field, FieldReader reader)
+  private static Message readOther(Parser<? extends Message> parser, InputStream in)
       throws IOException {
-    int outerLimit = in.pushLimit(in.readRawVarint32());
-    String value = "";
-    for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
-      if (isField(tag, field)) {
-        value = reader.read(in);
-      } else {
-        in.skipField(tag);
-      }
+    byte[] request = in.readNBytes(OversizedMessages.MAX_MESSAGE_BYTES + 1);
+    if (request.length > OversizedMessages.MAX_MESSAGE_BYTES) {
+      throw Status.RESOURCE_EXHAUSTED
+          .withDescription("the request is too large")
+          .asRuntimeException();
     }
-    in.popLimit(outerLimit);
-    return value;
-  }
-
-  private static boolean isField(int tag, int number) {
-    return WireFormat.getTagFieldNumber(tag) == number
-        && WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_LENGTH_DELIMITED;
+    return parser.parseFrom(request);
   }
 }

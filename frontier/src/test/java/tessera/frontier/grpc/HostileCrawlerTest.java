@@ -2,6 +2,7 @@ package tessera.frontier.grpc;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static tessera.frontier.grpc.Stubs.discovered;
 
@@ -9,6 +10,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import crawlercommons.urlfrontier.URLFrontierGrpc;
 import crawlercommons.urlfrontier.Urlfrontier.AckMessage;
+import crawlercommons.urlfrontier.Urlfrontier.DeleteCrawlMessage;
 import crawlercommons.urlfrontier.Urlfrontier.GetParams;
 import crawlercommons.urlfrontier.Urlfrontier.Local;
 import crawlercommons.urlfrontier.Urlfrontier.QueueWithinCrawlParams;
@@ -23,6 +25,7 @@ import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
+import io.grpc.StatusRuntimeException;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -250,6 +253,50 @@ class HostileCrawlerTest {
     AckMessage.Builder skipped = AckMessage.newBuilder().setStatus(AckMessage.Status.SKIPPED);
     assertThat(stubs.put(item, item.toBuilder().setID("named").build()))
         .containsExactly(skipped.setID("http://a/").build(), skipped.setID("named").build());
+  }
+
+  /** Each is larger than all the memory that the gateway may hold. */
+  @Test
+  void itemsOfAnySizeAreSkippedAndTheStreamGoesOn() throws Exception {
+    String link = "data:" + "A".repeat(40 << 20);
+    URLItem huge = discovered(link);
+    URLItem named = Stubs.known(link, 7).toBuilder().setID("named").build();
+
+    assertThat(stubs.put(discovered("http://a/"), huge, named, discovered("http://b/"), named))
+        .extracting(ack -> ack.getStatus() + " " + ack.getID())
+        .containsExactlyInAnyOrder(
+            "OK http://a/",
+            "SKIPPED " + link.substring(0, OversizedMessages.MAX_NAME_BYTES),
+            "SKIPPED named",
+            "OK http://b/",
+            "SKIPPED named");
+    await().atMost(PATIENCE).until(() -> stubs.server.heldBytes() < 200 << 10);
+  }
+
+  @Test
+  void itemThatInflatesToAnySizeIsSkipped() throws Exception {
+    var stream = URLFrontierGrpc.newBlockingV2Stub(stubs.channel).withCompression("gzip").putURLs();
+    stream.write(discovered("data:" + "A".repeat(40 << 20)).toBuilder().setID("named").build());
+    stream.write(discovered("http://a/"));
+
+    assertThat(List.of(stream.read(), stream.read()))
+        .extracting(ack -> ack.getStatus() + " " + ack.getID())
+        .containsExactly("SKIPPED named", "OK http://a/");
+  }
+
+  @Test
+  void oversizedRequestEndsOnlyItsOwnCall() throws Exception {
+    stubs.put(discovered("http://a/"));
+    var huge = DeleteCrawlMessage.newBuilder().setValue("x".repeat(40 << 20)).build();
+    AtomicBoolean disconnected = watchForDisconnection(stubs.channel);
+
+    assertThatThrownBy(() -> stubs.api.deleteCrawl(huge))
+        .isInstanceOf(StatusRuntimeException.class);
+    assertThatThrownBy(() -> stubs.api.withCompression("gzip").deleteCrawl(huge))
+        .isInstanceOf(StatusRuntimeException.class);
+
+    assertThat(stubs.get()).containsExactly("http://a/");
+    assertThat(disconnected).isFalse();
   }
 
   private List<Answer> callCluster(List<Envelope> envelopes) {
