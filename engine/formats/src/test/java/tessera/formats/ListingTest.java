@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.zip.CRC32;
@@ -194,6 +195,19 @@ class ListingTest {
 
     snappy[snappy.length - 2] ^= 2;
     Files.write(file, snappy);
+    assertThatThrownBy(() -> Read.links(directory, 100)).hasMessageContaining("does not match");
+  }
+
+  @Test
+  void zstdIsComparedWithTheChecksumsBesideIt() throws IOException {
+    // A frame of one raw block, without a checksum of its own.
+    byte[] zstd = HexFormat.of().parseHex("28b52ffd0058410000" + "3120320a3220330a");
+    Path file = Files.write(directory.resolve("a.zst"), zstd);
+    Read.addHadoopsChecksums(file, 16);
+    assertThat(Read.links(directory, 100)).containsExactly("1 2", "2 3");
+
+    zstd[zstd.length - 2] ^= 2;
+    Files.write(file, zstd);
     assertThatThrownBy(() -> Read.links(directory, 100)).hasMessageContaining("does not match");
   }
 

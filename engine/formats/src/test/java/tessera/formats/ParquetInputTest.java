@@ -73,6 +73,38 @@ class ParquetInputTest {
     }
   }
 
+  /** Arrow wrote the file. Its pages are single blocks of over 256 KiB. */
+  @Test
+  void largePagesOfLz4AreRead() throws IOException {
+    Path file = directory.resolve("edges.parquet");
+    try (var resource = getClass().getResourceAsStream("large-lz4-pages.parquet")) {
+      Files.copy(resource, file);
+    }
+    assertThat(Read.texts(Storage.files(), Read.input(file), 1 << 20).lines()).hasSize(3000);
+  }
+
+  @Test
+  void everyByteOfEverySplitIsComparedWithTheChecksumsBesideTheFile() throws IOException {
+    Path file = directory.resolve("edges.parquet");
+    var builder = writerOf(file, SCHEMA).withPageWriteChecksumEnabled(false);
+    try (var writer = builder.withRowGroupRowCountLimit(10).build()) {
+      for (long i = 0; i < 20; i++) {
+        writer.write(new SimpleGroup(SCHEMA).append("src", i).append("dst", i % 7));
+      }
+    }
+    Read.addHadoopsChecksums(file, 64);
+    assertThat(Read.links(file, 300)).hasSize(20);
+
+    byte[] good = Files.readAllBytes(file);
+    for (int position = 0; position < good.length; position += 5) {
+      byte[] damaged = good.clone();
+      damaged[position] ^= 1;
+      Files.write(file, damaged);
+      assertThatThrownBy(() -> Read.links(file, 300), "byte %d", position)
+          .isInstanceOf(BadInputException.class);
+    }
+  }
+
   @Test
   void noFlippedBitInTheFooterChangesHowManyRowsAreRead() throws IOException {
     Path file = directory.resolve("edges.parquet");

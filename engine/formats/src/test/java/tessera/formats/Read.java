@@ -3,9 +3,13 @@ package tessera.formats;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.zip.CRC32;
 import tessera.api.FileInput;
 import tessera.core.input.Split;
 import tessera.core.job.Arguments;
@@ -72,6 +76,19 @@ final class Read {
       summary = summary.with(source.readText(split, Columns.WEIGHTED_LINKS, sink));
     }
     return new Result(lines, summary);
+  }
+
+  /** Writes the file that Hadoop's local file system keeps beside this one. */
+  static void addHadoopsChecksums(Path file, int pieceBytes) throws IOException {
+    byte[] content = Files.readAllBytes(file);
+    ByteBuffer sums = ByteBuffer.allocate(8 + 4 * Math.ceilDiv(content.length, pieceBytes));
+    sums.put(new byte[] {'c', 'r', 'c', 0}).putInt(pieceBytes);
+    for (int start = 0; start < content.length; start += pieceBytes) {
+      CRC32 sum = new CRC32();
+      sum.update(content, start, Math.min(pieceBytes, content.length - start));
+      sums.putInt((int) sum.getValue());
+    }
+    Files.write(file.resolveSibling("." + file.getFileName() + ".crc"), sums.array());
   }
 
   private static String text(byte[] bytes, int start, int end) {

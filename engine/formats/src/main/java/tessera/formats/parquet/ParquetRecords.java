@@ -65,6 +65,10 @@ public final class ParquetRecords implements RecordFormat {
           }
         }
       }
+      // Last, so that a sample ends before it. Of those who share a split, the first does it.
+      if (range.first() == 0) {
+        input.verify(input.split.start(), input.split.end());
+      }
     } catch (BadRecordLog.LimitExceeded e) {
       throw e.at(location + ": row " + e.position, List.of());
     }
@@ -227,6 +231,7 @@ public final class ParquetRecords implements RecordFormat {
 
   private static ParquetReadOptions.Builder options() {
     return ParquetReadOptions.builder(new PlainParquetConfiguration())
+        .withCodecFactory(new PageCodecs())
         .usePageChecksumVerification(true);
   }
 

@@ -45,6 +45,16 @@ public final class OpenSplit implements Closeable {
     return !location.matches("(hdfs|s3a?)://.*");
   }
 
+  /**
+   * Compares a range of the file with Hadoop's checksums beside it, if there are any. HDFS and S3
+   * check their own.
+   */
+  public void verify(long start, long end) throws IOException {
+    if (summed && !earlierRules) {
+      HadoopChecksums.verify(this, start, end);
+    }
+  }
+
   /** Of the bytes that were read, in that order. The same reads of the same file give the same. */
   int checksum() {
     return (int) checksum.getValue();

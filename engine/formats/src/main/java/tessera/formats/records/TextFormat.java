@@ -69,7 +69,9 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
       throws IOException {
     if (!input.earlierRules
         && (compression == Compression.HADOOP_SNAPPY || compression == Compression.HADOOP_LZ4)) {
-      HadoopChecksums.verify(input);
+      HadoopChecksums.verify(input, 0, input.fileBytes);
+    } else if (compression == Compression.ZSTD || compression == Compression.LZ4) {
+      input.verify(0, input.fileBytes);
     }
     try (InputStream text = compression.decompress(input.bytesFrom(0))) {
       TextWindow window = new TextWindow(text, 0, Long.MAX_VALUE);
