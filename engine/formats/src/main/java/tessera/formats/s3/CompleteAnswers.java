@@ -25,13 +25,18 @@ import software.amazon.awssdk.services.s3.model.UploadPartRequest;
 /**
  * Has the SDK repeat a request whose answer does not hold its result. S3 sends "200 OK" before it
  * does slow work, so the status alone proves nothing, and the SDK would take an empty body for a
- * finished copy or an empty listing.
+ * finished copy or an empty listing. Nor does "404 Not Found", which a proxy in front of the store
+ * may send while it has no route there.
  */
 final class CompleteAnswers implements ExecutionInterceptor {
   @Override
   public Optional<InputStream> modifyHttpResponseContent(
       Context.ModifyHttpResponse context, ExecutionAttributes attributes) {
     SdkHttpResponse answer = context.httpResponse();
+    if (answer.statusCode() == S3Key.NOT_FOUND
+        && !(context.request() instanceof HeadObjectRequest)) {
+      return bodyWith("<Code>", context);
+    }
     if (!answer.isSuccessful()) {
       return context.responseBody();
     }
@@ -42,12 +47,13 @@ final class CompleteAnswers implements ExecutionInterceptor {
       case ListObjectsV2Request _ -> bodyWith("<ListBucket", context);
       case ListMultipartUploadsRequest _ -> bodyWith("Result", context);
       case PutObjectRequest _, UploadPartRequest _ -> {
-        require(has(answer, "ETag"));
+        require(has(answer, "ETag"), answer);
         yield context.responseBody();
       }
       case HeadObjectRequest _ -> {
         require(
-            has(answer, "Content-Length") && (has(answer, "ETag") || has(answer, "Last-Modified")));
+            has(answer, "Content-Length") && (has(answer, "ETag") || has(answer, "Last-Modified")),
+            answer);
         yield context.responseBody();
       }
       case SdkRequest _ -> context.responseBody();
@@ -63,7 +69,9 @@ final class CompleteAnswers implements ExecutionInterceptor {
       throw RetryableException.create("the store's answer broke off: " + e.getMessage(), e);
     }
     String text = new String(body, ISO_8859_1).strip();
-    require(text.endsWith(">") && (text.contains(result) || text.contains("<Error>")));
+    require(
+        text.endsWith(">") && (text.contains(result) || text.contains("<Error>")),
+        context.httpResponse());
     return Optional.of(new ByteArrayInputStream(body));
   }
 
@@ -71,9 +79,12 @@ final class CompleteAnswers implements ExecutionInterceptor {
     return answer.firstMatchingHeader(header).isPresent();
   }
 
-  private static void require(boolean complete) {
+  private static void require(boolean complete, SdkHttpResponse answer) {
     if (!complete) {
-      throw RetryableException.create("the store answered \"OK\" without a result");
+      throw RetryableException.create(
+          answer.isSuccessful()
+              ? "the store answered \"OK\" without a result"
+              : "the answer \"404 Not Found\" is not from an S3 store; check AWS_ENDPOINT_URL and any proxy");
     }
   }
 }

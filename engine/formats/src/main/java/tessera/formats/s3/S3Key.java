@@ -21,7 +21,9 @@ import tessera.formats.remote.StoreUri;
 /** A place in a bucket, and the way to make requests about it. */
 record S3Key(String location, String bucket, String key) {
   private static final int FORBIDDEN = 403;
-  private static final int NOT_FOUND = 404;
+  static final int NOT_FOUND = 404;
+  private static final int RANGE_NOT_SATISFIABLE = 416;
+  private static final int HEAD_ATTEMPTS = 3;
 
   interface Request<T> {
     T send(S3Client client) throws IOException;
@@ -45,7 +47,41 @@ record S3Key(String location, String bucket, String key) {
   }
 
   HeadObjectResponse head() throws IOException {
-    return send(s3 -> s3.headObject(head -> head.bucket(bucket).key(key)));
+    return send(this::head);
+  }
+
+  /**
+   * The answer to a HEAD has no body, so only its request id shows that a 404 is the store's and
+   * not a proxy's. Without one, a GET decides, whose answer {@link CompleteAnswers} checks.
+   */
+  private HeadObjectResponse head(S3Client s3) throws IOException {
+    for (int attempt = 0; attempt < HEAD_ATTEMPTS; attempt++) {
+      try {
+        return s3.headObject(head -> head.bucket(bucket).key(key));
+      } catch (S3Exception e) {
+        if (e.statusCode() != NOT_FOUND
+            || e.awsErrorDetails()
+                .sdkHttpResponse()
+                .firstMatchingHeader("x-amz-request-id")
+                .isPresent()) {
+          throw e;
+        }
+      }
+      requirePresent(s3);
+    }
+    throw new IOException(
+        location + ": the store has this object, but denies it when asked by HEAD");
+  }
+
+  private void requirePresent(S3Client s3) {
+    try {
+      s3.getObject(get -> get.bucket(bucket).key(key).range("bytes=0-0")).abort();
+    } catch (S3Exception e) {
+      // An empty object has no first byte.
+      if (e.statusCode() != RANGE_NOT_SATISFIABLE) {
+        throw e;
+      }
+    }
   }
 
   /** Copies in one request, which fails if this object is gone, and returns the copy's tag. */

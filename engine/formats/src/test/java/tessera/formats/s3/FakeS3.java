@@ -20,6 +20,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 
 /** One bucket in memory, at which this JVM's client points. A fault may answer in its place. */
 final class FakeS3 {
+  static final String NO_SUCH_KEY = "<Error><Code>NoSuchKey</Code></Error>";
   static final FakeS3 INSTANCE = new FakeS3();
 
   enum Operation {
@@ -86,7 +87,7 @@ final class FakeS3 {
     if ((upload != null && !uploads.containsKey(upload))
         || (found == null
             && Set.of(Operation.COPY, Operation.HEAD, Operation.GET).contains(operation))) {
-      answer(request, 404, "");
+      answer(request, 404, operation == Operation.HEAD ? "" : NO_SUCH_KEY);
       return;
     }
     request.getResponseHeaders().set("ETag", "\"tag\"");

@@ -56,6 +56,34 @@ class S3FilesTest {
     assertThat(store.objects).containsKey("directory/file");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "404 page not found", "<html><h1>404 Not Found</h1></html>"})
+  void notFoundThatIsNotTheStoresOwnIsAskedAboutAgain(String body) throws IOException {
+    once(Operation.LIST, request -> answer(request, 404, body));
+    assertThat(files.list("s3://bucket/directory")).hasSize(1);
+
+    once(Operation.HEAD, request -> answer(request, 404, ""));
+    assertThat(files.describe(FILE)).isPresent();
+
+    once(Operation.GET, request -> answer(request, 404, body));
+    assertThat(files.read(FILE, 0, CONTENT.length)).isEqualTo(CONTENT);
+
+    once(Operation.DELETE, request -> answer(request, 404, body));
+    files.delete(FILE);
+    assertThat(store.objects).isEmpty();
+  }
+
+  @Test
+  void notFoundWithTheStoresRequestIdIsBelieved() throws IOException {
+    once(
+        Operation.HEAD,
+        request -> {
+          request.getResponseHeaders().set("x-amz-request-id", "1");
+          answer(request, 404, "");
+        });
+    assertThat(files.describe(FILE)).isEmpty();
+  }
+
   @Test
   void answerThatBreaksOffIsAskedForAgain() throws IOException {
     once(
@@ -98,7 +126,7 @@ class S3FilesTest {
   @Test
   void sourceOfACopyThatFailedStays() {
     store.objects.put("old", new byte[1]);
-    always(Operation.COPY, request -> answer(request, 404, ""));
+    always(Operation.COPY, request -> answer(request, 404, FakeS3.NO_SUCH_KEY));
     assertThatIOException().isThrownBy(() -> files.move(Map.of(FILE, "s3://bucket/old")));
     assertThat(store.objects).containsKey("directory/file");
   }
