@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -54,6 +56,35 @@ class BundledJobsIT {
     assertThat(Results.lines(output))
         .hasSize(20_000)
         .isEqualTo(Results.lines(work.resolve("alone")));
+  }
+
+  @Test
+  void reportedSumsHaveTheSameBitsHoweverTheWorkIsDivided() throws Exception {
+    String kmeans = "kmeans --k 9 --input generated:vectors?count=20K&dimensions=21";
+    assertThat(reported("cost", kmeans, 1)).hasSize(10).isEqualTo(reported("cost", kmeans, 7));
+
+    Path earlier = Files.createDirectory(work.resolve("earlier"));
+    Files.writeString(earlier.resolve("a"), "1 0.5\n");
+    Files.writeString(earlier.resolve("b"), "2 4e-17\n3 4e-17\n");
+    Files.writeString(work.resolve("reversed"), "3 4e-17\n2 4e-17\n1 0.5\n");
+    Files.writeString(work.resolve("pair"), "1 2\n");
+    String pagerank = "pagerank --input pair --iterations 1 --start ";
+    assertThat(reported("offered", pagerank + "earlier", 1))
+        .hasSize(1)
+        .isEqualTo(reported("offered", pagerank + "reversed", 1));
+  }
+
+  /** Runs a job, and returns a field of its events, as it was written. */
+  private static List<String> reported(String field, String job, int partitions) throws Exception {
+    Path events = Files.createTempDirectory(work, field).resolve("events");
+    String run = "run %s --workers 1 --partitions %d --output %s --events %s";
+    Command.start(work, words(run.formatted(job, partitions, events.resolveSibling("out"), events)))
+        .succeeds();
+    return Pattern.compile('"' + field + "\":[^,}]+")
+        .matcher(Files.readString(events))
+        .results()
+        .map(MatchResult::group)
+        .toList();
   }
 
   @Test

@@ -1,6 +1,7 @@
 package tessera.jobs.kmeans;
 
 import java.util.Arrays;
+import tessera.api.ExactTotal;
 import tessera.api.Points;
 
 /**
@@ -23,7 +24,7 @@ final class Assignments {
   private final char[] leads;
   final ClusterSums sums;
   private Centroids previous;
-  private double cost;
+  private ExactTotal cost = new ExactTotal();
 
   Assignments(int size, Scale scale, Centroids first) {
     clusters = new int[size];
@@ -38,12 +39,12 @@ final class Assignments {
     return clusters[place];
   }
 
-  /** Assigns every point, and returns the summed squared distances, whose last digits may vary. */
-  double renew(Points.View points, Centroids centroids) {
+  /** Assigns every point, and returns the summed squared distances. */
+  ExactTotal renew(Points.View points, Centroids centroids) {
     long first = points.first();
     float[] closing = closingSince(previous, centroids);
     previous = centroids;
-    cost = 0;
+    cost = new ExactTotal();
     Nearest search = new Nearest(centroids, found -> keep((int) (found.number - first), found));
     points.forEach(
         (number, values, offset) -> {
@@ -71,7 +72,7 @@ final class Assignments {
       leads[place * bounds.length + group] = (char) (lead >> Character.SIZE);
     }
     distances[place] = own;
-    cost += found.distance;
+    cost.add(found.distance);
     if (clusters[place] != found.nearest) {
       if (clusters[place] != UNASSIGNED) {
         sums.add(found.values, found.offset, clusters[place], -1);

@@ -6,10 +6,9 @@ import tessera.api.Aggregate;
 import tessera.api.BadInputException;
 import tessera.api.Codec;
 import tessera.api.Derived;
-import tessera.api.DoubleAggregate;
+import tessera.api.ExactTotal;
 import tessera.api.Job;
 import tessera.api.Kernel;
-import tessera.api.Merge;
 import tessera.api.Options;
 import tessera.api.Output;
 import tessera.api.Points;
@@ -22,9 +21,9 @@ import tessera.api.Tables;
  * tie, and moves every centroid that has points to their mean. It stops after {@code --iterations}
  * rounds, or once no centroid has moved further than {@code --tolerance}.
  *
- * <p>Distances are added in a fixed order and sums are exact, so the output has the same bits for
- * any workers, processors and crashes. Centroids are doubles until they are written, and the
- * assignments are to the centroids as written.
+ * <p>Distances are added in a fixed order and sums are exact, so the output and each round's cost
+ * have the same bits for any workers, processors and crashes. Centroids are doubles until they are
+ * written, and the assignments are to the centroids as written.
  */
 public final class KMeans implements Job {
   @Override
@@ -44,7 +43,7 @@ public final class KMeans implements Job {
     Shared<Scale> scale = tables.shared("scale", Scale.CODEC);
     Shared<Centroids> centroids = tables.shared("centroids", Centroids.CODEC);
     Aggregate<long[]> sums = tables.aggregate("sums", Codec.LONGS, ClusterSums::merge);
-    DoubleAggregate cost = tables.doubleAggregate("cost", Merge.sum());
+    Aggregate<ExactTotal> cost = tables.aggregate("cost", ExactTotal.CODEC, ExactTotal::merge);
     Derived<Assignments> assignments =
         tables.derived(
             "assignments",

@@ -35,6 +35,9 @@ final class EarlierRanks {
   /** In {@link #start} while the ranks are read, it tells tonight's pages from other ids. */
   private static final double IS_PAGE = 1;
 
+  /** Multiples of this add up to 8 without rounding, and so to the same bits in any order. */
+  private static final double OFFERED_UNIT = 0x1p-50;
+
   private static final int BATCH = 1 << 14;
 
   private final String location;
@@ -154,7 +157,7 @@ final class EarlierRanks {
                     .formatted(location, rank, ids.format(id)));
           }
           ranks.add(id, rank);
-          partition.update(offered, rank);
+          partition.update(offered, Math.rint(rank / OFFERED_UNIT) * OFFERED_UNIT);
         };
     if (table.isEmpty()) {
       partition.of(files.orElseThrow()).forEach(ids, take);

@@ -28,23 +28,23 @@ class ArithmeticTest {
       Assignments assignments = new Assignments(COUNT, scale, centroids);
       for (int round = 0; round < 12; round++) {
         ClusterSums sums = new ClusterSums(scale, centroids.count());
-        double shownCost = assignments.renew(Data.view(points, 0, COUNT), centroids);
+        double shownCost = assignments.renew(Data.view(points, 0, COUNT), centroids).value();
         double[] distances = new double[COUNT];
         Nearest.findAll(
             Data.view(points, 0, COUNT),
             centroids,
             point -> distances[(int) point.number] += point.distance);
-        double cost = 0;
+        BigDecimal cost = BigDecimal.ZERO;
         for (int number = 0; number < COUNT; number++) {
           int nearest = plainNearest(points[number], centroids);
           assertThat(assignments.clusterOf(number)).isEqualTo(nearest);
           assertThat(distances[number])
               .isEqualTo(plainDistance(points[number], centroids.get(nearest)));
           sums.add(points[number], 0, nearest, 1);
-          cost += distances[number];
+          cost = cost.add(new BigDecimal(distances[number]));
         }
         assertThat(assignments.sums.totals()).isEqualTo(sums.totals());
-        assertThat(shownCost).isEqualTo(cost);
+        assertThat(shownCost).isEqualTo(cost.doubleValue());
         centroids = ClusterSums.means(scale, sums.totals(), centroids);
       }
     }

@@ -8,7 +8,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import tessera.api.Aggregate;
 import tessera.api.DoubleAggregate;
+import tessera.api.ExactTotal;
 import tessera.core.job.Declarations;
 import tessera.core.job.RoundCommand;
 import tessera.core.job.RoundReport;
@@ -81,6 +83,12 @@ public final class EventFields {
         add.accept(
             Field.of(
                 aggregate.name(), RoundResults.value(aggregate, outcome.doubles()[index - longs])));
+      }
+    }
+    for (Aggregate<?> aggregate : job.allAggregates()) {
+      byte[] encoded = outcome.objects().get(aggregate.index());
+      if (encoded != null && aggregate.codec().equals(ExactTotal.CODEC)) {
+        add.accept(Field.of(aggregate.name(), ExactTotal.CODEC.decode(encoded).value()));
       }
     }
     fields.keySet().removeAll(List.of("event", "at", SLOWEST));
