@@ -11,6 +11,7 @@ import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import tessera.api.BadInputException;
 import tessera.api.Derived;
 import tessera.api.DoubleTable;
 import tessera.api.Keys;
@@ -40,6 +41,9 @@ public final class Neighbours {
 
   /** What indexing a segment holds for each edge, if all lead to different remote targets. */
   private static final int INDEXED_EDGE_BYTES = 64;
+
+  /** A vertex's values are in one array, and the JVM has none longer. */
+  private static final int MAX_DEGREE = Integer.MAX_VALUE - 8;
 
   /** Takes one vertex and its neighbours' values. */
   @FunctionalInterface
@@ -238,7 +242,7 @@ public final class Neighbours {
   }
 
   /** One partition's edges, in segments that are small enough for a kernel's buffers. */
-  private static final class Index {
+  static final class Index {
     final List<Segment> segments = new ArrayList<>();
     int greatestDegree;
     int mostRemote;
@@ -252,7 +256,12 @@ public final class Neighbours {
     Index(Graph.View view) {
       view.forEachVertex(
           vertex -> {
-            greatestDegree = Math.max(greatestDegree, Math.toIntExact(vertex.outDegree()));
+            if (vertex.outDegree() > MAX_DEGREE) {
+              throw new BadInputException(
+                  "vertex %s has %d edges, and this job can read the neighbours of at most %d; remove some of its edges"
+                      .formatted(view.ids().format(vertex.id()), vertex.outDegree(), MAX_DEGREE));
+            }
+            greatestDegree = Math.max(greatestDegree, (int) vertex.outDegree());
             edgesLeft += vertex.outDegree();
           });
       ScratchSpace storage = (ScratchSpace) view;

@@ -4,6 +4,11 @@ import java.util.Arrays;
 
 /** Finds the most frequent of some labels in linear time, with a hash table that it reuses. */
 final class LabelCounter {
+  /** The table for more would not fit in an array. */
+  private static final int MAX_HASHED = (1 << 29) - 1;
+
+  private final int maxHashed;
+
   /** XOR with this makes the signed order of longs the order of the ids. */
   private final long signFlip;
 
@@ -11,6 +16,11 @@ final class LabelCounter {
   private int[] counts = new int[0];
 
   LabelCounter(boolean signedIds) {
+    this(signedIds, MAX_HASHED);
+  }
+
+  LabelCounter(boolean signedIds, int maxHashed) {
+    this.maxHashed = maxHashed;
     signFlip = signedIds ? 0 : Long.MIN_VALUE;
   }
 
@@ -23,8 +33,14 @@ final class LabelCounter {
     return votes > count / 2;
   }
 
-  /** The most frequent of the first {@code count} labels, and the smallest of those that tie. */
+  /**
+   * The most frequent of the first {@code count} labels, and the smallest of those that tie. It may
+   * reorder them.
+   */
   long mostFrequent(long[] labels, int count) {
+    if (count > maxHashed) {
+      return longestRun(labels, count);
+    }
     int capacity = Math.multiplyExact(4, Integer.highestOneBit(count));
     if (capacity > slots.length) {
       slots = new long[capacity];
@@ -43,11 +59,29 @@ final class LabelCounter {
       }
       slots[slot] = label;
       int seen = ++counts[slot];
-      if (seen > bestCount || (seen == bestCount && (label ^ signFlip) < (best ^ signFlip))) {
+      if (seen > bestCount || (seen == bestCount && precedes(label, best))) {
         best = label;
         bestCount = seen;
       }
     }
     return best;
+  }
+
+  private long longestRun(long[] labels, int count) {
+    Arrays.sort(labels, 0, count);
+    long best = 0;
+    int bestCount = 0;
+    for (int i = 0, seen = 0; i < count; i++) {
+      seen = i > 0 && labels[i] == labels[i - 1] ? seen + 1 : 1;
+      if (seen > bestCount || (seen == bestCount && precedes(labels[i], best))) {
+        best = labels[i];
+        bestCount = seen;
+      }
+    }
+    return best;
+  }
+
+  private boolean precedes(long label, long other) {
+    return (label ^ signFlip) < (other ^ signFlip);
   }
 }
