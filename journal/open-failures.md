@@ -15,9 +15,6 @@ The bugs that have a test are in [the README's known issues](../README.md#known-
 
 ## Limits
 
-- `cdlp` and `lcc` cannot serve one vertex with 2^31 edges.
-- [Renumbering a saved graph](renumbering-reads-disk-for-each-link.md) is very slow beyond a third of the heap.
-- A graph with hashed ids in one partition once ran out of heap in `IdIndex`, with `--memory 320m`. That could not be repeated with 1.0 to 2.8 million ids.
 - [One load of 40B links failed](main-job-on-vms.md#a-load-that-failed) on ids that could not be decoded. [The damaged blocks](small-blocks-are-read-with-zeroed-words.md) would explain it, but that is not shown.
 
 ## The simulator

@@ -80,6 +80,21 @@ class LocalFilesIT {
     assertThat(Results.lines(work.resolve("ranks"))).hasSize(2);
   }
 
+  @Test
+  void seedsNeedNoMemoryOfTheirOwn() throws Exception {
+    Stream<String> links = IntStream.range(0, 500_000).mapToObj(page -> page + " " + page / 2);
+    Files.write(work.resolve("halves"), links.toList());
+    Stream<String> twice = IntStream.range(0, 4_000_000).mapToObj(line -> "" + line % 2_000_000);
+    Files.write(work.resolve("seeds"), twice.toList());
+    String run =
+        "run pagerank --input halves --seeds seeds --iterations 0"
+            + " --workers 1 --threads 1 --memory 128m --output seeded";
+
+    assertThat(Command.start(work, List.of(run.split(" "))).succeeds().err())
+        .contains("1500000 of 2000000 seeds are not in the graph");
+    assertThat(Results.lines(work.resolve("seeded"))).hasSize(500_000);
+  }
+
   private static List<Path> temporaryFilesOf(long worker) {
     return ProcessHandle.of(worker)
         .orElseThrow()

@@ -216,6 +216,22 @@ class PageRankTest {
         .hasMessageContaining("none of its 1 seeds");
   }
 
+  @Test
+  void exactlyTheListedPagesAreSeeds(JobTester tester) {
+    Random random = new Random(1);
+    List<String> pages = random.longs(2000).mapToObj(Long::toUnsignedString).toList();
+    tester.file("links", String.join(" 0\n", pages) + " 0\n").crashRuns(1);
+    for (int count : new int[] {1, 20, 1000, 2000}) {
+      List<String> seeds = pages.subList(0, count);
+      tester.file("seeds", String.join("\n", seeds) + "\n");
+      String options = "--input links --seeds seeds --iterations 0";
+      assertThat(tester.run(PageRank::new, options.split(" ")).lines())
+          .filteredOn(line -> !line.endsWith(" 0.0"))
+          .map(line -> line.split(" ")[0])
+          .containsExactlyInAnyOrderElementsOf(seeds);
+    }
+  }
+
   /** With repeats, self-links, pages without links, and ids of all 64 bits. */
   private String skewedLinks(boolean bothWays) {
     Random random = new Random(1);

@@ -14,6 +14,8 @@ public record ProcessExit(Cause cause, String description, String place, String 
 
   /** Why a process ended, in rising order of how surely its job is to blame. */
   public enum Cause {
+    /** By its worker, to start it again with another heap. Nothing is to blame. */
+    RESIZED,
     /** By a signal from outside, or by its node because it had stopped answering. */
     KILLED,
     /** The JVM crashed, which bad hardware can cause too. */

@@ -43,7 +43,9 @@ public final class PageRank implements Job {
     double damping = options.number("--damping", 0, 1, 0.85);
     options.describe("--seeds", "Ids, one a line, that all random jumps lead to.");
     Optional<Seeds> seeds =
-        options.optionalLocation("--seeds").map(location -> new Seeds(tables, links, location));
+        options
+            .optionalLocation("--seeds")
+            .map(location -> new Seeds(tables, links, location, received));
     Optional<EarlierRanks> earlier = EarlierRanks.from(options, tables, links, received);
     // Earlier ranks are adjusted to fit the graph, so they are not a result without a round.
     StoppingRule stop = new StoppingRule(options, tables, links, earlier.isPresent() ? 1 : 0);

@@ -1,26 +1,27 @@
 package tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import tessera.api.Codec;
+import tessera.api.Controller;
 import tessera.api.LongTable;
 import tessera.api.Merge;
 import tessera.api.Options;
 import tessera.api.Partition;
 import tessera.api.Partitioner;
 import tessera.api.Program;
+import tessera.api.ServedTable;
 import tessera.api.Tables;
 import tessera.core.spi.Launcher.Role;
 import tessera.protocol.Event;
@@ -179,9 +180,8 @@ class JobProcessesTest {
     world.eventQueue().runFor(30 * SECOND);
     Submission growing = running("growing", JobSpec.DEFAULT_MEMORY);
 
-    child(Role.EXECUTOR, "growing").setResidentBytes(2 * GIB);
+    needUntilOneStops(2 * GIB, Map.of("growing", growing));
 
-    await(() -> growing.state().stopped());
     assertThat(growing.failure().orElseThrow().kind()).isEqualTo(Failure.Kind.MEMORY);
     assertThat(kinds(steady)).doesNotContain("fault", "failed");
   }
@@ -205,7 +205,7 @@ class JobProcessesTest {
 
     // Each JVM is allowed a quarter of a GiB besides.
     assertThat(2 * eachBytes).isLessThan(Cluster.MEMORY_BYTES + GIB / 2 + GIB / 8);
-    await(() -> jobs.stream().anyMatch(job -> job.state().stopped()));
+    needUntilOneStops(eachBytes, Map.of("one", jobs.getFirst(), "two", jobs.getLast()));
   }
 
   @Test
@@ -225,24 +225,138 @@ class JobProcessesTest {
     assertThat(jobs).allSatisfy(job -> assertThat(kinds(job)).doesNotContain("fault", "failed"));
   }
 
-  /** A worker evicts in the very call that asks for a collection. */
-  @Test
-  @Tag("known-bug")
-  void jobsWhoseGarbageOutrunsACollectionAreNotKilledForIt() {
-    List<Submission> jobs =
-        List.of(running("one", JobSpec.DEFAULT_MEMORY), running("two", JobSpec.DEFAULT_MEMORY));
-
-    for (String name : List.of("one", "two")) {
-      SimulatedChild executor = child(Role.EXECUTOR, name);
-      executor.shrinkTo(GIB / 8);
-      executor.setResidentBytes(executor.heapBytes());
+  @ParameterizedTest
+  @CsvSource({"2, 0", "2, 30", "4, 0", "4, 5"})
+  void jobsWhoseGarbageOutrunsACollectionAreNotKilledForIt(int count, int secondsApart) {
+    List<Submission> jobs = new ArrayList<>();
+    List<String> names = new ArrayList<>();
+    for (int job = 0; job < count; job++) {
+      names.add("job-" + job);
+      cluster.offer(names.getLast(), () -> JobProcessesTest::count);
+      jobs.add(submit(names.getLast(), JobSpec.DEFAULT_MEMORY));
+      makeGarbage(names, secondsApart);
     }
+
+    makeGarbage(names, 30);
+
+    assertThat(jobs).allMatch(job -> job.state() == JobState.RUNNING);
+    assertThat(status().workers()).allMatch(worker -> worker.excluded().isEmpty());
+  }
+
+  @Test
+  void jobWithAReducedHeapGetsAllOfItOnceItIsAloneAndNeedsIt() {
+    Submission steady = steadyJob();
+    long wholeHeap = child(Role.EXECUTOR, "steady").heapBytes();
+    Submission late = running("late", JobSpec.DEFAULT_MEMORY);
+    makeGarbage(List.of("late"), 10);
+    assertThat(child(Role.EXECUTOR, "late").heapBytes()).isLessThan(3 * GIB / 2);
+    assertThat(kinds(steady)).doesNotContain("fault", "failed");
+    steady.cancel();
+    world.eventQueue().runFor(5 * SECOND);
+
+    child(Role.EXECUTOR, "late").end(new ProcessExit(Cause.OUT_OF_MEMORY, "ran out of memory"));
     world.eventQueue().runFor(10 * SECOND);
 
-    List<JobState> states = jobs.stream().map(Submission::state).toList();
-    assertThrows(AssertionError.class, () -> assertThat(states).doesNotContain(JobState.FAILED));
-    assertThat(jobs)
-        .anyMatch(job -> job.failure().map(Failure::kind).orElse(null) == Failure.Kind.MEMORY);
+    assertThat(late.state()).isEqualTo(JobState.RUNNING);
+    assertThat(child(Role.EXECUTOR, "late").heapBytes()).isEqualTo(wholeHeap);
+  }
+
+  @Test
+  void longUsedMemoryIsNotGivenUpForAJobThatWasEvicted() {
+    Submission steady = steadyJob();
+    running("late", JobSpec.DEFAULT_MEMORY);
+    makeGarbage(List.of("late"), 10);
+
+    child(Role.EXECUTOR, "steady").setResidentBytes(4 * GIB + GIB / 2);
+    makeGarbage(List.of("late"), 10);
+
+    assertThat(kinds(steady)).doesNotContain("fault", "failed");
+  }
+
+  @Test
+  void batchJobIsNotKilledForAServingJobsGarbage() {
+    Submission serving = serving();
+    Submission batch = running("batch", JobSpec.DEFAULT_MEMORY);
+
+    makeGarbage(List.of("serving", "batch"), 30);
+
+    assertThat(List.of(serving, batch)).allMatch(job -> job.state() == JobState.RUNNING);
+  }
+
+  @Test
+  void servingJobThatOutgrowsAReducedHeapGetsAllOfItAndGoesLast() {
+    Submission serving = serving();
+    long wholeHeap = child(Role.EXECUTOR, "serving").heapBytes();
+    Submission batch = running("batch", JobSpec.DEFAULT_MEMORY);
+    makeGarbage(List.of("serving", "batch"), 10);
+    assertThat(child(Role.EXECUTOR, "serving").heapBytes()).isLessThan(wholeHeap);
+
+    child(Role.EXECUTOR, "serving").end(new ProcessExit(Cause.OUT_OF_MEMORY, "ran out of memory"));
+    world.eventQueue().runFor(5 * SECOND);
+    child(Role.EXECUTOR, "serving").setResidentBytes(4 * GIB);
+    needUntilOneStops(2 * GIB, Map.of("batch", batch));
+
+    assertThat(serving.state()).isEqualTo(JobState.RUNNING);
+    assertThat(child(Role.EXECUTOR, "serving").heapBytes()).isEqualTo(wholeHeap);
+  }
+
+  @Test
+  void servingJobThatFitsNoHeapBesideABudgetFailsInTheEnd() {
+    Submission serving = serving();
+    running("budgeted", 3 * GIB);
+    child(Role.EXECUTOR, "budgeted").setResidentBytes(3 * GIB);
+
+    needUntilOneStops(4 * GIB, Map.of("serving", serving));
+
+    assertThat(serving.failure().map(Failure::kind)).contains(Failure.Kind.MEMORY);
+  }
+
+  private Submission serving() {
+    cluster.offer(
+        "serving",
+        () ->
+            (tables, _) -> {
+              ServedTable.declare(tables, tables.longs("counts", Partitioner.hash(), Merge.sum()));
+              return Controller::serveForever;
+            });
+    Submission job = submit("serving", JobSpec.DEFAULT_MEMORY);
+    await(() -> job.state() == JobState.RUNNING);
+    return job;
+  }
+
+  /** It has long used 4 GiB on the first worker. */
+  private Submission steadyJob() {
+    Submission steady = running("steady", JobSpec.DEFAULT_MEMORY);
+    child(Role.EXECUTOR, "steady").setResidentBytes(4 * GIB);
+    world.eventQueue().runFor(30 * SECOND);
+    return steady;
+  }
+
+  /** These jobs' executors fill their heaps at 5 GiB a second, and collect only once a second. */
+  private void makeGarbage(List<String> jobs, int seconds) {
+    for (int step = 0; step < 100 * seconds; step++) {
+      for (SimulatedChild each : cluster.workers().getFirst().process().orElseThrow().children()) {
+        if (jobs.contains(each.job())) {
+          long grown = Math.min(each.heapBytes(), each.residentBytes() + GIB / 20);
+          each.setResidentBytes(step % 100 == 99 ? GIB / 8 : grown);
+        }
+      }
+      world.eventQueue().runFor(SECOND / 100);
+    }
+  }
+
+  /** Whatever heap they are given, these jobs' executors on the first worker need so much. */
+  private void needUntilOneStops(long bytes, Map<String, Submission> jobs) {
+    await(
+        () -> {
+          for (SimulatedChild each :
+              cluster.workers().getFirst().process().orElseThrow().children()) {
+            if (jobs.containsKey(each.job())) {
+              each.setResidentBytes(bytes);
+            }
+          }
+          return jobs.values().stream().anyMatch(job -> job.state().stopped());
+        });
   }
 
   @Test

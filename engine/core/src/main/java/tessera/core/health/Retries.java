@@ -94,6 +94,7 @@ public final class Retries {
       case EXITED, OUT_OF_MEMORY -> false;
       case FULL_HEAP -> attempts == 1;
       case CRASHED -> attempts < MAX_CRASHES;
+      case RESIZED -> true;
       case KILLED -> serves || attempts < MAX_ATTEMPTS;
     };
   }
@@ -161,7 +162,7 @@ public final class Retries {
     return switch (exit.cause()) {
       case FULL_HEAP, OUT_OF_MEMORY -> new Failure(Failure.Kind.MEMORY, description, exit.stack());
       case EXITED -> new Failure(Failure.Kind.ERROR, description, exit.stack());
-      case CRASHED, KILLED ->
+      case CRASHED, KILLED, RESIZED ->
           new Failure(
               Failure.Kind.ERROR,
               description + "; the job got no further in several attempts",

@@ -16,10 +16,12 @@ import tessera.core.task.Ticks;
 import tessera.core.worker.executor.ExecutorMessage;
 import tessera.protocol.EpochPlan;
 import tessera.protocol.ExecutorMemory;
+import tessera.protocol.Failure;
 import tessera.protocol.JobSpec;
 import tessera.protocol.Member;
 import tessera.protocol.Message;
 import tessera.protocol.ProcessExit;
+import tessera.protocol.ProcessExit.Cause;
 import tessera.protocol.Processes;
 import tessera.protocol.Wire;
 import tessera.protocol.spi.Scheduler;
@@ -35,7 +37,10 @@ import tessera.protocol.spi.Scheduler;
  *
  * <p>Memory is shared out as with Kubernetes' requests and limits. A job with a budget reserves all
  * of it, and is killed if it takes more. A job without one reserves a little, and may take whatever
- * the others leave. If those jobs together take too much, the one that is growing is killed.
+ * the others leave. If those jobs together take too much, the one that is growing is killed. What
+ * it took may have been garbage, so it starts again with an <em>allowance</em>: a heap that fits
+ * beside the others. It fails only if that is too little. A serving job then gets its whole heap
+ * back, and goes last.
  */
 final class Executors {
   private static final Logger LOG = LoggerFactory.getLogger(Executors.class);
@@ -43,13 +48,19 @@ final class Executors {
   /** What the JVM of a job without a budget may take besides its heap. */
   private static final long JVM_BYTES = 256 << 20;
 
+  private static final long MIN_HEAP_BYTES = 128 << 20;
+  private static final long NO_ALLOWANCE = Long.MAX_VALUE;
+
   private static final int RESTART_TICKS = Ticks.PER_SECOND;
   private static final int RELEASE_MEMORY_TICKS = 5 * Ticks.PER_SECOND;
 
   /** An executor that has grown by one of so many parts of the memory is asked again at once. */
   private static final int RELEASE_GROWTH_PARTS = 32;
 
-  /** Growth is measured against a moving average over about this long. */
+  /**
+   * Growth is measured against a moving average over about this long. That follows a fall at once,
+   * so garbage that comes back counts as growth.
+   */
   private static final int GROWTH_TICKS = 10 * Ticks.PER_SECOND;
 
   /** Kernels on many threads can take fresh memory about this fast, in bytes a nanosecond. */
@@ -192,6 +203,7 @@ final class Executors {
   /** Idle processes go first, then garbage, and only then a job. */
   private void relievePressure() {
     List<Slot> running = running();
+    running.forEach(slot -> slot.average = Math.min(slot.average, slot.residentBytes()));
     long resident = running.stream().mapToLong(Slot::residentBytes).sum();
     if (running.isEmpty() || resident + pool.idleBytes() < memoryBytes / 4 * 3) {
       return;
@@ -201,13 +213,75 @@ final class Executors {
       running.forEach(Slot::releaseMemoryIfDue);
     }
     if (resident > limitBytes(running)) {
-      running.stream()
-          .filter(slot -> slot.charge() > slot.reservation())
-          .max(
-              Comparator.comparing((Slot slot) -> !slot.request.serves())
-                  .thenComparingLong(Slot::growth))
-          .ifPresent(slot -> slot.evict(resident - slot.residentBytes()));
+      victim(running).ifPresent(slot -> evict(slot, running));
     }
+  }
+
+  /**
+   * The one that has grown most, unless it keeps to a modest allowance. But no job loses memory
+   * that it has long used for the sake of one that has been evicted before.
+   */
+  private Optional<Slot> victim(List<Slot> running) {
+    long equalShare = limitBytes(running) / running.size();
+    Comparator<Slot> order =
+        Comparator.comparing((Slot slot) -> !slot.request.serves() || isSwollen(slot, running))
+            .thenComparing(slot -> Math.max(slot.allowanceBytes, slot.residentBytes()) > equalShare)
+            .thenComparingLong(Slot::growth);
+    List<Slot> candidates =
+        running.stream().filter(slot -> slot.charge() > slot.reservation()).toList();
+    Optional<Slot> first = candidates.stream().max(order);
+    if (first.filter(slot -> heapWithin(nextAllowance(slot, running)) < slot.average).isEmpty()) {
+      return first;
+    }
+    return candidates.stream()
+        .filter(slot -> slot.hasAllowance() && !slot.request.serves())
+        .max(order)
+        .or(() -> first);
+  }
+
+  /** Whether it takes more than an equal share, and a heap with ample room would take less. */
+  private boolean isSwollen(Slot slot, List<Slot> running) {
+    return !slot.needsWholeHeap
+        && slot.residentBytes() > limitBytes(running) / running.size()
+        && slot.residentBytes() <= slot.allowanceBytes
+        && heapWithin(nextAllowance(slot, running)) >= Math.max(MIN_HEAP_BYTES, 2 * slot.average);
+  }
+
+  /**
+   * What the others leave, or up to an equal share if that only takes their garbage. It is less
+   * each time, so a job that does not fit soon fails.
+   */
+  private long nextAllowance(Slot slot, List<Slot> running) {
+    long limit = limitBytes(running);
+    long equalShare = limit / running.size();
+    List<Slot> others = running.stream().filter(each -> !each.equals(slot)).toList();
+    long left = limit - others.stream().mapToLong(each -> each.claim(equalShare)).sum();
+    long leftAtBest = limit - others.stream().mapToLong(Slot::settledBytes).sum();
+    return Math.min(Math.max(left, Math.min(equalShare, leftAtBest)), slot.allowanceBytes / 8 * 7);
+  }
+
+  private void evict(Slot slot, List<Slot> running) {
+    long allowance = nextAllowance(slot, running);
+    String taken =
+        "it took %d MiB, and other jobs %d, of the worker's %d"
+            .formatted(
+                slot.residentBytes() >> 20,
+                (running.stream().mapToLong(Slot::residentBytes).sum() - slot.residentBytes())
+                    >> 20,
+                memoryBytes >> 20);
+    if (running.size() == 1
+        || slot.needsWholeHeap
+        || slot.residentBytes() > slot.allowanceBytes
+        || heapWithin(allowance) < MIN_HEAP_BYTES) {
+      slot.kill(new ProcessExit(Cause.OUT_OF_MEMORY, "ran out of memory: " + taken));
+    } else {
+      slot.kill(slot.resize(allowance, taken));
+    }
+  }
+
+  /** An eighth is left for the collector's tables, and for the others to grow. */
+  private long heapWithin(long allowanceBytes) {
+    return Math.min(worker.heapBytes(), (allowanceBytes - JVM_BYTES) / 8 * 7 >> 20 << 20);
   }
 
   private static Launcher.Options options(long heapBytes, boolean vectorApi) {
@@ -226,6 +300,12 @@ final class Executors {
     long average;
     long nextReleaseTick;
 
+    /** What it may take on and off the heap, once it has been evicted. */
+    long allowanceBytes = NO_ALLOWANCE;
+
+    /** Whether it serves, and an allowance has proved too small. Batch jobs must then make room. */
+    boolean needsWholeHeap;
+
     /** The least resident memory since it was last asked to release some. */
     long leastBytes;
 
@@ -240,6 +320,8 @@ final class Executors {
 
     void start() {
       ExecutorMemory budget = new ExecutorMemory(request.budgetBytes(), worker.threads());
+      allowanceBytes = isAlone() ? NO_ALLOWANCE : allowanceBytes;
+      long heapBytes = hasBudget() ? budget.heapBytes() : unbudgetedHeapBytes();
       reserved = true;
       id = ++lastId;
       average = 0;
@@ -247,8 +329,7 @@ final class Executors {
           pool.acquire(
               new ProcessPool.Demand(
                   request.name(),
-                  options(
-                      hasBudget() ? budget.heapBytes() : worker.heapBytes(), request.vectorApi()),
+                  options(heapBytes, request.vectorApi()),
                   request.code(),
                   hasBudget() ? budget.offHeapBytes() : Long.MAX_VALUE),
               this);
@@ -271,12 +352,19 @@ final class Executors {
 
       requested = false;
       reserved = false;
+      allowanceBytes = NO_ALLOWANCE;
+      needsWholeHeap = false;
       dropExecutor();
     }
 
     @Override
     public void received(byte[] message) {
       ExecutorMessage.Report report = Wire.decode(ExecutorMessage.Report.class, message);
+      if (report.progress().failure().filter(why -> why.kind() == Failure.Kind.MEMORY).isPresent()
+          && mayHaveWholeHeap()) {
+        kill(liftAllowance());
+        return;
+      }
       boolean news =
           ready.isEmpty()
               || !report.progress().failure().equals(progress.flatMap(last -> last.failure()));
@@ -291,10 +379,12 @@ final class Executors {
     }
 
     @Override
-    public void exited(ProcessExit exit) {
+    public void exited(ProcessExit ending) {
+      boolean full = ending.cause() == Cause.OUT_OF_MEMORY || ending.cause() == Cause.FULL_HEAP;
+      ProcessExit exit = full && mayHaveWholeHeap() ? liftAllowance() : ending;
       LOG.warn("{}: its executor {}\n{}", request.name(), exit.description(), exit.stack());
       // One that cannot even start is not tried again at once.
-      failedToStart = ready.isEmpty();
+      failedToStart = ready.isEmpty() && exit.cause() != Cause.RESIZED;
       notBeforeTick = failedToStart ? tick + RESTART_TICKS : tick;
       if (ready.isPresent() || exited.isEmpty()) {
         exited = Optional.of(new Processes.Exited(id, exit));
@@ -314,14 +404,41 @@ final class Executors {
       }
     }
 
-    void evict(long othersBytes) {
+    void kill(ProcessExit reason) {
       if (lease != null) {
-        lease.kill(
-            new ProcessExit(
-                ProcessExit.Cause.OUT_OF_MEMORY,
-                "ran out of memory: it took %d MiB, and other jobs %d, of the worker's %d"
-                    .formatted(residentBytes() >> 20, othersBytes >> 20, memoryBytes >> 20)));
+        lease.kill(reason);
       }
+    }
+
+    /** Sets the next executor's allowance, and returns why this one ends. */
+    ProcessExit resize(long bytes, String reason) {
+      allowanceBytes = bytes;
+      return new ProcessExit(
+          Cause.RESIZED,
+          "starts again with a heap of %d MiB: %s".formatted(unbudgetedHeapBytes() >> 20, reason));
+    }
+
+    boolean hasAllowance() {
+      return allowanceBytes != NO_ALLOWANCE;
+    }
+
+    boolean isAlone() {
+      return byJob.values().stream().filter(each -> each.reserved).allMatch(this::equals);
+    }
+
+    boolean mayHaveWholeHeap() {
+      return hasAllowance() && (request.serves() || isAlone());
+    }
+
+    ProcessExit liftAllowance() {
+      needsWholeHeap = request.serves();
+      return resize(NO_ALLOWANCE, "its smaller heap was too small");
+    }
+
+    /** What it takes, or may soon take again. */
+    long claim(long equalShareBytes) {
+      return Math.max(
+          residentBytes(), hasAllowance() ? Math.min(allowanceBytes, equalShareBytes) : 0);
     }
 
     Processes.Report report() {
@@ -343,8 +460,17 @@ final class Executors {
       return lease == null ? 0 : lease.residentBytes();
     }
 
+    /** Without what it may have to give up for another job. */
+    long settledBytes() {
+      return hasBudget() || needsWholeHeap ? residentBytes() : average;
+    }
+
     long growth() {
       return residentBytes() - average;
+    }
+
+    private long unbudgetedHeapBytes() {
+      return hasAllowance() ? heapWithin(allowanceBytes) : worker.heapBytes();
     }
 
     private boolean hasBudget() {

@@ -443,6 +443,9 @@ public final class JobRun implements Launcher.Listener {
     boolean mayRetry = idle || sameMachines || retries.mayRetry(worstExit.cause(), round());
     for (Member worker : exits.keySet()) {
       ProcessExit exit = exits.get(worker);
+      if (exit.cause() == ProcessExit.Cause.RESIZED) {
+        continue;
+      }
       boolean crashed = exit.cause() != ProcessExit.Cause.KILLED;
       mayRetry &= idle || !(crashed && retries.isSecondMachine(worker, place + exit.description()));
       health.failedOn(worker, "its executor " + exit.description(), Evidence.EXIT, crashed);
