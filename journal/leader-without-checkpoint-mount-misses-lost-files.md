@@ -10,7 +10,7 @@ Date: 2027-01-06. Status: fixed.
 Members write the files, so they see what is saved again, and checkpoints are not refused for ever. If the member cannot look either, the files that the leader missed are saved again.
 A worker also removes the directory of a job that has ended, if the leader does not see it.
 
-**Tests.** In `CopiesTest`, `leaderThatLacksTheCheckpointStoreAcknowledgesNothingOnTopOfLostFiles` and the three whose names end in `ThoughTheLeaderLacksTheCheckpointStore`.
+**Tests.** In `CopiesTest`, `leaderThatLacksTheCheckpointStoreAcknowledgesNothingOnTopOfLostFiles`, `leaderWhoseListingsHangAcknowledgesNothingOnTopOfLostFiles` and the three whose names end in `ThoughTheLeaderLacksTheCheckpointStore`.
 
 **Cost.** Workers have a new kind of task; nothing stored changes. Under such a leader each checkpoint of a serving job waits for two heartbeats, which was not measured. `status` says so.
 

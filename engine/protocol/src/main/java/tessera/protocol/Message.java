@@ -100,8 +100,12 @@ public sealed interface Message {
       Optional<JarsInUse> jarsInUse)
       implements Message {}
 
-  /** From the leader: each jar that controllers are to keep, and the stamp since which. */
-  record JarsInUse(long stamp, Map<String, Long> since) {}
+  /**
+   * From the leader: each jar that controllers are to keep, and the stamp since which.
+   *
+   * @param offered those of them that no job has, and that a client may be waiting for
+   */
+  record JarsInUse(long stamp, Map<String, Long> since, List<String> offered) {}
 
   /** From the leader of a term: the jobs that have a process beside every controller. */
   record SidecarJobs(long term, List<JobSpec> jobs) {}

@@ -488,6 +488,19 @@ public class CopiesTest {
   }
 
   @Test
+  void leaderWhoseListingsHangAcknowledgesNothingOnTopOfLostFiles() {
+    // Without the mount, the store's path leads to the leader's own disk.
+    serveUnderALeaderWithoutTheMount().disk().health().stall(FOR_GOOD);
+    world.eventQueue().runFor(40 * SECOND);
+
+    loseEveryFile();
+    assertThat(ask(updateOfAnotherKey())).isInstanceOf(Reply.Served.class);
+    worker(0).kill();
+
+    checkCounts();
+  }
+
+  @Test
   void filesOfACancelledJobAreRemovedThoughTheLeaderLacksTheCheckpointStore() {
     serveUnderALeaderWithoutTheMount();
 

@@ -127,6 +127,52 @@ class JarsTest {
     await(() -> leader().disk().filesUnder(JARS).isEmpty());
   }
 
+  /** With both full, nobody could lead and say that the jar is no longer in use. */
+  @Test
+  void aJarThatFitsOnlyOnTheLeadersDiskLeavesTheOthersFreeWhileItsClientWaits() {
+    await(() -> cluster.ensemble().leader() != null);
+    List<Machine> standbys = standbys();
+    List<Machine> attempts = new ArrayList<>();
+    world.addObserver(
+        new Observer() {
+          @Override
+          public void created(Machine machine, Disk disk, String location) {
+            if (standbys.contains(machine) && location.startsWith(JARS)) {
+              attempts.add(machine);
+              world.eventQueue().after(SECOND / 20, disk.health().fill());
+            }
+          }
+        });
+    Submission job = submit(3);
+    await(() -> attempts.containsAll(standbys));
+    world.eventQueue().runFor(SECOND / 2);
+
+    assertThat(standbys).allMatch(each -> each.disk().filesUnder(JARS).isEmpty());
+    await(() -> job.state() == JobState.FAILED);
+    assertThat(attempts).hasSizeLessThan(15);
+  }
+
+  @Test
+  void aJarThatAClientWaitsForIsFetchedBeforeTheOthers() {
+    int others = 60;
+    world.eventQueue().runFor(5 * SECOND);
+    for (int each = 1; each <= others; each++) {
+      await(submit("old-" + each, new byte[100 + each], WORKERS + 1)::accepted);
+    }
+    List<Disk> disks = standbys().stream().map(Machine::disk).toList();
+    for (Disk disk : disks) {
+      disk.filesUnder(JARS).forEach(disk::lose);
+      disk.health().setSlowness(100);
+    }
+    await(() -> disks.stream().allMatch(disk -> disk.filesUnder(JARS).size() > 1));
+
+    for (int each = 1; each <= 3; each++) {
+      await(submit("new-" + each, new byte[1000 + each], WORKERS + 1)::accepted);
+    }
+
+    assertThat(disks).allMatch(disk -> disk.filesUnder(JARS).size() < others / 2);
+  }
+
   @Test
   void aJarIsReplicatedThoughTheLeadersOwnConnectionsFellSilent() {
     world.eventQueue().runFor(5 * SECOND);
@@ -237,6 +283,10 @@ class JarsTest {
     return Objects.requireNonNull(cluster.ensemble().leader());
   }
 
+  private List<Machine> standbys() {
+    return cluster.controllers().stream().filter(each -> !each.equals(leader())).toList();
+  }
+
   private List<Machine> holders() {
     return cluster.controllers().stream()
         .filter(each -> each.disk().filesUnder(JARS).stream().anyMatch(at -> at.contains("-")))
@@ -249,10 +299,14 @@ class JarsTest {
 
   private Submission submit(int minWorkers) {
     world.eventQueue().runFor(5 * SECOND);
+    return submit("job", jar, minWorkers);
+  }
+
+  private Submission submit(String name, byte[] content, int minWorkers) {
     Submission job =
         new Submission(
             cluster,
-            new JobSpec("job", 1, "job", jar, List.of(), "/", minWorkers, 1, checkpoints, 0, 0));
+            new JobSpec(name, 1, "job", content, List.of(), "/", minWorkers, 1, checkpoints, 0, 0));
     job.submit();
     return job;
   }

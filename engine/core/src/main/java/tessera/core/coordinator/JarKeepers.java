@@ -63,7 +63,7 @@ final class JarKeepers {
     this.node = node;
     this.term = term;
     this.health = health;
-    wanted = new JarsInUse(term.nextStamp(), Map.of());
+    wanted = new JarsInUse(term.nextStamp(), Map.of(), List.of());
   }
 
   void inherit() {
@@ -99,8 +99,8 @@ final class JarKeepers {
         && keeper.stalledTicks < STALLED_TICKS;
   }
 
-  /** Takes the jars in use that have no third copy elsewhere. */
-  void tick(List<String> digests) {
+  /** Takes the jars in use that have no third copy elsewhere, and all that no job has. */
+  void tick(List<String> digests, List<String> offered) {
     if (keepers.isEmpty()) {
       return;
     }
@@ -108,8 +108,11 @@ final class JarKeepers {
       long stamp = term.nextStamp();
       Map<String, Long> since = new TreeMap<>();
       digests.forEach(digest -> since.put(digest, wanted.since().getOrDefault(digest, stamp)));
-      wanted = new JarsInUse(stamp, since);
+      wanted = new JarsInUse(stamp, since, List.of());
     }
+    wanted =
+        new JarsInUse(
+            wanted.stamp(), wanted.since(), offered.stream().filter(digests::contains).toList());
     for (Keeper keeper : keepers) {
       Optional<Member> now = liveWorker(keeper.name);
       if (!now.equals(keeper.worker)) {

@@ -1,5 +1,6 @@
 package tessera.core.coordinator;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -51,6 +52,10 @@ final class JarRetention {
 
     final long since = term.nextStamp();
     long usedTick = tick;
+
+    /** The last at which a job had it. */
+    long jobTick = -1;
+
     @Nullable PartialJar upload;
     long uploadTick;
     int unreplicatedTicks;
@@ -99,7 +104,7 @@ final class JarRetention {
     tick++;
     jobs.forEach(
         job -> {
-          job.jarDigest().ifPresent(this::use);
+          job.jarDigest().ifPresent(digest -> use(digest).jobTick = tick);
           store.recover(job);
         });
     byDigest.forEach(
@@ -123,7 +128,15 @@ final class JarRetention {
             jar.upload = null;
           }
         });
-    keepers.tick(byDigest.keySet().stream().filter(each -> !isWithControllers(each)).toList());
+    keepers.tick(
+        byDigest.keySet().stream().filter(each -> !isWithControllers(each)).toList(), offered());
+  }
+
+  private List<String> offered() {
+    return byDigest.entrySet().stream()
+        .filter(each -> each.getValue().jobTick < tick)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private void writeInherited() {
@@ -144,7 +157,7 @@ final class JarRetention {
   Message.JarsInUse inUse() {
     Map<String, Long> since = new TreeMap<>();
     byDigest.forEach((digest, jar) -> since.put(digest, jar.since));
-    return new Message.JarsInUse(stamp, since);
+    return new Message.JarsInUse(stamp, since, offered());
   }
 
   /** The answer to a submission, unless the job has no jar or that is replicated. */

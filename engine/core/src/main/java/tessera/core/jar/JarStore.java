@@ -37,6 +37,9 @@ public final class JarStore {
   private static final Logger LOG = LoggerFactory.getLogger(JarStore.class);
   private static final String RECEIVING = "receiving";
 
+  /** Each attempt to write a jar that does not fit fills the disk for a moment. */
+  private static final int REWRITE_TICKS = 10 * Ticks.PER_SECOND;
+
   private final JarDirectory directory;
   private final RequestClient requests;
   private final Function<String, List<String>> holders;
@@ -50,12 +53,16 @@ public final class JarStore {
   private final Set<String> recovering = new HashSet<>();
 
   /**
-   * The jar whose write failed, or empty. Its part stays while the jar is in use, since a disk that
-   * is seen to be full keeps its controller from leading without that jar.
+   * The jar whose write failed, or empty. Its part stays while a job has the jar, since a disk that
+   * is seen to be full keeps its controller from leading without it. That of a jar which is only
+   * offered goes at once: if it filled most controllers' disks, no leader could withdraw it.
    */
   private volatile String unfinished = "";
 
-  private JarsInUse inUse = new JarsInUse(0, Map.of());
+  /** The offered jars that could not be written, and when to try each again. */
+  private final Map<String, Long> rewriteTicks = new TreeMap<>();
+
+  private JarsInUse inUse = new JarsInUse(0, Map.of(), List.of());
   private Map<String, Long> held = Map.of();
   private long bytes;
   private boolean updating;
@@ -109,10 +116,16 @@ public final class JarStore {
       JarsInUse list = inUse;
       change(() -> update(list), _ -> updating = false);
     }
-    List<String> missing = missing();
+    rewriteTicks
+        .entrySet()
+        .removeIf(each -> each.getValue() <= tick || !inUse.offered().contains(each.getKey()));
+    List<String> missing =
+        missing().stream().filter(digest -> !rewriteTicks.containsKey(digest)).toList();
     if (!downloading && !updating && !missing.isEmpty()) {
+      List<String> awaited = missing.stream().filter(inUse.offered()::contains).toList();
+      List<String> choice = awaited.isEmpty() ? missing : awaited;
       // Not always the first, which might never be read.
-      download(missing.get((int) (tick % missing.size())));
+      download(choice.get((int) (tick % choice.size())));
     }
   }
 
@@ -136,15 +149,28 @@ public final class JarStore {
   /** Writes a jar that has all its parts, and answers once it is durable. */
   public void write(PartialJar jar, long stamp, Consumer<Reply> onWritten) {
     String mismatch = "the job's jar is not a jar, or was damaged on its way";
+    boolean needed = isNeeded(jar.digest, inUse);
     change(
         () -> {
           byte[] content = jar.verified().orElseThrow(() -> new IOException(mismatch));
           unfinished = jar.digest;
-          directory.write(jar.digest, stamp, content, RECEIVING);
+          try {
+            directory.write(jar.digest, stamp, content, RECEIVING);
+          } catch (IOException | UncheckedIOException e) {
+            if (!needed) {
+              scope.post(() -> rewriteTicks.put(jar.digest, tick + REWRITE_TICKS));
+              directory.deleteTemporary(RECEIVING);
+            }
+            throw e;
+          }
           unfinished = "";
           verified.add(jar.digest);
         },
         onWritten);
+  }
+
+  private static boolean isNeeded(String digest, JarsInUse list) {
+    return list.since().containsKey(digest) && !list.offered().contains(digest);
   }
 
   /** Reads a whole jar, if it is here and intact. */
@@ -191,7 +217,7 @@ public final class JarStore {
   }
 
   private void update(JarsInUse list) throws IOException {
-    if (!unfinished.isEmpty() && !list.since().containsKey(unfinished)) {
+    if (!unfinished.isEmpty() && !isNeeded(unfinished, list)) {
       directory.deleteTemporary(RECEIVING);
       unfinished = "";
     }
