@@ -185,11 +185,14 @@ public final class Cluster {
 
   /** Gives the machine's next worker a new name, as an empty disk does unless one is configured. */
   public void rename(Machine worker) {
+    rename(worker, "worker-" + names++);
+  }
+
+  /** Gives the machine's next worker this name. */
+  public void rename(Machine worker, String name) {
     Identity old = identityOf(worker);
     workers.put(
-        worker,
-        new Identity(
-            "worker-" + names++, old.rack(), old.threads(), old.memoryBytes(), old.heapBytes()));
+        worker, new Identity(name, old.rack(), old.threads(), old.memoryBytes(), old.heapBytes()));
   }
 
   private Identity identityOf(Machine worker) {

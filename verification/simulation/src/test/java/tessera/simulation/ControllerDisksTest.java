@@ -315,15 +315,32 @@ class ControllerDisksTest {
   }
 
   @Test
-  void aWorkerWithAnEmptyDiskAnswersForTheOneThatWasInItsPlace() {
+  void anotherWorkerAtTheWitnessesAddressDoesNotAnswerForIt() {
+    start(1, 3, 4);
+    Machine survivor = standby();
+    survivor.kill();
+    assertThat(ask(new Request.Revoke(77, false))).isEqualTo(new Reply.Accepted());
+    Machine witness = witness();
+    cluster.machines().forEach(Machine::cutPower);
+    loseDisksExcept(survivor, true);
+
+    // The witness's own disk is elsewhere, and may yet come back.
+    witness.disk().erase();
+    cluster.rename(witness);
+    cluster.machines().forEach(this::revive);
+
+    assertRevocationIsNotDenied();
+  }
+
+  @Test
+  void aWorkerWithAnEmptyDiskAnswersForTheOneWhoseNameItIsGiven() {
     start(1, 3, 3);
     serve(0);
     cluster.machines().forEach(Machine::cutPower);
     loseDisksExcept(cluster.controllers().getFirst(), true);
-    for (Machine worker : cluster.workers().subList(1, 3)) {
-      worker.disk().erase();
-      cluster.rename(worker);
-    }
+    cluster.workers().subList(1, 3).forEach(worker -> worker.disk().erase());
+    cluster.rename(cluster.workers().get(1), "worker-2");
+    cluster.rename(cluster.workers().get(2), "worker-1");
     cluster.machines().forEach(this::revive);
 
     assertThat(read()).isEqualTo(acknowledged);

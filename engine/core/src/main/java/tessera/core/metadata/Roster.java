@@ -26,21 +26,14 @@ record Roster(
   static final String KEY = "roster";
   static final Roster NONE = new Roster(Map.of(), List.of(), false, 0, false);
 
-  /** A worker, and the place of its disk. */
+  /**
+   * A worker, and the place of its disk. Only its name identifies it, since addresses are reused.
+   */
   record Witness(String name, String host, String stateDirectory) {
     static Witness of(Heartbeat heartbeat) {
       return new Witness(
           heartbeat.worker().name(), heartbeat.worker().host(), heartbeat.stateDirectory());
     }
-  }
-
-  /** Whether this is the witness, or has taken its place with an empty disk and a new name. */
-  boolean speaksFor(Heartbeat worker, Witness witness) {
-    Witness own = Witness.of(worker);
-    return own.name.equals(witness.name)
-        || (own.host.equals(witness.host)
-            && own.stateDirectory.equals(witness.stateDirectory)
-            && witnesses.stream().noneMatch(other -> other.name.equals(own.name)));
   }
 
   /** Whether two of the voting controllers are as they were. Every write reached one of any two. */

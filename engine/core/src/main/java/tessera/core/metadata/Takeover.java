@@ -137,7 +137,7 @@ public final class Takeover {
     List<String> unheard = new ArrayList<>();
     for (Witness witness : roster.witnesses()) {
       List<Heartbeat> speakers =
-          workers.stream().filter(worker -> roster.speaksFor(worker, witness)).toList();
+          workers.stream().filter(worker -> worker.worker().name().equals(witness.name())).toList();
       speakers.forEach(open::ask);
       if (speakers.stream().noneMatch(worker -> open.hasAnswered(worker.worker()))) {
         unheard.add(witness.name());
