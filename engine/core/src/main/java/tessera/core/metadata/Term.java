@@ -21,9 +21,9 @@ import tessera.protocol.Wire;
  */
 public final class Term {
   /** Of the metadata store, and of the checkpoints that it points at. */
-  public static final int FORMAT = 6;
+  public static final int FORMAT = 7;
 
-  /** Format 6 only adds to 5, so entries of both can lie side by side. */
+  /** Later formats only add to this one, so entries of all can lie side by side. */
   private static final int FORMAT_OF_FIRST_RELEASE = 5;
 
   private static final int COUNTER_BITS = 38;
@@ -99,7 +99,7 @@ public final class Term {
 
   /** Whether this release reads what was stored in that format. */
   public static boolean canRead(int format) {
-    return format == FORMAT || format == FORMAT_OF_FIRST_RELEASE;
+    return format >= FORMAT_OF_FIRST_RELEASE && format <= FORMAT;
   }
 
   /** Why this release cannot use the metadata store, if it cannot. */

@@ -91,6 +91,14 @@ class StoredFormatsTest {
         .hasSameTextualContentAs(golden);
   }
 
+  /** Their type is that of the full ones in format 6, so the test above cannot tell them apart. */
+  @Test
+  void formatIsNotThatOfBuildsWhichMisreadShortDigests() {
+    assertThat(Term.FORMAT).isGreaterThan(6);
+    assertThat(List.of(5, 6, Term.FORMAT)).allMatch(Term::canRead);
+    assertThat(List.of(4, Term.FORMAT + 1)).noneMatch(Term::canRead);
+  }
+
   private void describeRecord() throws ClassNotFoundException {
     List<Class<?>> types = new ArrayList<>();
     Stream.of(JobMetadata.class.getDeclaredFields())
