@@ -39,6 +39,9 @@ A second search did not find the cause either:
   But executors use G1 and those codecs, so the launcher now refuses the earlier updates.
 - **The network's buffers** were the one place on the ids' way without a checksum, since TLS covers only the wire. Each batch of the shuffle now has one, and a mismatch repeats the epoch.
 
+Later, [small blocks were found to come back with zeroed words](small-blocks-are-read-with-zeroed-words.md) on that same JDK. A bitmap with zeroed words has fewer ids than its count, so that fits, but the load cannot be repeated to prove it.
+It is no longer an open lead: the bitmaps and that copying have both gone, and a block's checksum now runs from the writer's array to the reader's.
+
 ## The first attempt
 
 These are 40B `web` links on the same 100 one-core VMs, zstd to text, with a silent death. There is one run of each version, the old one first.
