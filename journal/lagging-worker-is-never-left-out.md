@@ -1,6 +1,6 @@
 # A worker that lagged by less than the margin was never left out
 
-Date: 2027-01-06. Status: fixed.
+Date: 2027-01-06. Status: fixed in part.
 
 **Who found it.** The independent review of 13fc7636 saw `steadily_slow_worker` fail on two cores. An independent check of 33b22c0c saw it on four.
 
@@ -9,11 +9,14 @@ Date: 2027-01-06. Status: fixed.
 **The cause.** A processor counted as slow only if the median worker got 2.8 times its share of time. That margin is wide because single samples are noisy.
 On shared cores the healthy workers get less too, so the slow one stayed inside it, however long it lagged.
 
-**The fix.** A narrower margin applies to a lag that lasts. A processor lags if it gets at most half of the time that it asks for, and the median gets 1.5 times as much.
-Such samples add up, and others take from the sum. From 5 s on they count as outliers. No healthy machine in the recordings reaches more than 2.6 s.
+**The fix.** A narrower margin applies to a lag that lasts. A processor lags if the median worker gets 2.2 times its share of time.
+Such samples add up, and others take from the sum. From 5 s on they count as outliers. Even with a margin of 1.5, no healthy machine in the recordings reaches more than 2.6 s.
 As before, the worker is left out only once waiting for it has cost as much as a move.
 
-**The tests.** `JobHealthTest.processorThatStaysJustUnderTheMarginIsLeftOut`, and the recording `lagging-worker` in `RecordedSamplesTest`.
-`steadily_slow_worker` with seed 51877 held on two cores, in one run. A first version, which waited 10 s, failed there, and that run is the recording.
+**The test.** `JobHealthTest.processorThatStaysJustUnderTheMarginIsLeftOut`, which has the costs seen on four cores.
 
-**The cost.** A machine that is steadily short of processor time is left out sooner. That costs a move, and no rollback. A worker that gets over half of its time is still kept. No result was affected.
+**What is still open.** On two cores the others get only 1.9 times as much, and rounds take 1.4 times as long. With a margin of 1.5, `steadily_slow_worker` held there.
+But `SlowMachinesTest.clusterThatIsSlowEverywhereLosesNobody` then failed, since it asks that a worker be kept at 2.0 times. No margin satisfies both, so that change was undone.
+`RecordedSamplesTest.stoppedWorkerIsNamedOnTwoCores` replays such a run, and is expected to fail.
+
+**The cost.** A machine that is steadily short of processor time is left out sooner. That costs a move, and no rollback. No result was affected.

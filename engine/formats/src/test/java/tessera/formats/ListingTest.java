@@ -199,6 +199,27 @@ class ListingTest {
   }
 
   @Test
+  void fileWhoseNameLeavesNoRoomForChecksumsIsRead() throws IOException {
+    byte[] zstd = HexFormat.of().parseHex("28b52ffd0058410000" + "3120320a3220330a");
+    Files.write(directory.resolve("a".repeat(250) + ".zst"), zstd);
+    assertThat(Read.links(directory, 100)).containsExactly("1 2", "2 3");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"*.txt, a.txt, *.txt, [*].txt", "?/a, b/a, ?/a, [?]/a", "*/a, b/a, */a*, [*]/a*"})
+  void globThatIsAlsoANameIsRefusedIfItMatchesOthers(
+      String stray, String other, String glob, String escaped) throws IOException {
+    write(stray, "1 2\n");
+    assertThat(Read.links(directory + "/" + glob, 100)).containsExactly("1 2");
+
+    write(other, "3 4\n");
+    assertThatThrownBy(() -> Read.links(directory + "/" + glob, 100))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("that very name");
+    assertThat(Read.links(directory + "/" + escaped, 100)).containsExactly("1 2");
+  }
+
+  @Test
   void zstdIsComparedWithTheChecksumsBesideIt() throws IOException {
     // A frame of one raw block, without a checksum of its own.
     byte[] zstd = HexFormat.of().parseHex("28b52ffd0058410000" + "3120320a3220330a");

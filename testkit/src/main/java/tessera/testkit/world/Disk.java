@@ -73,6 +73,10 @@ public final class Disk {
     return entries.subMap(directory + '/', directory + (char) ('/' + 1));
   }
 
+  public boolean exists(String location) {
+    return describe(location).isPresent();
+  }
+
   public void makeDirectory(String directory) {
     for (String at = directory; !at.isEmpty(); at = parent(at)) {
       entries.computeIfAbsent(at, _ -> new Content(true));

@@ -5,7 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -545,6 +547,52 @@ public class CopiesTest {
 
     await(() -> job.state() == JobState.DONE);
     assertThat(hasEvent("checkpoint_lost")).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resumeMakesNoCheckpointDirectoryUnderAnEmptyMountPoint(boolean workersHaveTheMount) {
+    start(3, 0, 0);
+    serve(Cluster.CHECKPOINTS);
+    Map<String, byte[]> saved = new HashMap<>();
+    Disk shared = world.shared();
+    shared
+        .filesUnder(Cluster.CHECKPOINTS)
+        .forEach(file -> saved.put(file, shared.read(file).orElseThrow()));
+    cluster.workers().forEach(Machine::kill);
+    loseEveryFile();
+    cluster.workers().forEach(cluster::start);
+    await(() -> job.state() == JobState.FAILED);
+    saved.forEach(shared::put);
+    Machine leader = cluster.ensemble().leader();
+
+    leader.setMounted(false);
+    cluster.workers().forEach(worker -> worker.setMounted(workersHaveTheMount));
+    job.resume();
+    world.eventQueue().runFor(30 * SECOND);
+
+    assertThat(leader.disk().exists(Cluster.CHECKPOINTS)).isFalse();
+    cluster.machines().forEach(machine -> machine.setMounted(true));
+    if (!workersHaveTheMount) {
+      job.resume();
+    }
+    await(() -> job.state() == JobState.RUNNING);
+    checkCounts();
+  }
+
+  @Test
+  void newJobMakesNoCheckpointDirectoryUnderAnEmptyMountPoint() {
+    start(3, 0, 0);
+    world.shared().put(World.SHARED + "/other", new byte[1]);
+    Machine leader = cluster.ensemble().leader();
+    leader.setMounted(false);
+    world.eventQueue().after(30 * SECOND, () -> leader.setMounted(true));
+
+    submit(new Counters(), List.of(), Cluster.CHECKPOINTS, 0);
+
+    assertThat(leader.disk().exists(Cluster.CHECKPOINTS)).isFalse();
+    updateEveryKey();
+    checkCounts();
   }
 
   private Machine serveUnderALeaderWithoutTheMount() {

@@ -258,6 +258,15 @@ public record Admission(Environment environment) {
         throw new BadInputException(
             location + " is not empty; choose another name, submission or --checkpoints");
       }
+      if (location.startsWith("/") && (hasRun || !isNewBesideOthers(location))) {
+        // Made under an empty mount point, it would pass for the shared one on this machine.
+        awaitMount(location, leader);
+      }
+      if (hasRun && !job.allServices().isEmpty() && checkpoints.get().mayLackItsMount()) {
+        throw new Failure.Expected(
+            "cannot see the job's checkpoints at %s; mount them there, or put them back"
+                .formatted(location));
+      }
       try {
         files.makeDirectory(location);
       } catch (IOException _) {

@@ -32,11 +32,8 @@ record Sample(Health health, long roundTripNanos, boolean contended) {
 
   private static final double LOADED_BYTES_PER_SECOND = 25 << 20;
 
-  /** A processor lags only if its threads get at most half of the time that they ask for. */
-  private static final double LEAST_LAGGING_COST = 2;
-
-  /** And only if the median machine's get this many times as much. */
-  private static final double LAGGING_TIMES_MEDIAN = 1.5;
+  /** A processor lags if it costs this many times the median. Healthy ones may cost twice. */
+  private static final double LAGGING_TIMES_MEDIAN = 2.2;
 
   static Optional<Sample> of(Message.Heartbeat heartbeat) {
     List<Health> all =
@@ -83,8 +80,7 @@ record Sample(Health health, long roundTripNanos, boolean contended) {
   boolean lags(double medianCost) {
     return !contended
         && busy(Resource.PROCESSOR) >= MIN_BUSY
-        && cost(Resource.PROCESSOR)
-            >= Math.max(LEAST_LAGGING_COST, LAGGING_TIMES_MEDIAN * medianCost);
+        && cost(Resource.PROCESSOR) >= LAGGING_TIMES_MEDIAN * Math.max(1, medianCost);
   }
 
   /**

@@ -18,6 +18,7 @@ import tessera.core.spi.FileStore.Entry;
  */
 public final class Glob {
   private static final Pattern WILDCARD = Pattern.compile("[*?\\[{]");
+  private static final Pattern PART_WITH_ANY = Pattern.compile("/([^/]*[*?][^/]*)");
   private static final Pattern ROOT = Pattern.compile("^([a-z][a-z0-9]*://[^/]*)?");
 
   /** No wildcard stands for the first character of a hidden name. */
@@ -39,6 +40,7 @@ public final class Glob {
     }
     Entry literal = files.describe(location).orElse(null);
     if (literal != null) {
+      refuseIfAmbiguous(files, location);
       return matchesOnlyDirectories(location)
           ? expand(files, location.replaceFirst("/+$", ""), searched)
           : List.of(literal);
@@ -49,7 +51,8 @@ public final class Glob {
     if (slash < 0) {
       throw new BadInputException(location + ": no such file or directory");
     }
-    String base = location.substring(0, slash + 1).replaceFirst("(?<=[^:/])/$", "");
+    String base = withoutFinalSlash(location.substring(0, slash + 1));
+    refuseIfAmbiguous(files, base);
     List<Entry> matches = List.of(new Entry(base, true, 0, ""));
     String[] parts = location.substring(slash + 1).split("/", -1);
     for (int i = 0; i < parts.length; i++) {
@@ -76,6 +79,40 @@ public final class Glob {
   /** Whether the name marks a file that is not data, such as {@code _SUCCESS}. */
   public static boolean isHidden(String name) {
     return name.startsWith("_") || name.startsWith(".");
+  }
+
+  /**
+   * Throws if a part of an existing path, taken as a pattern, matches itself and other names too. A
+   * shell leaves such files behind, and either reading would surprise somebody.
+   */
+  private static void refuseIfAmbiguous(FileStore files, String path) throws IOException {
+    if (files.keepsEarlierRules() || files.listsAgain()) {
+      return;
+    }
+    Matcher part = PART_WITH_ANY.matcher(path);
+    while (part.find()) {
+      String name = part.group(1);
+      Pattern pattern;
+      try {
+        pattern = Pattern.compile(toRegex(name), Pattern.DOTALL);
+      } catch (PatternSyntaxException _) {
+        continue;
+      }
+      if (!pattern.matcher(name).matches()) {
+        continue;
+      }
+      for (Entry other : files.list(withoutFinalSlash(path.substring(0, part.start(1))))) {
+        if (!other.name().equals(name) && pattern.matcher(other.name()).matches()) {
+          throw new BadInputException(
+              "%s exists under that very name, and as a glob it also matches %s; remove it, or write [*] and [?] to read only it"
+                  .formatted(path.substring(0, part.end()), other.name()));
+        }
+      }
+    }
+  }
+
+  private static String withoutFinalSlash(String directory) {
+    return directory.replaceFirst("(?<=[^:/])/$", "");
   }
 
   /** Where the directories that exist as they are written end; -1 if no wildcard follows them. */

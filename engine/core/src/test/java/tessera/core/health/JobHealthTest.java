@@ -164,8 +164,8 @@ class JobHealthTest {
   @Test
   void processorThatLagsBrieflyOrLittleIsKept() {
     assertThat(isLeftOutAtCost(4, 1.6, 8)).isFalse();
-    assertThat(isLeftOutAtCost(1.9, 1, 600)).isFalse();
-    assertThat(isLeftOutAtCost(4, 2.9, 600)).isFalse();
+    assertThat(isLeftOutAtCost(2, 1, 600)).isFalse();
+    assertThat(isLeftOutAtCost(4, 2, 600)).isFalse();
   }
 
   @Test

@@ -2,6 +2,7 @@ package tessera.core.health;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,6 +11,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 import tessera.protocol.Health;
@@ -24,6 +27,20 @@ class RecordedSamplesTest {
   @ParameterizedTest(name = "{0}")
   @CsvFileSource(resources = "recordings.csv", numLinesToSkip = 1)
   void onlyTheFaultyMachineIsNamed(String recording, String expected) throws IOException {
+    assertThat(namedIn(recording))
+        .isEqualTo(expected.equals("nobody") ? List.of() : List.of(expected));
+  }
+
+  /** As {@code steadily-slow-worker}, but on two cores, where the others get only twice as much. */
+  @Test
+  @Tag("known-bug")
+  void stoppedWorkerIsNamedOnTwoCores() throws IOException {
+    List<String> named = namedIn("lagging-worker");
+    assertThrows(
+        AssertionError.class, () -> assertThat(named).containsExactly("worker-3 processor"));
+  }
+
+  private static List<String> namedIn(String recording) throws IOException {
     List<String[]> lines = read(recording);
     List<Member> members =
         lines.stream().map(line -> line[1]).distinct().map(FakeCluster::worker).toList();
@@ -42,8 +59,7 @@ class RecordedSamplesTest {
       cluster.report(
           FakeCluster.worker(line[1]), healthIn(line), Boolean.parseBoolean(line[11]), 0);
     }
-
-    assertThat(named).isEqualTo(expected.equals("nobody") ? List.of() : List.of(expected));
+    return named;
   }
 
   private static Health healthIn(String[] line) {

@@ -4,6 +4,8 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessDeniedException;
 import java.util.Optional;
 import java.util.zip.CRC32;
 import tessera.api.BadInputException;
@@ -18,6 +20,7 @@ final class HadoopChecksums {
   private static final int MAGIC = 'c' << 24 | 'r' << 16 | 'c' << 8;
   private static final int HEADER_BYTES = 8;
   private static final int LONGEST_PIECE_BYTES = 1 << 24;
+  private static final int LONGEST_NAME_BYTES = 255;
   private static final int BUFFER_BYTES = 1 << 18;
 
   private HadoopChecksums() {}
@@ -30,7 +33,7 @@ final class HadoopChecksums {
     String location = input.split.location();
     int name = location.lastIndexOf('/') + 1;
     String beside = location.substring(0, name) + "." + location.substring(name) + ".crc";
-    Optional<FileStore.Entry> entry = input.store.describe(beside);
+    Optional<FileStore.Entry> entry = find(input.store, beside);
     if (entry.isEmpty() || entry.get().directory()) {
       return;
     }
@@ -48,6 +51,23 @@ final class HadoopChecksums {
             "%s: damaged file: it does not match %s; remove that if the file was replaced on purpose"
                 .formatted(location, beside));
       }
+    }
+  }
+
+  /** Most files have none, so it is no error if none can be there, or none may be looked for. */
+  private static Optional<FileStore.Entry> find(FileStore store, String location)
+      throws IOException {
+    try {
+      return store.describe(location);
+    } catch (AccessDeniedException _) {
+      // S3's answer for a missing key, to those who may not list the bucket.
+      return Optional.empty();
+    } catch (IOException e) {
+      String name = location.substring(location.lastIndexOf('/') + 1);
+      if (name.getBytes(StandardCharsets.UTF_8).length > LONGEST_NAME_BYTES) {
+        return Optional.empty();
+      }
+      throw e;
     }
   }
 
