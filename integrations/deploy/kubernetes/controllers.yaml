@@ -55,6 +55,9 @@ spec:
           # No liveness probe: killing one that waits for the others would only prolong the wait.
           readinessProbe:
             tcpSocket: { port: 7400 }
+            # The disruption budget counts a ready pod at once, but one at a new address
+            # cannot vote until the others have looked its name up again.
+            initialDelaySeconds: 90
           resources:
             requests: { cpu: "1", memory: 4Gi }
             limits: { memory: 4Gi }

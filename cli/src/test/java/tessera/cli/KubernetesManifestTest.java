@@ -12,4 +12,11 @@ class KubernetesManifestTest {
         .content()
         .contains("fsGroupChangePolicy: OnRootMismatch");
   }
+
+  @Test
+  void controllerIsNotReadyBeforeItHasHadTimeToVote() {
+    assertThat(Path.of("../integrations/deploy/kubernetes/controllers.yaml"))
+        .content()
+        .contains("initialDelaySeconds: 90");
+  }
 }
