@@ -140,6 +140,13 @@ class ClusterTest(unittest.TestCase):
         self.assertEqual(self.counts.get(-1), 2**62 + 2)
         self.assertRaises(tessera.BadRequest, self.counts.update, 1, 2**63)
 
+    def test_body_far_over_the_limit_is_a_bad_request(self):
+        command("cluster", "grant", "cluster", "--role", "update", "--output", "updater")
+        with tessera.Cluster("updater") as updater:
+            counts = updater.job("counters").table("counts")
+            with self.assertRaisesRegex(tessera.BadRequest, "bytes at most"):
+                counts.update_all((key, 1) for key in range(500_000))
+
     def test_roles_and_revocation(self):
         command("cluster", "grant", "cluster", "--role", "read", "--output", "reader")
         with tessera.Cluster("reader") as reader:

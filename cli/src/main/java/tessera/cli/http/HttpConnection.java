@@ -47,6 +47,9 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
   /** A browser sends the cookies of every server on the host. */
   private static final int MAX_HEADER_BYTES = 32 << 10;
 
+  /** How long a client may pause in a body that was refused, before the connection is closed. */
+  private static final int LINGER_SECONDS = 2;
+
   /** Answers a complete request. It may block. */
   public interface Handler {
     HttpReply answer(HttpRequest head, byte[] body) throws IOException;
@@ -75,6 +78,13 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
   private @Nullable HttpRequest request;
   private ByteArrayOutputStream body = new ByteArrayOutputStream();
   private boolean answering;
+
+  /**
+   * The rest of a refused body is read and dropped. Closing would reset the connection, and a
+   * client that reads only after it has sent everything would never see the refusal.
+   */
+  private boolean lingering;
+
   private Future<?> deadline;
   private volatile long heldBytes;
   private volatile long lastUsedNanos = System.nanoTime();
@@ -107,6 +117,8 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
     if (answering) {
       if (part instanceof HttpRequest) {
         disconnect();
+      } else if (lingering) {
+        restartDeadline(LINGER_SECONDS);
       }
     } else if (part.decoderResult().isFailure()) {
       refuse(Code.BAD_REQUEST, "malformed HTTP: " + part.decoderResult().cause().getMessage());
@@ -184,6 +196,10 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
   }
 
   private void refuseAsTooLarge() {
+    lingering = true;
+    Future<?> latest =
+        channel.eventLoop().schedule(this::disconnect, limits.requestSeconds, TimeUnit.SECONDS);
+    channel.closeFuture().addListener(_ -> latest.cancel(false));
     refuse(Code.TOO_LARGE, "the body of a request may have " + limits.bodyBytes + " bytes at most");
   }
 
@@ -209,6 +225,8 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
     if (staysOpen) {
       answering = false;
       restartDeadline(limits.requestSeconds);
+    } else if (lingering) {
+      restartDeadline(LINGER_SECONDS);
     } else {
       channel.close();
     }

@@ -3,6 +3,7 @@ package tessera.cli.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -82,6 +83,33 @@ class HttpConnectionTest {
     assertThat(channel.isOpen()).isTrue();
     channel.finishAndReleaseAll();
     reply.complete(HttpReply.text(200, "done"));
+  }
+
+  /** Python's client, like many, sends the whole body before it reads. */
+  @Test
+  void bodyThatIsTooLargeIsDroppedForAsLongAsItComesButNotForEver() {
+    EmbeddedChannel channel = new EmbeddedChannel();
+    channel.freezeTime();
+    HttpConnection.install(
+        channel,
+        new HttpConnection.Limits("client", 100, 60, 60),
+        new ConnectionLimiter(100, 1 << 20, System::nanoTime),
+        (_, _) -> HttpReply.text(200, "done"));
+    channel.writeInbound(
+        Unpooled.copiedBuffer("POST / HTTP/1.1\r\nContent-Length: 10000000\r\n\r\n", UTF_8));
+    ByteBuf response = channel.readOutbound();
+    assertThat(response.toString(UTF_8)).contains(" 413 ");
+    response.release();
+
+    for (int second = 0; second < 60; second++) {
+      assertThat(channel.isOpen()).isTrue();
+      channel.writeInbound(Unpooled.wrappedBuffer(new byte[1000]));
+      channel.advanceTimeBy(1, TimeUnit.SECONDS);
+      channel.runScheduledPendingTasks();
+    }
+
+    assertThat(channel.isOpen()).isFalse();
+    channel.finishAndReleaseAll();
   }
 
   private EventLoopGroup serve(ServerSocketChannel port) {
