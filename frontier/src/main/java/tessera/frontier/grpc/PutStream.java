@@ -61,6 +61,10 @@ final class PutStream implements StreamObserver<URLItem> {
   /** By partition, the latest {@link Command.Put#began} after which the crawler answered a ping. */
   private final Map<Integer, Long> began = new ConcurrentHashMap<>();
 
+  /** What waits for the next ping. A stream has one ping under way at most. */
+  private Deferred unconfirmed = new Deferred();
+
+  private boolean pinging;
   private long bytes;
   private int credit;
 
@@ -155,12 +159,33 @@ final class PutStream implements StreamObserver<URLItem> {
     } catch (StatusRuntimeException _) {
       // The call ended while it waited for room, and what it had not sent was dropped.
     }
-    synchronized (this) {
-      senders--;
+    if (finishSending(deferred)) {
+      for (Deferred next = takeUnconfirmed(); !next.items.isEmpty(); next = takeUnconfirmed()) {
+        sendAgain(next, crawlerWaits());
+      }
     }
-    for (Deferred left = deferred; !left.items.isEmpty(); ) {
-      left = saveAgain(left);
-    }
+  }
+
+  /**
+   * Returns whether this thread is to ping. Deferred items count towards their connection alone, or
+   * a crawler that answers no ping would use up the room of the gateway's other streams.
+   */
+  private synchronized boolean finishSending(Deferred deferred) {
+    senders--;
+    call.hold(deferred.bytes());
+    gatewayBytes.addAndGet(-deferred.bytes());
+    unconfirmed.addAll(deferred);
+    boolean first = !pinging;
+    pinging = true;
+    return first;
+  }
+
+  /** If there are none, the caller is no longer the one to ping. */
+  private synchronized Deferred takeUnconfirmed() {
+    Deferred taken = unconfirmed;
+    unconfirmed = new Deferred();
+    pinging = !taken.items.isEmpty();
+    return taken;
   }
 
   /** How much the next batch can take of what has come so far. */
@@ -199,21 +224,29 @@ final class PutStream implements StreamObserver<URLItem> {
     }
   }
 
-  /** Returns those that were deferred once more. */
-  private Deferred saveAgain(Deferred deferred) {
-    Deferred again = new Deferred();
-    long heldBytes = deferred.items.stream().mapToLong(Pending::bytes).sum();
-    call.hold(heldBytes);
+  private boolean crawlerWaits() {
     try {
       call.confirmCrawlerWaits();
-      learn(deferred.beganByPartition);
-      call.askCluster(heldBytes, () -> save(deferred.items, again));
+      return true;
     } catch (StatusRuntimeException _) {
-      settle(deferred.items, AckMessage.Status.FAIL);
-    } finally {
-      call.hold(-heldBytes);
+      return false;
     }
-    return again;
+  }
+
+  /** They go to the front, and so stay ahead of later completions of their URLs. */
+  private synchronized void sendAgain(Deferred deferred, boolean crawlerWaits) {
+    gatewayBytes.addAndGet(deferred.bytes());
+    if (closed || !crawlerWaits) {
+      call.hold(-deferred.bytes());
+      settle(deferred.items, AckMessage.Status.FAIL);
+      return;
+    }
+    learn(deferred.beganByPartition);
+    for (Pending pending : deferred.items.reversed()) {
+      pending.completing().ifPresent(completing::remove);
+      unsent.addFirst(pending);
+    }
+    proceed();
   }
 
   private synchronized void learn(Map<Integer, Long> confirmed) {
@@ -222,10 +255,20 @@ final class PutStream implements StreamObserver<URLItem> {
     call.hold(FrontierService.COMMAND_BYTES * (began.size() - before));
   }
 
-  /** The items of a batch whose queues may have been deleted since their crawler was heard. */
+  /** Items whose queues may have been deleted since their crawler was heard. */
   private static final class Deferred {
     final List<Pending> items = new ArrayList<>();
     final Map<Integer, Long> beganByPartition = new HashMap<>();
+
+    long bytes() {
+      return items.stream().mapToLong(Pending::bytes).sum();
+    }
+
+    void addAll(Deferred more) {
+      items.addAll(more.items);
+      more.beganByPartition.forEach(
+          (partition, serial) -> beganByPartition.merge(partition, serial, Math::max));
+    }
 
     /** Takes those that were not stored, and returns the others. */
     List<Pending> takeFrom(Map<Integer, List<Pending>> shares, Map<Integer, Answer> answers) {
