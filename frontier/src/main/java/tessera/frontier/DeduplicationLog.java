@@ -58,8 +58,7 @@ final class DeduplicationLog {
     }
     long subject = subject(asked.change());
     if (isChangedSince(subject, asked.began())) {
-      add(round, asked.token(), 0);
-      return new Answer.Done(0);
+      return new Answer.Overtaken(nextSerial);
     } else if (isForgotten(asked.began())) {
       return new Answer.Expired();
     }

@@ -3,7 +3,6 @@ package tessera.frontier;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +16,9 @@ final class QueueQueries {
 
   /** A listed URL is also encoded and sent, so it costs more. */
   private static final int LISTED_EACH_ROUND = 4096;
+
+  /** URLs and their metadata may be long, so both also stop when they have read this much. */
+  private static final long READ_BYTES_EACH_ROUND = 8 << 20;
 
   private QueueQueries() {}
 
@@ -74,7 +76,7 @@ final class QueueQueries {
   static Answer.Matches search(RoundWrites round, Queues queues, Command.Search asked) {
     Cursor cursor = new Cursor(queues, asked);
     long matches = 0;
-    for (int read = 0; read < SEARCHED_EACH_ROUND && cursor.hasNext(); read++) {
+    for (int read = 0; read < SEARCHED_EACH_ROUND && cursor.mayRead(); read++) {
       matches += cursor.next(round).isPresent() ? 1 : 0;
     }
     return new Answer.Matches(matches, !cursor.hasNext(), cursor.position());
@@ -89,7 +91,7 @@ final class QueueQueries {
         read < LISTED_EACH_ROUND
             && urls.size() < asked.take()
             && bytes < Command.ListUrls.PAGE_BYTES
-            && cursor.hasNext();
+            && cursor.mayRead();
         read++) {
       Optional<Answer.Listed> match = cursor.next(round);
       if (match.isPresent() && skipped < asked.skip()) {
@@ -107,15 +109,14 @@ final class QueueQueries {
    * keeps its place until its queue is deleted, so a position stays valid between rounds.
    */
   private static final class Cursor {
-    private final Command.Search search;
-    private final String text;
+    private final UrlFilter filter;
     private final Iterator<Queue> left;
     private @Nullable Queue queue;
     private int index;
+    private long readBytes;
 
     Cursor(Queues queues, Command.Search search) {
-      this.search = search;
-      text = folded(search.text());
+      filter = new UrlFilter(search.text(), search.ignoreCase());
       int first = FrontierTables.upper(search.from());
       left =
           queues
@@ -134,11 +135,16 @@ final class QueueQueries {
       return queue != null;
     }
 
+    boolean mayRead() {
+      return readBytes < READ_BYTES_EACH_ROUND && hasNext();
+    }
+
     /** Reads one URL, and returns it if it matches. */
     Optional<Answer.Listed> next(RoundWrites round) {
       Queue at = Objects.requireNonNull(queue);
       Answer.Listed listed = at.stored(round, at.members.slot(round, index++)).listedIn(at.name);
-      return Optional.of(listed).filter(each -> folded(each.url().text()).contains(text));
+      readBytes += listed.roughBytes();
+      return Optional.of(listed).filter(each -> filter.matches(each.url().text()));
     }
 
     /** Passes over up to so many URLs without reading them, and returns how many. */
@@ -155,10 +161,6 @@ final class QueueQueries {
 
     long position() {
       return queue == null ? 0 : queue.key(index);
-    }
-
-    private String folded(String any) {
-      return search.ignoreCase() ? any.toLowerCase(Locale.ROOT) : any;
     }
   }
 }

@@ -31,6 +31,7 @@ import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.security.SecureRandom;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -73,8 +74,16 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
   private static final int MAX_LISTED_CRAWLS = 5_000;
 
   /**
-   * A partition lists one page in a round. Listings that waited for theirs at the cluster would
-   * take up the gateway's room for requests, so all but a few wait here.
+   * A change may be overtaken by a call that was given up before it began, and must then be made
+   * after all. That overtakes all other such calls for good. So whatever overtakes the second
+   * attempt truly overlapped this change, which counts as made just before it.
+   */
+  private static final int CHANGE_ATTEMPTS = 2;
+
+  /**
+   * A partition lists one page in a round, and each step of a search makes its round longer. Those
+   * that waited at the cluster would take up the gateway's room for requests, so all but a few wait
+   * here.
    */
   static final int MAX_LISTING_REQUESTS = 4;
 
@@ -203,17 +212,28 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
 
   @Override
   public void countURLs(CountUrlParams asked, StreamObserver<Urlfrontier.Long> out) {
-    answer(asked, out, () -> number(count(asked)));
+    reply(out, () -> number(count(asked)));
   }
 
   private long count(CountUrlParams asked) {
     Command.Search search =
         search(asked.getCrawlID(), asked.getKey(), asked.getFilter(), asked.getIgnoreCase());
     if (search.text().isEmpty()) {
-      Answer.Totals totals = partitions.totals(search.crawl(), search.key());
+      Answer.Totals totals =
+          askCluster(asked, () -> partitions.totals(search.crawl(), search.key()));
       return totals.open() + totals.completed();
     }
-    return partitions.matches(search, Context.current()::isCancelled);
+    OpenCall call = OpenCall.current();
+    long bytes = ASSUMED_PARTITIONS * asked.getSerializedSize();
+    Map<Integer, Command.Search> unfinished =
+        askCluster(asked, () -> new HashMap<>(partitions.to(search.crawl(), search.key(), search)));
+    call.hold(COMMAND_BYTES * unfinished.size());
+    AtomicLong matches = new AtomicLong();
+    while (!unfinished.isEmpty()) {
+      call.askCluster(
+          listingRequests, bytes, () -> matches.addAndGet(partitions.searchFurther(unfinished)));
+    }
+    return matches.get();
   }
 
   private static Command.Search search(String crawl, String key, String text, boolean ignoreCase) {
@@ -361,11 +381,21 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
         .forEach(
             (owner, began) -> commands.put(owner, new Command.Once(token, began.count(), change)));
     OpenCall.current().hold(COMMAND_BYTES * commands.size());
-    // A crawler that has left may have repeated its call before the change began.
-    OpenCall.current().confirmCrawlerWaits();
-    return askCluster(asked, () -> partitions.ask(commands, Answer.Done.class)).values().stream()
-        .mapToLong(Answer.Done::count)
-        .sum();
+    long count = 0;
+    for (int attempt = 0; attempt < CHANGE_ATTEMPTS && !commands.isEmpty(); attempt++) {
+      // A crawler that has left may have repeated its call before the change began.
+      OpenCall.current().confirmCrawlerWaits();
+      for (var answer :
+          askCluster(asked, () -> partitions.ask(commands, Answer.class)).entrySet()) {
+        if (answer.getValue() instanceof Answer.Overtaken(long began)) {
+          commands.put(answer.getKey(), new Command.Once(token, began, change));
+        } else {
+          commands.remove(answer.getKey());
+          count += ((Answer.Done) answer.getValue()).count();
+        }
+      }
+    }
+    return count;
   }
 
   private static void require(boolean valid, String otherwise) {

@@ -14,7 +14,6 @@ import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
 import tessera.frontier.protocol.Answer;
 import tessera.frontier.protocol.Answer.Keys;
 import tessera.frontier.protocol.Answer.Matches;
@@ -182,24 +181,22 @@ final class Partitions {
     return new Keys(keys, before);
   }
 
-  long matches(Search search, BooleanSupplier cancelled) {
+  /**
+   * Takes one step of each partition's search, moves it on or removes it, and counts the matches.
+   */
+  long searchFurther(Map<Integer, Search> unfinished) {
     long count = 0;
-    Map<Integer, Search> unfinished = to(search.crawl(), search.key(), search);
-    while (!unfinished.isEmpty() && !cancelled.getAsBoolean()) {
-      Map<Integer, Matches> answers = ask(unfinished, Matches.class);
-      unfinished = new LinkedHashMap<>();
-      for (Map.Entry<Integer, Matches> answer : answers.entrySet()) {
-        Matches found = answer.getValue();
-        count += found.count();
-        if (!found.finished()) {
-          unfinished.put(answer.getKey(), search.from(found.next()));
-        }
-      }
+    for (Map.Entry<Integer, Matches> answer : ask(unfinished, Matches.class).entrySet()) {
+      Matches found = answer.getValue();
+      count += found.count();
+      unfinished.computeIfPresent(
+          answer.getKey(), (_, search) -> found.finished() ? null : search.from(found.next()));
     }
     return count;
   }
 
-  private <C extends Command> Map<Integer, C> to(String crawl, Optional<String> key, C command) {
+  /** The command for each partition that may have such a queue. */
+  <C extends Command> Map<Integer, C> to(String crawl, Optional<String> key, C command) {
     return key.isPresent() ? Map.of(of(new QueueName(crawl, key.get())), command) : toAll(command);
   }
 }

@@ -21,6 +21,12 @@ public sealed interface Answer {
   record Expired() implements Answer {}
 
   /**
+   * The change was not made, because the same thing has been changed since it began. If its crawler
+   * still waits, it may be sent again with this {@link Command.Once#began}.
+   */
+  record Overtaken(long began) implements Answer {}
+
+  /**
    * The URLs, how many queues they came from, and whether more queues could have given some.
    *
    * @param neededBytes if there are none only because the next is too large, the {@link

@@ -69,12 +69,12 @@ public sealed interface Command {
   record Wanted(Optional<String> crawl, Optional<String> key, int perQueue, long termMillis) {}
 
   /**
-   * Makes a change once, however often its random token arrives. Answered by {@link Answer.Done} or
-   * {@link Answer.Expired}.
+   * Makes a change once, however often its random token arrives. Answered by {@link Answer.Done},
+   * {@link Answer.Overtaken} or {@link Answer.Expired}.
    *
    * @param began what {@link BeginChange} answered. If the same thing has been changed since, this
-   *     change counts as made just before that, and so does nothing. It may be a late copy of a
-   *     call that its crawler has given up, and repeated at another gateway.
+   *     change does nothing. It may be a late copy of a call that its crawler has given up, and
+   *     repeated at another gateway.
    */
   record Once(long token, long began, Change change) implements Command {
     /** A change that no other overtakes. */

@@ -6,8 +6,10 @@ import static tessera.frontier.grpc.Stubs.discovered;
 
 import crawlercommons.urlfrontier.URLFrontierGrpc;
 import crawlercommons.urlfrontier.Urlfrontier.AckMessage;
+import crawlercommons.urlfrontier.Urlfrontier.Active;
 import crawlercommons.urlfrontier.Urlfrontier.GetParams;
 import crawlercommons.urlfrontier.Urlfrontier.ListUrlParams;
+import crawlercommons.urlfrontier.Urlfrontier.Local;
 import crawlercommons.urlfrontier.Urlfrontier.QueueWithinCrawlParams;
 import crawlercommons.urlfrontier.Urlfrontier.URLItem;
 import io.grpc.CallOptions;
@@ -203,6 +205,29 @@ class SlowClusterTest {
       late.join();
 
       assertThat(second.get()).hasSize(1);
+    }
+  }
+
+  @Test
+  void settingThatWasGivenUpDoesNotDisplaceALaterOne() throws Exception {
+    CompletableFuture<List<Envelope>> onItsWay = new CompletableFuture<>();
+    FrontierJob late =
+        envelopes -> {
+          if (envelopes.getFirst().open().orElseThrow() instanceof Command.Once) {
+            if (onItsWay.complete(envelopes)) {
+              throw Status.UNAVAILABLE.asRuntimeException();
+            }
+            var _ = frontier.call(onItsWay.join());
+          }
+          return frontier.call(envelopes);
+        };
+    try (Stubs stubs = new Stubs(late)) {
+      assertThatThrownBy(() -> stubs.api.setActive(Active.newBuilder().setState(true).build()))
+          .hasMessageContaining("UNAVAILABLE");
+
+      stubs.api.setActive(Active.newBuilder().setState(false).build());
+
+      assertThat(stubs.api.getActive(Local.getDefaultInstance()).getState()).isFalse();
     }
   }
 
