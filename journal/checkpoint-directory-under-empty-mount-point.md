@@ -2,10 +2,10 @@
 
 Date: 2027-01-06. Status: fixed.
 
-**Who found it.** A developer, by reading the code.
+**Who found it.** A developer, by reading the code. A tester of the fixes then showed it.
 
 **How it showed.** A job with `--checkpoints` was started, resumed or restored under a leader that lacked that mount. The leader made the job's directory under the empty mount point.
-On that machine the directory then passed for the shared one. A worker there could write checkpoints to the local disk, and the leader would find them.
+On that machine the directory then passed for the shared one. A worker there could write checkpoints to the local disk, and the leader found them. Updates were acknowledged, and then lost with that one disk (`leader-makes-checkpoint-directory-under-missing-mount`).
 
 **The cause.** The leader asked the workers about a missing mount only if it failed to make the directory.
 

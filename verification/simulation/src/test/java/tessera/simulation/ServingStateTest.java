@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.ServiceConfigurationError;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -383,6 +384,19 @@ class ServingStateTest {
 
     restoreFormat5InPlaceOf(
         oldJarFails ? ServingStateTest::unlinkable : (tables, _) -> withTables(tables, oldNames));
+
+    assertThat(get("copy")).isEqualTo(100);
+  }
+
+  @Test
+  void backupOfFormat5IsRestoredThoughItsOldJarThrowsAnError() {
+    serve(this::withNamedTables, List.of());
+    terminal.backUp();
+
+    restoreFormat5InPlaceOf(
+        (_, _) -> {
+          throw new ServiceConfigurationError("a provider that has gone");
+        });
 
     assertThat(get("copy")).isEqualTo(100);
   }

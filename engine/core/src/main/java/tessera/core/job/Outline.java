@@ -128,7 +128,7 @@ public record Outline(Map<String, List<String>> handles) {
     Declarer declarer = new Declarer(arguments);
     try {
       return whyNotFitting(of(declarer.declare(former)));
-    } catch (RuntimeException | LinkageError _) {
+    } catch (Exception | Error _) {
       Outline begun = of(declarer.declaredWith(_ -> {}));
       Map<String, List<String>> known = new TreeMap<>(handles);
       List.of(TABLE, LONG_AGGREGATE, DOUBLE_AGGREGATE, AGGREGATE)
