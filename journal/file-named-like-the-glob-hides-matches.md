@@ -8,7 +8,8 @@ Date: 2027-01-06. Status: fixed.
 
 **The cause.** A path that exists as it is written is not taken for a glob, so that names such as `run[1]` can be read.
 
-**The fix.** If a part of such a path matches itself and another name too, the job is refused, with advice. That goes for directories as well.
+**The fix.** If a part of such a path has a `*` or `?` and matches another name, the job is refused, with advice. That goes for directories as well.
+The first fix asked that the part match itself too, and a tester of it showed that this missed `part-[0-9]*` (`stray-name-with-class-hides-matches`).
 
 **The test.** `ListingTest.globThatIsAlsoANameIsRefusedIfItMatchesOthers`.
 

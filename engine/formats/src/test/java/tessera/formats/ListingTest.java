@@ -206,7 +206,12 @@ class ListingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"*.txt, a.txt, *.txt, [*].txt", "?/a, b/a, ?/a, [?]/a", "*/a, b/a, */a*, [*]/a*"})
+  @CsvSource({
+    "*.txt, a.txt, *.txt, [*].txt",
+    "?/a, b/a, ?/a, [?]/a",
+    "*/a, b/a, */a*, [*]/a*",
+    "[0-9]*, 1, [0-9]*, [[]0-9][*]"
+  })
   void globThatIsAlsoANameIsRefusedIfItMatchesOthers(
       String stray, String other, String glob, String escaped) throws IOException {
     write(stray, "1 2\n");

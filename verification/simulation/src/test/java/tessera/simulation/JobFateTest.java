@@ -754,6 +754,17 @@ class JobFateTest {
   }
 
   @Test
+  void globThatMatchesNothingIsRefusedAtOnceThoughItsDirectoriesMatch() {
+    start(3);
+    world.shared().put(World.SHARED + "/days/1/a.txt", new byte[1]);
+
+    run(filling(0.1), "--input", World.SHARED + "/days/*/*.tsv");
+
+    world.eventQueue().runFor(3 * SECOND);
+    assertThat(job.failure().map(Failure::kind)).contains(Failure.Kind.BAD_INPUT);
+  }
+
+  @Test
   void inputThatOnlyOneWorkerHasIsRefusedAtOnce() {
     start(3);
 

@@ -82,8 +82,8 @@ public final class Glob {
   }
 
   /**
-   * Throws if a part of an existing path, taken as a pattern, matches itself and other names too. A
-   * shell leaves such files behind, and either reading would surprise somebody.
+   * Throws if a part of an existing path, with a * or ? in it, matches other names. A shell leaves
+   * such files behind, and either reading would surprise somebody.
    */
   private static void refuseIfAmbiguous(FileStore files, String path) throws IOException {
     if (files.keepsEarlierRules() || files.listsAgain()) {
@@ -98,13 +98,10 @@ public final class Glob {
       } catch (PatternSyntaxException _) {
         continue;
       }
-      if (!pattern.matcher(name).matches()) {
-        continue;
-      }
       for (Entry other : files.list(withoutFinalSlash(path.substring(0, part.start(1))))) {
         if (!other.name().equals(name) && pattern.matcher(other.name()).matches()) {
           throw new BadInputException(
-              "%s exists under that very name, and as a glob it also matches %s; remove it, or write [*] and [?] to read only it"
+              "%s exists under that very name, and as a glob it also matches %s; remove it, or write [*], [?] and [[] to read only it"
                   .formatted(path.substring(0, part.end()), other.name()));
         }
       }

@@ -74,7 +74,7 @@ public final class MountCheck {
         () ->
             scope.post(
                 leader,
-                hasFiles(environment.files(), path)
+                hasFilesAtExactly(environment.files(), path)
                     ? new Reply.Accepted()
                     : Reply.error("no files at " + path)));
   }
@@ -121,6 +121,12 @@ public final class MountCheck {
     } catch (BadInputException _) {
       return false;
     }
+  }
+
+  /** Expands no glob, since {@link #firstGap} does not either. */
+  private static boolean hasFilesAtExactly(FileStore files, String path) throws IOException {
+    Optional<FileStore.Entry> entry = files.describe(path);
+    return entry.isPresent() && !isEmptyDirectory(files, entry.get());
   }
 
   private static boolean isEmptyDirectory(FileStore files, FileStore.Entry entry)
