@@ -140,6 +140,49 @@ class ControllerDisksTest {
         () -> cluster.ensemble().metadata().keySet().stream().noneMatch(k -> k.startsWith("jar")));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void drainWaitsUntilAnotherWorkerKeepsTheJars(boolean newLeader) {
+    start(1, 3, 4);
+    standby().kill();
+    for (int i = 0; i < 3; i++) {
+      await(submitLarge(i)::accepted);
+    }
+    Machine keeper = keepers().getFirst();
+    if (newLeader) {
+      restart(cluster.ensemble().leader(), SECOND);
+      assertThat(ask(new Request.Revoke(77, false))).isEqualTo(new Reply.Accepted());
+      world.eventQueue().runFor(SECOND);
+    }
+    cluster.workers().stream()
+        .filter(worker -> !worker.equals(keeper))
+        .forEach(worker -> worker.disk().health().stall(5 * SECOND));
+
+    assertThat(ask(new Request.Drain(cluster.nameOf(keeper)))).isEqualTo(new Reply.Accepted());
+
+    assertThat(keepers()).anyMatch(other -> !other.equals(keeper) && jarsOn(other) == 2);
+  }
+
+  @Test
+  void drainOfTheOnlyWorkerThatCanKeepAJarWaitsForTheController() {
+    start(1, 3, 1);
+    Machine absent = standby();
+    absent.kill();
+    for (int i = 0; i < 2; i++) {
+      await(submitLarge(i)::accepted);
+    }
+
+    List<Reply> replies = new ArrayList<>();
+    client.ask(new Request.Drain(cluster.nameOf(keepers().getFirst())), replies::add);
+    world.eventQueue().runFor(20 * SECOND);
+    assertThat(replies).isEmpty();
+    revive(absent);
+
+    await(() -> !replies.isEmpty());
+    assertThat(replies).containsExactly(new Reply.Accepted());
+    assertThat(jarsOn(absent)).isEqualTo(2);
+  }
+
   @Test
   void aJarThatHasNoThirdDiskIsRefusedAloneUntilTheThirdControllerIsBack() {
     start(1, 3, 0);

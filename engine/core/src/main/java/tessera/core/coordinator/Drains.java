@@ -35,6 +35,7 @@ final class Drains {
   private final FailureDetector failureDetector;
   private final Jobs jobs;
   private final Store store;
+  private final JarKeepers jarKeepers;
   private final LongSupplier newStamp;
   private final List<Unconfirmed> unconfirmed = new ArrayList<>();
   private final List<Member> drained = new ArrayList<>();
@@ -46,9 +47,11 @@ final class Drains {
       FailureDetector failureDetector,
       Jobs jobs,
       Store store,
+      JarKeepers jarKeepers,
       LongSupplier newStamp) {
     this.jobs = jobs;
     this.store = store;
+    this.jarKeepers = jarKeepers;
     this.newStamp = newStamp;
     this.term = term;
     this.health = health;
@@ -105,7 +108,10 @@ final class Drains {
         .filter(job -> job.hasMember(worker))
         .map(JobRun::name)
         .findFirst()
-        .or(() -> store.whoNeeds(worker));
+        .or(() -> store.whoNeeds(worker))
+        .or(
+            () ->
+                Optional.of("a jar that a controller lacks").filter(_ -> jarKeepers.needs(worker)));
   }
 
   void tick() {
@@ -113,7 +119,9 @@ final class Drains {
       boolean alive = failureDetector.isAlive(drain.worker);
       if (!alive || failureDetector.processes(drain.worker).followed() >= drain.stamp) {
         unconfirmed.remove(drain);
-        drain.client.accept(alive ? new Reply.Accepted() : new Reply.Busy());
+        // A worker that has only just joined may since have been found to keep jars.
+        boolean done = alive && !jarKeepers.needs(drain.worker);
+        drain.client.accept(done ? new Reply.Accepted() : new Reply.Busy());
       }
     }
   }

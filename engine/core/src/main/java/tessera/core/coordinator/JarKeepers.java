@@ -22,7 +22,7 @@ import tessera.protocol.Request;
  *
  * <pre>
  * chosen --its name is recorded--> told which jars to hold --none is left--> forgotten
- *                                     `--it dies or stalls: another is chosen as well
+ *                                     `--it dies, stalls or is drained: another is chosen as well
  * </pre>
  *
  * <p>The name comes first, so that a later leader knows whom to ask, and whose files to remove.
@@ -44,6 +44,7 @@ final class JarKeepers {
     /** The process that {@link #held} is true of. */
     Optional<Member> worker = Optional.empty();
 
+    boolean answered;
     Map<String, Long> held = Map.of();
     int stalledTicks;
 
@@ -95,8 +96,11 @@ final class JarKeepers {
   }
 
   private boolean isAtWork(Keeper keeper) {
-    return keeper.worker.filter(worker -> !health.isDrained(worker)).isPresent()
-        && keeper.stalledTicks < STALLED_TICKS;
+    return isStaying(keeper) && keeper.stalledTicks < STALLED_TICKS;
+  }
+
+  private boolean isStaying(Keeper keeper) {
+    return keeper.worker.filter(worker -> !health.isDrained(worker)).isPresent();
   }
 
   /** Takes the jars in use that have no third copy elsewhere, and all that no job has. */
@@ -117,6 +121,7 @@ final class JarKeepers {
       Optional<Member> now = liveWorker(keeper.name);
       if (!now.equals(keeper.worker)) {
         keeper.worker = now;
+        keeper.answered = false;
         keeper.held = Map.of();
       }
       keeper.stalledTicks = lacksAny(keeper) && now.isPresent() ? keeper.stalledTicks + 1 : 0;
@@ -165,6 +170,7 @@ final class JarKeepers {
               && keeper.worker.equals(Optional.of(worker))
               && !term.isOver()) {
             keeper.stalledTicks = held.equals(keeper.held) ? keeper.stalledTicks : 0;
+            keeper.answered = true;
             keeper.held = held;
             if (held.isEmpty() && told.since().isEmpty() && told.equals(wanted)) {
               forget(keeper);
@@ -180,7 +186,17 @@ final class JarKeepers {
 
   /** Whether a keeper has the jar, and will go on keeping it. */
   boolean hasCopy(String digest) {
-    return keepers.stream().anyMatch(keeper -> holds(keeper, digest));
+    return keepers.stream().anyMatch(keeper -> isStaying(keeper) && holds(keeper, digest));
+  }
+
+  /** Whether a drained worker has, or may have, a jar that no other keeper has yet. */
+  boolean needs(Member worker) {
+    List<String> lacking = wanted.since().keySet().stream().filter(each -> !hasCopy(each)).toList();
+    return keepers.stream()
+        .filter(keeper -> keeper.worker.equals(Optional.of(worker)))
+        .anyMatch(
+            keeper ->
+                lacking.stream().anyMatch(jar -> !keeper.answered || keeper.held.containsKey(jar)));
   }
 
   /** The addresses that the jar can be fetched from. */

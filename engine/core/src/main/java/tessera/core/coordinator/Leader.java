@@ -107,7 +107,13 @@ final class Leader {
     rollbackCheck = new RollbackCheck(term);
     drains =
         new Drains(
-            term, health, failureDetector, jobs, store, () -> requestedStamp = term.nextStamp());
+            term,
+            health,
+            failureDetector,
+            jobs,
+            store,
+            jars.keepers,
+            () -> requestedStamp = term.nextStamp());
     backups = new BackupRequests(term, clock, store, catalog, health, jobs, submissions);
     leadershipCheck = new LeadershipCheck(term);
     jobRequests = new JobRequests(environment.scheduler(), jobs, submissions);
