@@ -855,6 +855,22 @@ class JobFateTest {
     }
   }
 
+  @Test
+  void outputThatNoMachineSeesAfterALossOfPowerIsWaitedFor() {
+    start(4);
+    runWithOutput();
+    await(() -> count("checkpoint") > 0);
+
+    cluster.machines().forEach(each -> each.setMounted(false));
+    cluster.machines().forEach(Machine::kill);
+    cluster.machines().forEach(cluster::start);
+    world.eventQueue().runFor(5 * MINUTE);
+    assertThat(status().jobs().getFirst().detail()).startsWith("waiting for storage");
+    cluster.machines().forEach(each -> each.setMounted(true));
+
+    finishes();
+  }
+
   /** The record of bad machines is in the leader's memory, so each leader pays for it once. */
   @Test
   void everyNewLeaderFindsTheBadMachineAgain() {
