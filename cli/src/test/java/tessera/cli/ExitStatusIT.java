@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static tessera.cli.Command.eventually;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -87,6 +89,17 @@ class ExitStatusIT {
     try (Stream<Path> files = Files.walk(out)) {
       assertThat(files.map(Path::toString))
           .anyMatch(name -> name.matches(".*/_staging-.*/part-.*"));
+    }
+  }
+
+  /** The systemd units never start a node again that has exited with 2. */
+  @Test
+  void aDashboardPortThatIsInUseIsNoBadInput() throws IOException {
+    try (ServerSocket taken = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+      String dashboard = "--dashboard=127.0.0.1:" + taken.getLocalPort();
+
+      assertThat(cluster.start("controller", "--id=0", "--state=c", dashboard).exitsWith(1).err())
+          .contains("--dashboard: cannot listen");
     }
   }
 

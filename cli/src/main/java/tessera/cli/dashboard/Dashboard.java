@@ -7,7 +7,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.ServerSocketChannel;
 import java.util.Optional;
-import tessera.api.BadInputException;
 import tessera.cli.command.Token;
 import tessera.cli.http.HttpConnection;
 import tessera.client.ProtocolClient;
@@ -47,8 +46,8 @@ public record Dashboard(ServerSocketChannel port, String host, Optional<String> 
     try {
       port = listen(address);
     } catch (IOException e) {
-      throw new BadInputException(
-          "--dashboard: cannot listen at " + wanted + ": " + e.getMessage());
+      // Not bad input: the port may come free, or the address come up, so it is worth a restart.
+      throw new IOException("--dashboard: cannot listen at " + wanted + ": " + e.getMessage(), e);
     }
     InetAddress bound = port.socket().getInetAddress();
     Optional<String> token =
