@@ -70,6 +70,8 @@ spec:
         fsGroup: 7400
         # Otherwise each start changes every file, which the controller takes for a restored backup.
         fsGroupChangePolicy: OnRootMismatch
+        # So would SELinux, which otherwise gives each new pod another level, and relabels its files.
+        seLinuxOptions: { level: "s0:c740,c741" }
       # A node is safe to kill at any moment.
       terminationGracePeriodSeconds: 5
       volumes:

@@ -10,7 +10,8 @@ class KubernetesManifestTest {
   void startingAControllersPodLeavesItsFilesUntouched() {
     assertThat(Path.of("../integrations/deploy/kubernetes/controllers.yaml"))
         .content()
-        .contains("fsGroupChangePolicy: OnRootMismatch");
+        .contains("fsGroupChangePolicy: OnRootMismatch")
+        .containsPattern("seLinuxOptions: \\{ level: \"s0:c\\d+,c\\d+\" }");
   }
 
   @Test
