@@ -234,6 +234,20 @@ class HttpApiIT {
   }
 
   @Test
+  void resumeDoesNotReportSuccessForATableThatHasBeenDropped() throws Exception {
+    String input = "--input=generated:web?links=1K&seed=1";
+    cluster.start("run", "components", input, "--publish=gone", "--name=resumed").succeeds();
+    cluster.start("resume", "resumed").succeeds();
+    assertThat(ask("cluster", "POST /v1/jobs/resumed/resume", "")).contains(" 200 ");
+
+    cluster.client().dropTable("gone");
+
+    String why = "its table gone has been dropped";
+    assertThat(cluster.start("resume", "resumed").exitsWith(2).err()).contains(why);
+    assertThat(ask("cluster", "POST /v1/jobs/resumed/resume", "")).contains(" 400 ", why);
+  }
+
+  @Test
   void attachNeitherReplacesARunningJobNorUndoesACancel() {
     List<Object> job = List.of("run", "counters", "--name=kept", "--attach", "--detach");
     cluster.start(job).succeeds();

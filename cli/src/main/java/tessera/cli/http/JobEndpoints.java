@@ -111,10 +111,10 @@ final class JobEndpoints {
   }
 
   static Json resume(ApiRequest request) {
-    meantBy(request)
-        .ifPresentOrElse(
-            number -> request.leader().resume(request.name(), number),
-            () -> request.leader().resume(request.name()));
+    Optional<Long> meant = meantBy(request);
+    JobSpec spec = request.leader().specification(request.name());
+    request.leader().resume(request.name(), meant.orElse(spec.submission()));
+    Attach.requireItsTable(request.leader(), spec);
     return new Json();
   }
 

@@ -72,8 +72,11 @@ public final class Attach {
     return Optional.of(existing);
   }
 
-  /** A later version will do, since readers are promised only this version or a later one. */
-  private static void requireItsTable(ProtocolClient client, JobSpec job) {
+  /**
+   * Throws if the job is done, but the table that it published cannot be read. A later version will
+   * do, since readers are promised only this version or a later one.
+   */
+  public static void requireItsTable(ProtocolClient client, JobSpec job) {
     Optional<String> table =
         new Arguments(job.arguments(), job.directory()).optionalText("--publish");
     if (table.isEmpty()

@@ -38,6 +38,7 @@ public final class ResumeCommand implements Action {
     try (ProtocolClient client = ProtocolClient.connect(directory)) {
       JobSpec spec = client.specification(job);
       client.resume(job, spec.submission());
+      Attach.requireItsTable(client, spec);
       if (detach) {
         requireResumable(client, job);
       } else {
