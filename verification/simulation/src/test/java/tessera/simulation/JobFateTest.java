@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -804,6 +805,42 @@ class JobFateTest {
     leader().setMounted(true);
 
     await(() -> job.state() == JobState.DONE);
+  }
+
+  @Test
+  void leaderThatLacksTheMountOfAFailedCommitDoesNotCancelIt() {
+    runUntilItCommits();
+    leader().setMounted(false);
+    restartLeader();
+    world.eventQueue().runFor(35 * MINUTE);
+
+    assertThat(answerTo(new Request.Cancel(job.spec().name(), Optional.empty())))
+        .contains("mount it there");
+
+    leader().setMounted(true);
+    job.resume();
+    await(() -> job.state() == JobState.DONE);
+  }
+
+  @Test
+  void leaderThatLacksTheMountOfAFinishedJobDoesNotCallItsOutputLost() {
+    runUntilItCommits();
+    finishes();
+    Request resume = new Request.Resume(job.spec().name(), Optional.empty());
+
+    leader().setMounted(false);
+    assertThat(answerTo(resume)).contains("mount it there");
+    cluster.machines().forEach(each -> each.setMounted(false));
+    assertThat(answerTo(resume)).contains("run the job again");
+    cluster.machines().forEach(each -> each.setMounted(true));
+    assertThat(answerTo(resume)).isEqualTo(new Reply.Accepted().toString());
+  }
+
+  private String answerTo(Request request) {
+    List<Reply> replies = new ArrayList<>();
+    client.ask(request, replies::add);
+    await(() -> !replies.isEmpty());
+    return replies.getFirst().toString();
   }
 
   private void runUntilItCommits() {

@@ -23,6 +23,7 @@ import tessera.core.driver.Admission;
 import tessera.core.driver.DriverMessage;
 import tessera.core.driver.Origin;
 import tessera.core.job.Arguments;
+import tessera.core.job.MountCheck;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.MetadataEntry;
 import tessera.core.metadata.Term;
@@ -403,7 +404,10 @@ final class Submissions {
         "check-commit",
         () -> {
           try {
-            if (output.canFinish(publication) || output.whyNotPublished().isEmpty()) {
+            Optional<String> unmounted = missingMount(output.staging());
+            if (unmounted.isPresent()) {
+              scope.post(client, Reply.error(unmounted.get()));
+            } else if (output.canFinish(publication) || output.whyNotPublished().isEmpty()) {
               scope.post(client, Reply.error(refusal));
             } else {
               scope.post(cancel);
@@ -485,12 +489,23 @@ final class Submissions {
         "check-output",
         () -> {
           try {
+            Optional<String> unmounted = missingMount(job.output());
+            if (unmounted.isPresent()) {
+              throw new Failure.Expected(unmounted.get());
+            }
             new Admission(environment).requirePublished(job);
             scope.post(() -> answer(job.spec(), new Reply.Accepted(), client));
           } catch (RuntimeException thrown) {
             scope.post(() -> answer(job.spec(), new Reply.Refused(Failure.of(thrown)), client));
           }
         });
+  }
+
+  /** On a task: says so if most workers find files on the way to a location, and we find none. */
+  private Optional<String> missingMount(String location) {
+    return MountCheck.firstGap(environment.files(), location)
+        .filter(gap -> scope.<Boolean>call(poll -> jobs.mountPoll.ask(gap, poll::complete)))
+        .map(MountCheck::describe);
   }
 
   private void answer(JobSpec spec, Reply reply, Consumer<Reply> client) {
