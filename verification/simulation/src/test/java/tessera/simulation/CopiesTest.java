@@ -549,6 +549,24 @@ public class CopiesTest {
     assertThat(hasEvent("checkpoint_lost")).isFalse();
   }
 
+  @Test
+  @Tag("known-bug")
+  void batchJobWhoseCheckpointDirectoryIsDeletedStartsAgainAtOnce() {
+    start(3, 0, 0);
+    submit(counting(1, 200), List.of(), Cluster.CHECKPOINTS, 0);
+    await(() -> hasEvent("checkpoint"));
+    String file = world.shared().filesUnder(Cluster.CHECKPOINTS).getFirst();
+
+    worker(0).kill();
+    loseEveryFile();
+    world.shared().lose(file.substring(0, file.lastIndexOf('/')));
+    world.eventQueue().runFor(15 * SECOND);
+    boolean startedAgain = hasEvent("checkpoint_lost");
+
+    await(() -> job.state() == JobState.DONE);
+    assertThrows(AssertionError.class, () -> assertThat(startedAgain).isTrue());
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void resumeMakesNoCheckpointDirectoryUnderAnEmptyMountPoint(boolean workersHaveTheMount) {
