@@ -12,4 +12,4 @@ If only the files are deleted, it goes on at once.
 **Why it stays.** No fix was tried. Undoing the other fix would be worse, since one lost mount would again throw away a sound checkpoint.
 The leader could make the directory again once it has given up the checkpoint, but [not under an empty mount point](checkpoint-directory-under-empty-mount-point.md).
 
-**The test.** `CopiesTest.batchJobWhoseCheckpointDirectoryIsDeletedStartsAgainAtOnce` is expected to fail.
+**The test.** `CopiesTest.batchJobWhoseCheckpointDirectoryIsDeletedKeepsItsWorkers` is expected to fail.

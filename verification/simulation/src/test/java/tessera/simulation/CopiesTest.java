@@ -551,7 +551,7 @@ public class CopiesTest {
 
   @Test
   @Tag("known-bug")
-  void batchJobWhoseCheckpointDirectoryIsDeletedStartsAgainAtOnce() {
+  void batchJobWhoseCheckpointDirectoryIsDeletedKeepsItsWorkers() {
     start(3, 0, 0);
     submit(counting(1, 200), List.of(), Cluster.CHECKPOINTS, 0);
     await(() -> hasEvent("checkpoint"));
@@ -560,11 +560,11 @@ public class CopiesTest {
     worker(0).kill();
     loseEveryFile();
     world.shared().lose(file.substring(0, file.lastIndexOf('/')));
-    world.eventQueue().runFor(15 * SECOND);
-    boolean startedAgain = hasEvent("checkpoint_lost");
 
     await(() -> job.state() == JobState.DONE);
-    assertThrows(AssertionError.class, () -> assertThat(startedAgain).isTrue());
+    assertThrows(
+        AssertionError.class,
+        () -> assertThat(job.events().toString()).doesNotContain("is left out"));
   }
 
   @ParameterizedTest
