@@ -908,6 +908,22 @@ class JobFateTest {
     finishes();
   }
 
+  @Test
+  void jobThatHasNotLoadedWaitsForItsOutputAfterALossOfPower() {
+    start(4);
+    runWithOutput();
+    await(job::accepted);
+
+    cluster.machines().forEach(each -> each.setMounted(false));
+    cluster.machines().forEach(Machine::kill);
+    cluster.machines().forEach(cluster::start);
+    world.eventQueue().runFor(MINUTE);
+    assertThat(job.failure()).isEmpty();
+    cluster.machines().forEach(each -> each.setMounted(true));
+
+    finishes();
+  }
+
   /** The record of bad machines is in the leader's memory, so each leader pays for it once. */
   @Test
   void everyNewLeaderFindsTheBadMachineAgain() {

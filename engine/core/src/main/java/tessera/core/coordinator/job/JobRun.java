@@ -524,7 +524,8 @@ public final class JobRun implements Launcher.Listener {
     boolean mayRetry =
         switch (symptom) {
           case LOCAL_DISK, UNREACHABLE -> attemptsLeft || patient;
-          case UNKNOWN_STORE -> (hasLoaded() || !everywhere) && (attemptsLeft || patient);
+          case UNKNOWN_STORE ->
+              (hasLoaded() || isInherited() || !everywhere) && (attemptsLeft || patient);
           case REFUSED ->
               (failure.kind() == Failure.Kind.STORAGE || !everywhere)
                   && (attemptsLeft || (serves && avoidable));
@@ -547,6 +548,11 @@ public final class JobRun implements Launcher.Listener {
 
   private boolean mayWait() {
     return retries.mayWait(clock.now(), hasLoaded());
+  }
+
+  /** An earlier leader took it in, so the machines may have restarted, and have yet to mount. */
+  private boolean isInherited() {
+    return Term.of(metadata.id) < metadata.term.version().term();
   }
 
   private boolean hasLoaded() {
