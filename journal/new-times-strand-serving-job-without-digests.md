@@ -11,7 +11,7 @@ After its input had been copied with new times, such a job failed with "the inpu
 
 **Test.** `ServingStateTest.jobOfTheFirstReleaseKnowsItsInputByItsContent` and `inputWithTooManyFilesToDigestIsStillServed`.
 
-**Cost.** Such a job no longer fails for a change in a split that it does not read again. For vectors it asks for each file's version at each recovery; not measured. Nothing stored changes.
+**Cost.** At first this [let some changes through](upgraded-job-reads-changed-broadcast.md). For vectors it asks for each file's version at each recovery; not measured. Nothing stored changes.
 
 **Affected.** No results. A job that was stranded can now be resumed or restored.
 

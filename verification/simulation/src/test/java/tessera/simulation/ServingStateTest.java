@@ -30,6 +30,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Codec;
 import tessera.api.Controller;
@@ -592,6 +593,76 @@ class ServingStateTest {
     assertThat(get("job")).isEqualTo(100);
   }
 
+  /** Allowing bad records gives their splits checksums, which a broadcast does not compare. */
+  @Test
+  void jobOfTheFirstReleaseBroadcastsNoChangedRecords() {
+    List<String> options = List.of("--input", "input", "--max-bad-records", "5");
+    world.shared().put(INPUT, LINKS.getBytes(UTF_8));
+    Job code =
+        (tables, given) -> {
+          var source = Records.lines(FileInput.from(given), line -> line.getString(0));
+          var lines = Records.declare(tables, "lines", source);
+          var _ = tables.broadcast("all", lines, Collectors.toList());
+          serveCounts(tables);
+          return Controller::serveForever;
+        };
+    Submission job = serve(code, options);
+
+    world.shared().put(INPUT, "2 1\n2 3\n".getBytes(UTF_8));
+    restartAsOfTheFirstRelease(options);
+
+    await(() -> job.state() == JobState.FAILED);
+    assertThat(job.failure().orElseThrow().message()).contains("the input changed");
+  }
+
+  /** A change can move the bounds of a split and leave its checksum, so all must be compared. */
+  @ParameterizedTest
+  @CsvSource({"'', 0", "'', 9", "--ids=text, 0", "--ids=text, 9"})
+  void graphThatGoesByChecksumsComparesAllAfterLosingOneWorker(String ids, int edited) {
+    List<String> options = List.of(("--input input " + ids).split(" "));
+    writeFilesOfOneLink();
+    Submission job = serve(ServingStateTest::onGraph, options);
+    restartAsOfTheFirstRelease(options);
+    assertThat(get("job")).isEqualTo(100);
+
+    world.shared().put(INPUT + edited, LINKS.getBytes(UTF_8));
+    cluster.machines().getLast().kill();
+
+    await(() -> job.state() == JobState.FAILED);
+    assertThat(job.failure().orElseThrow().message()).contains("the input changed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "--ids=text"})
+  void graphWithNewTimesAndNoDigestsSurvivesLosingOneWorker(String ids) {
+    List<String> options = List.of(("--input input " + ids).split(" "));
+    writeFilesOfOneLink();
+    serve(ServingStateTest::onGraph, options);
+    writeFilesOfOneLink();
+    restartAsOfTheFirstRelease(options);
+    assertThat(get("job")).isEqualTo(100);
+
+    cluster.machines().getLast().kill();
+    world.eventQueue().runFor(60 * SECOND);
+
+    assertThat(get("job")).isEqualTo(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "--ids=text"})
+  void loadedEventCountsTheBadRecordsOfAGraph(String ids) {
+    world.shared().put(INPUT, "1 2\n7\n2 3\n8\n3 1\n9\n".getBytes(UTF_8));
+    List<String> options = List.of(("--input input --max-bad-records 5 " + ids).split(" "));
+
+    Submission job = serve(ServingStateTest::onGraph, options);
+
+    await(() -> job.events().stream().anyMatch(event -> event.kind().equals("loaded")));
+    assertThat(job.events())
+        .filteredOn(event -> event.kind().equals("loaded"))
+        .map(event -> event.get("bad_records"))
+        .containsExactly(Optional.of("3"));
+  }
+
   /** That release recorded nothing about the content of records that only kernels read. */
   @Test
   @Tag("known-bug")
@@ -652,6 +723,13 @@ class ServingStateTest {
         var then = new JobMetadata.Inputs(now.epoch(), change.apply(now.loaded()));
         entry.setValue(Wire.encode(JobMetadata.Inputs.class, then));
       }
+    }
+  }
+
+  private void writeFilesOfOneLink() {
+    for (int file = 0; file < 10; file++) {
+      String link = "%d %d\n".formatted(2 * file + 1, 2 * file + 2);
+      world.shared().put(INPUT + file, link.getBytes(UTF_8));
     }
   }
 

@@ -86,6 +86,7 @@ public final class Scan {
   private final List<Integer> inputOfSplit = new ArrayList<>();
   private final long[] checksums;
   private BadRecords badRecords = BadRecords.NONE;
+  private boolean mustReadAll;
 
   // The splits that were read before a fault in the first load, and the workers that hold them.
   private final BitSet kept = new BitSet();
@@ -164,7 +165,8 @@ public final class Scan {
   }
 
   /**
-   * The same, but if every split has a checksum, it may be left to each read to notice a change.
+   * The same, but if every split has a checksum, it may be left to the reads to notice a change:
+   * see {@link #mustReadAll}.
    *
    * @param byChecksums see {@link tessera.core.spi.FileStore#goesByChecksums}
    */
@@ -184,7 +186,16 @@ public final class Scan {
       throw changed(location);
     }
     System.arraycopy(recorded.checksums, 0, scan.checksums, 0, scan.checksums.length);
+    scan.mustReadAll = !sameFiles;
     return scan;
+  }
+
+  /**
+   * Whether the files are known only by their checksums, so that every split must be read. One that
+   * is read alone may have its old checksum and yet other bounds, if its file has another length.
+   */
+  public boolean mustReadAll() {
+    return mustReadAll;
   }
 
   /** The error for an input, or one file of it, that is not as it was when the job began. */

@@ -92,7 +92,7 @@ public record ReadSummary(
     return has(Row.Type.INT32) || has(Row.Type.INT64) ? Row.Type.INT64 : Row.Type.UINT64;
   }
 
-  /** What a load records and reports of it. {@link #idTypeIn} reads the type back. */
+  /** What a load records and reports of the ids' type. {@link #idTypeIn} reads it back. */
   public Map<String, Long> counts() {
     Map<String, Long> counts = new TreeMap<>();
     Row.Type type = idType();
@@ -100,7 +100,6 @@ public record ReadSummary(
       counts.put("id_bits", type == Row.Type.INT64 ? 64L : 32L);
       counts.put("signed_ids", type.isUnsigned() ? 0L : 1L);
     }
-    counts.put("bad_records", badRecords.count());
     return counts;
   }
 

@@ -87,9 +87,9 @@ public final class RecordTable<T> implements KernelInput {
       byte[] bytes = recorded.get().layout();
       Optional<Layout> decoded = Layout.decode(bytes);
       Layout layout = decoded.isPresent() ? decoded.get() : upgrade(bytes);
-      Scan again =
-          Scan.listAgain(
-              source, layout.fingerprint(), input().name(), files.files().goesByChecksums());
+      // Only cached records are read, and so verified, by a reload. A broadcast verifies none.
+      boolean byChecksums = files.files().goesByChecksums() && records.source().codec().isPresent();
+      Scan again = Scan.listAgain(source, layout.fingerprint(), input().name(), byChecksums);
       // Not the recorded hash, since the files may now be known by their checksums alone.
       byte[] hash = Wire.encode(Long.class, Scan.hashOfFiles(again.splits()));
       OwnedSplits.reload(steps, again, layout.partitions(), hash);

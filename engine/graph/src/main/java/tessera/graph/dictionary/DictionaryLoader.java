@@ -165,7 +165,7 @@ final class DictionaryLoader {
     long keys =
         lost.length == 0
             ? number(1, _ -> List.of(), true)
-            : number(
+            : readAgain(
                 Scan.listAgain(source, recorded.splits, location, byChecksums),
                 lost,
                 recorded.loadId);
@@ -173,6 +173,17 @@ final class DictionaryLoader {
       throw Scan.changed(location);
     }
     return recorded;
+  }
+
+  private long readAgain(Scan scan, int[] lost, long loadId) {
+    if (!scan.mustReadAll() || lost.length == scan.splits().size()) {
+      return number(scan, lost, loadId);
+    }
+    batches.clear();
+    shards = List.of();
+    surveyed = List.of();
+    survey(loadId, true);
+    return number(scan, IntStream.range(0, scan.splits().size()).toArray(), loadId);
   }
 
   /**

@@ -3,6 +3,8 @@ package tessera.graph.load;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -72,23 +74,23 @@ public final class FileRows implements RowSource {
     summary.notes().forEach(steps::note);
     Recorded recorded =
         new Recorded(scan.fingerprint(), found.stream().map(Found::extent).toList());
+    Map<String, Long> counts = new TreeMap<>(summary.counts());
+    counts.put("bad_records", scan.badRecords().count());
     return new Scanned(
-        Wire.encode(Recorded.class, recorded),
-        recorded.fingerprint.files(),
-        summary.counts(),
-        read.speeds());
+        Wire.encode(Recorded.class, recorded), recorded.fingerprint.files(), counts, read.speeds());
   }
 
   @Override
   public void rescan(Steps steps, byte[] recorded, Predicate<RowStore.Extent> wanted)
       throws IOException {
     Recorded first = Wire.decode(Recorded.class, recorded);
+    Scan scan =
+        Scan.listAgain(files, first.fingerprint, input.location(), files.store().goesByChecksums());
     int[] splits =
         IntStream.range(0, first.extents.size())
-            .filter(split -> wanted.test(first.extents.get(split)))
+            .filter(split -> scan.mustReadAll() || wanted.test(first.extents.get(split)))
             .toArray();
-    Scan.listAgain(files, first.fingerprint, input.location(), files.store().goesByChecksums())
-        .read(steps, READ, splits);
+    scan.read(steps, READ, splits);
   }
 
   @Override
