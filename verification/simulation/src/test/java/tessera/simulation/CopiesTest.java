@@ -511,6 +511,17 @@ public class CopiesTest {
     await(() -> world.shared().filesUnder(Cluster.CHECKPOINTS).isEmpty());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void filesOfACancelledJobAreRemovedThoughOnlyOneWorkerHasTheCheckpointStore(int mounted) {
+    serveUnderALeaderWithoutTheMount();
+    cluster.workers().forEach(worker -> worker.setMounted(worker.equals(worker(mounted))));
+
+    var _ = ask(new Request.Cancel("job"));
+
+    await(() -> world.shared().filesUnder(Cluster.CHECKPOINTS).isEmpty());
+  }
+
   @Test
   void servingJobIsRestoredWithoutALiveExecutorThatHasLostItsMount() {
     start(4, 0, 0);

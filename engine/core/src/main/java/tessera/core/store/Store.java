@@ -1,6 +1,9 @@
 package tessera.core.store;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,6 +33,8 @@ public final class Store {
   static final int GRACE_TICKS = 10 * Ticks.PER_SECOND;
 
   private static final int SCRUB_TICKS = 24 * 3600 * Ticks.PER_SECOND;
+
+  private static final int MOST_REMOVERS = 5;
 
   final TickClock clock;
   final FailureDetector failureDetector;
@@ -141,17 +146,26 @@ public final class Store {
     }
   }
 
-  /** Has some worker remove a job's directory in shared storage, and says whether it could. */
+  /**
+   * Has a few workers in turn remove a job's directory in shared storage, and says whether any
+   * could. One is not enough: without the mount, it would take the directory for gone.
+   */
   public void removeShared(String location, Consumer<Boolean> done) {
-    List<Member> workers = staying();
-    if (workers.isEmpty()) {
-      done.accept(false);
-    } else {
-      scheduler.inspect(
-          workers.get(Math.floorMod(nextStamp(), workers.size())),
-          new FileCopier.Inspect(location, new Inspection.Removal()),
-          result -> done.accept(result.isPresent()));
+    List<Member> workers = new ArrayList<>(staying());
+    Collections.rotate(workers, (int) nextStamp());
+    removeShared(location, workers.stream().limit(MOST_REMOVERS).iterator(), false, done);
+  }
+
+  private void removeShared(
+      String location, Iterator<Member> workers, boolean removed, Consumer<Boolean> done) {
+    if (!workers.hasNext()) {
+      done.accept(removed);
+      return;
     }
+    scheduler.inspect(
+        workers.next(),
+        new FileCopier.Inspect(location, new Inspection.Removal()),
+        result -> removeShared(location, workers, removed || result.isPresent(), done));
   }
 
   /** In words, the user of some dataset that needs a file on the worker. */
