@@ -42,7 +42,9 @@ public record EpochPlan(
     List<Placement.Machine> machines = new ArrayList<>();
     for (Member member : members) {
       long heapBytes = executors.get(machines.size()).heapBytes();
-      machines.add(new Placement.Machine(member.host(), member.threads(), heapBytes));
+      boolean hasBudget = spec.memoryBytes() != JobSpec.DEFAULT_MEMORY;
+      long wholeBytes = hasBudget ? heapBytes : Math.max(heapBytes, member.heapBytes());
+      machines.add(new Placement.Machine(member.host(), member.threads(), heapBytes, wholeBytes));
     }
     return new Placement(owners, List.copyOf(machines));
   }

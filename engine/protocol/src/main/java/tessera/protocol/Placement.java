@@ -11,8 +11,24 @@ import java.util.stream.IntStream;
  * @param machines each worker's machine
  */
 public record Placement(int[] owners, List<Machine> machines) {
-  /** A worker's host, as it advertises it, its threads, and the heap that it has in all. */
-  public record Machine(String host, int threads, long heapBytes) {}
+  /**
+   * A worker's host, as it advertises it, its threads, and the heap that it has in all.
+   *
+   * @param wholeHeapBytes the heap that it would have, had none been taken away for other jobs
+   */
+  public record Machine(String host, int threads, long heapBytes, long wholeHeapBytes) {
+    public Machine(String host, int threads, long heapBytes) {
+      this(host, threads, heapBytes, heapBytes);
+    }
+  }
+
+  public Placement withWholeHeaps() {
+    return new Placement(
+        owners,
+        machines.stream()
+            .map(each -> new Machine(each.host, each.threads, each.wholeHeapBytes))
+            .toList());
+  }
 
   public int partitions() {
     return owners.length;

@@ -3,6 +3,7 @@ package tessera.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.testkit.world.EventQueue.SECOND;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,8 @@ import tessera.api.Program;
 import tessera.api.ServedTable;
 import tessera.api.Tables;
 import tessera.core.spi.Launcher.Role;
+import tessera.graph.Graph;
+import tessera.graph.GraphInput;
 import tessera.protocol.Event;
 import tessera.protocol.Failure;
 import tessera.protocol.JobSpec;
@@ -262,6 +265,67 @@ class JobProcessesTest {
   }
 
   @Test
+  void jobWithAReducedHeapGetsAllOfItOnceTheJobThatItMadeRoomForHasEnded() {
+    running("small", JobSpec.DEFAULT_MEMORY);
+    Submission steady = steadyJob();
+    Submission late = running("late", JobSpec.DEFAULT_MEMORY);
+    makeGarbage(List.of("late"), 10);
+    assertThat(child(Role.EXECUTOR, "late").heapBytes()).isLessThan(3 * GIB / 2);
+    steady.cancel();
+    world.eventQueue().runFor(5 * SECOND);
+
+    child(Role.EXECUTOR, "late").end(new ProcessExit(Cause.OUT_OF_MEMORY, "ran out of memory"));
+    world.eventQueue().runFor(10 * SECOND);
+
+    assertThat(late.state()).isEqualTo(JobState.RUNNING);
+    assertThat(child(Role.EXECUTOR, "late").heapBytes())
+        .isEqualTo(child(Role.EXECUTOR, "small").heapBytes());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, RUNNING", "false, FAILED"})
+  void firstLoadThatOutgrowsAReducedHeapFailsOnlyABatchJob(boolean serves, JobState expected) {
+    cluster.workers().subList(1, 3).forEach(Machine::kill);
+    minWorkers = 1;
+    world.shared().put(World.SHARED + "/links", "0 1\n".getBytes(StandardCharsets.UTF_8));
+    running("steady", JobSpec.DEFAULT_MEMORY);
+    long wholeHeap = child(Role.EXECUTOR, "steady").heapBytes();
+    child(Role.EXECUTOR, "steady").setResidentBytes(3 * GIB);
+    world.eventQueue().runFor(30 * SECOND);
+    cluster.offer(
+        "graph",
+        () ->
+            (tables, options) -> {
+              GraphInput input = GraphInput.from(options, GraphInput.Use.SEND_ALONG);
+              var reservation = new Graph.Reservation(0, wholeHeap / 4 * 3, 0);
+              var _ = Graph.declare(tables, "links", input, reservation);
+              if (serves) {
+                ServedTable.declare(
+                    tables, tables.longs("counts", Partitioner.hash(), Merge.sum()));
+              }
+              return Controller::serveForever;
+            });
+    Submission job = submit("graph", JobSpec.DEFAULT_MEMORY, "--input", World.SHARED + "/links");
+    Machine worker = cluster.workers().getFirst();
+    await(
+        () ->
+            worker.process().orElseThrow().children().stream()
+                .anyMatch(each -> each.job().equals("graph")));
+    SimulatedChild swollen = child(Role.EXECUTOR, "graph");
+    swollen.process().pauseAlone();
+    swollen.setResidentBytes(wholeHeap);
+    await(
+        () ->
+            worker.process().orElseThrow().children().stream()
+                .anyMatch(each -> each.job().equals("graph") && each.heapBytes() < wholeHeap));
+
+    world.eventQueue().runFor(20 * SECOND);
+
+    assertThat(job.state()).isEqualTo(expected);
+    assertThat(job.failure().stream()).allMatch(failure -> failure.kind() == Failure.Kind.MEMORY);
+  }
+
+  @Test
   void longUsedMemoryIsNotGivenUpForAJobThatWasEvicted() {
     Submission steady = steadyJob();
     running("late", JobSpec.DEFAULT_MEMORY);
@@ -472,14 +536,14 @@ class JobProcessesTest {
     return job;
   }
 
-  private Submission submit(String name, long memoryBytes) {
+  private Submission submit(String name, long memoryBytes, String... arguments) {
     JobSpec spec =
         new JobSpec(
             name,
             ++submissions,
             name,
             new byte[0],
-            List.of(),
+            List.of(arguments),
             "/",
             minWorkers,
             5,

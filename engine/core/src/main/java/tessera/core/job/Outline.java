@@ -90,7 +90,7 @@ public record Outline(Map<String, List<String>> handles) {
     Optional<String> difference = whyNotFitting(saved);
     if (difference.isPresent()) {
       throw new Failure.Expected(
-          "the job's declarations differ between its saved state and its code: %s. declare() must do the same every time"
+          "the job's declarations differ between its saved state and its code: %s. declare() must do the same every time. If an upgrade has changed a batch job's program, cancel the job and run it again"
               .formatted(difference.get()));
     }
   }

@@ -2,9 +2,11 @@ package tessera.core.worker;
 
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,8 +41,8 @@ import tessera.protocol.spi.Scheduler;
  * of it, and is killed if it takes more. A job without one reserves a little, and may take whatever
  * the others leave. If those jobs together take too much, the one that is growing is killed. What
  * it took may have been garbage, so it starts again with an <em>allowance</em>: a heap that fits
- * beside the others. It fails only if that is too little. A serving job then gets its whole heap
- * back, and goes last.
+ * beside the others. It fails only if that is too little, and those others all still run. A serving
+ * job gets its whole heap back even then, and goes last.
  */
 final class Executors {
   private static final Logger LOG = LoggerFactory.getLogger(Executors.class);
@@ -275,6 +277,7 @@ final class Executors {
         || heapWithin(allowance) < MIN_HEAP_BYTES) {
       slot.kill(new ProcessExit(Cause.OUT_OF_MEMORY, "ran out of memory: " + taken));
     } else {
+      slot.rivals.addAll(running);
       slot.kill(slot.resize(allowance, taken));
     }
   }
@@ -303,6 +306,9 @@ final class Executors {
     /** What it may take on and off the heap, once it has been evicted. */
     long allowanceBytes = NO_ALLOWANCE;
 
+    /** The jobs among which the memory was shared out when it got its allowance. */
+    final Set<Slot> rivals = new HashSet<>();
+
     /** Whether it serves, and an allowance has proved too small. Batch jobs must then make room. */
     boolean needsWholeHeap;
 
@@ -320,7 +326,10 @@ final class Executors {
 
     void start() {
       ExecutorMemory budget = new ExecutorMemory(request.budgetBytes(), worker.threads());
-      allowanceBytes = isAlone() ? NO_ALLOWANCE : allowanceBytes;
+      if (isAlone() || !hasAllowance()) {
+        allowanceBytes = NO_ALLOWANCE;
+        rivals.clear();
+      }
       long heapBytes = hasBudget() ? budget.heapBytes() : unbudgetedHeapBytes();
       reserved = true;
       id = ++lastId;
@@ -353,6 +362,7 @@ final class Executors {
       requested = false;
       reserved = false;
       allowanceBytes = NO_ALLOWANCE;
+      rivals.clear();
       needsWholeHeap = false;
       dropExecutor();
     }
@@ -427,7 +437,8 @@ final class Executors {
     }
 
     boolean mayHaveWholeHeap() {
-      return hasAllowance() && (request.serves() || isAlone());
+      return hasAllowance()
+          && (request.serves() || rivals.stream().anyMatch(each -> !each.reserved));
     }
 
     ProcessExit liftAllowance() {

@@ -157,6 +157,9 @@ final class Loader {
   /**
    * Refuses a job whose tables on about so many vertices cannot fit, before anything is built. If
    * they might not fit in uneven shares, returns how many vertices each worker should have at most.
+   *
+   * <p>A reduced heap refuses nothing here. It is left to the executor's own check, since only its
+   * worker can give the whole heap back.
    */
   private Optional<double[]> checkMemory(RowSummary rows) {
     long vertices = rows.vertices();
@@ -179,16 +182,20 @@ final class Loader {
     int[] partitions = placement.partitionCounts();
     double[] maxVertices = new double[placement.workers()];
     boolean tight = false;
+    Placement whole = placement.withWholeHeaps();
     for (int worker = 0; worker < maxVertices.length; worker++) {
       double share = (double) partitions[worker] / placement.partitions();
-      MemoryCheck.require(placement, worker, (long) (share * bytes), ESTIMATE_ERROR);
-      double room =
-          MemoryCheck.room(placement.machines().get(worker).heapBytes(), placement.workers());
+      MemoryCheck.require(whole, worker, (long) (share * bytes), ESTIMATE_ERROR);
+      double room = roomOf(share * bytes > roomOf(placement, worker) ? whole : placement, worker);
       maxVertices[worker] = OWN_ROOM * room / MemoryCheck.bytesFor(1, bytesPerVertex);
       // Vertices without edges cost little work, so one worker could be given nearly all.
       tight |= placement.workers() > 1 && vertices > maxVertices[worker];
     }
     return tight ? Optional.of(maxVertices) : Optional.empty();
+  }
+
+  private static double roomOf(Placement heaps, int worker) {
+    return MemoryCheck.room(heaps.machines().get(worker).heapBytes(), heaps.workers());
   }
 
   private RowSummary.Detail detailFor(long vertices, double[] maxVertices) {
