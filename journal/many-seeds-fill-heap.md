@@ -12,4 +12,4 @@ Only those that the graph lacks go into a hash table, to be counted, and only on
 **Tests.** `LocalFilesIT.seedsNeedNoMemoryOfTheirOwn`, and `PageRankTest.exactlyTheListedPagesAreSeeds` for the bits.
 
 **Cost.** One more pass, and a remote read for each seed. Each slice of absent seeds takes three passes and reads the list again: that is once for up to 16 million with a heap of 8 GiB. The time was not measured.
-The program has changed, so a job with `--seeds` that is under way at the upgrade is refused, and must be run again. **Affected:** no results.
+The program has changed, so a job with `--seeds` that is under way at the upgrade is refused with a message that says so, and must be run again. That was tried on real processes, with jobs of a984cfef and 13fc7636. **Affected:** no results.

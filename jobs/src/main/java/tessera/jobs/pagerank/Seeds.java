@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import tessera.api.Aggregate;
 import tessera.api.BadInputException;
@@ -40,8 +41,16 @@ final class Seeds {
   /** A slice's hash table takes about an eighth of a heap, even if one worker has all of it. */
   private static final int HEAP_BYTES_PER_ABSENT_SEED = 512;
 
-  /** The seeds whose hashes leave this remainder. */
-  private record Slice(long remainder, long divisor) {}
+  /** Added to a slice's count before the next is sized by it, since a small count may be chance. */
+  private static final int COUNT_MARGIN = 1000;
+
+  /** The seeds whose hashes leave a remainder of at least {@code from}, and below {@code to}. */
+  record Slice(long from, long to, long divisor) {
+    boolean contains(long hash) {
+      long remainder = Math.floorMod(Partitioner.mix(hash), divisor);
+      return remainder >= from && remainder < to;
+    }
+  }
 
   private final String location;
   private final Graph links;
@@ -78,23 +87,21 @@ final class Seeds {
     own =
         tables.derived(
             "own-seeds", partition -> new OwnSeeds(partition.of(words), partition.of(links)));
+    // Build 13fc7636 saved no outline, and ran its first kernel first. As this one does not, that
+    // build's history is refused.
+    keep = tables.kernel("keep-seeds", this::keep);
     markPages =
         tables.kernel(
             "mark-pages",
             partition -> partition.of(links).forEachVertex(page -> page.update(marks, MARK)));
     markSeeds = tables.kernel("read-seeds", this::markSeeds);
-    keep = tables.kernel("keep-seeds", this::keep);
     listAbsent =
         tables.kernel(
             "list-absent-seeds",
             Codec.ofRecord(Slice.class),
             (partition, slice) -> {
               LongTable.View listed = partition.of(hashes);
-              read(
-                  partition,
-                  hash -> Math.floorMod(Partitioner.mix(hash), slice.divisor) == slice.remainder,
-                  _ -> {},
-                  hash -> listed.update(hash, 1));
+              read(partition, slice::contains, _ -> {}, hash -> listed.update(hash, 1));
             });
     countAbsent =
         tables.kernel(
@@ -117,16 +124,10 @@ final class Seeds {
     controller.pass(markPages);
     controller.pass(markSeeds);
     long sliceLines = controller.get(leastHeapBytes).orElseThrow() / HEAP_BYTES_PER_ABSENT_SEED;
-    long slices = Math.ceilDiv(controller.get(absentLines), sliceLines);
+    long lines = controller.get(absentLines);
     controller.pass(keep);
     long seeds = controller.get(found);
-    long leftOut = 0;
-    for (long slice = 0; slice < slices; slice++) {
-      controller.pass(markPages);
-      controller.pass(listAbsent, new Slice(slice, slices));
-      controller.pass(countAbsent);
-      leftOut += controller.get(absent);
-    }
+    long leftOut = countInSlices(lines, sliceLines, slice -> countAbsent(controller, slice));
     if (seeds == 0) {
       throw new BadInputException(
           "%s: none of its %d seeds is in the graph".formatted(location, leftOut));
@@ -136,6 +137,32 @@ final class Seeds {
               .formatted(leftOut, leftOut + seeds));
     }
     return seeds;
+  }
+
+  /**
+   * Adds up the distinct seeds on so many lines, in slices of about {@code most} at most. Lines may
+   * repeat, so a slice that held few is followed by a wider one.
+   */
+  static long countInSlices(long lines, long most, ToLongFunction<Slice> distinctIn) {
+    long divisor = Math.ceilDiv(lines, most);
+    long total = 0;
+    long from = 0;
+    long width = 1;
+    while (from < divisor) {
+      long to = Math.min(divisor, from + width);
+      long count = distinctIn.applyAsLong(new Slice(from, to, divisor));
+      total += count;
+      width = Math.max(1, (to - from) * most / (count + COUNT_MARGIN));
+      from = to;
+    }
+    return total;
+  }
+
+  private long countAbsent(Controller controller, Slice slice) {
+    controller.pass(markPages);
+    controller.pass(listAbsent, slice);
+    controller.pass(countAbsent);
+    return controller.get(absent);
   }
 
   private void markSeeds(Partition partition) {

@@ -1,6 +1,7 @@
 package tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.nio.charset.StandardCharsets;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -244,6 +246,22 @@ class JobProcessesTest {
 
     assertThat(jobs).allMatch(job -> job.state() == JobState.RUNNING);
     assertThat(status().workers()).allMatch(worker -> worker.excluded().isEmpty());
+  }
+
+  @Test
+  @Tag("known-bug")
+  void jobThatKeepsMoreThanAnEqualShareDoesNotFailForAnothersGarbage() {
+    running("small", JobSpec.DEFAULT_MEMORY);
+    Submission large = running("large", JobSpec.DEFAULT_MEMORY);
+    makeGarbage(List.of("small", "large"), 30);
+    SimulatedChild executor = child(Role.EXECUTOR, "large");
+    assertThat(executor.heapBytes()).isLessThan(3 * GIB);
+
+    // It needs 3 GiB, and the other an eighth of one.
+    executor.end(new ProcessExit(Cause.OUT_OF_MEMORY, "ran out of memory"));
+    world.eventQueue().runFor(10 * SECOND);
+
+    assertThrows(AssertionError.class, () -> assertThat(large.state()).isEqualTo(JobState.RUNNING));
   }
 
   @Test

@@ -320,7 +320,8 @@ class ServingStateTest {
 
     await(() -> job.state() == JobState.FAILED);
     assertThat(job.failure().orElseThrow().message())
-        .containsSubsequence("differ between its saved state and its code", "counts", "others");
+        .containsSubsequence("differ between its saved state and its code", "counts", "others")
+        .contains("If an upgrade has changed a batch job's program");
   }
 
   @Test
