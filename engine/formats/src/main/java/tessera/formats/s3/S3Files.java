@@ -9,11 +9,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 import software.amazon.awssdk.services.s3.model.S3Object;
 import tessera.core.spi.FileStore;
 import tessera.formats.remote.Parallel;
@@ -31,6 +33,8 @@ public final class S3Files implements FileStore {
 
   /** Metadata that holds the version of a moved object's source. A copy may get another tag. */
   private static final String MOVED_FROM = "tessera-moved-from";
+
+  private final Set<String> listedBuckets = ConcurrentHashMap.newKeySet();
 
   @Override
   public Optional<Entry> describe(String location) throws IOException {
@@ -50,9 +54,10 @@ public final class S3Files implements FileStore {
   }
 
   /** A page may be empty and yet not the last, as it is behind many delete markers. */
-  private static boolean hasKeysBelow(S3Key at) throws IOException {
+  private boolean hasKeysBelow(S3Key at) throws IOException {
     ListObjectsV2Request request = below(at).maxKeys(1).build();
-    return at.send(
+    return sendListing(
+        at,
         s3 -> {
           for (ListObjectsV2Response page : s3.listObjectsV2Paginator(request)) {
             if (!page.contents().isEmpty()) {
@@ -61,6 +66,25 @@ public final class S3Files implements FileStore {
             requireContinuation(at, page);
           }
           return false;
+        });
+  }
+
+  /** A store that denies a bucket which it has listed is failing, and its files are not absent. */
+  private <T> T sendListing(S3Key at, S3Key.Request<T> listing) throws IOException {
+    return at.send(
+        s3 -> {
+          try {
+            T answer = listing.send(s3);
+            listedBuckets.add(at.bucket());
+            return answer;
+          } catch (NoSuchBucketException e) {
+            if (listedBuckets.contains(at.bucket())) {
+              throw new IOException(
+                  at.location() + ": the store denies that the bucket exists, but listed it before",
+                  e);
+            }
+            throw e;
+          }
         });
   }
 
@@ -192,7 +216,7 @@ public final class S3Files implements FileStore {
     }
   }
 
-  private static List<String> keysBelow(S3Key at) throws IOException {
+  private List<String> keysBelow(S3Key at) throws IOException {
     return pages(at, below(at).build()).stream()
         .flatMap(page -> page.contents().stream())
         .map(S3Object::key)
@@ -226,10 +250,10 @@ public final class S3Files implements FileStore {
     }
   }
 
-  private static List<ListObjectsV2Response> pages(S3Key at, ListObjectsV2Request request)
+  private List<ListObjectsV2Response> pages(S3Key at, ListObjectsV2Request request)
       throws IOException {
     try {
-      var pages = at.send(s3 -> s3.listObjectsV2Paginator(request).stream().toList());
+      var pages = sendListing(at, s3 -> s3.listObjectsV2Paginator(request).stream().toList());
       requireContinuation(at, pages.getLast());
       return pages;
     } catch (NoSuchFileException _) {

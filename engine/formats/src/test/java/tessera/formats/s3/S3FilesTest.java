@@ -3,6 +3,7 @@ package tessera.formats.s3;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tessera.formats.s3.FakeS3.answer;
 
 import com.sun.net.httpserver.HttpHandler;
@@ -71,6 +72,20 @@ class S3FilesTest {
     once(Operation.DELETE, request -> answer(request, 404, body));
     files.delete(FILE);
     assertThat(store.objects).isEmpty();
+  }
+
+  @Test
+  void bucketIsTakenForMissingOnlyUntilItHasBeenListed() throws IOException {
+    String missing = "<Error><Code>NoSuchBucket</Code></Error>";
+    once(Operation.LIST, request -> answer(request, 404, missing));
+    assertThat(files.list("s3://bucket/directory")).isEmpty();
+    assertThat(files.list("s3://bucket/directory")).hasSize(1);
+
+    always(Operation.LIST, request -> answer(request, 404, missing));
+    assertThatThrownBy(() -> files.list("s3://bucket/directory"))
+        .hasMessageContaining("denies that the bucket exists");
+    assertThatThrownBy(() -> files.describe("s3://bucket/directory"))
+        .hasMessageContaining("denies that the bucket exists");
   }
 
   @Test
