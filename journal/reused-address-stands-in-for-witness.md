@@ -7,7 +7,7 @@ The leader did not wait, and an acknowledged update was lost in silence.
 
 **Cause.** A worker with the witness's host and state path was taken to be the witness with an empty disk and a new name. But addresses are reused, and most deployments give every worker the same path.
 
-**Fix.** Only a worker with the witness's name answers for it.
+**Fix.** Only a worker with the witness's name answers for it. [One exception](two-lost-machines-wait-for-old-names.md) was added later.
 
 **Test.** `ControllerDisksTest.anotherWorkerAtTheWitnessesAddressDoesNotAnswerForIt`.
 

@@ -36,6 +36,7 @@ public final class SimulatedEnsemble {
   private final List<Candidate> believers = new ArrayList<>();
 
   private final Map<Machine, Member> members = new LinkedHashMap<>();
+  private final Map<String, String> controllersByHost = new TreeMap<>();
   private @Nullable Term leader;
   private @Nullable Candidate resigned;
   private long terms;
@@ -102,6 +103,11 @@ public final class SimulatedEnsemble {
   /** Gives each of three controllers a disk of the ensemble. */
   public void embedIn(List<Machine> controllers) {
     controllers.forEach(controller -> members.put(controller, new Member()));
+  }
+
+  /** Has leaders take a worker to be on a controller's machine, and no longer on any other's. */
+  public void placeBeside(Machine controller, Machine worker) {
+    controllersByHost.put(worker.name(), controller.address());
   }
 
   /** Keeps writes from a controller's disk, until the returned action is run. */
@@ -269,6 +275,11 @@ public final class SimulatedEnsemble {
           .filter(member -> member.getValue().behindAt == null)
           .map(member -> member.getKey().address())
           .collect(Collectors.toSet());
+    }
+
+    @Override
+    public boolean isOn(String controller, String host) {
+      return controller.equals(controllersByHost.get(host));
     }
 
     @Override

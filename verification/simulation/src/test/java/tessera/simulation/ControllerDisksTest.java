@@ -376,6 +376,70 @@ class ControllerDisksTest {
   }
 
   @Test
+  void aWorkerWithAnEmptyDiskAnswersForTheOneThatWasInItsPlace() {
+    startWithMadeUpNames(3);
+    for (int i = 0; i < 3; i++) {
+      cluster.ensemble().placeBeside(cluster.controllers().get(i), cluster.workers().get(i));
+    }
+    serve(0);
+    cluster.machines().forEach(Machine::cutPower);
+    loseDisksExcept(cluster.controllers().getFirst(), true);
+    for (Machine worker : cluster.workers().subList(1, 3)) {
+      worker.disk().erase();
+      cluster.rename(worker);
+    }
+    cluster.machines().forEach(this::revive);
+
+    assertThat(read()).isEqualTo(acknowledged);
+  }
+
+  /** One thing that the test above relies on is missing, so the witness may yet come back. */
+  @ParameterizedTest
+  @ValueSource(strings = {"no controller", "reused address", "whole disk", "old worker", "named"})
+  void workerInTheWitnessesPlaceDoesNotAnswerForItInDoubt(String doubt) {
+    if (doubt.equals("named")) {
+      start(1, 3, 4);
+    } else {
+      startWithMadeUpNames(4);
+    }
+    Machine survivor = standby();
+    Machine witness = cluster.workers().getFirst();
+    Machine beside = doubt.equals("whole disk") ? survivor : allBut(survivor).getFirst();
+    if (!doubt.equals("no controller") && !doubt.equals("reused address")) {
+      cluster.ensemble().placeBeside(beside, witness);
+    }
+    serve(0);
+    world.eventQueue().runFor(3 * SECOND);
+    cluster.machines().forEach(Machine::cutPower);
+    loseDisksExcept(survivor, true);
+    if (doubt.equals("reused address")) {
+      cluster.ensemble().placeBeside(beside, witness);
+    }
+    if (!doubt.equals("old worker")) {
+      witness.disk().erase();
+    }
+    cluster.rename(witness);
+    cluster.machines().forEach(this::revive);
+
+    List<Reply> replies = new ArrayList<>();
+    client.ask(new Request.ListJobs(), replies::add);
+    world.eventQueue().runFor(60 * SECOND);
+    assertThat(replies).isEmpty();
+  }
+
+  private void startWithMadeUpNames(int workers) {
+    start(1, 3, 0);
+    for (int i = 0; i < workers; i++) {
+      cluster.addWorker();
+      Machine worker = cluster.workers().getLast();
+      worker.kill();
+      cluster.rename(worker, "worker-%012x".formatted(i));
+      revive(worker);
+    }
+    world.eventQueue().runFor(5 * SECOND);
+  }
+
+  @Test
   void aWorkerWithAnEmptyDiskAnswersForTheOneWhoseNameItIsGiven() {
     start(1, 3, 3);
     serve(0);

@@ -2,8 +2,11 @@ package tessera.core.metadata;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.regex.Pattern;
 import tessera.core.spi.MetadataStore.Replica;
+import tessera.core.spi.MetadataStore.Replicas;
 import tessera.protocol.Message.Heartbeat;
 
 /**
@@ -26,14 +29,60 @@ record Roster(
   static final String KEY = "roster";
   static final Roster NONE = new Roster(Map.of(), List.of(), false, 0, false);
 
+  private static final Pattern MADE_UP_NAME = Pattern.compile("worker-[0-9a-f]{12}");
+
   /**
-   * A worker, and the place of its disk. Only its name identifies it, since addresses are reused.
+   * A worker, and the place of its disk.
+   *
+   * @param host the worker's own, or {@code CONTROLLER/HOST} on the machine of the controller with
+   *     that address
    */
   record Witness(String name, String host, String stateDirectory) {
     static Witness of(Heartbeat heartbeat) {
       return new Witness(
           heartbeat.worker().name(), heartbeat.worker().host(), heartbeat.stateDirectory());
     }
+
+    Witness beside(Optional<String> controller) {
+      return controller.map(at -> new Witness(name, at + "/" + host, stateDirectory)).orElse(this);
+    }
+  }
+
+  /**
+   * The controller on that host's machine, as far as is known yet. Of several, one on that host.
+   */
+  Optional<String> controllerOn(String host, Replicas replicas) {
+    List<String> there =
+        controllers.keySet().stream().filter(at -> replicas.isOn(at, host)).sorted().toList();
+    return there.stream()
+        .filter(at -> at.startsWith(host + ":"))
+        .findFirst()
+        .or(() -> there.stream().findFirst());
+  }
+
+  /**
+   * Whether this is the witness, or shows that the witness's disk is lost. Addresses are reused, so
+   * a worker of another name does that only on a controller's machine: the witness was on it, the
+   * controller's disk is new, and so is the directory that held the witness's made-up name.
+   */
+  boolean speaksFor(Heartbeat worker, Witness witness, Replicas replicas) {
+    Witness own = Witness.of(worker);
+    if (own.name.equals(witness.name)) {
+      return true;
+    }
+    return worker.seen().revision() == 0
+        && MADE_UP_NAME.matcher(witness.name).matches()
+        && own.stateDirectory.equals(witness.stateDirectory)
+        && witnesses.stream().noneMatch(other -> other.name.equals(own.name))
+        && controllers.keySet().stream()
+            .filter(at -> own.beside(Optional.of(at)).host.equals(witness.host))
+            .anyMatch(at -> hasNewDisk(at, replicas.voting()) && replicas.isOn(at, own.host));
+  }
+
+  private boolean hasNewDisk(String controller, Map<String, Replica> voting) {
+    Replica was = controllers.get(controller);
+    Replica is = voting.get(controller);
+    return was != null && is != null && was.disk() != is.disk();
   }
 
   /** Whether two of the voting controllers are as they were. Every write reached one of any two. */

@@ -17,6 +17,7 @@ import tessera.core.metadata.Roster.Witness;
 import tessera.core.rpc.RequestClient;
 import tessera.core.spi.MetadataStore;
 import tessera.core.spi.MetadataStore.Replica;
+import tessera.core.spi.MetadataStore.Replicas;
 import tessera.core.task.Ticks;
 import tessera.protocol.Member;
 import tessera.protocol.Message.Heartbeat;
@@ -120,7 +121,8 @@ public final class Takeover {
     if (open == null || closed) {
       return;
     }
-    Map<String, Replica> voting = store.replicas().orElseThrow().voting();
+    Replicas replicas = store.replicas().orElseThrow();
+    Map<String, Replica> voting = replicas.voting();
     if (own.roster().hasTwoOf(voting, Replica::equals)) {
       search = null;
       lead(own);
@@ -137,7 +139,7 @@ public final class Takeover {
     List<String> unheard = new ArrayList<>();
     for (Witness witness : roster.witnesses()) {
       List<Heartbeat> speakers =
-          workers.stream().filter(worker -> worker.worker().name().equals(witness.name())).toList();
+          workers.stream().filter(worker -> roster.speaksFor(worker, witness, replicas)).toList();
       speakers.forEach(open::ask);
       if (speakers.stream().noneMatch(worker -> open.hasAnswered(worker.worker()))) {
         unheard.add(witness.name());
@@ -314,7 +316,9 @@ public final class Takeover {
           controller.workers().stream()
               .filter(worker -> !controller.isDrained(worker.worker()))
               .toList();
-      return choice.review(workers, store.replicas().orElseThrow().voting(), termOffset);
+      Replicas replicas = store.replicas().orElseThrow();
+      return choice.review(
+          workers, replicas.voting(), host -> recorded.controllerOn(host, replicas), termOffset);
     }
   }
 }

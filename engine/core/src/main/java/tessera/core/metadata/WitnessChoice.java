@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tessera.core.metadata.Roster.Witness;
@@ -48,7 +49,11 @@ final class WitnessChoice {
   }
 
   /** Takes the live workers that are not drained, once a tick. Returns what the roster is to be. */
-  Roster review(List<Heartbeat> workers, Map<String, Replica> voting, long termOffset) {
+  Roster review(
+      List<Heartbeat> workers,
+      Map<String, Replica> voting,
+      Function<String, Optional<String>> controllerOn,
+      long termOffset) {
     tick++;
     failedTicks.values().removeIf(failed -> tick - failed > AVOIDED_TICKS);
     fit = new LinkedHashMap<>();
@@ -58,7 +63,12 @@ final class WitnessChoice {
     Map<String, Replica> controllers = new TreeMap<>(roster.controllers());
     controllers.putAll(voting);
     boolean required = roster.required() || workers.size() >= 3;
-    roster = new Roster(controllers, nextWitnesses(), required, termOffset, false);
+    List<Witness> witnesses = new ArrayList<>();
+    for (Witness witness : nextWitnesses()) {
+      Heartbeat heard = fit.get(witness.name());
+      witnesses.add(heard == null ? witness : witness.beside(controllerOn.apply(witness.host())));
+    }
+    roster = new Roster(controllers, witnesses, required, termOffset, false);
     return roster;
   }
 

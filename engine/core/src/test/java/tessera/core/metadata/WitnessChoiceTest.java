@@ -23,7 +23,7 @@ class WitnessChoiceTest {
 
   @Test
   void onlyAWorkerOnTheThirdMachineAddsADisk() {
-    choice.review(workers, Map.of(), 0);
+    choice.review(workers, Map.of(), _ -> Optional.empty(), 0);
     Member first = workers.getFirst().worker();
 
     assertThat(choice.best(Optional.of(first), BESIDE_A_HOLDER).map(Member::host)).contains("h2");
@@ -32,8 +32,8 @@ class WitnessChoiceTest {
 
   @Test
   void anyWorkerWillDoOnceTheThirdMachineIsGone() {
-    choice.review(workers, Map.of(), 0);
-    choice.review(workers.subList(0, 8), Map.of(), 0);
+    choice.review(workers, Map.of(), _ -> Optional.empty(), 0);
+    choice.review(workers.subList(0, 8), Map.of(), _ -> Optional.empty(), 0);
 
     Member witness = choice.best(Optional.empty(), BESIDE_A_HOLDER).orElseThrow();
     assertThat(choice.addsADisk(witness, BESIDE_A_HOLDER)).isTrue();

@@ -1,0 +1,24 @@
+# After two machines' disks were lost, the leader waited for their workers' old names
+
+Date: 2027-01-06. Status: fixed.
+
+**Found by** a tester of fixes, as `two-lost-machines-wait-for-old-names`. Each of three machines had one disk, a controller, and a worker without `--name`.
+Two came back empty, their workers made up new names, and the leader waited for the old ones until an operator acted.
+
+**Cause.** The fix for [reused addresses](reused-address-stands-in-for-witness.md) let only a worker with a witness's name answer for it. A made-up name is lost with its disk.
+
+**Fix.** The roster notes which controller's machine each witness is on. A worker of another name answers for a witness only if all of these hold (`Roster.speaksFor`):
+
+- The witness was on a controller's machine, and the worker is on that controller's machine now, with the same address and state directory. A controller that is given some other worker's old address does not pass.
+- That controller's disk is new.
+- The worker has never followed a leader, so its state directory is new too.
+- The witness's name was made up. One that was given comes back by itself.
+
+**Tests.** `ControllerDisksTest.aWorkerWithAnEmptyDiskAnswersForTheOneThatWasInItsPlace` is back, with its workers on the controllers' machines.
+`workerInTheWitnessesPlaceDoesNotAnswerForItInDoubt` takes the conditions away one at a time.
+
+**What is left.** If a worker without `--name` comes back empty on any other machine, or at another address, the leader still waits for an operator: it sees just what it would if the witness were late and its address reused.
+And an empty worker that passes is believed, as one with the witness's `--name` is. If the old worker's disk survived and was moved elsewhere, it must be started first. `docs/operations.md` says both.
+
+**Cost.** A leader may write the roster once or twice more while it looks names up; this was not measured. The stored format is the same, but a witness's host may now begin with a controller's address.
+**Affected:** no data, and no release.
