@@ -9,9 +9,10 @@ On that machine the directory then passed for the shared one. A worker there cou
 
 **The cause.** The leader asked the workers about a missing mount only if it failed to make the directory.
 
-**The fix.** It asks first, and waits if they see files where it sees none. The directory of a serving job that has run is never made again: `resume` says to mount it or put it back.
+**The fix.** It asks first, and waits if they see files where it sees none. The directory of a serving job that has a checkpoint is never made again: `resume` says to mount it or put it back.
+The first version refused a job that had never saved anything too, as a tester of it showed (`unsaved-serving-job-cannot-be-resumed`).
 
-**The tests.** The two in `CopiesTest` whose names end in `UnderAnEmptyMountPoint`.
+**The tests.** The two in `CopiesTest` whose names end in `UnderAnEmptyMountPoint`, and `servingJobThatNeverSavedIsResumedWithoutItsDirectory`.
 
 **The cost.** Such a job is not admitted until the leader has the mount. A new job cannot tell a missing mount from a store that is still empty.
 

@@ -39,7 +39,7 @@ public final class Attach {
       return existing.get();
     }
     try {
-      client.submit(wanted);
+      Admitting.submit(client, wanted);
       return wanted;
     } catch (RequestException e) {
       if (e.reason() != RequestException.Reason.BAD_REQUEST) {
@@ -66,7 +66,7 @@ public final class Attach {
     }
     if (existing.submission() != wanted.submission()) {
       // This also refuses a finished job whose output has since been removed or replaced.
-      client.resume(existing.name(), existing.submission());
+      Admitting.resume(client, existing);
       requireItsTable(client, existing);
     }
     return Optional.of(existing);

@@ -37,7 +37,7 @@ public final class ResumeCommand implements Action {
     events.open();
     try (ProtocolClient client = ProtocolClient.connect(directory)) {
       JobSpec spec = client.specification(job);
-      client.resume(job, spec.submission());
+      Admitting.resume(client, spec);
       Attach.requireItsTable(client, spec);
       if (detach) {
         requireResumable(client, job);

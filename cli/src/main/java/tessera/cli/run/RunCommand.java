@@ -175,7 +175,7 @@ public final class RunCommand implements Action {
           name.isEmpty() ? freeName(client.status(), JobSpec.usualName(job.choice.code())) : name;
       try {
         JobSpec spec = job.spec(chosen, Math.max(1, job.minWorkers));
-        client.submit(spec);
+        Admitting.submit(client, spec);
         return spec;
       } catch (RequestException e) {
         if (!name.isEmpty()

@@ -610,6 +610,21 @@ public class CopiesTest {
   }
 
   @Test
+  void servingJobThatNeverSavedIsResumedWithoutItsDirectory() {
+    start(3, 0, 0);
+    Machine leader = cluster.ensemble().leader();
+    leader.setMounted(false);
+    submit(new Counters(), List.of(), Cluster.CHECKPOINTS, 0);
+    await(() -> job.state() == JobState.FAILED);
+
+    leader.setMounted(true);
+    job.resume();
+
+    await(() -> job.state() == JobState.RUNNING || job.state() == JobState.FAILED);
+    updateEveryKey();
+  }
+
+  @Test
   void newJobMakesNoCheckpointDirectoryUnderAnEmptyMountPoint() {
     start(3, 0, 0);
     world.shared().put(World.SHARED + "/other", new byte[1]);

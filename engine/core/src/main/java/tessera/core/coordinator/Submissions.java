@@ -423,6 +423,10 @@ final class Submissions {
     admissions.close();
   }
 
+  private boolean hasCheckpoint(String name) {
+    return jobs.named(name).flatMap(job -> job.metadata().checkpoint.get()).isPresent();
+  }
+
   private void admit(
       JobSpec spec,
       boolean hasRun,
@@ -440,6 +444,7 @@ final class Submissions {
                 term.nextStamp(),
                 knownClaims(),
                 hasRun,
+                restored.isPresent() || (hasRun && hasCheckpoint(spec.name())),
                 restored,
                 resumed,
                 context,

@@ -81,7 +81,7 @@ public record Admission(Environment environment) {
       throws IOException {
     JobSpec spec = request.spec();
     Arguments arguments = argumentsOf(request);
-    Declarations job = check(spec, arguments, request.hasRun(), leader);
+    Declarations job = check(spec, arguments, request, leader);
     Optional<String> misfit = whyNotFitting(request, Outline.of(job));
     if (misfit.isPresent()) {
       throw new BadInputException(
@@ -178,7 +178,7 @@ public record Admission(Environment environment) {
     Optional<Publication> publication = resumed.publication();
     OutputDirectory output = new OutputDirectory(environment.files(), job.output(), job.staging());
     if (publication.isEmpty()) {
-      check(job.spec(), argumentsOf(request), true, leader);
+      check(job.spec(), argumentsOf(request), request, leader);
     }
     awaitMount(output.staging(), leader);
     if (publication.isPresent() ? output.isPending(publication.get()) : output.isClaimed()) {
@@ -222,8 +222,10 @@ public record Admission(Environment environment) {
     return false;
   }
 
-  private Declarations check(JobSpec spec, Arguments arguments, boolean hasRun, LeaderProxy leader)
+  private Declarations check(
+      JobSpec spec, Arguments arguments, DriverMessage.Admit request, LeaderProxy leader)
       throws IOException {
+    boolean hasRun = request.hasRun();
     if (!spec.name().matches("[A-Za-z0-9][A-Za-z0-9._-]{0,99}")) {
       throw new BadInputException(
           "--name takes letters, digits, dots, dashes and underscores, not \""
@@ -262,7 +264,9 @@ public record Admission(Environment environment) {
         // Made under an empty mount point, it would pass for the shared one on this machine.
         awaitMount(location, leader);
       }
-      if (hasRun && !job.allServices().isEmpty() && checkpoints.get().mayLackItsMount()) {
+      if (request.hasSaved()
+          && !job.allServices().isEmpty()
+          && checkpoints.get().mayLackItsMount()) {
         throw new Failure.Expected(
             "cannot see the job's checkpoints at %s; mount them there, or put them back"
                 .formatted(location));

@@ -60,6 +60,7 @@ public final class DriverMessage {
    *
    * @param stamp differs from that of every other attempt to admit this job
    * @param hasRun whether it is resumed or restored, and so may have checkpoint files
+   * @param hasSaved whether it is restored or has a checkpoint, and so must have its directory
    * @param restored present if it comes from a backup
    * @param resumed present if it has failed, and goes on with the files that it has staged
    * @param context present if it has failed, unless an earlier release admitted it
@@ -69,6 +70,7 @@ public final class DriverMessage {
       long stamp,
       Claims.Known claims,
       boolean hasRun,
+      boolean hasSaved,
       Optional<Restoring> restored,
       Optional<Resumed> resumed,
       Optional<JobMetadata.Context> context,

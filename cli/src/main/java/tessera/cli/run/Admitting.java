@@ -1,0 +1,57 @@
+package tessera.cli.run;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import tessera.client.ProtocolClient;
+import tessera.client.RequestException;
+import tessera.protocol.JobSpec;
+import tessera.protocol.Status;
+
+/**
+ * Submits or resumes a job. The leader may wait for a mount for longer than a request does, and it
+ * limits that wait itself, so the request is repeated meanwhile.
+ */
+final class Admitting {
+  private static final String WAITING = "waiting for storage";
+
+  /** Short, since it adds to the wait for a cluster that is down. */
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
+
+  private Admitting() {}
+
+  static void submit(ProtocolClient client, JobSpec job) {
+    repeat(() -> client.submit(job), () -> whyWaiting(client, job.name()));
+  }
+
+  static void resume(ProtocolClient client, JobSpec job) {
+    repeat(() -> client.resume(job.name(), job.submission()), () -> whyWaiting(client, job.name()));
+  }
+
+  static void repeat(Runnable request, Supplier<Optional<String>> whyWaiting) {
+    while (true) {
+      try {
+        request.run();
+        return;
+      } catch (RequestException e) {
+        if (e.reason().refused()) {
+          throw e;
+        }
+        System.err.println(whyWaiting.get().orElseThrow(() -> e));
+      }
+    }
+  }
+
+  private static Optional<String> whyWaiting(ProtocolClient client, String name) {
+    return client
+        .withTimeout(STATUS_TIMEOUT)
+        .tryStatus()
+        .map(Status::jobs)
+        .orElse(List.of())
+        .stream()
+        .filter(job -> job.name().equals(name) && job.detail().startsWith(WAITING))
+        .map(Status.Job::detail)
+        .findFirst();
+  }
+}
