@@ -180,9 +180,11 @@ The names in the entries are those of cases that show the bugs on real processes
 - [`--by host` on a saved graph counted tables for every page](by-host-of-saved-graph-is-refused.md)
 - [A job that was cancelled during its admission could still run](cancel-during-admission-is-forgotten.md)
 - [A job could not be cancelled while its output store hung](cancel-hangs-on-hung-output-store.md)
+- [An ended job's checkpoints stayed if the leader and one worker lacked the mount](cancel-leaves-checkpoints-if-worker-lacks-mount.md)
 - [A job that caught an error went on to a wrong answer](caught-exact-sum-overflow-gives-wrong-sum.md)
 - [A certificate was dated before the slow part of making it](certificate-is-dated-too-early.md)
 - [Files that only seemed empty were taken for no data](changes-cut-to-no-bytes-are-ignored.md)
+- [A leader without the mount made the job's checkpoint directory on its own disk](checkpoint-directory-under-empty-mount-point.md)
 - [A checkpoint of many segments could not be restored](checkpoint-of-many-segments-cannot-be-restored.md)
 - [A checkpoint of PageRank takes longer than a round](checkpoint-takes-longer-than-a-round.md) (open)
 - [Clients with short timeouts never left a silent controller](clients-never-leave-silent-controller.md)
@@ -191,27 +193,35 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A commit was finished over old parts that had been copied back](commit-mixes-parts-copied-back-without-marker.md)
 - [What is not text was read as text if it was compressed](compressed-utf16-is-read-as-garbage.md)
 - [On a user's ensemble, a new controller was listed before it had the jobs' jars](controller-is-listed-before-it-has-jars.md)
+- [A controller with a bad disk misjudged who could replace it](controller-misjudges-its-replacements.md)
 - [A serving job built on a corrupt file in `--checkpoints`](corrupt-file-in-checkpoint-store.md)
 - [A serving job on two workers never failed of its own bug](crashing-service-on-two-workers-never-fails.md)
+- [Damaged zstd and Parquet were read, although Hadoop's checksums showed the damage](crc-file-is-ignored-for-zstd.md)
 - [A gateway that was cut off deleted later URLs](cut-off-gateway-deletes-later-urls.md)
+- [Under systemd, a controller that could not bind its dashboard stayed down](dashboard-port-in-use-stops-controller-for-good.md)
 - [A disk that failed under a live worker was never repaired](dead-disk-is-never-repaired.md)
 - [A folder beside `--state` opened a debugger port](debug-folder-beside-state-opens-debugger.md)
 - [Declarations that differed between nodes went unnoticed](declarations-differ-between-nodes-unnoticed.md)
 - [An update that waited at a paused controller counted in a later job](delayed-update-counts-in-later-job.md)
+- [A deleted checkpoint directory makes a batch job leave out healthy workers](deleted-checkpoint-directory-evicts-healthy-workers.md) (open)
 - [`link/../x` named another file than it does to the system](dot-dot-after-symlink-names-another-directory.md)
+- [`drain` returned while the worker had the third copy of a jar](drain-leaves-jar-with-two-copies.md)
 - [A drain took a published table from three copies to one](drain-takes-table-down-to-one-copy.md)
 - [An emptied S3 prefix passed for a missing mount](emptied-s3-prefix-passes-for-missing-mount.md)
 - [Controllers waited in silence once a user's ensemble was erased under them](erased-ensemble-refuses-sessions-for-ever.md)
+- [An executor that had lost its mount took the checkpoint for lost](executor-without-mount-takes-checkpoint-for-lost.md)
 - [An export lost the names of columns](export-loses-column-names.md)
 - [An export wrote line breaks in ids as they were](export-writes-line-breaks-of-ids.md)
 - [After a failed candidacy, no standby took over from a paused leader](failed-candidacy-leaves-no-leader.md)
 - [A commit that stopped half way left neither output](failed-commit-destroys-old-output.md)
 - [A failed job could not be backed up after its controllers had lost its jar](failed-job-cannot-be-backed-up-after-disk-loss.md)
+- [A file with a glob's own name hid all that the glob matched](file-named-like-the-glob-hides-matches.md)
 - [`file://localhost/dir` was taken for a relative path](file-uri-with-host-names-another-directory.md)
 - [A file whose name is not UTF-8 was skipped](file-with-non-utf8-name-is-skipped.md)
 - [One answer had more than `max_urls_per_queue`](frontier-answer-exceeds-max-urls-per-queue.md)
-- [One bad URL ended a stream](frontier-bad-url-ends-the-stream.md) (fixed in part)
+- [One bad URL ended a stream](frontier-bad-url-ends-the-stream.md)
 - [A late checkpoint broke a queue's delay](frontier-delay-broken-by-late-checkpoint.md)
+- [One crawler's filters stopped the frontier for all others](frontier-filter-stalls-all-crawlers.md)
 - [A lease could end while its extension waited](frontier-lease-ends-while-extension-waits.md)
 - [A lease ran out while its URL waited in the gateway](frontier-lease-runs-out-inside-gateway.md)
 - [A repeated completion undid a later one](frontier-repeat-undoes-later-completion.md)
@@ -220,13 +230,16 @@ The names in the entries are those of cases that show the bugs on real processes
 - [On a user's ensemble, a controller with a full disk led](full-controller-leads-on-outside-zookeeper.md)
 - [With every disk full, a job that could not load took too long to say so](full-disks-are-reported-too-late.md)
 - [A job was killed for its garbage](garbage-counts-as-memory-in-use.md)
-- [A job is still killed for garbage that outruns a collection](garbage-of-two-threads-kills-job.md) (open)
+- [A job was killed for garbage that outran a collection](garbage-of-two-threads-kills-job.md)
+- [A gateway that was cut off did not learn that its crawler had left](gateway-misses-that-crawler-left.md)
 - [`generate --part` deleted other programs' files](generate-part-deletes-spark-file.md)
+- [A frontier setting that was given up could displace a later one](given-up-setting-displaces-a-later-one.md)
 - [A glob was refused because of the job's own output](glob-is-refused-for-the-jobs-own-output.md)
 - [A glob left out an unfinished output, or was refused for the job's own](glob-leaves-out-uncommitted-named-output.md)
 - [Globs read other files than they named](glob-matches-other-files.md)
 - [A glob with a final slash also read plain files](glob-with-final-slash-reads-files.md)
 - [Going back a release failed every job with a jar](going-back-a-release-fails-jar-jobs.md)
+- [Going back to 33b22c0c stranded a serving job whose input had a new time](going-back-strands-serving-job-on-touched-input.md)
 - [Files named `*.tsv.gzip` were split at spaces](gzip-suffix-is-not-understood.md)
 - [A checkpoint on HDFS was saved with one copy](hdfs-checkpoint-is-saved-with-one-copy.md)
 - [One file under two names counted twice](hdfs-file-under-two-names-counts-twice.md)
@@ -236,23 +249,31 @@ The names in the entries are those of cases that show the bugs on real processes
 - [An HDFS file that was never closed was read in part](hdfs-unclosed-file-is-read-in-part.md)
 - [`-h` or `--help` in the place of a value exited with 0](help-in-place-of-a-value-exits-with-0.md)
 - [An HTTP drop ignored a version in its body](http-drop-ignores-version-in-body.md)
+- [HTTP ended a `top` that took over 60 s](http-ends-a-long-top.md)
+- [A huge vertex failed `cdlp` and `lcc` with "integer overflow"](huge-vertex-overflows-an-integer.md)
 - [A hung disk held up a load for ever](hung-disk-in-load-hangs-job.md)
 - [A leader whose disk hung stopped the cluster](hung-disk-of-leader-stops-cluster.md)
 - [With a standby's disk hung, restarting the leader stopped the cluster](hung-standby-blocks-election-after-leader-restart.md)
 - [Import dropped links for weights that no job used](import-drops-links-for-unused-weights.md)
 - [An interrupted fault check filled the machine's own disk](interrupted-check-fills-the-machines-disk.md)
 - [An interrupted `generate --overwrite` left neither output](interrupted-generate-leaves-neither-output.md)
+- [A jar that fitted only the leader's disk stopped the cluster](jar-that-fits-only-the-leader-stops-the-cluster.md)
 - [After a cluster was erased, a running client read another table](java-client-reads-other-table-after-restore.md)
 - [Single lookups outlasted the client's time limit](java-lookups-outlast-their-timeout.md)
 - [Different ids and keys were taken for one in the Java client](java-update-ids-collide-on-surrogates.md)
+- [A job that keeps more than an equal share can fail for another's garbage](job-that-fits-fails-for-a-neighbours-garbage.md) (open)
 - [A job without checkpoints waited for a slow machine to its end](job-without-checkpoints-keeps-slow-machine.md)
+- [A job without checkpoints could start again without end](job-without-checkpoints-starts-again-without-end.md)
 - [A kept part no longer matched the kernel's other output](kept-part-misaligns-two-outputs.md)
 - [`forEachChanged` visited the unchanged entries of a kept table](kept-table-shows-unchanged-entries.md)
 - [A kernel's argument leaked between partitions](kernel-argument-leaks-between-partitions.md)
+- [The cost that k-means reports varied in its last digit](kmeans-cost-varies-in-last-digit.md)
 - [k-means crashed on vectors in a struct](kmeans-crashes-on-vector-in-struct.md)
 - [The sums of k-means outgrew a message](kmeans-fails-on-widely-spread-values.md)
 - [A file of vectors that was added before a recovery went unnoticed](kmeans-misses-file-added-before-recovery.md)
+- [Kubernetes could evict a second controller before the first voted](kubernetes-budget-evicts-second-controller.md)
 - [On Kubernetes, every start of a controller counted as a new disk](kubernetes-fs-group-makes-a-new-disk.md)
+- [A worker that lagged by less than the margin was never left out](lagging-worker-is-never-left-out.md) (fixed in part)
 - [Nothing could be saved where a file system has large blocks](large-block-file-system-saves-nothing.md)
 - [A large cluster refused a graph that `plan` accepted](large-cluster-refuses-what-plan-accepts.md)
 - [A large input had too many splits for one message](large-input-has-too-many-splits.md)
@@ -260,9 +281,15 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A large lookup failed on healthy disks](large-lookup-fails-on-healthy-disks.md)
 - [With much metadata and a slow network, no leader was ever established](large-metadata-never-elects.md)
 - [A short outage used up a job's attempts](late-hdfs-after-power-loss-fails-job.md)
+- [An input that was mounted late on every machine failed its job](late-mount-everywhere-fails-job.md)
+- [A mount that was late on every machine failed a job that had not loaded](late-mount-fails-job-that-has-not-loaded.md)
 - [A layout that seemed to fit filled the heap](layout-that-seems-to-fit-fills-heap.md)
 - [A leader without the mount of `--checkpoints` stopped a serving job](leader-without-checkpoint-mount-floods-store.md)
-- [A leader without the mount of `--checkpoints` misses lost files](leader-without-checkpoint-mount-misses-lost-files.md) (open)
+- [A leader without the mount of `--checkpoints` missed lost files](leader-without-checkpoint-mount-misses-lost-files.md)
+- [A new leader without the mount of an output failed its commit](leader-without-mount-fails-inherited-commit.md)
+- [A leader without the mount of a new job's files refused the job](leader-without-mount-refuses-new-job.md)
+- [The event `loaded` counted no bad records if ids were numbers](loaded-event-counts-no-bad-records.md)
+- [The look for Hadoop's checksums failed jobs whose input had none](long-file-name-fails-on-crc.md)
 - [A recovery needed more room than the run](long-history-fails-job-after-recovery.md)
 - [A long job was forgotten as soon as it stopped](long-job-is-forgotten-as-it-stops.md)
 - [A file name that was too long was waited for as an outage](long-output-name-is-waited-for.md)
@@ -270,22 +297,29 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A loop's state differed after a recovery](loop-state-differs-after-recovery.md)
 - [Records of small blocks filled the heap](many-edges-fill-heap-with-block-records.md)
 - [Many partitions filled the heap while loading](many-partitions-fill-heap-while-loading.md)
-- [Millions of seeds fill the heap](many-seeds-fill-heap.md) (open)
+- [Millions of seeds filled the heap](many-seeds-fill-heap.md)
 - [A job whose members' disks all fail cannot save](members-disks-all-fail.md) (open)
 - [The first check of memory refused graphs that fit](memory-check-refuses-graphs-that-fit.md)
 - [A missing mount failed a job](missing-mount-is-bad-input.md)
+- [A leader without the output's mount cancelled a commit that could be finished](missing-mount-lets-cancel-give-up-a-commit.md)
+- [A mistyped glob passed for a missing mount](mistyped-glob-passes-for-missing-mount.md)
 - [A move waited for a checkpoint that needed the move](move-waits-for-stuck-checkpoint.md)
+- [A new job's jar waited behind those of other jobs](new-jar-waits-behind-old-ones.md)
 - [A new leader let a serving job go down to one copy](new-leader-forgets-three-copies.md)
+- [A new leader waited for a drained worker that had stopped](new-leader-waits-for-drained-worker.md)
 - [The Python client could not scan, cancel or resume on a cluster of an earlier release](new-python-client-fails-on-earlier-release.md)
+- [New times on its input stranded a serving job that had no digests](new-times-strand-serving-job-without-digests.md) (fixed where the first load recorded checksums)
 - [The nightly example failed on one `mailto:` link](nightly-example-fails-on-mailto.md)
 - [A .npy file of no bytes was skipped](npy-cut-to-no-bytes-is-skipped.md)
-- [A backup of format 5 is not checked against a new jar](old-backup-is-not-checked-against-a-new-jar.md) (open)
+- [A backup of format 5 was not checked against a new jar](old-backup-is-not-checked-against-a-new-jar.md) (fixed, unless the backup's own jar no longer runs)
+- [An old jar that threw an Error stranded its backup of format 5](old-jar-that-throws-an-error-strands-backup.md) (fixed, unless the old jar ends its process)
 - [An old Python `Job` read and updated a later job of its name](old-python-job-stands-for-a-later-one.md)
 - [Copies went only to a job's own workers](one-copy-on-four-workers.md)
 - [One damaged bit in a Parquet schema, or in Hadoop's snappy, gave another graph](one-damaged-bit-gives-another-graph.md) (fixed in part)
 - [One lost worker of ten failed a growing job for memory](one-lost-worker-of-ten-fails-growing-job.md)
 - [A user's directory named `_staging-20270105` was deleted](output-deletes-users-staging-directory.md)
 - [More than 2^31 edges of one vertex or partition overflowed](over-two-billion-edges-overflow.md)
+- [An HTTP body far over the limit looked like an outage](oversized-body-looks-like-an-outage.md)
 - [`--overwrite` replaced an input that was named through another connector](overwrite-replaces-input-through-viewfs-fallback.md)
 - [`--overwrite` replaced files that the job had read](overwrite-replaces-subdirectory-of-input.md)
 - [After a drain, a job's own lack of memory was waited for](own-memory-bug-waits-after-a-drain.md)
@@ -295,8 +329,9 @@ The names in the entries are those of cases that show the bugs on real processes
 - [`--start` took a tiny rank for a missing one](pagerank-start-revives-untrusted-pages.md)
 - [Parquet decimals lost digits when read as text](parquet-decimals-lose-digits-as-text.md)
 - [Damage to a Parquet footer dropped rows](parquet-footer-damage-drops-rows.md)
+- [Sound Parquet with the codec LZ4 was refused as damaged](parquet-lz4-large-page-is-called-damaged.md)
 - [Parquet output held strings that are not UTF-8](parquet-output-with-invalid-utf8.md)
-- [Some commits know their moved parts only by name and length](parts-known-only-by-name-and-length.md) (open)
+- [Some commits knew their moved parts only by name and length](parts-known-only-by-name-and-length.md)
 - [A process could die at its start, while two threads set up logging](process-dies-at-start-in-logger-race.md)
 - [On three workers, publishing waits for a full disk](publishing-waits-for-a-left-out-full-disk.md) (open)
 - [Python's `checkpoints=False` made a directory named `False`](python-checkpoints-false-names-a-directory.md)
@@ -311,6 +346,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A refused jar kept the controllers' disks full](refused-jar-fills-controllers-disks.md)
 - [Updates were refused, and yet were in the output](refused-update-counts-when-serving-job-ends.md)
 - [Renumbering a saved graph read the disk for each link](renumbering-reads-disk-for-each-link.md)
+- [A long list of repeated absent seeds took quadratic time](repeated-absent-seeds-take-quadratic-time.md)
 - [A repeated request could reach a later job of the same name](repeated-request-reaches-later-job.md)
 - [The repeat of an accepted submission was refused for its jar](repeated-submission-is-refused-for-its-jar.md)
 - [The reports of a load's splits outgrew a message](reports-of-splits-outgrow-a-message.md)
@@ -325,23 +361,29 @@ The names in the entries are those of cases that show the bugs on real processes
 - [Two controllers that were put back from backups did not wait for the witness](restored-controller-files-pass-for-a-restart.md)
 - [`resume` replaced a later job's table, or the output of a later job after an upgrade](resume-publishes-over-later-table.md)
 - [`resume` replaced a later job's output](resume-replaces-later-jobs-output.md)
+- [`resume` reported success for a job whose table had gone](resume-reports-success-without-its-table.md)
 - [On over 20 workers, one that returned stayed idle](returning-worker-is-never-taken-in.md)
+- [A worker with a witness's old address was taken for it](reused-address-stands-in-for-witness.md)
 - [A reused executor kept the last job's memory](reused-executor-keeps-last-jobs-memory.md)
 - [Revoking a directory left its earlier credentials valid](revoke-by-directory-misses-replaced-credentials.md)
 - [Revoking left HTTP connections open](revoke-leaves-http-connections-open.md)
 - [A revoked controller could lead on an outside ensemble](revoked-controller-takes-the-seat.md)
+- [`run` gave up while the leader waited for a mount, and the job ran all the same](run-gives-up-while-leader-waits-for-mount.md)
 - [An empty or cut answer from S3 counted as success](s3-empty-answer-is-taken-for-success.md)
 - [A directory on S3 was missed](s3-empty-object-hides-directory.md)
 - [The start of an S3 object was taken for any range of it](s3-ignored-range-gives-wrong-bytes.md)
 - [On S3, a late request left a tombstone among the parts](s3-late-copy-leaves-tombstone-in-output.md)
 - [A late delete could remove a saved checkpoint file](s3-late-delete-removes-saved-checkpoint.md)
-- [On S3, a very late request can have a commit given up](s3-late-put-gives-up-a-commit.md) (open)
+- [On S3, a very late request could have a commit given up](s3-late-put-gives-up-a-commit.md)
+- [One "NoSuchBucket" in a listing left out input](s3-no-such-bucket-drops-input.md)
+- [One stray 404 from S3 left out input, or left old parts in an output](s3-stray-404-drops-input.md)
 - [Changes to a saved graph with names filled every heap](saved-graph-changes-fill-every-heap.md)
 - [A load gave one saved graph's names another's links](saved-graph-replaced-during-load-mixes-graphs.md)
 - [A recovery mixed a saved graph with its replacement](saved-graph-replaced-under-a-job.md)
 - [Checkpoints were saved on top of a file that was gone](saves-on-top-of-lost-file.md)
 - [A scan could mix the rows of two tables after a cluster was erased](scan-of-erased-clusters-snapshot.md)
 - [A second frontier took the first one's port](second-frontier-takes-the-port.md)
+- [With SELinux, every new pod of a controller could count as a new disk](selinux-relabelling-makes-a-new-disk.md)
 - [A serving job over many files failed as it digested them](serving-job-on-many-files-fails-to-digest.md)
 - [A serving job on vectors ignored an added file](serving-job-on-vectors-misses-added-file.md)
 - [Every update waited for all shared values to be saved again](shared-values-are-saved-for-every-update.md)
@@ -349,9 +391,11 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A job that had fitted failed for memory when workers were away](short-pause-fails-job-that-fills-memory.md)
 - [A slow cluster cut short the answer to a quick crawler](slow-cluster-cuts-answer-short.md)
 - [On a slow cluster, every `GetURLs` took three round trips](slow-cluster-starves-hasty-crawler.md)
+- [A crawler that was always slow never got a large URL](slow-crawler-never-gets-large-url.md)
 - [A slow disk cancelled a slow crawler's call, and an ended call kept its extension](slow-disk-cancels-slow-crawlers-call.md)
 - [An export failed over a slow link](slow-link-fails-export.md)
 - [Small temporary blocks came back with zeroed words](small-blocks-are-read-with-zeroed-words.md)
+- [A job with a reduced heap failed, though it could have had the whole heap](smaller-heap-fails-serving-job-in-first-load.md)
 - [A state directory named `link/../x` was made in another place](state-directory-after-symlink.md)
 - [The controllers' true state was refused once a new worker had followed an empty one](state-put-back-is-refused-for-a-new-worker.md)
 - [While records waited for a third disk, `status` said that no controller was leading](status-fails-while-records-wait-for-a-third-disk.md)
@@ -371,20 +415,25 @@ The names in the entries are those of cases that show the bugs on real processes
 - [One machine's fault ended a job](two-full-disks-fail-job.md)
 - [Two hung disks stopped a serving job](two-hung-disks-stop-service.md)
 - [Two lost controllers' disks undid an acknowledged update, or stopped the cluster](two-lost-controller-disks.md)
+- [After two machines' disks were lost, the leader waited for their workers' old names](two-lost-machines-wait-for-old-names.md)
 - [Two `yarn up` commands in one directory could delete each other's keys](two-yarn-ups-delete-keys.md)
+- [A crawler that answered no ping ran its gateway out of heap](unanswered-pings-exhaust-gateway.md)
 - [Another job's unfinished output beside the input failed a recovery](uncommitted-output-fails-recovery.md)
 - [An unfinished directory of vertices and edges was read](uncommitted-vertices-and-edges-are-read.md)
 - [More memory made a graph with uneven vertices fail](uneven-vertices-refused-with-more-memory.md)
 - [A leader that could run no job did not step down](unfit-leader-does-not-step-down.md)
+- [An unfit leader stayed while another controller was down](unfit-leader-stays-while-a-controller-is-down.md)
 - [After two lost disks, a witness that the surviving controller never knew was passed over](unlisted-witness-is-never-asked-again.md)
 - [One unread answer kept other crawlers from its queues](unread-answer-stalls-other-crawlers.md)
 - [After a mere restart, the leader waited for dead workers for ever](unrecorded-term-makes-leader-wait-for-dead-workers.md)
 - [An update of vertex 0 from an empty partition failed the job](update-of-vertex-zero-from-empty-partition.md)
 - [Updates were acknowledged on top of a file that had just been deleted](update-on-top-of-just-deleted-file-is-lost.md)
+- [After an upgrade, a forgotten job's commit is left half done](upgrade-drops-forgotten-commit.md) (open)
 - [New rules for paths stranded the serving jobs of an earlier release](upgrade-strands-serving-job-on-path.md)
 - [Stricter readers stranded the serving jobs of an earlier release](upgrade-strands-serving-job-on-stricter-input.md)
 - [An upgrade stranded a serving job on text ids](upgrade-strands-serving-job-on-text-ids.md)
 - [A jar that no longer linked stranded a serving job](upgrade-strands-serving-job.md)
+- [A serving job without digests could recover with changed input](upgraded-job-reads-changed-broadcast.md)
 - [A value that starts with `-h` printed the help, and exited with 0](value-starting-with-dash-h-prints-help.md)
 - [A list of vertices was misread](vertex-list-is-misread.md)
 - [`webhdfs://` failed for want of a class](webhdfs-lacks-a-class.md)

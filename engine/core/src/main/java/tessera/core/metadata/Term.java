@@ -23,8 +23,8 @@ public final class Term {
   /** Of the metadata store, and of the checkpoints that it points at. */
   public static final int FORMAT = 7;
 
-  /** Later formats only add to this one, so entries of all can lie side by side. */
-  private static final int FORMAT_OF_FIRST_RELEASE = 5;
+  /** The present format only adds to these, so entries of all can lie side by side. */
+  private static final List<Integer> EARLIER_FORMATS = List.of(5, 6);
 
   private static final int COUNTER_BITS = 38;
   static final String HEAD = "head";
@@ -99,7 +99,7 @@ public final class Term {
 
   /** Whether this release reads what was stored in that format. */
   public static boolean canRead(int format) {
-    return format >= FORMAT_OF_FIRST_RELEASE && format <= FORMAT;
+    return format == FORMAT || EARLIER_FORMATS.contains(format);
   }
 
   /** Why this release cannot use the metadata store, if it cannot. */
