@@ -8,9 +8,9 @@ Date: 2027-01-06. Status: fixed, unless the old jar ends its process.
 
 **The cause.** Only unchecked exceptions and errors of linking counted as a jar that no longer runs.
 
-**The fix.** Whatever it throws counts.
+**The fix.** Whatever it throws counts. That first left out its class's static initialiser, as another tester showed (`old-jar-whose-static-initialiser-throws-an-error`).
 
-**The test.** `ServingStateTest.backupOfFormat5IsRestoredThoughItsOldJarThrowsAnError`.
+**The tests.** The two in `ServingStateTest` whose names end in `OldJarThrowsAnError`.
 
 **What is left.** If the old `declare` calls `System.exit`, the restore still fails. That looks like a driver that was killed, and skipping the check after a kill could give tables each other's data.
 Such a backup can be restored with build a984cfef, which can then be upgraded.

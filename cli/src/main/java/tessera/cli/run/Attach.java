@@ -72,13 +72,21 @@ public final class Attach {
     return Optional.of(existing);
   }
 
+  static Optional<String> tableOf(JobSpec job) {
+    try {
+      return new Arguments(job.arguments(), job.directory()).optionalText("--publish");
+    } catch (BadInputException _) {
+      // A flag of the job's own.
+      return Optional.empty();
+    }
+  }
+
   /**
    * Throws if the job is done, but the table that it published cannot be read. A later version will
    * do, since readers are promised only this version or a later one.
    */
   public static void requireItsTable(ProtocolClient client, JobSpec job) {
-    Optional<String> table =
-        new Arguments(job.arguments(), job.directory()).optionalText("--publish");
+    Optional<String> table = tableOf(job);
     if (table.isEmpty()
         || client.jobs().stream()
             .noneMatch(each -> each.name().equals(job.name()) && each.state() == JobState.DONE)) {

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -34,6 +35,12 @@ class AttachTest {
         .isEqualTo(same);
     assertThat(Attach.isSameJob(job(arguments, first), Optional.empty(), job(arguments, first)))
         .isTrue();
+  }
+
+  @Test
+  void flagOfTheJobsOwnThatIsNamedPublishNamesNoTable() {
+    assertThat(Attach.tableOf(job("--publish --rounds 3", first))).isEmpty();
+    assertThat(Attach.tableOf(job("--publish ranks", first))).contains("ranks");
   }
 
   private static JobSpec job(String arguments, Path directory) {

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -403,6 +404,19 @@ class ServingStateTest {
     assertThat(get("copy")).isEqualTo(100);
   }
 
+  @Test
+  void backupOfFormat5IsRestoredThoughLoadingItsOldJarThrowsAnError() {
+    serve(this::withNamedTables, List.of());
+    terminal.backUp();
+
+    restoreFormat5InPlaceOfWhatLoads(
+        () -> {
+          throw new ServiceConfigurationError("a provider that has gone");
+        });
+
+    assertThat(get("copy")).isEqualTo(100);
+  }
+
   /** Nothing then says what the job had declared. */
   @Test
   @Tag("known-bug")
@@ -422,8 +436,12 @@ class ServingStateTest {
   }
 
   private void restoreFormat5InPlaceOf(Job old) {
+    restoreFormat5InPlaceOfWhatLoads(() -> old);
+  }
+
+  private void restoreFormat5InPlaceOfWhatLoads(Supplier<Job> old) {
     byte[] oldJar = new byte[3 * JarPart.MAX_BYTES];
-    cluster.offer("job", oldJar, () -> old);
+    cluster.offer("job", oldJar, old);
     terminal.restore(
         Optional.of(new byte[] {1, 2, 3}),
         backup -> {

@@ -147,7 +147,7 @@ public record Admission(Environment environment) {
     Job former;
     try {
       former = environment.jobs().load(request.spec().code(), formerJar.get());
-    } catch (BadInputException _) {
+    } catch (BadInputException | Error _) {
       // It no longer runs, and only the new jar can read its data.
       return Optional.empty();
     }
