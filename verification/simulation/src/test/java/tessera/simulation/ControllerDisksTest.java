@@ -482,6 +482,36 @@ class ControllerDisksTest {
   }
 
   @Test
+  void drainOfTheWitnessWaitsUntilAnotherHasTheRecords() {
+    start(1, 3, 4);
+    Machine survivor = standby();
+    survivor.kill();
+    assertThat(ask(new Request.Revoke(77, false))).isEqualTo(new Reply.Accepted());
+    Machine witness = witness();
+    cluster.workers().stream()
+        .filter(each -> !each.equals(witness))
+        .forEach(each -> each.disk().health().setSlowness(2000));
+
+    assertThat(ask(new Request.Drain(cluster.nameOf(witness)))).isEqualTo(new Reply.Accepted());
+    cluster.machines().forEach(Machine::cutPower);
+    cluster.workers().forEach(each -> each.disk().health().setSlowness(1));
+    witness.disk().erase();
+    loseDisksExcept(survivor, true);
+    cluster.machines().forEach(this::revive);
+
+    assertThat(ask(new Request.ListRevoked())).isEqualTo(new Reply.Revoked(List.of(77L)));
+  }
+
+  @Test
+  void drainOfTheLastWorkerDoesNotWaitForAnotherWitness() {
+    start(1, 3, 1);
+    standby().kill();
+    assertThat(ask(new Request.Revoke(77, false))).isEqualTo(new Reply.Accepted());
+
+    assertThat(ask(new Request.Drain("worker-0"))).isEqualTo(new Reply.Accepted());
+  }
+
+  @Test
   void noWorkerIsAWitnessWhileTheControllersKeepUp() {
     start(1, 3, 3);
     serve(0);

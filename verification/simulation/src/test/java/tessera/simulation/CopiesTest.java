@@ -639,6 +639,23 @@ public class CopiesTest {
     checkCounts();
   }
 
+  @Test
+  void newJobMakesNoCheckpointDirectoryBesideWhatWasLeftUnderAMountPoint() {
+    start(3, 0, 0);
+    world.shared().put(Cluster.CHECKPOINTS + "/other", new byte[1]);
+    Machine leader = cluster.ensemble().leader();
+    leader.setMounted(false);
+    leader.disk().makeDirectory(Cluster.CHECKPOINTS + "/left");
+    world.eventQueue().after(30 * SECOND, () -> leader.setMounted(true));
+
+    submit(new Counters(), List.of(), Cluster.CHECKPOINTS, 0);
+
+    assertThat(leader.disk().exists(Cluster.CHECKPOINTS + "/job-3")).isFalse();
+    updateEveryKey();
+    assertThat(world.shared().exists(Cluster.CHECKPOINTS + "/job-3")).isTrue();
+    checkCounts();
+  }
+
   private Machine serveUnderALeaderWithoutTheMount() {
     start(3, 0, 0);
     serve(Cluster.CHECKPOINTS);

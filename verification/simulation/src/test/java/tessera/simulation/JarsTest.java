@@ -24,9 +24,11 @@ import tessera.protocol.Frames;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
 import tessera.protocol.Message;
+import tessera.protocol.Request;
 import tessera.protocol.encoding.Bytes;
 import tessera.testkit.cluster.Cluster;
 import tessera.testkit.cluster.ClusterShape;
+import tessera.testkit.cluster.SimulatedClient;
 import tessera.testkit.cluster.Submission;
 import tessera.testkit.world.Disk;
 import tessera.testkit.world.Latencies;
@@ -171,6 +173,27 @@ class JarsTest {
     }
 
     assertThat(disks).allMatch(disk -> disk.filesUnder(JARS).size() < others / 2);
+  }
+
+  @Test
+  void aKeeperFetchesOtherJarsWhileAnOfferedOneIsStillBeingUploaded() {
+    await(submit(WORKERS + 1)::accepted);
+    Machine keeper = cluster.workers().getFirst();
+    String needed = Bytes.sha256(jar);
+    String offered = Bytes.sha256(new byte[1]);
+    var list = new Message.JarsInUse(1, Map.of(needed, 1L, offered, 1L), List.of(offered));
+    var keep = new Message.ClientRequest(1, new Request.KeepJars(list, leader().address()));
+
+    var connection =
+        world
+            .addMachine("asker")
+            .boot()
+            .network()
+            .connect(keeper.address(), new SimulatedClient(cluster, "receiver", SECOND));
+    connection.send(Frames.head(new Message.Hello("")), ByteBuffer.allocate(0));
+    connection.send(Frames.head(keep), ByteBuffer.allocate(0));
+
+    await(() -> keeper.disk().filesUnder(JARS).stream().anyMatch(file -> file.contains(needed)));
   }
 
   @Test

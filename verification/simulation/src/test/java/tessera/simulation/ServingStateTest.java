@@ -98,6 +98,24 @@ class ServingStateTest {
   }
 
   @Test
+  void restoreWaitsWhileTheLeaderSeesADirectoryOfItsOwn() {
+    serveWithInput(ServingStateTest::onGraph);
+    terminal.backUp();
+    Machine leader = cluster.ensemble().leader();
+    leader.setMounted(false);
+    leader.disk().put(INPUT, LINKS.getBytes(UTF_8));
+    leader.disk().put(Cluster.CHECKPOINTS + "/copy-c/saved-by-a-worker-here", new byte[1]);
+    long mountNanos = world.eventQueue().now() + 30 * SECOND;
+    world.eventQueue().after(30 * SECOND, () -> leader.setMounted(true));
+
+    terminal.checkpoints = Cluster.CHECKPOINTS;
+    terminal.restore(Optional.empty());
+
+    assertThat(world.eventQueue().now()).isGreaterThan(mountNanos);
+    assertThat(get("copy")).isEqualTo(100);
+  }
+
+  @Test
   void graphThatIsWrittenAgainWithTheSameBytesStrandsNoUpdate() {
     serveWithInput(ServingStateTest::onGraph);
     terminal.backUp();
@@ -864,6 +882,9 @@ class ServingStateTest {
     /** Is given what to call when the command may go on. */
     Consumer<Runnable> beforeFirstPoll = Runnable::run;
 
+    /** Those of a restored job. */
+    String checkpoints = "";
+
     /** Replies in place of the cluster's. */
     Optional<Iterator<Reply>> leader = Optional.empty();
 
@@ -877,7 +898,7 @@ class ServingStateTest {
 
     void restore(Optional<byte[]> jar, UnaryOperator<BackupContents> change) {
       var settings =
-          new BackupClient.JobSettings(1, "", Optional.empty(), Optional.empty(), "", jar);
+          new BackupClient.JobSettings(1, checkpoints, Optional.empty(), Optional.empty(), "", jar);
       run(
           () -> {
             BackupDirectory.Stored stored = directory.verify();

@@ -148,7 +148,8 @@ final class Admissions {
           mountPoll.ask(
               path,
               found -> {
-                missingMount = Optional.of(path).filter(_ -> found);
+                missingMount =
+                    Optional.of(path).filter(_ -> found && !path.endsWith(MountCheck.PROBE));
                 asker.send(
                     Wire.encode(
                         DriverMessage.ToDriver.class, new DriverMessage.FoundOnWorkers(found)));

@@ -115,6 +115,10 @@ public final class ControllerNode {
     return takeover != null && takeover.isWitness(worker);
   }
 
+  boolean reliesOnWitness(Member worker) {
+    return takeover != null && takeover.reliesOn(worker);
+  }
+
   private boolean isJob(String name) {
     return leader != null && leader.jobs.named(name).isPresent();
   }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import tessera.core.coordinator.job.JobRun;
 import tessera.core.coordinator.job.Jobs;
 import tessera.core.health.FailureDetector;
@@ -36,6 +37,7 @@ final class Drains {
   private final Jobs jobs;
   private final Store store;
   private final JarKeepers jarKeepers;
+  private final Predicate<Member> isNeededAsWitness;
   private final LongSupplier newStamp;
   private final List<Unconfirmed> unconfirmed = new ArrayList<>();
   private final List<Member> drained = new ArrayList<>();
@@ -48,10 +50,12 @@ final class Drains {
       Jobs jobs,
       Store store,
       JarKeepers jarKeepers,
+      Predicate<Member> isNeededAsWitness,
       LongSupplier newStamp) {
     this.jobs = jobs;
     this.store = store;
     this.jarKeepers = jarKeepers;
+    this.isNeededAsWitness = isNeededAsWitness;
     this.newStamp = newStamp;
     this.term = term;
     this.health = health;
@@ -111,7 +115,11 @@ final class Drains {
         .or(() -> store.whoNeeds(worker))
         .or(
             () ->
-                Optional.of("a jar that a controller lacks").filter(_ -> jarKeepers.needs(worker)));
+                Optional.of("a jar that a controller lacks").filter(_ -> jarKeepers.needs(worker)))
+        .or(
+            () ->
+                Optional.of("a record that a controller lacks")
+                    .filter(_ -> isNeededAsWitness.test(worker)));
   }
 
   void tick() {
@@ -120,7 +128,8 @@ final class Drains {
       if (!alive || failureDetector.processes(drain.worker).followed() >= drain.stamp) {
         unconfirmed.remove(drain);
         // A worker that has only just joined may since have been found to keep jars.
-        boolean done = alive && !jarKeepers.needs(drain.worker);
+        boolean done =
+            alive && !jarKeepers.needs(drain.worker) && !isNeededAsWitness.test(drain.worker);
         drain.client.accept(done ? new Reply.Accepted() : new Reply.Busy());
       }
     }

@@ -113,6 +113,7 @@ final class Leader {
             jobs,
             store,
             jars.keepers,
+            node::reliesOnWitness,
             () -> requestedStamp = term.nextStamp());
     backups = new BackupRequests(term, clock, store, catalog, health, jobs, submissions);
     leadershipCheck = new LeadershipCheck(term);

@@ -260,9 +260,16 @@ public record Admission(Environment environment) {
         throw new BadInputException(
             location + " is not empty; choose another name, submission or --checkpoints");
       }
-      if (location.startsWith("/") && (hasRun || !isNewBesideOthers(location))) {
+      boolean besideOthers = location.startsWith("/") && !hasRun && isNewBesideOthers(location);
+      if (location.startsWith("/") && !besideOthers) {
         // Made under an empty mount point, it would pass for the shared one on this machine.
         awaitMount(location, leader);
+      }
+      if (besideOthers
+          || (location.startsWith("/")
+              && request.restored().isPresent()
+              && exists(files, location))) {
+        awaitSameDirectory(location, leader);
       }
       if (request.hasSaved()
           && !job.allServices().isEmpty()
@@ -293,10 +300,7 @@ public record Admission(Environment environment) {
     Retries retries = new Retries(false);
     for (long tick = 0; ; tick += Ticks.PER_SECOND) {
       Optional<String> gap = MountCheck.firstGap(environment.files(), location);
-      if (gap.isEmpty()
-          || !((DriverMessage.FoundOnWorkers)
-                  leader.ask(new DriverMessage.FindOnWorkers(gap.get())))
-              .found()) {
+      if (gap.isEmpty() || !workersFind(gap.get(), leader)) {
         return;
       }
       if (!retries.mayWait(tick, false)) {
@@ -304,6 +308,37 @@ public record Admission(Environment environment) {
       }
       leader.scope.sleep(Duration.ofSeconds(1));
     }
+  }
+
+  /**
+   * Waits while the workers find files beside a location, but not one that this machine puts there.
+   * What this machine finds may have been left under a mount point, or be the directory that the
+   * client of a restore has made on it.
+   */
+  private void awaitSameDirectory(String location, LeaderProxy leader) throws IOException {
+    String parent = location.substring(0, Math.max(1, location.lastIndexOf('/')));
+    String probe = location + MountCheck.PROBE;
+    Retries retries = new Retries(false);
+    for (long tick = 0; ; tick += Ticks.PER_SECOND) {
+      // Workers do not count an empty directory.
+      environment.files().makeDirectory(probe + "/entry");
+      boolean differs = !workersFind(probe, leader) && workersFind(parent, leader);
+      environment.files().delete(probe);
+      if (!differs) {
+        return;
+      }
+      if (!retries.mayWait(tick, false)) {
+        throw new Failure.Expected(
+            "workers and the leading controller see different directories at %s; mount the same one on all"
+                .formatted(parent));
+      }
+      leader.scope.sleep(Duration.ofSeconds(1));
+    }
+  }
+
+  private static boolean workersFind(String path, LeaderProxy leader) {
+    return ((DriverMessage.FoundOnWorkers) leader.ask(new DriverMessage.FindOnWorkers(path)))
+        .found();
   }
 
   private static void checkInput(

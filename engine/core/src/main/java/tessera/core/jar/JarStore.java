@@ -66,6 +66,10 @@ public final class JarStore {
   private Map<String, Long> held = Map.of();
   private long bytes;
   private boolean updating;
+
+  /** Whether the last download found its jar. One that is offered may still be on its way. */
+  private boolean fetched = true;
+
   private boolean downloading;
   private boolean outdated;
   private long tick;
@@ -123,7 +127,7 @@ public final class JarStore {
         missing().stream().filter(digest -> !rewriteTicks.containsKey(digest)).toList();
     if (!downloading && !updating && !missing.isEmpty()) {
       List<String> awaited = missing.stream().filter(inUse.offered()::contains).toList();
-      List<String> choice = awaited.isEmpty() ? missing : awaited;
+      List<String> choice = awaited.isEmpty() || !fetched ? missing : awaited;
       // Not always the first, which might never be read.
       download(choice.get((int) (tick % choice.size())));
     }
@@ -203,6 +207,7 @@ public final class JarStore {
 
   private void download(String digest) {
     downloading = true;
+    fetched = false;
     long stamp = inUse.since().getOrDefault(digest, 0L);
     List<String> sources = holders.apply(digest);
     PartialJar jar = new PartialJar(digest);
@@ -210,6 +215,7 @@ public final class JarStore {
         "download-jar",
         () -> {
           if (jar.download(sources, requests, scope).isPresent()) {
+            scope.post(() -> fetched = true);
             scope.call(written -> write(jar, stamp, written::complete));
           }
         },

@@ -23,6 +23,9 @@ import tessera.protocol.Wire;
  * one.
  */
 public final class MountCheck {
+  /** Ends the name of a directory that the leader makes only to ask whether the workers see it. */
+  public static final String PROBE = ".mount-probe";
+
   private static final Duration MOUNTING = Duration.ofMinutes(1);
   private static final Duration POLL = Duration.ofSeconds(2);
 

@@ -267,6 +267,11 @@ public final class Takeover {
     return witnessing != null && witnessing.witnessed.isWitness(worker);
   }
 
+  /** Whether the worker has been the witness, and its successor does not have the records yet. */
+  public boolean reliesOn(Member worker) {
+    return witnessing != null && witnessing.witnessed.reliesOn(worker);
+  }
+
   /** The term is over. */
   public void close() {
     closed = true;

@@ -83,6 +83,9 @@ final class WitnessedStore implements MetadataStore {
   /** The last revision that is known to be on three disks. */
   private long saved;
 
+  /** The worker that has the third of them, if no controller is known to. */
+  private Optional<Member> savedOn = Optional.empty();
+
   /** For how long the controllers have been asked whether all have a write; -1 if they are not. */
   private int laggingTicks = -1;
 
@@ -159,7 +162,10 @@ final class WitnessedStore implements MetadataStore {
 
   private void allHave(long revision) {
     laggingTicks = -1;
-    saved = Math.max(saved, revision);
+    if (revision >= saved) {
+      saved = revision;
+      savedOn = Optional.empty();
+    }
     if (revision < committed) {
       askControllers();
     }
@@ -254,9 +260,12 @@ final class WitnessedStore implements MetadataStore {
     if (witness == null) {
       if (isLagging() && !choice.isRequired()) {
         saved = committed;
+        savedOn = Optional.empty();
       }
-    } else if (witness.holds > saved && choice.addsADisk(witness.worker, this::isBesideAHolder)) {
+    } else if ((witness.holds > saved || (witness.holds == saved && savedOn.isPresent()))
+        && choice.addsADisk(witness.worker, this::isBesideAHolder)) {
       saved = witness.holds;
+      savedOn = Optional.of(witness.worker);
     }
     while (!closed && !waiting.isEmpty() && waiting.element().revision <= saved) {
       waiting.remove().done.run();
@@ -265,6 +274,12 @@ final class WitnessedStore implements MetadataStore {
 
   boolean isWitness(Member worker) {
     return witness != null && witness.worker.equals(worker);
+  }
+
+  /** Whether the worker has the third copy of a write, which another worker could take over. */
+  boolean reliesOn(Member worker) {
+    return savedOn.equals(Optional.of(worker))
+        && choice.candidates().anyMatch(other -> !other.equals(worker));
   }
 
   /** Why writes are held up, in words that follow the leader's name; or empty. */
