@@ -9,6 +9,7 @@ Date: 2027-01-06. Status: fixed.
 **The cause.** The leader waits for 150 s before it answers, and a request for 60 s.
 
 **The fix.** `run` and `resume` repeat the request while `status` says that the job waits for storage, and print that. The client libraries keep to the time limit that they are given.
+At first the repeats had no limit, and a tester showed that `resume` then never ended, since each began another wait (`resume-waits-for-ever-for-mount`). There are now three attempts.
 
 **The tests.** `AdmittingTest` covers the repeats. Only the case shows that the commands use them, since that takes a mount.
 

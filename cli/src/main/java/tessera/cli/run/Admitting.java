@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import tessera.cli.command.CommandFailure;
 import tessera.client.ProtocolClient;
 import tessera.client.RequestException;
 import tessera.protocol.JobSpec;
@@ -19,6 +20,9 @@ final class Admitting {
   /** Short, since it adds to the wait for a cluster that is down. */
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
 
+  /** These outlast the leader's wait. A repeat of a resume may begin another, so they must end. */
+  private static final int ATTEMPTS = 3;
+
   private Admitting() {}
 
   static void submit(ProtocolClient client, JobSpec job) {
@@ -30,7 +34,7 @@ final class Admitting {
   }
 
   static void repeat(Runnable request, Supplier<Optional<String>> whyWaiting) {
-    while (true) {
+    for (int attempt = 1; ; attempt++) {
       try {
         request.run();
         return;
@@ -38,7 +42,12 @@ final class Admitting {
         if (e.reason().refused()) {
           throw e;
         }
-        System.err.println(whyWaiting.get().orElseThrow(() -> e));
+        String why = whyWaiting.get().orElseThrow(() -> e);
+        if (attempt == ATTEMPTS) {
+          throw new CommandFailure(
+              why + ". The job still starts if that is done in the next minutes");
+        }
+        System.err.println(why);
       }
     }
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -26,6 +27,19 @@ class AdmittingTest {
 
     assertThatThrownBy(() -> Admitting.repeat(request, () -> WAITING)).isSameAs(refusal);
     assertThat(outcomes).isEmpty();
+  }
+
+  @Test
+  void repeatsEndThoughTheLeaderGoesOnWaiting() throws Exception {
+    RequestException silence = failure(Reason.OUTCOME_UNKNOWN);
+    Queue<RequestException> outcomes = new ArrayDeque<>(Collections.nCopies(10, silence));
+    Runnable request =
+        () -> {
+          throw outcomes.remove();
+        };
+
+    assertThatThrownBy(() -> Admitting.repeat(request, () -> WAITING))
+        .hasMessageStartingWith(WAITING.orElseThrow());
   }
 
   @Test

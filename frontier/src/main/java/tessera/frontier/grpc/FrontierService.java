@@ -93,6 +93,7 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
   private final SecureRandom tokens = new SecureRandom();
   private final AtomicLong unacknowledgedBytes = new AtomicLong();
   private final Semaphore listingRequests = new Semaphore(MAX_LISTING_REQUESTS, true);
+  private final Semaphore countingRequests = new Semaphore(MAX_LISTING_REQUESTS, true);
   private final Partitions partitions;
   private final Leasing leasing;
 
@@ -231,7 +232,7 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
     AtomicLong matches = new AtomicLong();
     while (!unfinished.isEmpty()) {
       call.askCluster(
-          listingRequests, bytes, () -> matches.addAndGet(partitions.searchFurther(unfinished)));
+          countingRequests, bytes, () -> matches.addAndGet(partitions.searchFurther(unfinished)));
     }
     return matches.get();
   }
