@@ -167,6 +167,7 @@ counted when its row was last changed, over the mechanism's own classes. They le
 One entry for each bug since 13fc7636: who found it, its cause, the fix, its test and its cost. They are fixed unless marked. [What they cost together](cost-of-the-fixes.md) has the measurements.
 The names in the entries are those of cases that show the bugs on real processes. [`verification/cases`](../verification/cases/README.md) keeps those of open bugs, and of all that testers have found since that review.
 
+- [A witness that joined while a controller was down is not waited for](added-worker-is-not-awaited.md) (open)
 - [Almost sorted input loaded for ever](almost-sorted-input-loads-forever.md)
 - [`--attach` guessed which arguments are relative paths](attach-depends-on-files-in-working-directory.md)
 - [`--attach` succeeded although the table was lost](attach-succeeds-for-lost-table.md)
@@ -205,6 +206,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [An update that waited at a paused controller counted in a later job](delayed-update-counts-in-later-job.md)
 - [A deleted checkpoint directory makes a batch job leave out healthy workers](deleted-checkpoint-directory-evicts-healthy-workers.md) (open)
 - [`link/../x` named another file than it does to the system](dot-dot-after-symlink-names-another-directory.md)
+- [`drain` returned while its worker had the third copy of the records](drain-does-not-wait-for-the-next-witness.md)
 - [`drain` returned while the worker had the third copy of a jar](drain-leaves-jar-with-two-copies.md)
 - [A drain took a published table from three copies to one](drain-takes-table-down-to-one-copy.md)
 - [An emptied S3 prefix passed for a missing mount](emptied-s3-prefix-passes-for-missing-mount.md)
@@ -218,6 +220,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A file with a glob's own name hid all that the glob matched](file-named-like-the-glob-hides-matches.md)
 - [`file://localhost/dir` was taken for a relative path](file-uri-with-host-names-another-directory.md)
 - [A file whose name is not UTF-8 was skipped](file-with-non-utf8-name-is-skipped.md)
+- [Many filtered counts held up another client's listing](filtered-counts-hold-up-listings.md)
 - [One answer had more than `max_urls_per_queue`](frontier-answer-exceeds-max-urls-per-queue.md)
 - [One bad URL ended a stream](frontier-bad-url-ends-the-stream.md)
 - [A late checkpoint broke a queue's delay](frontier-delay-broken-by-late-checkpoint.md)
@@ -280,6 +283,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [Jobs with large jars were refused while a controller was down](large-jars-fill-metadata-while-a-controller-is-down.md)
 - [A large lookup failed on healthy disks](large-lookup-fails-on-healthy-disks.md)
 - [With much metadata and a slow network, no leader was ever established](large-metadata-never-elects.md)
+- [A large worker that lagged was left out as readily as a small one](large-worker-is-left-out-too-soon.md)
 - [A short outage used up a job's attempts](late-hdfs-after-power-loss-fails-job.md)
 - [An input that was mounted late on every machine failed its job](late-mount-everywhere-fails-job.md)
 - [A mount that was late on every machine failed a job that had not loaded](late-mount-fails-job-that-has-not-loaded.md)
@@ -288,6 +292,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A leader without the mount of `--checkpoints` missed lost files](leader-without-checkpoint-mount-misses-lost-files.md)
 - [A new leader without the mount of an output failed its commit](leader-without-mount-fails-inherited-commit.md)
 - [A leader without the mount of a new job's files refused the job](leader-without-mount-refuses-new-job.md)
+- [What was left under a mount point hid that the leader lacked the mount](leftovers-hide-a-missing-mount.md)
 - [The event `loaded` counted no bad records if ids were numbers](loaded-event-counts-no-bad-records.md)
 - [The look for Hadoop's checksums failed jobs whose input had none](long-file-name-fails-on-crc.md)
 - [A recovery needed more room than the run](long-history-fails-job-after-recovery.md)
@@ -362,6 +367,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [`resume` replaced a later job's table, or the output of a later job after an upgrade](resume-publishes-over-later-table.md)
 - [`resume` replaced a later job's output](resume-replaces-later-jobs-output.md)
 - [`resume` reported success for a job whose table had gone](resume-reports-success-without-its-table.md)
+- [`resume` failed for a job with a `--publish` flag of its own](resume-trips-over-jobs-own-publish.md)
 - [On over 20 workers, one that returned stayed idle](returning-worker-is-never-taken-in.md)
 - [A worker with a witness's old address was taken for it](reused-address-stands-in-for-witness.md)
 - [A reused executor kept the last job's memory](reused-executor-keeps-last-jobs-memory.md)
@@ -394,6 +400,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A crawler that was always slow never got a large URL](slow-crawler-never-gets-large-url.md)
 - [A slow disk cancelled a slow crawler's call, and an ended call kept its extension](slow-disk-cancels-slow-crawlers-call.md)
 - [An export failed over a slow link](slow-link-fails-export.md)
+- [A slow upload kept a worker from fetching other jars](slow-upload-holds-back-other-jars.md)
 - [Small temporary blocks came back with zeroed words](small-blocks-are-read-with-zeroed-words.md)
 - [A job with a reduced heap failed, though it could have had the whole heap](smaller-heap-fails-serving-job-in-first-load.md)
 - [A state directory named `link/../x` was made in another place](state-directory-after-symlink.md)
@@ -415,7 +422,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [One machine's fault ended a job](two-full-disks-fail-job.md)
 - [Two hung disks stopped a serving job](two-hung-disks-stop-service.md)
 - [Two lost controllers' disks undid an acknowledged update, or stopped the cluster](two-lost-controller-disks.md)
-- [After two machines' disks were lost, the leader waited for their workers' old names](two-lost-machines-wait-for-old-names.md)
+- [After two machines' disks were lost, the leader waited for their workers' old names](two-lost-machines-wait-for-old-names.md) (fixed in part)
 - [Two `yarn up` commands in one directory could delete each other's keys](two-yarn-ups-delete-keys.md)
 - [A crawler that answered no ping ran its gateway out of heap](unanswered-pings-exhaust-gateway.md)
 - [Another job's unfinished output beside the input failed a recovery](uncommitted-output-fails-recovery.md)

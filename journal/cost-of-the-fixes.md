@@ -27,4 +27,14 @@ The first run of all was on a cold machine. This graph fits in memory, so the fi
 | Its thousands of leases a second | 10.8, 12.9, 10.8 | 12.0, 11.0, 11.2 |
 | The same beside a crawler that reads nothing | 4.2, 11.2, 10.4 | 9.0, 9.8, 9.6 |
 
+**All fixes up to 24df8693** add about 4 ms to an update, and nothing to PageRank that exceeds the noise. These builds took turns on a quiet machine of 32 cores, with three controllers, four workers of four threads, and a new cluster for each run.
+
+| | 13fc7636 | 24df8693 |
+|---|--:|--:|
+| PageRank, 30 rounds on 500M generated links, in s | 11.2, 11.2, 9.9 | 11.2, 10.5, 11.4 |
+| The same in an earlier series, whose updates were not timed | 10.5, 10.9, 11.6 | 11.2, 12.4, 11.8 |
+| The median checkpoint, in s | 0.29, 0.28, 0.24 | 0.30, 0.27, 0.29 |
+| An update from Python, median of 500, in ms | 25.0, 24.3, 23.6 | 30.3, 27.8, 28.8 |
+| Its 99th percentile | 54, 55, 49 | 65, 60, 70 |
+
 **Availability.** Each bug's entry has its own costs. The two largest come from waiting for a third copy: [of a controller's record](two-lost-controller-disks.md#costs), and [of a checkpoint or table](one-copy-on-four-workers.md).

@@ -306,6 +306,45 @@ class ControllerDisksTest {
     assertThrows(AssertionError.class, this::assertRevocationIsNotDenied);
   }
 
+  /** The same with one added worker, while those that the survivor knew are down with it. */
+  @Test
+  @Tag("known-bug")
+  void witnessThatJoinedWhileTheSurvivorWasDownIsAwaited() {
+    start(1, 3, 3);
+    world.eventQueue().runFor(5 * SECOND);
+    List<Machine> known = List.copyOf(cluster.workers());
+    Machine survivor = standby();
+    survivor.kill();
+    known.forEach(Machine::kill);
+    cluster.addWorker();
+    world.eventQueue().runFor(30 * SECOND);
+    assertThat(ask(new Request.Revoke(77, false))).isEqualTo(new Reply.Accepted());
+    cluster.machines().forEach(Machine::cutPower);
+    loseDisksExcept(survivor, true);
+    cluster.controllers().forEach(this::revive);
+    known.forEach(this::revive);
+
+    assertThrows(AssertionError.class, this::assertRevocationIsNotDenied);
+  }
+
+  /** The leader cannot tell it from a worker that was given the address of a late witness. */
+  @Test
+  @Tag("known-bug")
+  void unnamedWitnessThatComesBackEmptyNeedsNoOperator() {
+    startWithMadeUpNames(4);
+    Machine survivor = standby();
+    cluster.machines().forEach(Machine::cutPower);
+    loseDisksExcept(survivor, true);
+    cluster.workers().getFirst().disk().erase();
+    cluster.rename(cluster.workers().getFirst());
+    cluster.machines().forEach(this::revive);
+
+    List<Reply> replies = new ArrayList<>();
+    client.ask(new Request.ListJobs(), replies::add);
+    world.eventQueue().runFor(60 * SECOND);
+    assertThrows(AssertionError.class, () -> assertThat(replies).isNotEmpty());
+  }
+
   private void assertRevocationIsNotDenied() {
     List<Reply> replies = new ArrayList<>();
     client.ask(new Request.ListRevoked(), replies::add);
