@@ -7,15 +7,11 @@ The bugs that have a test are in [the README's known issues](../README.md#known-
 ## Leads that could lose data or give a wrong answer
 
 - One new worker answers for every witness that had the same host and state path, as containers on a host's network may.
-- A serving job that knows its input by checksums would not notice a rename that keeps the bytes but changes how they are parsed, such as `.tsv` to `.txt`.
-- S3's `NoSuchBucket` is still believed if it answers a process's first listing of that bucket.
-- If no machine has an output's mount, `cancel` of a failed commit goes through, as for an output that was removed.
 
 ## Progress
 
 - **Starved cores.** `nights_under_load` [misses its time limits on three cores](../verification/faults/results/ffb42b58.md), where idle timers and cold JVMs take most of the time. Slower timers [help, but not enough](../verification/faults/results/33b22c0c.md).
   The limits that [79020be4](../verification/faults/results/79020be4.md) and [13fc7636](../verification/faults/results/13fc7636.md) missed look the same, as does one that [f0d84057](../verification/faults/results/f0d84057.md) missed. On real machines, under bursts of faults, a serving job of [e0dbc5b0](../verification/faults/results/e0dbc5b0.md) saved nothing for 169 s; that has not been run again.
-- On S3, a repeated request might find a bin's upload ended before its object is visible, and fail.
 - Python starts a long `top` again after 15, 30, 60 s and so on, so it needs [a long `timeout`](../docs/reference.md#published-tables).
 - `restore` and the HTTP API may give up while the leader waits for a mount. A mount point that a wildcard matches, as in `/mnt/vol*/x`, is not recognised as missing.
 - A request line of 10 MB looks like an outage to Python.

@@ -6,10 +6,10 @@ Date: 2027-01-06. Status: fixed.
 
 **Cause.** That answer was always taken to mean that nothing is there.
 
-**Fix.** Once a process has listed anything in a bucket, that answer to a listing is a failure of the store. Before then it is believed, so a mistyped bucket is reported as it was.
+**Fix.** Once a process has listed anything in a bucket, that answer to a listing is a failure of the store. Before then it was still believed, until [another fix](s3-first-no-such-bucket-passes-for-empty.md).
 
-**Test.** `S3FilesTest.bucketIsTakenForMissingOnlyUntilItHasBeenListed`.
+**Test.** `S3FilesTest.bucketThatIsDeniedNeverPassesForEmpty`.
 
-**Cost.** A bucket that is really deleted looks like a failing store to the processes that had listed it, until they restart.
+**Cost.** A bucket that is really deleted looks like a failing store.
 
 **Affected.** Results of jobs whose store gave that answer wrongly may lack some input.

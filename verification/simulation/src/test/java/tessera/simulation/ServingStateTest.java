@@ -713,6 +713,40 @@ class ServingStateTest {
         .hasMessageContaining("Refused");
   }
 
+  /** That release recorded the files' names only in one hash with their times. */
+  @Test
+  @Tag("known-bug")
+  void jobOfTheFirstReleaseNoticesARenameThatChangesHowAFileIsParsed() {
+    List<String> options = List.of("--input", "input");
+    byte[] content = "\"a\"\n".getBytes(UTF_8);
+    List<String> parsed = new ArrayList<>();
+    Job code =
+        (tables, given) -> {
+          var source =
+              Records.columns(
+                  FileInput.from(given),
+                  List.of("name"),
+                  line -> {
+                    parsed.add(line.getString(0));
+                    return parsed.getLast();
+                  });
+          var _ = Records.declare(tables, "lines", source.cached(Codec.STRING));
+          serveCounts(tables);
+          return Controller::serveForever;
+        };
+    world.shared().put(INPUT + ".txt", content);
+    Submission job = serve(code, options);
+    assertThat(parsed).containsOnly("\"a\"");
+
+    world.shared().lose(INPUT + ".txt");
+    world.shared().put(INPUT + ".csv", content);
+    restartAsOfTheFirstRelease(options);
+    world.eventQueue().runFor(60 * SECOND);
+
+    assertThat(parsed).contains("a");
+    assertThrows(AssertionError.class, () -> assertThat(job.state()).isEqualTo(JobState.FAILED));
+  }
+
   /** The digest is what the second release recorded for the file. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})

@@ -5,6 +5,7 @@ import static tessera.protocol.Request.OfBackups.PART_BYTES;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,6 +14,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import tessera.api.BadInputException;
 import tessera.api.PublishedInput;
 import tessera.core.health.Symptom;
 import tessera.core.jar.PartialJar;
@@ -108,7 +110,15 @@ public record BackupClient(BackupDirectory directory, Session session, Duration 
   /** Reads the backup's manifest, for a restore. */
   public BackupDirectory.Stored open() throws IOException {
     List<BackupDirectory.Stored> stored = new ArrayList<>();
-    duringOutages(() -> stored.add(directory.open()));
+    try {
+      duringOutages(() -> stored.add(directory.open()));
+    } catch (FileSystemException e) {
+      // As for a mistyped bucket.
+      if (e.getCause() instanceof NoSuchFileException) {
+        throw new BadInputException("there is no backup at " + e.getMessage());
+      }
+      throw e;
+    }
     return stored.getFirst();
   }
 

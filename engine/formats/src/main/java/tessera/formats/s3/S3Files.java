@@ -1,6 +1,7 @@
 package tessera.formats.s3;
 
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -69,7 +70,11 @@ public final class S3Files implements FileStore {
         });
   }
 
-  /** A store that denies a bucket which it has listed is failing, and its files are not absent. */
+  /**
+   * A store that denies a bucket may be failing, so its files never pass for absent. If the bucket
+   * has not been listed before, it may be mistyped: the error's type and cause tell a backup and a
+   * new job not to wait.
+   */
   private <T> T sendListing(S3Key at, S3Key.Request<T> listing) throws IOException {
     return at.send(
         s3 -> {
@@ -83,7 +88,9 @@ public final class S3Files implements FileStore {
                   at.location() + ": the store denies that the bucket exists, but listed it before",
                   e);
             }
-            throw e;
+            IOException refusal = new FileSystemException(at.location(), null, "no such bucket");
+            refusal.initCause(new NoSuchFileException(at.location(), null, e.getMessage()));
+            throw refusal;
           }
         });
   }

@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.Map;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import tessera.formats.remote.InterruptibleCall;
 
 /**
  * What stands for a bin on S3, where a plain delete that comes late would remove whatever has the
@@ -20,6 +22,8 @@ record Tombstone(String bin) {
   private static final int NOT_IMPLEMENTED = 501;
   private static final String TEXT = "being removed by way of ";
   private static final int MOST_BYTES = 4096;
+  private static final int MOST_LOOKS = 20;
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
 
   /**
    * No other object has its content, and so none has its copies' tag. It is uploaded in parts since
@@ -28,12 +32,27 @@ record Tombstone(String bin) {
   void make() throws IOException {
     try (Upload upload = Upload.start(at(), Map.of())) {
       upload.addPart(RequestBody.fromString(TEXT + bin));
-      upload.complete();
-    } catch (NoSuchFileException e) {
-      // A request that was sent twice finds the upload ended.
-      if (at().headIfPresent().isEmpty()) {
-        throw e;
+      try {
+        upload.complete();
+      } catch (NoSuchFileException e) {
+        // A request that was sent twice finds the upload ended, perhaps before the object shows.
+        awaitVisible(e);
       }
+    }
+  }
+
+  /** A second upload would not do, since the first could then end after the bin has gone. */
+  private void awaitVisible(NoSuchFileException ended) throws IOException {
+    for (int look = 1; at().headIfPresent().isEmpty(); look++) {
+      if (look == MOST_LOOKS) {
+        throw new IOException(
+            at().location() + ": its upload has ended without an object: " + ended.getReason());
+      }
+      InterruptibleCall.await(
+          () -> {
+            Thread.sleep(BETWEEN_LOOKS);
+            return true;
+          });
     }
   }
 

@@ -12,6 +12,8 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -75,10 +77,16 @@ class S3FilesTest {
   }
 
   @Test
-  void bucketIsTakenForMissingOnlyUntilItHasBeenListed() throws IOException {
+  void bucketThatIsDeniedNeverPassesForEmpty() throws IOException {
     String missing = "<Error><Code>NoSuchBucket</Code></Error>";
-    once(Operation.LIST, request -> answer(request, 404, missing));
-    assertThat(files.list("s3://bucket/directory")).isEmpty();
+    always(Operation.LIST, request -> answer(request, 404, missing));
+    assertThatIOException()
+        .isThrownBy(() -> files.list("s3://bucket/directory"))
+        .isExactlyInstanceOf(FileSystemException.class)
+        .withMessageContaining("no such bucket")
+        .withCauseInstanceOf(NoSuchFileException.class);
+    assertThatIOException().isThrownBy(() -> files.describe("s3://bucket/directory"));
+    store.fault = (_, _) -> false;
     assertThat(files.list("s3://bucket/directory")).hasSize(1);
 
     always(Operation.LIST, request -> answer(request, 404, missing));
@@ -210,6 +218,25 @@ class S3FilesTest {
           store.objects.put("out/_bin/tombstone", CONTENT);
           answer(request, 500, "");
         });
+    files.makeBin("s3://bucket/out/_bin");
+    assertThat(files.describe("s3://bucket/out/_bin")).isPresent();
+  }
+
+  @Test
+  void binIsMadeThoughItsUploadEndsBeforeItCanBeSeen() throws IOException {
+    store.fault =
+        (operation, request) -> {
+          if (operation == Operation.COMPLETE) {
+            store.uploads.clear();
+          }
+          if (operation == Operation.HEAD
+              && store.objects.putIfAbsent("out/_bin/tombstone", CONTENT) == null) {
+            request.getResponseHeaders().set("x-amz-request-id", "1");
+            answer(request, 404, "");
+            return true;
+          }
+          return false;
+        };
     files.makeBin("s3://bucket/out/_bin");
     assertThat(files.describe("s3://bucket/out/_bin")).isPresent();
   }
