@@ -180,6 +180,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [`--by host` gave other hosts and counts on a saved graph](by-host-bad-records-differ.md)
 - [`--by host` on a saved graph counted tables for every page](by-host-of-saved-graph-is-refused.md)
 - [A job that was cancelled during its admission could still run](cancel-during-admission-is-forgotten.md)
+- [`cancel` accepts a failed commit while no machine has its mount](cancel-gives-up-a-commit-that-nobody-has-mounted.md) (open)
 - [A job could not be cancelled while its output store hung](cancel-hangs-on-hung-output-store.md)
 - [An ended job's checkpoints stayed if the leader and one worker lacked the mount](cancel-leaves-checkpoints-if-worker-lacks-mount.md)
 - [A job that caught an error went on to a wrong answer](caught-exact-sum-overflow-gives-wrong-sum.md)
@@ -350,6 +351,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A short stall cancelled the call of a crawler that was still reading](recovery-cancels-slow-crawlers-call.md)
 - [A refused jar kept the controllers' disks full](refused-jar-fills-controllers-disks.md)
 - [Updates were refused, and yet were in the output](refused-update-counts-when-serving-job-ends.md)
+- [A rename can change how a serving job's input is parsed](rename-changes-how-a-serving-jobs-input-is-parsed.md) (open)
 - [Renumbering a saved graph read the disk for each link](renumbering-reads-disk-for-each-link.md)
 - [A long list of repeated absent seeds took quadratic time](repeated-absent-seeds-take-quadratic-time.md)
 - [A repeated request could reach a later job of the same name](repeated-request-reaches-later-job.md)
@@ -375,8 +377,10 @@ The names in the entries are those of cases that show the bugs on real processes
 - [Revoking left HTTP connections open](revoke-leaves-http-connections-open.md)
 - [A revoked controller could lead on an outside ensemble](revoked-controller-takes-the-seat.md)
 - [`run` gave up while the leader waited for a mount, and the job ran all the same](run-gives-up-while-leader-waits-for-mount.md)
+- [On S3, a repeated request could have a job refused](s3-bin-is-missed-before-it-is-visible.md)
 - [An empty or cut answer from S3 counted as success](s3-empty-answer-is-taken-for-success.md)
 - [A directory on S3 was missed](s3-empty-object-hides-directory.md)
+- ["NoSuchBucket" still passed for an empty directory in a new process](s3-first-no-such-bucket-passes-for-empty.md)
 - [The start of an S3 object was taken for any range of it](s3-ignored-range-gives-wrong-bytes.md)
 - [On S3, a late request left a tombstone among the parts](s3-late-copy-leaves-tombstone-in-output.md)
 - [A late delete could remove a saved checkpoint file](s3-late-delete-removes-saved-checkpoint.md)
@@ -430,6 +434,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [More memory made a graph with uneven vertices fail](uneven-vertices-refused-with-more-memory.md)
 - [A leader that could run no job did not step down](unfit-leader-does-not-step-down.md)
 - [An unfit leader stayed while another controller was down](unfit-leader-stays-while-a-controller-is-down.md)
+- [A controller's address that the leader did not know stopped every leader](unknown-controller-address-stops-every-leader.md)
 - [After two lost disks, a witness that the surviving controller never knew was passed over](unlisted-witness-is-never-asked-again.md)
 - [One unread answer kept other crawlers from its queues](unread-answer-stalls-other-crawlers.md)
 - [After a mere restart, the leader waited for dead workers for ever](unrecorded-term-makes-leader-wait-for-dead-workers.md)

@@ -239,8 +239,9 @@ public final class EmbeddedEnsemble implements Ensemble {
 
     @Override
     public boolean isOn(String controller, String host) {
-      return machines.areOneMachine(
-          cluster.portsOf(addresses.indexOf(controller)).rpc().host(), host);
+      // The roster may name an address that this controller's settings lack.
+      int id = addresses.indexOf(controller);
+      return id >= 0 && machines.areOneMachine(cluster.portsOf(id).rpc().host(), host);
     }
 
     @Override
