@@ -18,7 +18,7 @@ Two came back empty, their workers made up new names, and the leader waited for 
 `workerInTheWitnessesPlaceDoesNotAnswerForItInDoubt` takes the conditions away one at a time.
 
 **What is left.** If a worker without `--name` comes back empty on any other machine, or at another address, the leader still waits for an operator: it sees just what it would if the witness were late and its address reused.
-It also waits if the new worker is back within seconds and hears a leader first, as another tester showed. So the case itself still fails if the survivor was the leader. `ControllerDisksTest.unnamedWitnessThatComesBackEmptyNeedsNoOperator` is expected to fail.
+It also waits if the new worker is back within seconds and hears a leader first, as another tester showed. [An independent check](../verification/faults/results/f39f1916.md) found that the case itself still fails for that reason, if the survivor was the leader. `ControllerDisksTest.unnamedWitnessThatComesBackEmptyNeedsNoOperator` is expected to fail.
 And an empty worker that passes is believed, as one with the witness's `--name` is. If the old worker's disk survived and was moved elsewhere, it must be started first. `docs/operations.md` says both.
 
 **Cost.** A leader may write the roster once or twice more while it looks names up; this was not measured. The stored format is the same, but a witness's host may now begin with a controller's address.
