@@ -284,7 +284,6 @@ The names in the entries are those of cases that show the bugs on real processes
 - [Jobs with large jars were refused while a controller was down](large-jars-fill-metadata-while-a-controller-is-down.md)
 - [A large lookup failed on healthy disks](large-lookup-fails-on-healthy-disks.md)
 - [With much metadata and a slow network, no leader was ever established](large-metadata-never-elects.md)
-- [A large worker that lagged was left out as readily as a small one](large-worker-is-left-out-too-soon.md)
 - [A short outage used up a job's attempts](late-hdfs-after-power-loss-fails-job.md)
 - [An input that was mounted late on every machine failed its job](late-mount-everywhere-fails-job.md)
 - [A mount that was late on every machine failed a job that had not loaded](late-mount-fails-job-that-has-not-loaded.md)
@@ -405,6 +404,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A slow disk cancelled a slow crawler's call, and an ended call kept its extension](slow-disk-cancels-slow-crawlers-call.md)
 - [An export failed over a slow link](slow-link-fails-export.md)
 - [A slow upload kept a worker from fetching other jars](slow-upload-holds-back-other-jars.md)
+- [A slow worker with more threads than the others was never left out](slow-worker-with-more-threads-is-never-left-out.md)
 - [Small temporary blocks came back with zeroed words](small-blocks-are-read-with-zeroed-words.md)
 - [A job with a reduced heap failed, though it could have had the whole heap](smaller-heap-fails-serving-job-in-first-load.md)
 - [A state directory named `link/../x` was made in another place](state-directory-after-symlink.md)
@@ -447,6 +447,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A jar that no longer linked stranded a serving job](upgrade-strands-serving-job.md)
 - [A serving job without digests could recover with changed input](upgraded-job-reads-changed-broadcast.md)
 - [A value that starts with `-h` printed the help, and exited with 0](value-starting-with-dash-h-prints-help.md)
+- [`backup --verify` exited with 1 for a mistyped bucket](verify-exits-with-1-for-mistyped-bucket.md)
 - [A list of vertices was misread](vertex-list-is-misread.md)
 - [`webhdfs://` failed for want of a class](webhdfs-lacks-a-class.md)
 - [Weights that --columns left out got no note](weighted-run-ignores-weight-column-silently.md)

@@ -1,6 +1,7 @@
 package tessera.cli.operate;
 
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ import tessera.api.BadInputException;
 import tessera.cli.command.Action;
 import tessera.cli.command.Numbers;
 import tessera.client.ProtocolClient;
+import tessera.core.backup.BackupClient;
 import tessera.core.backup.BackupContents;
 import tessera.core.backup.BackupDirectory;
 import tessera.protocol.Request.BackUp.Kind;
@@ -61,7 +63,12 @@ public final class BackupCommand implements Action {
   @Override
   public void perform() throws IOException {
     if (!verify.isEmpty() && name.isEmpty() && to.isEmpty()) {
-      BackupContents backup = TransferOptions.directoryAt(verify).verify().backup();
+      BackupContents backup;
+      try {
+        backup = TransferOptions.directoryAt(verify).verify().backup();
+      } catch (FileSystemException e) {
+        throw BackupClient.unlessMistyped(e);
+      }
       System.err.printf(
           "The backup of %s is intact: %s.%n", backup.describe(), Numbers.bytes(backup.bytes()));
       return;

@@ -107,17 +107,21 @@ public record BackupClient(BackupDirectory directory, Session session, Duration 
     return backup;
   }
 
+  /** Returns the failure to read a backup, but throws bad input if its bucket does not exist. */
+  public static FileSystemException unlessMistyped(FileSystemException failure) {
+    if (failure.getCause() instanceof NoSuchFileException) {
+      throw new BadInputException("there is no backup at " + failure.getMessage());
+    }
+    return failure;
+  }
+
   /** Reads the backup's manifest, for a restore. */
   public BackupDirectory.Stored open() throws IOException {
     List<BackupDirectory.Stored> stored = new ArrayList<>();
     try {
       duringOutages(() -> stored.add(directory.open()));
     } catch (FileSystemException e) {
-      // As for a mistyped bucket.
-      if (e.getCause() instanceof NoSuchFileException) {
-        throw new BadInputException("there is no backup at " + e.getMessage());
-      }
-      throw e;
+      throw unlessMistyped(e);
     }
     return stored.getFirst();
   }

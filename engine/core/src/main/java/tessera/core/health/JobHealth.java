@@ -151,17 +151,11 @@ public final class JobHealth {
           outlier.worker(), tick, (old, _) -> tick.plus(old.slowSeconds(), old.waitedSeconds()));
       worst = Math.max(worst, share);
     }
-    suspects.replaceAll(
-        (worker, suspect) -> suspect.plus(0, -toleratedShare(worker, members) * TICK_SECONDS));
+    double tolerated = Math.max(TOLERATED_SHARE, 1.0 / members.size());
+    suspects.replaceAll((_, suspect) -> suspect.plus(0, -tolerated * TICK_SECONDS));
     suspects.values().removeIf(suspect -> suspect.waitedSeconds() <= 0);
     suspects.keySet().removeIf(worker -> !members.contains(worker) || ledger.hasRecovered(worker));
     return worst;
-  }
-
-  /** A worker with more threads than the others does more of the work. */
-  private static double toleratedShare(Member worker, List<Member> members) {
-    double share = (double) worker.threads() / members.stream().mapToInt(Member::threads).sum();
-    return Math.max(TOLERATED_SHARE, Math.max(share, 1.0 / members.size()));
   }
 
   /** A paused machine sends no samples, so its late heartbeats are the evidence. */
