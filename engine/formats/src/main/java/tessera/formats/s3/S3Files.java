@@ -40,7 +40,7 @@ public final class S3Files implements FileStore {
   @Override
   public Optional<Entry> describe(String location) throws IOException {
     S3Key at = S3Key.of(location);
-    Optional<HeadObjectResponse> head = at.key().isEmpty() ? Optional.empty() : at.headIfPresent();
+    Optional<HeadObjectResponse> head = at.key().isEmpty() ? Optional.empty() : headOf(at);
     // Some tools mark a directory by an empty object with its name.
     boolean surelyFile =
         head.isPresent() && head.get().contentLength() > 0 && !location.endsWith("/");
@@ -52,6 +52,16 @@ public final class S3Files implements FileStore {
       return Optional.empty();
     }
     return head.map(found -> file(location, found.contentLength(), found.eTag()));
+  }
+
+  private Optional<HeadObjectResponse> headOf(S3Key at) throws IOException {
+    try {
+      return at.headIfPresent();
+    } catch (S3Key.BucketDeniedException e) {
+      // A listing tells a mistyped bucket from a failing store.
+      var _ = hasKeysBelow(at);
+      throw e;
+    }
   }
 
   /** A page may be empty and yet not the last, as it is behind many delete markers. */

@@ -29,6 +29,15 @@ record S3Key(String location, String bucket, String key) {
     T send(S3Client client) throws IOException;
   }
 
+  /** The store may be failing, so this never means that an object is absent. */
+  static final class BucketDeniedException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    BucketDeniedException(String message, Throwable cause) {
+      super(message, cause);
+    }
+  }
+
   static S3Key of(String location) {
     StoreUri address = StoreUri.of(location);
     if (address.authority().isEmpty()) {
@@ -51,19 +60,15 @@ record S3Key(String location, String bucket, String key) {
   }
 
   /**
-   * The answer to a HEAD has no body, so only its request id shows that a 404 is the store's and
-   * not a proxy's. Without one, a GET decides, whose answer {@link CompleteAnswers} checks.
+   * The answer to a HEAD has no body, so a 404 may be a proxy's, or deny the bucket. A GET decides,
+   * whose answer {@link CompleteAnswers} checks.
    */
   private HeadObjectResponse head(S3Client s3) throws IOException {
     for (int attempt = 0; attempt < HEAD_ATTEMPTS; attempt++) {
       try {
         return s3.headObject(head -> head.bucket(bucket).key(key));
       } catch (S3Exception e) {
-        if (e.statusCode() != NOT_FOUND
-            || e.awsErrorDetails()
-                .sdkHttpResponse()
-                .firstMatchingHeader("x-amz-request-id")
-                .isPresent()) {
+        if (e.statusCode() != NOT_FOUND) {
           throw e;
         }
       }
@@ -107,6 +112,9 @@ record S3Key(String location, String bucket, String key) {
     try {
       return InterruptibleCall.await(() -> request.send(S3Settings.client()));
     } catch (S3Exception e) {
+      if (e.awsErrorDetails() != null && "NoSuchBucket".equals(e.awsErrorDetails().errorCode())) {
+        throw new BucketDeniedException(location + ": the store denies that the bucket exists", e);
+      }
       throw switch (e.statusCode()) {
         case NOT_FOUND -> new NoSuchFileException(location, null, e.getMessage());
         case FORBIDDEN -> new AccessDeniedException(location, null, e.getMessage());

@@ -97,14 +97,23 @@ class S3FilesTest {
   }
 
   @Test
-  void notFoundWithTheStoresRequestIdIsBelieved() throws IOException {
+  void bucketThatIsDeniedToOneRequestHidesNoObject() throws IOException {
     once(
         Operation.HEAD,
         request -> {
           request.getResponseHeaders().set("x-amz-request-id", "1");
           answer(request, 404, "");
         });
-    assertThat(files.describe(FILE)).isEmpty();
+    assertThat(files.describe(FILE)).isPresent();
+    assertThat(files.describe(FILE + "-absent")).isEmpty();
+
+    HttpHandler denial =
+        request -> answer(request, 404, "<Error><Code>NoSuchBucket</Code></Error>");
+    once(Operation.GET, denial);
+    assertThat(files.read(FILE, 0, CONTENT.length)).isEqualTo(CONTENT);
+
+    once(Operation.DELETE, denial);
+    assertThatIOException().isThrownBy(() -> files.delete(FILE));
   }
 
   @Test
