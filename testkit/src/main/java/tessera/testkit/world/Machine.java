@@ -25,7 +25,9 @@ public final class Machine {
   private int mostConnections;
   private int boots;
   boolean writesShared = true;
-  boolean mounted = true;
+
+  /** Below this path, the machine finds its own disk in place of the shared store. */
+  Optional<String> unmounted = Optional.empty();
 
   Machine(World world, String name) {
     this.world = world;
@@ -160,7 +162,12 @@ public final class Machine {
 
   /** While the shared store is not mounted, its path leads to the machine's own disk. */
   public void setMounted(boolean mounted) {
-    this.mounted = mounted;
+    unmounted = mounted ? Optional.empty() : Optional.of(World.SHARED);
+  }
+
+  /** Leaves only one directory of the shared store unmounted, until {@link #setMounted}. */
+  public void unmount(String directory) {
+    unmounted = Optional.of(directory);
   }
 
   /** The most connections that a process here has had open at once. */

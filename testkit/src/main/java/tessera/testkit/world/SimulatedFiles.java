@@ -16,8 +16,8 @@ record SimulatedFiles(World world, Machine machine) implements FileStore {
 
   /** Waits for the disk that holds the location. */
   private Disk awaitDisk(String location) throws IOException {
-    Disk disk =
-        location.startsWith(World.SHARED) && machine.mounted ? world.shared() : machine.disk();
+    boolean mounted = machine.unmounted.filter(location::startsWith).isEmpty();
+    Disk disk = location.startsWith(World.SHARED) && mounted ? world.shared() : machine.disk();
     if (disk.equals(machine.disk())) {
       world.running().blockOnDisk(disk.health().operationNanos());
     } else {

@@ -1,5 +1,6 @@
 package tessera.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.testkit.world.EventQueue.MILLISECOND;
 import static tessera.testkit.world.EventQueue.SECOND;
@@ -10,9 +11,11 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -280,6 +283,34 @@ class JobFateTest {
     makeRoom.get(freed).run();
 
     finishes();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, DONE",
+    "4, DONE",
+    "8, DONE",
+    "12, DONE",
+    "16, DONE",
+    "20, DONE",
+    "23, DONE",
+    "-1, FAILED"
+  })
+  void jobTriesEveryDiskBeforeItFailsForFullOnes(int withRoom, JobState end) {
+    start(24);
+    for (Machine worker : cluster.workers()) {
+      if (cluster.workers().indexOf(worker) != withRoom) {
+        var _ = worker.disk().health().fill();
+      }
+      children(worker).forEach(child -> child.process().localDisk().keepNothingOnTheHeap());
+    }
+    world.shared().put(World.SHARED + "/line", "a\n".getBytes(UTF_8));
+    run(readingLines(World.SHARED + "/line", _ -> {}));
+
+    mayEnd = true;
+    world.eventQueue().runUntil(() -> job.state().stopped(), 10 * MINUTE);
+
+    assertThat(job.state()).isEqualTo(end);
   }
 
   @Test
@@ -765,6 +796,43 @@ class JobFateTest {
     assertThat(job.failure().map(Failure::kind)).contains(Failure.Kind.BAD_INPUT);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"/days", "/days/*", "/days/*/*.txt", "/days/*/b.txt"})
+  void leaderThatLacksAMountWithinTheInputLeavesNothingOut(String input) {
+    start(3);
+    Set<String> read = new HashSet<>();
+
+    leader().unmount(World.SHARED + "/days/2");
+    runOnTwoDays(input, read);
+    world.eventQueue().runFor(MINUTE);
+    assertThat(status().jobs().getFirst().detail()).contains("/days/2", "mount it there");
+    leader().setMounted(true);
+
+    finishes();
+    assertThat(read).contains("b");
+  }
+
+  @Test
+  void newLeaderThatLacksAMountWithinTheInputWaitsForIt() {
+    start(3);
+    runOnTwoDays("/days", new HashSet<>());
+    await(() -> count("checkpoint") > 0);
+    Machine leader = leader();
+
+    leader.unmount(World.SHARED + "/days/2");
+    restartLeader();
+    world.eventQueue().runFor(5 * MINUTE);
+    leader.setMounted(true);
+
+    finishes();
+  }
+
+  private void runOnTwoDays(String input, Set<String> read) {
+    world.shared().put(World.SHARED + "/days/1/a.txt", "a\n".getBytes(UTF_8));
+    world.shared().put(World.SHARED + "/days/2/b.txt", "b\n".getBytes(UTF_8));
+    run(readingLines(World.SHARED + input, read::add));
+  }
+
   @Test
   void inputThatOnlyOneWorkerHasIsRefusedAtOnce() {
     start(3);
@@ -1121,13 +1189,17 @@ class JobFateTest {
   }
 
   private Job readingLines() {
+    return readingLines(INPUT, _ -> {});
+  }
+
+  private Job readingLines(String input, Consumer<String> reader) {
     return (tables, options) -> {
       Records<String> lines =
           Records.declare(
               tables,
               "lines",
-              Records.lines(FileInput.of(INPUT), line -> line.getString(0)).cached(Codec.STRING));
-      return rounds(partition -> partition.of(lines).forEach(_ -> {})).declare(tables, options);
+              Records.lines(FileInput.of(input), line -> line.getString(0)).cached(Codec.STRING));
+      return rounds(partition -> partition.of(lines).forEach(reader)).declare(tables, options);
     };
   }
 

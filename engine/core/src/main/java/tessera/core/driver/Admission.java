@@ -249,6 +249,9 @@ public record Admission(Environment environment) {
           checkInput(input, location, job.declaredOutput(), files);
         } catch (BadInputException _) {
           awaitMount(location, leader);
+          for (String empty : MountCheck.emptyDirectoriesOf(files, location)) {
+            awaitMount(empty, leader);
+          }
           checkInput(input, location, job.declaredOutput(), files);
         }
       }

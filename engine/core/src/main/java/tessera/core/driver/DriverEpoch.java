@@ -103,17 +103,21 @@ public final class DriverEpoch {
     Outline.of(job).requireSameOnWorkers(joined.report().report());
 
     requireMounted(output.map(OutputDirectory::staging).stream().toList());
+    List<String> locations =
+        job.allInputs().stream().flatMap(input -> input.locations().stream()).toList();
+    if (start.inputs.isEmpty()) {
+      requireMountedWithin(locations);
+    }
     try {
       leader.tell(new DriverMessage.Loaded(load(start.inputs.map(JobMetadata.Inputs::loaded))));
     } catch (BadInputException e) {
-      List<String> locations =
-          job.allInputs().stream().flatMap(input -> input.locations().stream()).toList();
       // A leader that took the job in has seen its input, so its mounts are not merely late.
       if (Term.of(plan.job()) < Term.of(number)) {
         MountCheck.requireGone(
             locations, environment.files(), stepsOf(StepKind.CHECK_MOUNT, 0), leader.scope::sleep);
       }
       requireMounted(locations);
+      requireMountedWithin(locations);
       throw e;
     }
 
@@ -136,6 +140,12 @@ public final class DriverEpoch {
   private void requireMounted(List<String> locations) throws IOException {
     for (String location : locations) {
       MountCheck.require(location, environment.files(), stepsOf(StepKind.CHECK_MOUNT, 0));
+    }
+  }
+
+  private void requireMountedWithin(List<String> locations) throws IOException {
+    for (String location : locations) {
+      MountCheck.requireWithin(location, environment.files(), stepsOf(StepKind.CHECK_MOUNT, 0));
     }
   }
 

@@ -45,6 +45,9 @@ public final class JobHealth {
   /** Twice the longest pause that is not taken for a death, so that it takes several. */
   private static final double MAX_PAUSED_SECONDS = 6;
 
+  /** After so many, a worker is left out even if that leaves few. */
+  private static final int FAILURES_OF_UNUSABLE = 2;
+
   private static final int BATCH_EXCLUSION_TICKS = 600 * Ticks.PER_SECOND;
 
   /** After the second removal of slow workers in this time, the next must be worth more. */
@@ -330,6 +333,14 @@ public final class JobHealth {
     return !pardoned.isEmpty();
   }
 
+  /**
+   * Whether the latest failure of these workers brings the job closer to doing without them. It
+   * then has other disks left to try. That holds only twice for each, and not after a pardon.
+   */
+  public boolean isRulingOut(List<Member> workers) {
+    return !having(workers, each -> each.exclusion.failures() <= FAILURES_OF_UNUSABLE).isEmpty();
+  }
+
   /** Why the job would rather not run on a worker, if it has failed there. */
   public Optional<String> exclusionOf(Member worker) {
     return failuresOn(worker).filter(this::isExcluded).map(each -> each.reason);
@@ -371,7 +382,8 @@ public final class JobHealth {
   private List<Member> choose(
       List<Member> workers, int least, Stream<Member> stayingOut, Predicate<Failures> excluded) {
     List<Member> failed = having(workers, excluded.and(each -> each.evidence != Evidence.ABSENCE));
-    List<Member> unusable = having(failed, each -> each.exclusion.failures() > 1);
+    List<Member> unusable =
+        having(failed, each -> each.exclusion.failures() >= FAILURES_OF_UNUSABLE);
     List<Member> usable = Judge.without(unusable, workers, rest -> rest.size() >= least);
     if (needsEveryone) {
       return usable;

@@ -523,7 +523,8 @@ public final class JobRun implements Launcher.Listener {
     boolean serves = metadata.job().serves();
     boolean mayRetry =
         switch (symptom) {
-          case LOCAL_DISK, UNREACHABLE -> attemptsLeft || patient;
+          case LOCAL_DISK -> attemptsLeft || patient || health.isRulingOut(suspects);
+          case UNREACHABLE -> attemptsLeft || patient;
           case UNKNOWN_STORE ->
               (hasLoaded() || isInherited() || !everywhere) && (attemptsLeft || patient);
           case REFUSED ->
