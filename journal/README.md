@@ -192,6 +192,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [Clients with short timeouts never left a silent controller](clients-never-leave-silent-controller.md)
 - [Cluster directories were readable by every user](cluster-directory-is-readable-by-everyone.md)
 - [`cluster init` and `cluster up` overwrote keys](cluster-init-overwrites-keys.md)
+- [`cluster up` failed if a state directory was a symbolic link](cluster-up-fails-for-linked-state-directory.md)
 - [A commit was finished over old parts that had been copied back](commit-mixes-parts-copied-back-without-marker.md)
 - [What is not text was read as text if it was compressed](compressed-utf16-is-read-as-garbage.md)
 - [On a user's ensemble, a new controller was listed before it had the jobs' jars](controller-is-listed-before-it-has-jars.md)
@@ -254,6 +255,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [`-h` or `--help` in the place of a value exited with 0](help-in-place-of-a-value-exits-with-0.md)
 - [An HTTP drop ignored a version in its body](http-drop-ignores-version-in-body.md)
 - [HTTP ended a `top` that took over 60 s](http-ends-a-long-top.md)
+- [A key of 10 MB looked like an outage to Python](huge-key-looks-like-an-outage-to-python.md)
 - [A huge vertex failed `cdlp` and `lcc` with "integer overflow"](huge-vertex-overflows-an-integer.md)
 - [A hung disk held up a load for ever](hung-disk-in-load-hangs-job.md)
 - [A leader whose disk hung stopped the cluster](hung-disk-of-leader-stops-cluster.md)
@@ -265,6 +267,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [After a cluster was erased, a running client read another table](java-client-reads-other-table-after-restore.md)
 - [Single lookups outlasted the client's time limit](java-lookups-outlast-their-timeout.md)
 - [Different ids and keys were taken for one in the Java client](java-update-ids-collide-on-surrogates.md)
+- [A job failed for full disks before it had tried the one with room](job-fails-before-it-has-tried-every-disk.md)
 - [A job that keeps more than an equal share can fail for another's garbage](job-that-fits-fails-for-a-neighbours-garbage.md) (open)
 - [A job without checkpoints waited for a slow machine to its end](job-without-checkpoints-keeps-slow-machine.md)
 - [A job without checkpoints could start again without end](job-without-checkpoints-starts-again-without-end.md)
@@ -308,6 +311,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A missing mount failed a job](missing-mount-is-bad-input.md)
 - [A leader without the output's mount cancelled a commit that could be finished](missing-mount-lets-cancel-give-up-a-commit.md)
 - [A mistyped glob passed for a missing mount](mistyped-glob-passes-for-missing-mount.md)
+- [A leader that lacked a mount within an input left those files out](mount-within-input-is-left-out.md)
 - [A move waited for a checkpoint that needed the move](move-waits-for-stuck-checkpoint.md)
 - [A new job's jar waited behind those of other jobs](new-jar-waits-behind-old-ones.md)
 - [A new leader let a serving job go down to one copy](new-leader-forgets-three-copies.md)
@@ -337,6 +341,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [Sound Parquet with the codec LZ4 was refused as damaged](parquet-lz4-large-page-is-called-damaged.md)
 - [Parquet output held strings that are not UTF-8](parquet-output-with-invalid-utf8.md)
 - [Some commits knew their moved parts only by name and length](parts-known-only-by-name-and-length.md)
+- [`plan` exited with 1 for a mistyped bucket](plan-exits-with-1-for-mistyped-bucket.md)
 - [A process could die at its start, while two threads set up logging](process-dies-at-start-in-logger-race.md)
 - [On three workers, publishing waits for a full disk](publishing-waits-for-a-left-out-full-disk.md) (open)
 - [Python's `checkpoints=False` made a directory named `False`](python-checkpoints-false-names-a-directory.md)
@@ -377,6 +382,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A revoked controller could lead on an outside ensemble](revoked-controller-takes-the-seat.md)
 - [`run` gave up while the leader waited for a mount, and the job ran all the same](run-gives-up-while-leader-waits-for-mount.md)
 - [On S3, a repeated request could have a job refused](s3-bin-is-missed-before-it-is-visible.md)
+- [One "NoSuchBucket" to a HEAD left old parts in an output](s3-denied-head-leaves-old-parts.md)
 - [An empty or cut answer from S3 counted as success](s3-empty-answer-is-taken-for-success.md)
 - [A directory on S3 was missed](s3-empty-object-hides-directory.md)
 - ["NoSuchBucket" still passed for an empty directory in a new process](s3-first-no-such-bucket-passes-for-empty.md)

@@ -10,6 +10,6 @@ Date: 2027-01-06. Status: fixed.
 
 **The fix.** Each kind has four of its own. A flood of listings still delays other listings, as the reference says.
 
-**The test.** Only the case, since it shows as time.
+**The test.** `SlowClusterTest.filteredCountsThatWaitLeaveRoomForAListing`.
 
 **The cost.** Filtered counts still take turns. That tester measured 150 a second with 1,024 open, against 1,300 on a984cfef, in one run on a shared machine.

@@ -10,6 +10,6 @@ Date: 2027-01-06. Status: fixed.
 
 **The fix.** Both errors mean that there is no such file.
 
-**The test.** `ListingTest.fileWhoseNameLeavesNoRoomForChecksumsIsRead`. The case of S3 has none.
+**The test.** In `ListingTest`, `fileWhoseNameLeavesNoRoomForChecksumsIsRead` and `fileIsReadThoughTheStoreDeniesAccessToItsMissingChecksums`.
 
 **The cost.** None. No result was affected.

@@ -11,6 +11,6 @@ Date: 2027-01-06. Status: fixed.
 **The fix.** `run` and `resume` repeat the request while `status` says that the job waits for storage, and print that. The client libraries keep to the time limit that they are given.
 At first the repeats had no limit, and a tester showed that `resume` then never ended, since each began another wait (`resume-waits-for-ever-for-mount`). There are now three attempts.
 
-**The tests.** `AdmittingTest` covers the repeats. Only the case shows that the commands use them, since that takes a mount.
+**The tests.** `AdmittingTest` covers the repeats. The case, which CI runs, shows that the commands use them, since that takes a mount.
 
 **The cost.** If the cluster is down, these commands fail 3 s later.

@@ -10,6 +10,6 @@ Date: 2027-01-06. Status: fixed.
 
 **The fix.** The change was undone, with its test.
 
-**The test.** Only the case.
+**The test.** `JobHealthTest.slowWorkerIsLeftOutThoughItHasMostOfTheThreads`.
 
 **The cost.** None.

@@ -10,6 +10,6 @@ Date: 2027-01-06. Status: fixed.
 
 **The fix.** An unknown address is on no worker's machine.
 
-**The test.** Only the case `unknown-controller-address-stops-every-leader`, since it takes real controllers with different settings.
+**The test.** CI runs the case `unknown-controller-address-stops-every-leader`, since it takes real controllers with different settings.
 
 **The cost.** None.

@@ -10,6 +10,6 @@ Date: 2027-01-06. Status: fixed.
 
 **The fix.** Both commands do.
 
-**The test.** Only the case.
+**The test.** CI runs the case. `BackupClientTest.mistypedBucketIsBadInputAndIsNotWaitedFor` covers `restore`.
 
 **The cost.** None.

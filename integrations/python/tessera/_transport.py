@@ -23,6 +23,8 @@ _RESPONSE_SECONDS = 15
 _FIRST_PAUSE_SECONDS = 0.02
 _LONGEST_PAUSE_SECONDS = 0.5
 _MAX_IDLE_CONNECTIONS = 16
+# No controller reads a longer request line, and it may hang up before its refusal can be read.
+_MAX_PATH_BYTES = 50 << 10
 
 _REFUSALS = {
     400: errors.BadRequest,
@@ -74,6 +76,8 @@ class Transport:
             connection.close()
 
     def _request(self, method: str, path: str, body: Any, changes: bool, timeout: float | None):
+        if len(path) > _MAX_PATH_BYTES:
+            raise errors.BadRequest(f"the key or name is too long: its path has {len(path)} bytes")
         content = None if body is None else json.dumps(body).encode()
         timeout = self.timeout if timeout is None else timeout
         deadline = time.monotonic() + timeout

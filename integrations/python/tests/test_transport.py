@@ -77,6 +77,10 @@ class TransportTest(unittest.TestCase):
         queries = [call.args[1].partition("?")[2] for call in transport.change.call_args_list]
         self.assertEqual(queries, ["submission=1", "submission=1", "submission=2"])
 
+    def test_path_that_no_controller_reads_is_a_bad_request_and_no_outage(self):
+        transport = ScriptedTransport(504, timeout=0)
+        self.assertRaises(tessera.BadRequest, transport.read, "/" + "k" * 10_000_000)
+
     def test_refusal_is_definite_if_no_earlier_attempt_was_delivered(self):
         self.assertRaises(tessera.Refused, ScriptedTransport(503, 409).change, "POST", "/")
 

@@ -3,6 +3,7 @@ package tessera.cli;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -135,6 +136,9 @@ public final class Main {
       case BadInputException _ -> say(Exit.BAD_INPUT, message);
       case CommandFailure failure -> say(failure.status, message);
       case RequestException e when e.reason() == RequestException.Reason.BAD_REQUEST ->
+          say(Exit.BAD_INPUT, message);
+      // A mistyped bucket.
+      case FileSystemException e when e.getCause() instanceof NoSuchFileException ->
           say(Exit.BAD_INPUT, message);
       case FileSystemException _ ->
           say(Exit.FAILURE, message + " (" + thrown.getClass().getSimpleName() + ")");

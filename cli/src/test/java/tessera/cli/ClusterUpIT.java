@@ -60,6 +60,15 @@ class ClusterUpIT {
     assertThat(names(cluster.client().status())).isEqualTo(names(before));
   }
 
+  @Test
+  void afterAStateDirectoryIsMovedAndLinkedBack() throws IOException {
+    add();
+    Command.start(work, "cluster", "down", "cluster").succeeds();
+    Path state = work.resolve("cluster/worker-1");
+    Files.createSymbolicLink(state, Files.move(state, work.resolve("other-disk")));
+    comesBackWhole();
+  }
+
   private static void damage(Path directory, String... names) throws IOException {
     for (String name : names) {
       Files.writeString(directory.resolve(name), "what a failing disk returns");

@@ -1,6 +1,7 @@
 package tessera.cli.cluster;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -86,7 +87,8 @@ final class ClusterStartup {
         .forEach(entry -> alive.putIfAbsent(entry.state(), entry));
     Map<String, Long> pids = new HashMap<>();
     for (String name : local.names()) {
-      LocalProcesses.Entry entry = alive.get(local.state(name));
+      Path state = local.state(name);
+      LocalProcesses.Entry entry = alive.get(Files.exists(state) ? state.toRealPath() : state);
       if (entry == null) {
         startUnlessStarting(name);
       } else if (!entry.dying()) {

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -19,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tessera.api.BadInputException;
+import tessera.core.spi.FileStore;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.edges.NamedVertexFiles;
 
@@ -203,6 +207,25 @@ class ListingTest {
     byte[] zstd = HexFormat.of().parseHex("28b52ffd0058410000" + "3120320a3220330a");
     Files.write(directory.resolve("a".repeat(250) + ".zst"), zstd);
     assertThat(Read.links(directory, 100)).containsExactly("1 2", "2 3");
+  }
+
+  /** S3 answers so to those who may not list the bucket. */
+  @Test
+  void fileIsReadThoughTheStoreDeniesAccessToItsMissingChecksums() throws IOException {
+    byte[] zstd = HexFormat.of().parseHex("28b52ffd0058410000" + "3120320a3220330a");
+    Path file = Files.write(directory.resolve("a.zst"), zstd);
+    InvocationHandler denying =
+        (_, method, arguments) -> {
+          if (arguments != null && arguments[0].toString().endsWith(".crc")) {
+            throw new AccessDeniedException(arguments[0].toString());
+          }
+          return method.invoke(Storage.files(), arguments);
+        };
+    Class<?>[] type = {FileStore.class};
+    var files = (FileStore) Proxy.newProxyInstance(getClass().getClassLoader(), type, denying);
+
+    assertThat(Read.lines(files, file.toString(), 100, Columns.LINKS))
+        .containsExactly("1 2", "2 3");
   }
 
   @ParameterizedTest

@@ -7,6 +7,7 @@ import static tessera.frontier.grpc.Stubs.discovered;
 import crawlercommons.urlfrontier.URLFrontierGrpc;
 import crawlercommons.urlfrontier.Urlfrontier.AckMessage;
 import crawlercommons.urlfrontier.Urlfrontier.Active;
+import crawlercommons.urlfrontier.Urlfrontier.CountUrlParams;
 import crawlercommons.urlfrontier.Urlfrontier.GetParams;
 import crawlercommons.urlfrontier.Urlfrontier.ListUrlParams;
 import crawlercommons.urlfrontier.Urlfrontier.Local;
@@ -555,6 +556,39 @@ class SlowClusterTest {
       assertThat(pagesAsked.availablePermits()).isZero();
       pagesAllowed.complete(null);
       listings.forEach(listing -> assertThat(listing).toIterable().hasSize(1));
+    }
+  }
+
+  @Test
+  void filteredCountsThatWaitLeaveRoomForAListing() throws Exception {
+    Semaphore searchesAsked = new Semaphore(0);
+    CompletableFuture<Void> searchesAllowed = new CompletableFuture<>();
+    FrontierJob slowToCount =
+        envelopes -> {
+          if (envelopes.getFirst().open().orElseThrow() instanceof Command.Search) {
+            searchesAsked.release();
+            searchesAllowed.join();
+          }
+          return frontier.call(envelopes);
+        };
+    try (Stubs stubs = new Stubs(slowToCount)) {
+      stubs.put(discovered("http://a.example/"));
+      CountUrlParams filtered = CountUrlParams.newBuilder().setFilter("example").build();
+      var counts =
+          Stream.generate(() -> URLFrontierGrpc.newFutureStub(stubs.channel).countURLs(filtered))
+              .limit(FrontierService.MAX_LISTING_REQUESTS)
+              .toList();
+      searchesAsked.acquire(counts.size());
+
+      try {
+        var api = stubs.api.withDeadlineAfter(1, TimeUnit.MINUTES);
+        assertThat(api.listURLs(ListUrlParams.getDefaultInstance())).toIterable().hasSize(1);
+      } finally {
+        searchesAllowed.complete(null);
+      }
+      for (var count : counts) {
+        assertThat(count.get().getValue()).isOne();
+      }
     }
   }
 

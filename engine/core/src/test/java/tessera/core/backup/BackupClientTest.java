@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import tessera.api.BadInputException;
 import tessera.core.spi.FileStore;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
@@ -35,6 +38,16 @@ class BackupClientTest implements BackupClient.Session {
   @Test
   void refusalIsNotWaitedFor() {
     assertThatThrownBy(clientFor(new AccessDeniedException("saved"), 40)::open).hasMessage("saved");
+    assertThat(now).hasSeconds(10);
+  }
+
+  @Test
+  void mistypedBucketIsBadInputAndIsNotWaitedFor() {
+    IOException denial = new FileSystemException("s3://a/b", null, "no such bucket");
+    denial.initCause(new NoSuchFileException("s3://a/b"));
+    assertThatThrownBy(clientFor(denial, 9999)::open)
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("no such bucket");
     assertThat(now).hasSeconds(10);
   }
 

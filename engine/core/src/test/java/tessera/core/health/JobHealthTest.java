@@ -3,6 +3,7 @@ package tessera.core.health;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.core.health.FakeCluster.workers;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -169,6 +170,14 @@ class JobHealthTest {
   }
 
   @Test
+  void slowWorkerIsLeftOutThoughItHasMostOfTheThreads() {
+    List<Member> members = new ArrayList<>(workers(4));
+    members.set(0, new Member("w0", 1, "w0:1", "", 64, FakeCluster.HEAP_BYTES));
+
+    assertThat(isLeftOutAtCost(members, 4, 1, 600)).isTrue();
+  }
+
+  @Test
   void stalledDiskIsNamedOnlyIfItStaysSlowWhileOthersWork() {
     Member stalled = workers(1).getFirst();
     Health.Usage working = new Health.Usage(5_000_000, 4 << 20);
@@ -217,16 +226,20 @@ class JobHealthTest {
 
   /** For ten minutes, three workers do the same work as a slower fourth, and wait for it. */
   private static boolean isLeftOutAtCost(double slowCost, double usualCost, int seconds) {
+    return isLeftOutAtCost(workers(4), slowCost, usualCost, seconds);
+  }
+
+  private static boolean isLeftOutAtCost(
+      List<Member> members, double slowCost, double usualCost, int seconds) {
     FakeCluster cluster = new FakeCluster();
     JobHealth job = cluster.newJob(false);
-    List<Member> members = workers(4);
     long nanos = FakeCluster.SAMPLE_NANOS;
     long work = (long) (nanos / slowCost);
     for (int tick = 0; tick < seconds * Ticks.PER_SECOND; tick++) {
       long number = 1 + cluster.clock.now() / FakeCluster.SAMPLE_TICKS;
       for (Member member : members) {
         long busy = member.equals(members.getFirst()) ? nanos : (long) (work * usualCost);
-        Health.Usage processor = new Health.Usage(busy, work);
+        Health.Usage processor = new Health.Usage(busy * member.threads(), work * member.threads());
         cluster.report(
             member, new Health(number, nanos, processor, Health.Usage.NONE, 0, 0, 0), false, 0);
       }
