@@ -296,6 +296,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A new leader without the mount of an output failed its commit](leader-without-mount-fails-inherited-commit.md)
 - [A leader without the mount of a new job's files refused the job](leader-without-mount-refuses-new-job.md)
 - [What was left under a mount point hid that the leader lacked the mount](leftovers-hide-a-missing-mount.md)
+- [`resume` took a directory under a mount point for the shared one](resume-takes-leftover-for-shared-directory.md)
 - [The event `loaded` counted no bad records if ids were numbers](loaded-event-counts-no-bad-records.md)
 - [The look for Hadoop's checksums failed jobs whose input had none](long-file-name-fails-on-crc.md)
 - [A recovery needed more room than the run](long-history-fails-job-after-recovery.md)
@@ -355,7 +356,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A short stall cancelled the call of a crawler that was still reading](recovery-cancels-slow-crawlers-call.md)
 - [A refused jar kept the controllers' disks full](refused-jar-fills-controllers-disks.md)
 - [Updates were refused, and yet were in the output](refused-update-counts-when-serving-job-ends.md)
-- [A rename can change how a serving job's input is parsed](rename-changes-how-a-serving-jobs-input-is-parsed.md) (open)
+- [A rename can change how a serving job's input is parsed](rename-changes-how-a-serving-jobs-input-is-parsed.md)
 - [Renumbering a saved graph read the disk for each link](renumbering-reads-disk-for-each-link.md)
 - [A long list of repeated absent seeds took quadratic time](repeated-absent-seeds-take-quadratic-time.md)
 - [A repeated request could reach a later job of the same name](repeated-request-reaches-later-job.md)

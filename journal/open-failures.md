@@ -6,7 +6,6 @@ The bugs that have a test are in [the README's known issues](../README.md#known-
 
 ## Leads that could lose data or give a wrong answer
 
-- `resume` does not probe for a missing mount, so a job's directory that an earlier build left under a leader's mount point could still pass for the shared one.
 - One new worker answers for every witness that had the same host and state path, as containers on a host's network may.
 
 ## Progress

@@ -610,6 +610,54 @@ public class CopiesTest {
   }
 
   @Test
+  void resumeWaitsWhileTheLeaderSeesADirectoryOfItsOwn() {
+    start(3, 0, 0);
+    serve(Cluster.CHECKPOINTS);
+    Map<String, byte[]> saved = new HashMap<>();
+    Disk shared = world.shared();
+    shared
+        .filesUnder(Cluster.CHECKPOINTS)
+        .forEach(file -> saved.put(file, shared.read(file).orElseThrow()));
+    cluster.workers().forEach(Machine::kill);
+    loseEveryFile();
+    cluster.workers().forEach(cluster::start);
+    await(() -> job.state() == JobState.FAILED);
+    saved.forEach(shared::put);
+    Machine leader = cluster.ensemble().leader();
+    leader.setMounted(false);
+    saved.forEach(leader.disk()::put);
+
+    job.resume();
+    world.eventQueue().runFor(30 * SECOND);
+
+    assertThat(status().jobs()).noneMatch(each -> each.state() == JobState.RUNNING);
+    assertThat(status().jobs()).anyMatch(each -> each.detail().startsWith("waiting for storage"));
+    leader.setMounted(true);
+    await(() -> job.state() == JobState.RUNNING);
+    checkCounts();
+  }
+
+  @Test
+  void resumeMakesNoCheckpointDirectoryBesideWhatWasLeftUnderAMountPoint() {
+    start(3, 0, 0);
+    Machine leader = cluster.ensemble().leader();
+    leader.setMounted(false);
+    submit(new Counters(), List.of(), Cluster.CHECKPOINTS, 0);
+    await(() -> job.state() == JobState.FAILED);
+    world.shared().put(Cluster.CHECKPOINTS + "/other", new byte[1]);
+    leader.disk().lose(Cluster.CHECKPOINTS + "/job-3");
+    leader.disk().makeDirectory(Cluster.CHECKPOINTS + "/left");
+
+    job.resume();
+    world.eventQueue().runFor(30 * SECOND);
+
+    assertThat(leader.disk().exists(Cluster.CHECKPOINTS + "/job-3")).isFalse();
+    leader.setMounted(true);
+    await(() -> job.state() == JobState.RUNNING);
+    updateEveryKey();
+  }
+
+  @Test
   void servingJobThatNeverSavedIsResumedWithoutItsDirectory() {
     start(3, 0, 0);
     Machine leader = cluster.ensemble().leader();

@@ -85,6 +85,10 @@ class ServingStateTest {
   private static final String INPUT = World.SHARED + "/input/part-0";
   private static final String BACKUP = World.SHARED + "/backup";
   private static final String LINKS = "1 2\n2 3\n";
+  private static final List<String> DIRECTORY = List.of("--input", "input");
+
+  /** Only CSV takes the quotes off. */
+  private static final byte[] QUOTED = "\"a\"\n".getBytes(UTF_8);
 
   private final World world = new World(new SeededRandom(1), Latencies.USUAL);
   private final Cluster cluster = new Cluster(world, ClusterShape.plain(3));
@@ -158,6 +162,8 @@ class ServingStateTest {
 
     assertThat(get("job")).isEqualTo(100);
     assertThat(job.events().toString()).contains("too many files");
+    restart();
+    assertThat(get("job")).isEqualTo(100);
     world.shared().put(INPUT, LINKS.getBytes(UTF_8));
     restart();
     assertThat(get("job")).isEqualTo(100);
@@ -715,36 +721,132 @@ class ServingStateTest {
 
   /** That release recorded the files' names only in one hash with their times. */
   @Test
-  @Tag("known-bug")
   void jobOfTheFirstReleaseNoticesARenameThatChangesHowAFileIsParsed() {
-    List<String> options = List.of("--input", "input");
-    byte[] content = "\"a\"\n".getBytes(UTF_8);
-    List<String> parsed = new ArrayList<>();
-    Job code =
-        (tables, given) -> {
-          var source =
-              Records.columns(
-                  FileInput.from(given),
-                  List.of("name"),
-                  line -> {
-                    parsed.add(line.getString(0));
-                    return parsed.getLast();
-                  });
-          var _ = Records.declare(tables, "lines", source.cached(Codec.STRING));
-          serveCounts(tables);
-          return Controller::serveForever;
-        };
+    world.shared().put(INPUT + ".txt", QUOTED);
+    Submission job = serve(onColumns("name"), DIRECTORY);
+
+    rename(".txt", ".csv", QUOTED);
+    restartAsOfTheFirstRelease(DIRECTORY);
+    awaitDoubtAboutNames(job);
+
+    rename(".csv", ".txt", QUOTED);
+    confirmNamesAndResume(job);
+  }
+
+  @Test
+  void jobOfTheFirstReleaseNoticesARenameThatChangesTextIds() {
+    List<String> options = List.of("--input", "input", "--ids", "text", "--columns", "0,1");
+    byte[] content = "New York\tBoston\n".getBytes(UTF_8);
     world.shared().put(INPUT + ".txt", content);
-    Submission job = serve(code, options);
-    assertThat(parsed).containsOnly("\"a\"");
+    Submission job = serve(ServingStateTest::onGraph, options);
 
-    world.shared().lose(INPUT + ".txt");
-    world.shared().put(INPUT + ".csv", content);
+    rename(".txt", ".tsv", content);
     restartAsOfTheFirstRelease(options);
-    world.eventQueue().runFor(60 * SECOND);
 
-    assertThat(parsed).contains("a");
-    assertThrows(AssertionError.class, () -> assertThat(job.state()).isEqualTo(JobState.FAILED));
+    awaitDoubtAboutNames(job);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".csv:a,\"b\"", ".tsv:a b\tc", ".tsv:a\tb", ".txt:a b"})
+  void copiedFileThatNoOtherSuffixParsesOtherwiseNeedsNoConfirmation(String file) {
+    String location = INPUT + file.split(":", -1)[0];
+    byte[] content = (file.split(":", -1)[1] + "\n").getBytes(UTF_8);
+    world.shared().put(location, content);
+    serve(onColumns("from", "to"), DIRECTORY);
+
+    world.shared().put(location, content);
+    restartAsOfTheFirstRelease(DIRECTORY);
+
+    assertThat(get("job")).isEqualTo(100);
+  }
+
+  @Test
+  void copiedFileThatTheOptionsNameNeedsNoConfirmation() {
+    List<String> options = List.of("--input", "input/part-0.csv");
+    world.shared().put(INPUT + ".csv", QUOTED);
+    serve(onColumns("name"), options);
+
+    world.shared().put(INPUT + ".csv", QUOTED);
+    restartAsOfTheFirstRelease(options);
+
+    assertThat(get("job")).isEqualTo(100);
+  }
+
+  @Test
+  void jobOfTheFirstReleaseLearnsItsFilesNamesAtItsFirstRecovery() {
+    world.shared().put(INPUT + ".csv", QUOTED);
+    Submission job = serve(onColumns("name"), DIRECTORY);
+    restartAsOfTheFirstRelease(DIRECTORY);
+
+    requireCopyPassesAndRenameFails(job);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void jobWithTooManyFilesToDigestKnowsTheirNames(boolean ofAnEarlierRelease) {
+    world.shared().lengthenVersions(40_000);
+    for (int file = 0; file < 850; file++) {
+      world.shared().put(World.SHARED + "/input/" + file, "a\n".getBytes(UTF_8));
+    }
+    world.shared().put(INPUT + ".csv", QUOTED);
+    Submission job = serve(onColumns("name"), DIRECTORY);
+    assertThat(job.events().toString()).contains("too many files");
+    if (ofAnEarlierRelease) {
+      restartWithInputs(
+          loaded -> {
+            Origin now = Origin.in(loaded).orElseThrow();
+            return new Origin(now.outline(), List.of(now.files().getLast()), false)
+                .after(loaded.subList(0, loaded.size() - 1));
+          });
+    }
+
+    requireCopyPassesAndRenameFails(job);
+  }
+
+  private void requireCopyPassesAndRenameFails(Submission job) {
+    call("job", new TableRequest.Update(2, 1, new TableRequest.NamedId("later")));
+    world.shared().put(INPUT + ".csv", QUOTED);
+    restart();
+    assertThat(get("job")).isEqualTo(100);
+
+    rename(".csv", ".txt", QUOTED);
+    restart();
+    awaitDoubtAboutNames(job);
+
+    rename(".txt", ".csv", QUOTED);
+    job.resume();
+    await(() -> job.state() == JobState.RUNNING);
+    assertThat(get("job")).isEqualTo(100);
+  }
+
+  private void confirmNamesAndResume(Submission job) {
+    world.shared().put(World.SHARED + "/input/_same-names", new byte[0]);
+    job.resume();
+    await(() -> job.state() == JobState.RUNNING);
+    call("job", new TableRequest.Update(2, 1, new TableRequest.NamedId("later")));
+    world.shared().lose(World.SHARED + "/input/_same-names");
+    restart();
+    assertThat(get("job")).isEqualTo(100);
+  }
+
+  private void awaitDoubtAboutNames(Submission job) {
+    await(() -> job.state() == JobState.FAILED);
+    assertThat(job.failure().orElseThrow().message()).contains("part-0", "_same-names");
+  }
+
+  private void rename(String suffix, String newSuffix, byte[] content) {
+    world.shared().lose(INPUT + suffix);
+    world.shared().put(INPUT + newSuffix, content);
+  }
+
+  private static Job onColumns(String... names) {
+    return (tables, options) -> {
+      var source =
+          Records.columns(FileInput.from(options), List.of(names), line -> line.getString(0));
+      var _ = Records.declare(tables, "lines", source.cached(Codec.STRING));
+      serveCounts(tables);
+      return Controller::serveForever;
+    };
   }
 
   /** The digest is what the second release recorded for the file. */

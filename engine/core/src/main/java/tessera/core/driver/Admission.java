@@ -263,16 +263,14 @@ public record Admission(Environment environment) {
         throw new BadInputException(
             location + " is not empty; choose another name, submission or --checkpoints");
       }
-      boolean besideOthers = location.startsWith("/") && !hasRun && isNewBesideOthers(location);
-      if (location.startsWith("/") && !besideOthers) {
-        // Made under an empty mount point, it would pass for the shared one on this machine.
-        awaitMount(location, leader);
-      }
-      if (besideOthers
-          || (location.startsWith("/")
-              && request.restored().isPresent()
-              && exists(files, location))) {
-        awaitSameDirectory(location, leader);
+      if (location.startsWith("/")) {
+        if (hasRun || !isNewBesideOthers(location)) {
+          // Made under an empty mount point, it would pass for the shared one on this machine.
+          awaitMount(location, leader);
+        }
+        if (exists(files, location) || isNewBesideOthers(location)) {
+          awaitSameDirectory(location, leader);
+        }
       }
       if (request.hasSaved()
           && !job.allServices().isEmpty()

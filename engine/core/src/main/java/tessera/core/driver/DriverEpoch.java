@@ -172,8 +172,7 @@ public final class DriverEpoch {
       int index = inputs.size();
       inputs.add(table.load(stepsOf(index), recorded.map(all -> all.get(index))));
     }
-    return new Origin(
-            outline, known.isEmpty() ? versions.digestInputs(job, checking) : known, firstRules)
+    return new Origin(outline, versions.digestInputs(job, known, checking), firstRules)
         .after(inputs);
   }
 

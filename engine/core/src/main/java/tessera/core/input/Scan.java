@@ -300,7 +300,9 @@ public final class Scan {
     List<ScanStep.Task> tasks =
         Arrays.stream(wanted)
             .mapToObj(
-                i -> new ScanStep.Task(i, inputOf(i), splits.get(i).withoutHosts(), checksums[i]))
+                i ->
+                    new ScanStep.Task(
+                        i, inputOf(i), splits.get(i).forReader(mustReadAll), checksums[i]))
             .toList();
     Map<Integer, byte[]> shares = SplitQueue.shares(tasks, readers, holders, steps.placement());
     ScanStep.Report report = Wire.decode(ScanStep.Report.class, steps.run(command, shares));

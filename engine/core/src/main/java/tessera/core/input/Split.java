@@ -11,6 +11,7 @@ import tessera.api.FileInput;
  * @param version the file's version when it was split
  * @param hosts names and addresses of the machines that hold it, if the store knows
  * @param settings how to read it. Its locations are left out, since splits are sent to workers
+ * @param unrecognised whether its file may have had another name or version at the first read
  */
 public record Split(
     String location,
@@ -19,14 +20,28 @@ public record Split(
     long bytes,
     String version,
     List<String> hosts,
-    FileInput settings) {
+    FileInput settings,
+    boolean unrecognised) {
 
   boolean isCompressed() {
     return bytes > end - start;
   }
 
-  Split withoutHosts() {
-    return new Split(location, start, end, bytes, version, List.of(), settings);
+  /** As it is sent to a worker. */
+  Split forReader(boolean isUnrecognised) {
+    return new Split(location, start, end, bytes, version, List.of(), settings, isUnrecognised);
+  }
+
+  /** As it is listed. */
+  public Split(
+      String location,
+      long start,
+      long end,
+      long bytes,
+      String version,
+      List<String> hosts,
+      FileInput settings) {
+    this(location, start, end, bytes, version, hosts, settings, /* unrecognised= */ false);
   }
 
   /** With the default settings. */

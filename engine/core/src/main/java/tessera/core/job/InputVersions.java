@@ -15,12 +15,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
+import tessera.api.Codec;
 import tessera.api.Input;
+import tessera.api.Partitioner;
 import tessera.core.spi.Environment;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.FileStore.Entry;
@@ -64,6 +68,9 @@ public final class InputVersions {
 
   private static final int DEEPEST_DIRECTORY = 64;
 
+  /** The location in {@link Digested#namesOf}. No hash of a location is so short. */
+  private static final String NAMES = "names";
+
   /**
    * One version of a file, and a digest of its content. So that very many fit in the record, short
    * hashes stand for both the location and the digest. The first release that recorded digests
@@ -80,6 +87,15 @@ public final class InputVersions {
      */
     private static Digested placeholder(Rules rules) {
       return new Digested(new Entry("", false, 0, ""), rules == Rules.SECOND ? digestOf("") : "");
+    }
+
+    /** Stands for the names of files that are too many to be digested. */
+    private static Digested namesOf(List<Entry> all) {
+      long hash = 0;
+      for (Entry each : all) {
+        hash = Partitioner.mix(hash + Codec.STRING.hash(each.location()));
+      }
+      return new Digested(new Entry(NAMES, false, 0, ""), Long.toHexString(hash));
     }
 
     private Digested shortened() {
@@ -102,7 +118,7 @@ public final class InputVersions {
   }
 
   /** The versions under which files were first read, by the {@link #keyOf} what they are now. */
-  private record Aliases(Map<String, String> versions, Rules rules) {}
+  private record Aliases(Map<String, String> versions, Rules rules, boolean sameNames) {}
 
   private record Piece(int number, Entry file, long start) {}
 
@@ -118,6 +134,9 @@ public final class InputVersions {
 
   /** In the driver; see {@link FileStore#goesByChecksums}. */
   private volatile boolean byChecksums;
+
+  /** See {@link FileStore#hasSameNames}. */
+  private volatile boolean sameNames;
 
   /**
    * @param listsAgain see {@link FileStore#listsAgain}. On a worker it is always so, since the
@@ -142,6 +161,7 @@ public final class InputVersions {
               case "keepsFirstRules" -> rules == Rules.FIRST;
               case "keepsEarlierRules" -> rules != Rules.PRESENT;
               case "goesByChecksums" -> byChecksums;
+              case "hasSameNames" -> sameNames;
               case "listsAgain" -> listsAgain;
               case "isOwnStaging" -> ((Entry) arguments[0]).name().equals(staging);
               default -> asRecorded(method.invoke(files, arguments));
@@ -167,10 +187,17 @@ public final class InputVersions {
     };
   }
 
-  /** In the driver, once the inputs are loaded: what is to be recorded. Nothing for a batch job. */
-  public List<Digested> digestInputs(Declarations job, Steps steps) throws IOException {
-    if (!servesFromFiles(job)) {
-      return List.of();
+  /**
+   * In the driver, once the inputs are loaded: what is to be recorded, in place of what was.
+   * Nothing for a batch job.
+   */
+  public List<Digested> digestInputs(Declarations job, List<Digested> recorded, Steps steps)
+      throws IOException {
+    if (recorded.equals(List.of(Digested.placeholder(rules)))) {
+      // An earlier release recorded no more than this of too many files.
+      return List.of(Digested.namesOf(filesOf(job)), Digested.placeholder(rules));
+    } else if (!recorded.isEmpty() || !servesFromFiles(job)) {
+      return recorded;
     }
     List<Digested> record = new ArrayList<>(List.of(Digested.placeholder(rules)));
     List<Entry> found = filesOf(job);
@@ -181,6 +208,7 @@ public final class InputVersions {
     if (bytes > MAX_RECORD_BYTES) {
       steps.note(
           "the input has too many files to record their digests, so they should keep their times for as long as this job or a backup of it is needed");
+      record.addFirst(Digested.namesOf(found));
     } else {
       record.addAll(0, digest(found, steps).values());
     }
@@ -238,13 +266,18 @@ public final class InputVersions {
             || (listsAgain && recorded.isEmpty() && servesFromFiles(job));
     rules = keepsFirstRules ? Rules.FIRST : second ? Rules.SECOND : Rules.PRESENT;
     // An earlier release's job may have got its digests only after its files' versions had changed.
-    byChecksums = rules != Rules.PRESENT || recorded.equals(List.of(Digested.placeholder(rules)));
+    byChecksums =
+        rules != Rules.PRESENT
+            || recorded.equals(List.of(Digested.placeholder(rules)))
+            || recorded.stream().anyMatch(each -> each.file.location().equals(NAMES));
     Map<String, Digested> byName = new TreeMap<>();
     recorded.stream()
         .map(Digested::shortened)
         .forEach(each -> byName.put(each.file.location(), each));
+    List<Entry> present = recorded.isEmpty() && !byChecksums ? List.of() : filesOf(job);
+    sameNames = byChecksums && haveSameNames(job, present, byName);
     List<Entry> suspects = new ArrayList<>();
-    for (Entry now : recorded.isEmpty() ? List.<Entry>of() : filesOf(job)) {
+    for (Entry now : present) {
       Digested then = byName.get(hashOf(now.location()));
       if (then != null
           && then.file.bytes() == now.bytes()
@@ -263,14 +296,27 @@ public final class InputVersions {
         found.clear();
       }
     }
-    if (!found.isEmpty() || rules != Rules.PRESENT) {
+    if (!found.isEmpty() || byChecksums) {
       announce(found, steps);
     }
   }
 
+  /** A file that the job's options name cannot have had another name. */
+  private static boolean haveSameNames(
+      Declarations job, List<Entry> present, Map<String, Digested> recorded) {
+    Set<String> named =
+        job.allInputs().stream()
+            .flatMap(input -> input.locations().stream())
+            .collect(Collectors.toSet());
+    return Digested.namesOf(present).equals(recorded.get(NAMES))
+        || present.stream()
+            .map(Entry::location)
+            .allMatch(file -> named.contains(file) || recorded.containsKey(hashOf(file)));
+  }
+
   private void announce(Map<String, String> versions, Steps steps) {
     aliases.putAll(versions);
-    steps.run(Wire.encode(Aliases.class, new Aliases(versions, rules)), Map.of());
+    steps.run(Wire.encode(Aliases.class, new Aliases(versions, rules, sameNames)), Map.of());
   }
 
   /** In the order given. Leaves out the files that have changed or gone meanwhile. */
@@ -295,7 +341,7 @@ public final class InputVersions {
     }
     Map<Integer, byte[]> own = new TreeMap<>();
     byWorker.forEach((worker, all) -> own.put(worker, Wire.encode(Pieces.class, new Pieces(all))));
-    byte[] common = Wire.encode(Aliases.class, new Aliases(Map.of(), rules));
+    byte[] common = Wire.encode(Aliases.class, new Aliases(Map.of(), rules, sameNames));
     Map<Integer, String> byPiece =
         own.isEmpty() ? Map.of() : Wire.decode(Digests.class, steps.run(common, own)).byPiece;
 
@@ -315,6 +361,7 @@ public final class InputVersions {
   public Step step(byte[] common, byte[] own) {
     Aliases told = Wire.decode(Aliases.class, common);
     rules = told.rules;
+    sameNames = told.sameNames;
     aliases.putAll(told.versions);
     List<Piece> pieces = own.length == 0 ? List.of() : Wire.decode(Pieces.class, own).all;
     Map<Integer, String> digests = new ConcurrentSkipListMap<>();

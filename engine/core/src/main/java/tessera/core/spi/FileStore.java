@@ -90,6 +90,14 @@ public interface FileStore {
   }
 
   /**
+   * Whether the files of a job that {@link #goesByChecksums} are known to have kept their names. A
+   * checksum does not cover the name, which says how text is parsed.
+   */
+  default boolean hasSameNames() {
+    return false;
+  }
+
+  /**
    * Whether the job has listed its input before. What it lists now is compared with that, so it no
    * longer matters whether another job has files there that are yet to be committed.
    */

@@ -66,9 +66,13 @@ public record RecordFiles(FileStore files) {
     BadRecordLog log = new BadRecordLog(split);
     int checksum;
     try (OpenSplit input = open(split)) {
-      FormatDetection.of(input, sink.textLayout() == RecordSink.TextLayout.LINES)
-          .read(input, sink, log);
+      RecordFormat format =
+          FormatDetection.of(input, sink.textLayout() == RecordSink.TextLayout.LINES);
+      format.read(input, sink, log);
       checksum = input.checksum();
+      if (split.unrecognised() && !files.hasSameNames() && format instanceof TextFormat text) {
+        RenameCheck.require(text, input, sink);
+      }
     } catch (IOException | BadInputException e) {
       // A file that is being rewritten looks malformed, but that is not the cause.
       if (!Thread.currentThread().isInterrupted()) {

@@ -28,11 +28,7 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
   @Override
   public void read(OpenSplit input, RecordSink sink, BadRecordLog log) throws IOException {
     try {
-      if (compression == Compression.NONE) {
-        readPlain(input, sink, log);
-      } else if (input.split.start() == 0) {
-        readCompressed(input, sink, log);
-      }
+      parse(input, sink, log);
     } catch (BadRecordLog.LimitExceeded e) {
       long line = lineNumber(input, e.position);
       String place = input.split.location() + ":" + line;
@@ -40,6 +36,15 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
       throw String.valueOf(e.getMessage()).contains(CsvReader.SPARK_DIALECT)
           ? new BadInputException(place + ": " + e.getMessage())
           : e.at(place, advice(input.split, e, line, sink));
+    }
+  }
+
+  /** As {@link #read}, but leaves {@link BadRecordLog.LimitExceeded} to the caller. */
+  void parse(OpenSplit input, RecordSink sink, BadRecordLog log) throws IOException {
+    if (compression == Compression.NONE) {
+      readPlain(input, sink, log);
+    } else if (input.split.start() == 0) {
+      readCompressed(input, sink, log);
     }
   }
 
