@@ -206,7 +206,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A folder beside `--state` opened a debugger port](debug-folder-beside-state-opens-debugger.md)
 - [Declarations that differed between nodes went unnoticed](declarations-differ-between-nodes-unnoticed.md)
 - [An update that waited at a paused controller counted in a later job](delayed-update-counts-in-later-job.md)
-- [A deleted checkpoint directory makes a batch job leave out healthy workers](deleted-checkpoint-directory-evicts-healthy-workers.md) (open)
+- [A deleted checkpoint directory made a batch job leave out healthy workers](deleted-checkpoint-directory-evicts-healthy-workers.md)
 - [`link/../x` named another file than it does to the system](dot-dot-after-symlink-names-another-directory.md)
 - [`drain` returned while its worker had the third copy of the records](drain-does-not-wait-for-the-next-witness.md)
 - [`drain` returned while the worker had the third copy of a jar](drain-leaves-jar-with-two-copies.md)
@@ -297,6 +297,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A leader without the mount of a new job's files refused the job](leader-without-mount-refuses-new-job.md)
 - [What was left under a mount point hid that the leader lacked the mount](leftovers-hide-a-missing-mount.md)
 - [`resume` took a directory under a mount point for the shared one](resume-takes-leftover-for-shared-directory.md)
+- [A restore from a machine without the mount of `--checkpoints` fails late](restore-without-checkpoints-mount-fails-late.md) (open)
 - [The event `loaded` counted no bad records if ids were numbers](loaded-event-counts-no-bad-records.md)
 - [The look for Hadoop's checksums failed jobs whose input had none](long-file-name-fails-on-crc.md)
 - [A recovery needed more room than the run](long-history-fails-job-after-recovery.md)
@@ -322,7 +323,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [The nightly example failed on one `mailto:` link](nightly-example-fails-on-mailto.md)
 - [A .npy file of no bytes was skipped](npy-cut-to-no-bytes-is-skipped.md)
 - [A backup of format 5 was not checked against a new jar](old-backup-is-not-checked-against-a-new-jar.md) (fixed, unless the backup's own jar no longer runs)
-- [An old jar that threw an Error stranded its backup of format 5](old-jar-that-throws-an-error-strands-backup.md) (fixed, unless the old jar ends its process)
+- [An old jar that threw an Error stranded its backup of format 5](old-jar-that-throws-an-error-strands-backup.md)
 - [An old Python `Job` read and updated a later job of its name](old-python-job-stands-for-a-later-one.md)
 - [Copies went only to a job's own workers](one-copy-on-four-workers.md)
 - [One damaged bit in a Parquet schema, or in Hadoop's snappy, gave another graph](one-damaged-bit-gives-another-graph.md) (fixed in part)
@@ -356,7 +357,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A short stall cancelled the call of a crawler that was still reading](recovery-cancels-slow-crawlers-call.md)
 - [A refused jar kept the controllers' disks full](refused-jar-fills-controllers-disks.md)
 - [Updates were refused, and yet were in the output](refused-update-counts-when-serving-job-ends.md)
-- [A rename can change how a serving job's input is parsed](rename-changes-how-a-serving-jobs-input-is-parsed.md)
+- [A rename changed how a serving job's input was parsed](rename-changes-how-a-serving-jobs-input-is-parsed.md)
 - [Renumbering a saved graph read the disk for each link](renumbering-reads-disk-for-each-link.md)
 - [A long list of repeated absent seeds took quadratic time](repeated-absent-seeds-take-quadratic-time.md)
 - [A repeated request could reach a later job of the same name](repeated-request-reaches-later-job.md)

@@ -1,6 +1,6 @@
 # An old jar that threw an Error stranded its backup of format 5
 
-Date: 2027-01-06. Status: fixed, unless the old jar ends its process.
+Date: 2027-01-06. Status: fixed.
 
 **Who found it.** A tester of [the fix that caused it](old-backup-is-not-checked-against-a-new-jar.md), before it was released.
 
@@ -12,5 +12,5 @@ Date: 2027-01-06. Status: fixed, unless the old jar ends its process.
 
 **The tests.** The two in `ServingStateTest` whose names end in `OldJarThrowsAnError`.
 
-**What is left.** If the old `declare` calls `System.exit`, the restore still fails. That looks like a driver that was killed, and skipping the check after a kill could give tables each other's data.
-Such a backup can be restored with build a984cfef, which can then be upgraded.
+**An old jar that exits.** If the old `declare` called `System.exit`, the restore still failed. The driver now tells the leader before it runs that jar. If it then exits, the next driver leaves the jar alone, as one that no longer runs.
+After a kill or a crash the check is repeated, since skipping it could give tables each other's data. That costs one more start of a driver. The tests are `backupOfFormat5IsRestoredThoughItsOldJarExits` and `jarWithTablesInAnotherOrderIsRefusedThoughTheDriverIsKilledInTheOldJar`.

@@ -560,22 +560,45 @@ public class CopiesTest {
     assertThat(hasEvent("checkpoint_lost")).isFalse();
   }
 
-  @Test
-  @Tag("known-bug")
-  void batchJobWhoseCheckpointDirectoryIsDeletedKeepsItsWorkers() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void batchJobWhoseCheckpointDirectoryIsDeletedKeepsItsWorkers(boolean everyWorkerRestarts) {
     start(3, 0, 0);
     submit(counting(1, 200), List.of(), Cluster.CHECKPOINTS, 0);
     await(() -> hasEvent("checkpoint"));
     String file = world.shared().filesUnder(Cluster.CHECKPOINTS).getFirst();
 
     worker(0).kill();
+    if (everyWorkerRestarts) {
+      cluster.workers().forEach(Machine::kill);
+      cluster.workers().forEach(cluster::start);
+    }
     loseEveryFile();
     world.shared().lose(file.substring(0, file.lastIndexOf('/')));
 
     await(() -> job.state() == JobState.DONE);
-    assertThrows(
-        AssertionError.class,
-        () -> assertThat(job.events().toString()).doesNotContain("is left out"));
+    assertThat(hasEvent("checkpoint_lost")).isTrue();
+    assertThat(job.events().toString()).doesNotContain("is left out");
+  }
+
+  @Test
+  void batchJobMakesNoDirectoryUnderMountPointsThatAreAllEmpty() {
+    start(3, 0, 0);
+    submit(counting(1, 200), List.of(), Cluster.CHECKPOINTS, 0);
+    await(() -> hasEvent("checkpoint"));
+    for (Machine machine : cluster.machines()) {
+      machine.setMounted(false);
+      machine.disk().makeDirectory(Cluster.CHECKPOINTS);
+    }
+
+    worker(0).kill();
+    world.eventQueue().runFor(8 * SECOND);
+
+    assertThat(job.events().toString()).contains("a worker cannot see");
+    assertThat(cluster.ensemble().leader().disk().exists(Cluster.CHECKPOINTS + "/job-3")).isFalse();
+    cluster.machines().forEach(machine -> machine.setMounted(true));
+    await(() -> job.state() == JobState.DONE);
+    assertThat(hasEvent("checkpoint_lost")).isFalse();
   }
 
   @ParameterizedTest

@@ -65,6 +65,7 @@ import tessera.protocol.Frames;
 import tessera.protocol.JarPart;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
+import tessera.protocol.ProcessExit;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.protocol.Wire;
@@ -101,16 +102,18 @@ class ServingStateTest {
     world.close();
   }
 
-  @Test
-  void restoreWaitsWhileTheLeaderSeesADirectoryOfItsOwn() {
+  /** The longer wait outlasts the command's time limit, and not the leader's. */
+  @ParameterizedTest
+  @ValueSource(ints = {30, 120})
+  void restoreWaitsWhileTheLeaderSeesADirectoryOfItsOwn(int seconds) {
     serveWithInput(ServingStateTest::onGraph);
     terminal.backUp();
     Machine leader = cluster.ensemble().leader();
     leader.setMounted(false);
     leader.disk().put(INPUT, LINKS.getBytes(UTF_8));
     leader.disk().put(Cluster.CHECKPOINTS + "/copy-c/saved-by-a-worker-here", new byte[1]);
-    long mountNanos = world.eventQueue().now() + 30 * SECOND;
-    world.eventQueue().after(30 * SECOND, () -> leader.setMounted(true));
+    long mountNanos = world.eventQueue().now() + seconds * SECOND;
+    world.eventQueue().after(seconds * SECOND, () -> leader.setMounted(true));
 
     terminal.checkpoints = Cluster.CHECKPOINTS;
     terminal.restore(Optional.empty());
@@ -149,6 +152,25 @@ class ServingStateTest {
     world.shared().put(INPUT, LINKS.getBytes(UTF_8));
     restart();
     assertThat(get("job")).isEqualTo(100);
+  }
+
+  /** To the leader that looks like workers whose mounts are late. */
+  @Test
+  @Tag("known-bug")
+  void restoreFromAMachineWithoutTheCheckpointsMountFailsAtOnce() {
+    serveWithInput(ServingStateTest::onGraph);
+    terminal.backUp();
+    world.shared().put(Cluster.CHECKPOINTS + "/other", new byte[1]);
+    terminal.checkpoints = Cluster.CHECKPOINTS;
+    terminal.beforeFirstPoll =
+        goOn -> {
+          // As if the command had made it under its own mount point.
+          world.shared().lose(Cluster.CHECKPOINTS + "/copy-c");
+          goOn.run();
+        };
+
+    assertThatThrownBy(() -> terminal.restore(Optional.empty()))
+        .hasMessageContainingAll("gave up after 60 s", "a worker cannot see", "the same mount");
   }
 
   @Test
@@ -439,6 +461,47 @@ class ServingStateTest {
         });
 
     assertThat(get("copy")).isEqualTo(100);
+  }
+
+  @Test
+  void backupOfFormat5IsRestoredThoughItsOldJarExits() {
+    serve(this::withNamedTables, List.of());
+    terminal.backUp();
+
+    restoreFormat5InPlaceOf(
+        (tables, options) -> {
+          endDriver(ProcessExit.Cause.EXITED);
+          return withNamedTables(tables, options);
+        });
+
+    assertThat(get("copy")).isEqualTo(100);
+  }
+
+  @Test
+  void jarWithTablesInAnotherOrderIsRefusedThoughTheDriverIsKilledInTheOldJar() {
+    serve(this::withNamedTables, List.of());
+    terminal.backUp();
+    List<String> oldNames = tableNames;
+    tableNames = tableNames.reversed();
+    int[] runs = {0};
+    Job old =
+        (tables, _) -> {
+          if (runs[0]++ == 0) {
+            endDriver(ProcessExit.Cause.KILLED);
+          }
+          return withTables(tables, oldNames);
+        };
+
+    assertThatThrownBy(() -> restoreFormat5InPlaceOf(old)).hasMessageContaining("differ");
+    assertThat(runs[0]).isEqualTo(2);
+  }
+
+  private void endDriver(ProcessExit.Cause cause) {
+    world.currentMachine().process().orElseThrow().children().stream()
+        .filter(child -> child.job().equals("copy"))
+        .findFirst()
+        .orElseThrow()
+        .end(new ProcessExit(cause, "ended"));
   }
 
   /** Nothing then says what the job had declared. */

@@ -128,6 +128,11 @@ final class Admissions {
     private Optional<StorageCleanup.PendingClaim> claim = Optional.empty();
     private Optional<String> missingMount = Optional.empty();
 
+    /** Whether the driver is done with the new jar of a restore, and runs the backup's own. */
+    private boolean inFormerJar;
+
+    private boolean formerJarExits;
+
     Attempt(JobSpec spec, Applicant applicant) {
       this.spec = spec;
       this.applicant = applicant;
@@ -135,6 +140,7 @@ final class Admissions {
     }
 
     private ProcessPool.Lease startDriver() {
+      inFormerJar = false;
       var lease = drivers.acquire(DriverMessage.demand(spec), this);
       lease.send(Wire.encode(DriverMessage.ToDriver.class, applicant.request.get()));
       return lease;
@@ -154,6 +160,12 @@ final class Admissions {
                     Wire.encode(
                         DriverMessage.ToDriver.class, new DriverMessage.FoundOnWorkers(found)));
               });
+        }
+        case DriverMessage.MayRunFormerJar _ -> {
+          inFormerJar = !formerJarExits;
+          driver.send(
+              Wire.encode(
+                  DriverMessage.ToDriver.class, new DriverMessage.FormerJar(formerJarExits)));
         }
         case DriverMessage.Claiming(String staging) -> {
           missingMount = Optional.empty();
@@ -189,7 +201,11 @@ final class Admissions {
     @Override
     public void exited(ProcessExit exit) {
       releaseClaim();
-      if (retries.mayRetry(exit.cause(), 0)) {
+      if (inFormerJar && exit.cause() == ProcessExit.Cause.EXITED) {
+        // As if it had thrown: it no longer runs. A kill or a crash says nothing about it.
+        formerJarExits = true;
+        driver = startDriver();
+      } else if (retries.mayRetry(exit.cause(), 0)) {
         driver = startDriver();
       } else {
         String description = Retries.describe("declare", "the driver", exit);

@@ -82,7 +82,7 @@ public record Admission(Environment environment) {
     JobSpec spec = request.spec();
     Arguments arguments = argumentsOf(request);
     Declarations job = check(spec, arguments, request, leader);
-    Optional<String> misfit = whyNotFitting(request, Outline.of(job));
+    Optional<String> misfit = whyNotFitting(request, Outline.of(job), leader);
     if (misfit.isPresent()) {
       throw new BadInputException(
           "the job's declarations differ between the backup and its code: %s. Keep them in their order, add tables and aggregates only at the end, and add no shared value"
@@ -136,13 +136,17 @@ public record Admission(Environment environment) {
   }
 
   /** Why a restored job cannot go on with what its backup has saved. */
-  private Optional<String> whyNotFitting(DriverMessage.Admit request, Outline outline) {
+  private Optional<String> whyNotFitting(
+      DriverMessage.Admit request, Outline outline, LeaderProxy leader) {
     Optional<byte[]> formerJar = request.restored().flatMap(DriverMessage.Restoring::formerJar);
     if (formerJar.isEmpty()) {
       return request
           .restored()
           .flatMap(DriverMessage.Restoring::outline)
           .flatMap(outline::whyNotFitting);
+    }
+    if (((DriverMessage.FormerJar) leader.ask(new DriverMessage.MayRunFormerJar())).exits()) {
+      return Optional.empty();
     }
     Job former;
     try {

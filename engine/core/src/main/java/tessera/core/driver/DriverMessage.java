@@ -25,7 +25,7 @@ import tessera.protocol.TableInfo;
  * one epoch, so no message needs to say which.
  *
  * <pre>
- * Admit    is answered by [FindOnWorkers...,] [Claiming...,] Admitted.
+ * Admit    is answered by [FindOnWorkers...,] [MayRunFormerJar,] [Claiming...,] Admitted.
  * RunEpoch is answered by Begin, Step..., Loaded, Restore, Restored, then for each round
  *          [TakeCalls,] [AboutToPass,] Step, Reached, and at last Finished.
  * </pre>
@@ -118,6 +118,16 @@ public final class DriverMessage {
 
   /** The answer to {@link FindOnWorkers}. */
   public record FoundOnWorkers(boolean found) implements ToDriver {}
+
+  /** The driver is about to run a backup's own jar, which may end the process. */
+  public record MayRunFormerJar() implements ToLeader {}
+
+  /**
+   * The answer to {@link MayRunFormerJar}.
+   *
+   * @param exits whether that jar has ended an earlier driver
+   */
+  public record FormerJar(boolean exits) implements ToDriver {}
 
   /** The driver may make the staging directory that it announced. */
   public record ClaimRecorded() implements ToDriver {}

@@ -168,6 +168,10 @@ public final class FileCopier {
     // A shared directory must exist, or a path that is not shared would silently take the file.
     if (!work.to.isShared()) {
       to.files().makeDirectory(to.location());
+    } else if (to.mayLackItsMount()) {
+      throw new IOException(
+          "a worker cannot see %s, which the command made; its machine and the workers need the same mount"
+              .formatted(to.location()));
     }
     try (FileStore.Writer file = to.files().createIrreplaceable(to.locationOf(work.name))) {
       for (Source source : work.sources) {

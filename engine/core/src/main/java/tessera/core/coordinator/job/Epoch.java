@@ -219,7 +219,10 @@ final class Epoch {
       case DriverMessage.Failed failed -> {
         return Optional.of(new Failed(failed.failure()));
       }
-      case DriverMessage.FindOnWorkers _, DriverMessage.Claiming _, DriverMessage.Admitted _ ->
+      case DriverMessage.FindOnWorkers _,
+          DriverMessage.MayRunFormerJar _,
+          DriverMessage.Claiming _,
+          DriverMessage.Admitted _ ->
           throw new IllegalStateException("an epoch admits no job");
     }
     return Optional.empty();

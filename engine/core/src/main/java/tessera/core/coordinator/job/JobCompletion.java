@@ -1,6 +1,7 @@
 package tessera.core.coordinator.job;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -16,6 +17,7 @@ import tessera.core.output.Lease;
 import tessera.core.output.OutputDirectory;
 import tessera.core.output.Publication;
 import tessera.core.spi.Environment;
+import tessera.core.spi.FileStore;
 import tessera.core.store.Dataset;
 import tessera.core.store.DatasetDirectory;
 import tessera.core.task.Scope;
@@ -50,6 +52,7 @@ final class JobCompletion {
   private boolean publishing;
   private boolean stopping;
   private boolean recordingTable;
+  private boolean remaking;
   private String waitingFor = "";
 
   JobCompletion(
@@ -182,6 +185,52 @@ final class JobCompletion {
     Optional<String> files = DatasetDirectory.sharedLocation(metadata.spec());
     if (mayRunAgain() && files.isPresent()) {
       storageCleanup.list(changes, List.of(files.get()), () -> {});
+    }
+  }
+
+  /**
+   * Makes a batch job's directory in {@code --checkpoints} again, if a worker has missed it because
+   * it was deleted. Otherwise every worker would seem to lack the mount. A serving job waits
+   * instead, since its files may yet be put back.
+   */
+  void remakeDeletedDirectory(Failure missed) {
+    Optional<DatasetDirectory> shared =
+        DatasetDirectory.shared(environment.files(), metadata.spec());
+    if (shared.isEmpty()
+        || metadata.job().serves()
+        || remaking
+        || !missed.message().contains(metadata.spec().checkpoints())) {
+      return;
+    }
+    remaking = true;
+    scope.start(
+        "remake-directory",
+        () -> {
+          try {
+            remake(shared.get());
+          } catch (IOException | UncheckedIOException _) {
+            // The workers report what is wrong with the store.
+          }
+          scope.post(() -> remaking = false);
+        });
+  }
+
+  /** On a task. Only workers that see what the leader makes show that it has the mount. */
+  private void remake(DatasetDirectory directory) throws IOException {
+    FileStore files = directory.files();
+    if (!directory.mayLackItsMount() || files.describe(metadata.spec().checkpoints()).isEmpty()) {
+      return;
+    }
+    String probe = directory.location() + MountCheck.PROBE;
+    files.makeDirectory(probe + "/entry");
+    boolean wanted =
+        scope.<Boolean>call(
+            poll ->
+                mountPoll.ask(probe, seen -> poll.complete(seen && !stopping && ended.isEmpty())));
+    files.delete(probe);
+    if (wanted) {
+      files.makeDirectory(directory.location());
+      files.tryMakePrivate(directory.location());
     }
   }
 

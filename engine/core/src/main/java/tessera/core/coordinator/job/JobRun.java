@@ -514,6 +514,11 @@ public final class JobRun implements Launcher.Listener {
     boolean avoidable = failure.kind() == Failure.Kind.STORAGE || canDoWithout(suspects.size());
     endEpoch();
     boolean everywhere = health.pardonIfOutage() || suspects.isEmpty();
+    // After a loss of power no machine may have the mount yet, but then no executor gets to
+    // restore.
+    if (restoring || (symptom == Symptom.UNKNOWN_STORE && !isInherited())) {
+      completion.remakeDeletedDirectory(failure);
+    }
     if (restoring && failure.kind() == Failure.Kind.STORAGE) {
       checkpointOutOfReach(failure.message());
       return;
