@@ -298,6 +298,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [What was left under a mount point hid that the leader lacked the mount](leftovers-hide-a-missing-mount.md)
 - [`resume` took a directory under a mount point for the shared one](resume-takes-leftover-for-shared-directory.md)
 - [A restore from a machine without the mount of `--checkpoints` fails late](restore-without-checkpoints-mount-fails-late.md) (open)
+- [A damaged jar on the leader's disk failed every backup of its job](backup-fails-for-leaders-damaged-jar.md)
 - [The event `loaded` counted no bad records if ids were numbers](loaded-event-counts-no-bad-records.md)
 - [The look for Hadoop's checksums failed jobs whose input had none](long-file-name-fails-on-crc.md)
 - [A recovery needed more room than the run](long-history-fails-job-after-recovery.md)

@@ -13,7 +13,7 @@ If another suffix gives other fields, nothing that was recorded can tell which t
 
 **Considered.** Refusing every new time, as a984cfef did. That puts a job's acknowledged updates and its backups out of reach after any plain copy.
 
-**Tests.** In `ServingStateTest`, the two that begin with `jobOfTheFirstReleaseNoticesARename`, `jobOfTheFirstReleaseLearnsItsFilesNamesAtItsFirstRecovery` and `jobWithTooManyFilesToDigestKnowsTheirNames`. The two that end in `NeedsNoConfirmation` show that a plain copy still passes.
+**Tests.** In `ServingStateTest`, the two that begin with `jobOfTheFirstReleaseNoticesARename`, `jobOfTheFirstReleaseLearnsItsFilesNamesAtItsFirstRecovery` and `jobWithTooManyFilesToDigestKnowsTheirNames`. The two that end in `NeedsNoConfirmation` show that a plain copy still passes. The case of this entry's name upgrades a job of 13fc7636.
 
 **Cost.** A recovery that knows neither the names nor the times parses text up to four times; not measured. After a plain copy it can need `_same-names`: for one column with quotes, for `--columns` of a file with both tabs and spaces, or for a file with fewer lines than `--max-bad-records` allows.
 The hash of the names is one more entry among the digests, so the stored format keeps its number.

@@ -5,6 +5,7 @@ import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -217,6 +218,26 @@ class JarsTest {
     failing = false;
     job.resume();
     await(() -> job.state() == JobState.DONE);
+  }
+
+  /** A backup can ask only the leader. */
+  @Test
+  void aDamagedCopyIsReplacedOnceAClientHasAskedForIt() {
+    await(submit(WORKERS + 1)::accepted);
+    world.eventQueue().runFor(30 * SECOND);
+    String file = leader().disk().filesUnder(JARS).getFirst();
+    leader().disk().corrupt(file);
+
+    // The first request finds the leader.
+    SimulatedClient client = new SimulatedClient(cluster, "backup", 10 * SECOND);
+    client.ask(
+        new Request.Describe(),
+        _ -> client.ask(new Request.ReadJar(Bytes.sha256(jar), 0), _ -> {}));
+    world.eventQueue().runFor(10 * SECOND);
+
+    assertThat(leader().disk().filesUnder(JARS))
+        .singleElement()
+        .matches(copy -> Arrays.equals(leader().disk().read(copy).orElseThrow(), jar));
   }
 
   @Test

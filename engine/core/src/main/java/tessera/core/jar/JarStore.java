@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -48,6 +49,12 @@ public final class JarStore {
 
   /** The digests that this process has checked. Only {@link #changes} uses it. */
   private final Set<String> verified = new HashSet<>();
+
+  /**
+   * The jars to check again, since somebody has begun to download them. One that has been damaged
+   * would otherwise be sent for ever. However many ask, a jar is checked at most once an update.
+   */
+  private final Set<String> doubted = ConcurrentHashMap.newKeySet();
 
   /** The jobs whose jars are being copied from their checkpoints. */
   private final Set<String> recovering = new HashSet<>();
@@ -192,6 +199,9 @@ public final class JarStore {
   }
 
   public void answer(Request.ReadJar read, Consumer<Reply> asker) {
+    if (read.offset() == 0 && held.containsKey(read.digest())) {
+      doubted.add(read.digest());
+    }
     scope.start(
         "read-jar",
         () -> {
@@ -229,10 +239,11 @@ public final class JarStore {
     }
     for (JarFile file : directory.list()) {
       Long since = list.since().get(file.digest());
+      boolean trusted = !doubted.remove(file.digest()) && verified.contains(file.digest());
       if (since == null && file.stamp() < list.stamp()) {
         directory.delete(file);
         verified.remove(file.digest());
-      } else if (verified.contains(file.digest()) || directory.read(file.digest()).isPresent()) {
+      } else if (trusted || directory.read(file.digest()).isPresent()) {
         verified.add(file.digest());
         if (since != null && file.stamp() < since) {
           directory.restamp(file, since);
