@@ -172,6 +172,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [`--attach` guessed which arguments are relative paths](attach-depends-on-files-in-working-directory.md)
 - [`--attach` succeeded although the table was lost](attach-succeeds-for-lost-table.md)
 - [A backup that was copied over a controller's files still passed for a restart](backup-copied-over-controllers-undoes-update.md)
+- [A damaged jar on the leader's disk failed every backup of its job](backup-fails-for-leaders-damaged-jar.md)
 - [The backup of a long history killed the controllers](backup-of-long-history-kills-controllers.md)
 - [A backup turned to a later job of the same name](backup-switches-to-later-job-of-the-name.md)
 - [A backup waited for missing credentials](backup-waits-for-missing-credentials.md)
@@ -296,9 +297,6 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A new leader without the mount of an output failed its commit](leader-without-mount-fails-inherited-commit.md)
 - [A leader without the mount of a new job's files refused the job](leader-without-mount-refuses-new-job.md)
 - [What was left under a mount point hid that the leader lacked the mount](leftovers-hide-a-missing-mount.md)
-- [`resume` took a directory under a mount point for the shared one](resume-takes-leftover-for-shared-directory.md)
-- [A restore from a machine without the mount of `--checkpoints` fails late](restore-without-checkpoints-mount-fails-late.md) (open)
-- [A damaged jar on the leader's disk failed every backup of its job](backup-fails-for-leaders-damaged-jar.md)
 - [The event `loaded` counted no bad records if ids were numbers](loaded-event-counts-no-bad-records.md)
 - [The look for Hadoop's checksums failed jobs whose input had none](long-file-name-fails-on-crc.md)
 - [A recovery needed more room than the run](long-history-fails-job-after-recovery.md)
@@ -372,10 +370,12 @@ The names in the entries are those of cases that show the bugs on real processes
 - [`restore` discarded the checkpoint of a failed batch job](restore-discards-failed-batch-job.md)
 - [A restore hung after a worker's pause](restore-hangs-after-worker-pause.md)
 - [A restore never gave up while one disk hung](restore-never-gives-up-on-hung-disk.md)
+- [A restore from a machine without the mount of `--checkpoints` fails late](restore-without-checkpoints-mount-fails-late.md) (open)
 - [Two controllers that were put back from backups did not wait for the witness](restored-controller-files-pass-for-a-restart.md)
 - [`resume` replaced a later job's table, or the output of a later job after an upgrade](resume-publishes-over-later-table.md)
 - [`resume` replaced a later job's output](resume-replaces-later-jobs-output.md)
 - [`resume` reported success for a job whose table had gone](resume-reports-success-without-its-table.md)
+- [`resume` took a directory under a mount point for the shared one](resume-takes-leftover-for-shared-directory.md)
 - [`resume` failed for a job with a `--publish` flag of its own](resume-trips-over-jobs-own-publish.md)
 - [On over 20 workers, one that returned stayed idle](returning-worker-is-never-taken-in.md)
 - [A worker with a witness's old address was taken for it](reused-address-stands-in-for-witness.md)
@@ -388,6 +388,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [One "NoSuchBucket" to a HEAD left old parts in an output](s3-denied-head-leaves-old-parts.md)
 - [An empty or cut answer from S3 counted as success](s3-empty-answer-is-taken-for-success.md)
 - [A directory on S3 was missed](s3-empty-object-hides-directory.md)
+- [On S3, `logs/` read an object `logs` in place of the directory](s3-final-slash-reads-object-beside-directory.md)
 - ["NoSuchBucket" still passed for an empty directory in a new process](s3-first-no-such-bucket-passes-for-empty.md)
 - [The start of an S3 object was taken for any range of it](s3-ignored-range-gives-wrong-bytes.md)
 - [On S3, a late request left a tombstone among the parts](s3-late-copy-leaves-tombstone-in-output.md)

@@ -249,6 +249,9 @@ public record Admission(Environment environment) {
     FileStore files = environment.files();
     for (Input<?> input : job.allInputs()) {
       for (String location : input.locations()) {
+        if (!hasRun && !location.startsWith("generated:")) {
+          Glob.refuseIfDirectoryIsHidden(files, location, spec.arguments());
+        }
         try {
           checkInput(input, location, job.declaredOutput(), files);
         } catch (BadInputException _) {

@@ -76,6 +76,23 @@ public final class Glob {
     return location.matches("(?s)(?!generated:).*[*?\\[{][^/]*/+");
   }
 
+  /**
+   * Throws if the user has written a final slash after a name that is both an object and a
+   * directory. A location does not keep that slash, so the object would be read.
+   */
+  public static void refuseIfDirectoryIsHidden(FileStore files, String location, List<String> words)
+      throws IOException {
+    Pattern withSlash = Pattern.compile("(-[^=]*=)?" + Pattern.quote(location) + "/+");
+    if (!location.startsWith("/")
+        && words.stream().anyMatch(withSlash.asMatchPredicate())
+        && files.describe(location).filter(entry -> !entry.directory()).isPresent()
+        && files.describe(location + "/").filter(Entry::directory).isPresent()) {
+      throw new BadInputException(
+          "%s is both an object and a directory; write '%s/*' to read the directory, or no final slash to read the object"
+              .formatted(location, location));
+    }
+  }
+
   /** Whether the name marks a file that is not data, such as {@code _SUCCESS}. */
   public static boolean isHidden(String name) {
     return name.startsWith("_") || name.startsWith(".");

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.core.job.Glob;
 import tessera.core.output.Claims;
 import tessera.core.output.OutputDirectory;
 import tessera.core.spi.FileStore;
@@ -114,6 +115,22 @@ class S3FilesTest {
 
     once(Operation.DELETE, denial);
     assertThatIOException().isThrownBy(() -> files.delete(FILE));
+  }
+
+  @Test
+  void finalSlashIsRefusedOnlyWhereAnObjectHidesTheDirectory() throws IOException {
+    String location = "s3://bucket/directory";
+    Glob.refuseIfDirectoryIsHidden(files, location, List.of(location + "/"));
+    store.objects.put("directory", CONTENT);
+    Glob.refuseIfDirectoryIsHidden(files, location, List.of(location));
+
+    for (String word : List.of(location + "/", "--input=" + location + "//")) {
+      assertThatThrownBy(() -> Glob.refuseIfDirectoryIsHidden(files, location, List.of(word)))
+          .hasMessageContaining("'s3://bucket/directory/*'");
+    }
+    assertThat(Glob.expand(files, location + "/*"))
+        .extracting(FileStore.Entry::location)
+        .containsExactly(FILE);
   }
 
   @Test
