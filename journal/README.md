@@ -220,6 +220,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [After a failed candidacy, no standby took over from a paused leader](failed-candidacy-leaves-no-leader.md)
 - [A commit that stopped half way left neither output](failed-commit-destroys-old-output.md)
 - [A failed job could not be backed up after its controllers had lost its jar](failed-job-cannot-be-backed-up-after-disk-loss.md)
+- [A failing holder made the other workers look cut off](failing-holder-makes-others-look-cut-off.md)
 - [A file with a glob's own name hid all that the glob matched](file-named-like-the-glob-hides-matches.md)
 - [`file://localhost/dir` was taken for a relative path](file-uri-with-host-names-another-directory.md)
 - [A file whose name is not UTF-8 was skipped](file-with-non-utf8-name-is-skipped.md)

@@ -102,6 +102,10 @@ Each replacement was put into 13fc7636, where the same runs then pass.
 - **Seed 3103261** broke `SavedMeansDurable`: a repair made two copies "though three workers were available". A fault had reset both the leader's connection to the third and its new call there,
   so the leader took that worker for dead, as it should. `LeaderContacts` knew only of silence, and counted the worker for another second. It now also knows of a call that closed unanswered.
 
+Seed 5007501260 broke `PublishedMeansDurable` on 705956eb in the same words, and was a third such error. A worker was restarted while its link was cut. When the link came back, the leader answered the late
+heartbeats of the process that had ended, and then gave that process up. It had never heard the new one, but `LeaderContacts` took the answers for contact with it. It now goes by the process that
+was answered (`LeaderContactsTest`). The same run then passes.
+
 Seeds from 18000000000 have outages: uneven boots, flapping workers, several full disks, the leader's hung disk, a worker without the store, and a store that is down for minutes.
 Those from 19000000000 leave readers with a deposed leader. There about one seed in eight catches the planted bug that breaks `LatestIsNeverStale`, against one in a thousand elsewhere.
 

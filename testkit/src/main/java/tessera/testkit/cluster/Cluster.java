@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tessera.api.BadInputException;
@@ -55,6 +56,7 @@ public final class Cluster {
   private final List<Submission> submissions = new ArrayList<>();
   private final Map<Machine, ControllerNode> nodes = new HashMap<>();
   private final List<Machine> notVoting = new ArrayList<>();
+  private final Map<Machine, Member> members = new HashMap<>();
   private int names;
   private long controllersStarted;
 
@@ -195,6 +197,14 @@ public final class Cluster {
         worker, new Identity(name, old.rack(), old.threads(), old.memoryBytes(), old.heapBytes()));
   }
 
+  /** The process of a member, unless it has ended. */
+  public Optional<SimulatedProcess> processOf(Member member) {
+    return workers.keySet().stream()
+        .filter(worker -> member.equals(members.get(worker)))
+        .flatMap(worker -> worker.process().stream())
+        .findFirst();
+  }
+
   private Identity identityOf(Machine worker) {
     Identity identity = workers.get(worker);
     if (identity == null) {
@@ -221,6 +231,7 @@ public final class Cluster {
               identity.rack,
               identity.threads,
               identity.heapBytes);
+      members.put(machine, member);
       WorkerSettings settings =
           new WorkerSettings(member, 1, STATE, identity.memoryBytes, member.threads(), addresses());
       process.post(() -> new WorkerNode(environment, launcher, settings).start());

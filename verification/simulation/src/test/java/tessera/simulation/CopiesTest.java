@@ -237,6 +237,33 @@ public class CopiesTest {
   }
 
   @Test
+  void workerIsNotTakenForCutOffWhenTheHolderFailsAfterMakingItsOwnCopy() {
+    start(1, 2, 0);
+    world.addObserver(
+        new Observer() {
+          private int files;
+
+          @Override
+          public void committed(Machine machine, Disk disk, String location) {
+            if (!machine.equals(worker(0)) || !location.startsWith(FILES)) {
+              return;
+            }
+            if (++files == 1) {
+              // The shard is written. The others will fetch it well after its holder has.
+              Stream.of(1, 2).forEach(other -> worker(other).disk().health().stall(3 * SECOND / 2));
+            } else if (files == 2) {
+              world.eventQueue().after(2 * SECOND, disk.health().failReads());
+            }
+          }
+        });
+
+    publish();
+
+    assertThat(job.events().stream().flatMap(event -> event.get("survives_lost_disks").stream()))
+        .containsExactly("2");
+  }
+
+  @Test
   void restartedWorkerLetsAJobGoOnBesideAFullDisk() {
     start(4, 0, 0);
     serve("");

@@ -204,6 +204,9 @@ final class CopyScheduler {
     /** How often each target has failed. It may have no path to the sources, so others go first. */
     private final Map<Member, Integer> failures = new HashMap<>();
 
+    /** The targets that could not read the sources in their latest attempt. */
+    private final Set<Member> failedReaders = new HashSet<>();
+
     private final List<Runnable> withdrawals = new ArrayList<>();
     private List<Member> targets = List.of();
     private SavedFileName name = new SavedFileName(0, 0);
@@ -393,6 +396,7 @@ final class CopyScheduler {
         if (fetched) {
           store.copyCount.reachedHolders(target);
         }
+        failedReaders.remove(target);
         unanswered.remove(target);
         durableCopies++;
         failedReads = 0;
@@ -404,8 +408,10 @@ final class CopyScheduler {
       LOG.warn(problem);
       if (report.outcome() == Outcome.UNREADABLE) {
         failedReads++;
-        // Another target has read the file, so the fault lies in this one's paths.
-        if (fetched && kind == Kind.TOP_UP && durableCopies > 0) {
+        // Another target has read the file between two failures of this one, so the fault lies in
+        // this one's paths. One failure proves nothing: the holder may have failed since that read.
+        boolean again = !failedReaders.add(target);
+        if (again && fetched && kind == Kind.TOP_UP && durableCopies > 0) {
           store.copyCount.cannotReachHolders(target);
         }
       } else if (kind != Kind.TRANSFER) {

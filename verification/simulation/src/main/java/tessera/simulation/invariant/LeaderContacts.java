@@ -74,11 +74,8 @@ final class LeaderContacts implements Observer {
     if (before != null && before.incarnation == incarnation && now() - before.last <= LONGEST_GAP) {
       contacts.put(pair, new Contact(incarnation, beat, before.process, before.since, now()));
     } else {
-      Optional<SimulatedProcess> process =
-          cluster.workers().stream()
-              .filter(worker -> cluster.nameOf(worker).equals(name))
-              .flatMap(worker -> worker.process().stream())
-              .findFirst();
+      // A late heartbeat of a process that has ended says nothing of its successor.
+      Optional<SimulatedProcess> process = cluster.processOf(directive.route().worker());
       contacts.put(pair, new Contact(incarnation, beat, process, now(), now()));
     }
   }
