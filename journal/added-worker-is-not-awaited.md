@@ -1,19 +1,36 @@
-# A witness that joined while a controller was down is not waited for
+# A witness that joined while a controller was down was not waited for
 
-Date: 2027-01-06. Status: open.
+Date: 2027-01-06. Status: fixed.
 
-**Who found it.** A tester of the fixes to the witness. a984cfef has it too. It is a wider form of [a known limit](two-lost-controller-disks.md).
+**Who found it.** A tester of the fixes to the [witness](two-lost-controller-disks.md), as `added-worker-is-not-awaited`. a984cfef has it too.
 
-**How it shows.** Three machines each have a controller and a worker. One goes down, and a worker is added on a fourth, which becomes the witness. An update is acknowledged.
+**How it showed.** Three machines each have a controller and a worker. One goes down, and a worker is added on a fourth, which becomes the witness. An update is acknowledged.
 All lose power, the other two machines come back empty, and the fourth is late. The leader starts on the old records, and a read gives 1 for 11, with exit 0. When the fourth returns, the cluster stops.
 
-**The cause.** The survivor's roster lacks the added worker, and a leader waits only 5 s for workers that it does not know.
+**The cause.** The survivor's roster lacks the added worker, and a leader waits only 5 s for workers that it does not know. It sees just what it would if it had never been down, and no worker had joined.
 
-**Why it is hard.** The survivor sees just what it would if it had never been down, and no worker had joined. In that case the cluster has promised to go on without an operator.
+**The fix.** A write counts as saved on a witness only if any surviving controller would find that witness (`WitnessChoice`).
 
-**A fix that has not been tried.** After two disks are lost, wait for an operator unless some live worker shows that the survivor's roster is the latest. That gives up the promise above after a loss of power.
-Or acknowledge nothing on a witness that the absent controller's roster lacks, which stops saving if all the listed workers are gone.
+- A worker enters the roster as a *newcomer*, whose copy does not count. It becomes *known* once all three controllers have that roster, or a known witness has. A survivor then asks the workers that it knows, and their copies name the next.
+- A witness on the machine of a controller that has the roster may be lost with it. So it makes only such workers known as are on those machines too.
+- A known worker that is absent stays on the roster while it is needed, so that its return is enough. A drained one still hands over to newcomers.
+- The first workers of a cluster are known at once. So a survivor whose roster is empty waits until some worker has a copy, or an operator says that none will.
 
-**The test.** `ControllerDisksTest.witnessThatJoinedWhileTheSurvivorWasDownIsAwaited` is expected to fail.
+| Option | Why not |
+|---|---|
+| After two lost disks, always wait for an operator | It gives up a promise in every such case, to guard against a few |
+| Count only workers that the absent controller itself has listed | Workers could not be replaced while a controller is down |
+| Let a newcomer count if a worker beside a live controller knows it | That is the tester's case: the knowledge is lost with the two disks |
 
-**Until then,** start every surviving worker before the emptied controllers.
+**The tests.** In `ControllerDisksTest`: `witnessThatJoinedWhileTheSurvivorWasDownIsAwaited`, `newWorkersDoNotStandInForAWitnessThatTheSurvivorNeverKnew` and `workerThatJoinsWhileOneOfThreeMachinesIsDownIsNoThirdDisk`.
+`everyWorkerCanBeReplacedWhileAControllerIsDown` and `operatorCanSayThatNoWorkerHasACopy` guard the ways on.
+
+**The cost** is availability. While a controller is down, nothing is acknowledged in two more cases, until it or a known worker is back. `status` says so, and names them.
+
+- Every known worker is gone too. The roster has up to seven.
+- The known workers that are left are all on the two live controllers' machines, and a newcomer is elsewhere. **So adding only a worker to a cluster of three machines, of which one is down, stops it from saving.** Without that worker it goes on with two disks, as before.
+
+A cluster that loses two controllers' disks before its first worker has joined needs an operator. Each change of the roster that adds a worker takes one more write.
+The stored format is the same, but a newcomer's host begins with a plus sign.
+
+**Affected:** only clusters that lost two controllers' disks after a worker had joined while the third was down.

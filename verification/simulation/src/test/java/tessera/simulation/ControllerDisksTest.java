@@ -286,9 +286,7 @@ class ControllerDisksTest {
     assertThrows(AssertionError.class, this::assertRevocationIsNotDenied);
   }
 
-  /** The leader sees what it would if no worker had ever joined. */
   @Test
-  @Tag("known-bug")
   void newWorkersDoNotStandInForAWitnessThatTheSurvivorNeverKnew() {
     start(1, 3, 0);
     Machine survivor = standby();
@@ -303,13 +301,34 @@ class ControllerDisksTest {
     cluster.controllers().forEach(this::revive);
     cluster.addWorker();
 
-    assertThrows(AssertionError.class, this::assertRevocationIsNotDenied);
+    assertRevocationIsNotDenied();
+    cluster.workers().forEach(this::revive);
+    assertThat(ask(new Request.ListRevoked())).isEqualTo(new Reply.Revoked(List.of(77L)));
   }
 
-  /** The same with one added worker, while those that the survivor knew are down with it. */
   @Test
-  @Tag("known-bug")
-  void witnessThatJoinedWhileTheSurvivorWasDownIsAwaited() {
+  void operatorCanSayThatNoWorkerHasACopy() {
+    start(1, 3, 0);
+    assertThat(ask(new Request.Revoke(77, false))).isEqualTo(new Reply.Accepted());
+    Machine survivor = standby();
+    loseDisksExcept(survivor, true);
+    cluster.controllers().forEach(this::revive);
+    cluster.addWorker();
+    List<Reply> replies = askFor(60, new Request.ListRevoked());
+    assertThat(replies).isEmpty();
+
+    Machine worker = cluster.workers().getFirst();
+    worker.kill();
+    cluster.rename(worker, "no-copy");
+    revive(worker);
+
+    assertThat(ask(new Request.ListRevoked())).isEqualTo(new Reply.Revoked(List.of(77L)));
+  }
+
+  /** Those that the survivor knew are down with it, so nothing could lead it to the new worker. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void witnessThatJoinedWhileTheSurvivorWasDownIsAwaited(boolean newLeader) {
     start(1, 3, 3);
     world.eventQueue().runFor(5 * SECOND);
     List<Machine> known = List.copyOf(cluster.workers());
@@ -318,13 +337,88 @@ class ControllerDisksTest {
     known.forEach(Machine::kill);
     cluster.addWorker();
     world.eventQueue().runFor(30 * SECOND);
-    assertThat(ask(new Request.Revoke(77, false))).isEqualTo(new Reply.Accepted());
+    if (newLeader) {
+      cluster.ensemble().depose(0);
+    }
+    List<Reply> replies = askFor(60, new Request.Revoke(77, false));
+    assertThat(replies).isEmpty();
+
+    // One of them is there just long enough to learn of the new worker.
+    revive(known.getLast());
+    await(() -> replies.contains(new Reply.Accepted()));
+    known.getLast().kill();
+    world.eventQueue().runFor(30 * SECOND);
+    assertThat(ask(new Request.Revoke(78, false))).isEqualTo(new Reply.Accepted());
     cluster.machines().forEach(Machine::cutPower);
     loseDisksExcept(survivor, true);
     cluster.controllers().forEach(this::revive);
     known.forEach(this::revive);
 
-    assertThrows(AssertionError.class, this::assertRevocationIsNotDenied);
+    assertThat(askFor(60, new Request.ListRevoked())).isEmpty();
+    cluster.workers().forEach(this::revive);
+    assertThat(ask(new Request.ListRevoked())).isEqualTo(new Reply.Revoked(List.of(77L, 78L)));
+  }
+
+  /** Whatever the two other machines know of the new worker would be lost with their disks. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void workerThatJoinsWhileOneOfThreeMachinesIsDownIsNoThirdDisk(boolean controllerReturns) {
+    start(1, 3, 3);
+    placeWorkersBesideControllers();
+    Machine absent = standby();
+    Machine itsWorker = cluster.workers().get(cluster.controllers().indexOf(absent));
+    absent.kill();
+    itsWorker.kill();
+    assertThat(ask(new Request.Revoke(76, false))).isEqualTo(new Reply.Accepted());
+    world.eventQueue().runFor(30 * SECOND);
+    cluster.addWorker();
+    world.eventQueue().runFor(5 * SECOND);
+
+    List<Reply> replies = askFor(60, new Request.Revoke(77, false));
+    assertThat(replies).isEmpty();
+    assertThat(ask(new Request.Describe()).toString())
+        .contains("worker-3 cannot stand in", "bring back " + cluster.nameOf(itsWorker));
+
+    revive(controllerReturns ? absent : itsWorker);
+    await(() -> replies.contains(new Reply.Accepted()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void everyWorkerCanBeReplacedWhileAControllerIsDown(boolean drainedAtOnce) {
+    start(1, 3, 7);
+    List<Machine> old = List.copyOf(cluster.workers());
+    standby().kill();
+    old.forEach(_ -> cluster.addWorker());
+    world.eventQueue().runFor(5 * SECOND);
+
+    if (drainedAtOnce) {
+      List<Reply> replies = new ArrayList<>();
+      old.forEach(worker -> client.ask(new Request.Drain(cluster.nameOf(worker)), replies::add));
+      await(() -> replies.size() == old.size());
+      old.forEach(Machine::kill);
+    } else {
+      for (Machine worker : old) {
+        worker.kill();
+        world.eventQueue().runFor(5 * SECOND);
+      }
+    }
+
+    assertThat(ask(new Request.Revoke(77, false))).isEqualTo(new Reply.Accepted());
+  }
+
+  private void placeWorkersBesideControllers() {
+    for (int i = 0; i < 3; i++) {
+      cluster.ensemble().placeBeside(cluster.controllers().get(i), cluster.workers().get(i));
+    }
+  }
+
+  /** The replies that come in so many seconds, and later. */
+  private List<Reply> askFor(int seconds, Request request) {
+    List<Reply> replies = new ArrayList<>();
+    client.ask(request, replies::add);
+    world.eventQueue().runFor(seconds * SECOND);
+    return replies;
   }
 
   /** The leader cannot tell it from a worker that was given the address of a late witness. */

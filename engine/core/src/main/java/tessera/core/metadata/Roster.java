@@ -35,9 +35,12 @@ record Roster(
    * A worker, and the place of its disk.
    *
    * @param host the worker's own, or {@code CONTROLLER/HOST} on the machine of the controller with
-   *     that address
+   *     that address. A plus sign before it marks a newcomer, of whom a controller that is behind
+   *     may have no way to learn.
    */
   record Witness(String name, String host, String stateDirectory) {
+    private static final String NEWCOMER = "+";
+
     static Witness of(Heartbeat heartbeat) {
       return new Witness(
           heartbeat.worker().name(), heartbeat.worker().host(), heartbeat.stateDirectory());
@@ -45,6 +48,19 @@ record Roster(
 
     Witness beside(Optional<String> controller) {
       return controller.map(at -> new Witness(name, at + "/" + host, stateDirectory)).orElse(this);
+    }
+
+    boolean isNewcomer() {
+      return host.startsWith(NEWCOMER);
+    }
+
+    Witness asNewcomer(boolean newcomer) {
+      String place = isNewcomer() ? host.substring(NEWCOMER.length()) : host;
+      return new Witness(name, newcomer ? NEWCOMER + place : place, stateDirectory);
+    }
+
+    String ownHost() {
+      return asNewcomer(false).host.replaceFirst(".*/", "");
     }
   }
 
@@ -75,8 +91,14 @@ record Roster(
         && own.stateDirectory.equals(witness.stateDirectory)
         && witnesses.stream().noneMatch(other -> other.name.equals(own.name))
         && controllers.keySet().stream()
-            .filter(at -> own.beside(Optional.of(at)).host.equals(witness.host))
+            .filter(at -> own.beside(Optional.of(at)).host.equals(witness.asNewcomer(false).host))
             .anyMatch(at -> hasNewDisk(at, replicas.voting()) && replicas.isOn(at, own.host));
+  }
+
+  /** Whether so many disks are new that the rest may lack a write. */
+  boolean hasLostDisks(Map<String, Replica> voting) {
+    return !hasTwoOf(voting, (was, is) -> was.disk() == is.disk())
+        && voting.keySet().stream().anyMatch(at -> hasNewDisk(at, voting));
   }
 
   private boolean hasNewDisk(String controller, Map<String, Replica> voting) {

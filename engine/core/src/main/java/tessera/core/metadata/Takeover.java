@@ -37,9 +37,10 @@ import tessera.protocol.Wire;
  * </pre>
  *
  * <p>If two controllers have new disks, it waits for every witness on the {@link Roster}, however
- * long that takes, and until some workers have answered and no more are arriving. If they have only
- * restarted, as after a loss of power, it waits for ten seconds, unless a worker has seen more than
- * the store has: a dead worker must not stop the cluster then.
+ * long that takes, and until some workers have answered and no more are arriving. If the roster is
+ * empty, any worker may have been the witness, so it waits for a copy or for an operator. If they
+ * have only restarted, as after a loss of power, it waits for ten seconds, unless a worker has seen
+ * more than the store has: a dead worker must not stop the cluster then.
  *
  * <p>A store that is in another format, or older than a worker has seen even with the witnesses'
  * copies, is not written to. Its leader only tells clients why it does nothing.
@@ -54,6 +55,9 @@ public final class Takeover {
   private static final int UNLISTED_TICKS = 5 * Ticks.PER_SECOND;
 
   private static final int KEYS_AT_ONCE = 500;
+
+  /** By a worker of this name an operator says that no copy will come. */
+  private static final String NO_COPY = "no-copy";
 
   /** The controller that was elected. */
   public interface Controller {
@@ -166,6 +170,12 @@ public final class Takeover {
     } else if (behind) {
       await(true, List.of("more workers"));
       halt();
+    } else if (roster.witnesses().isEmpty()
+        && roster.hasLostDisks(voting)
+        && workers.stream().noneMatch(worker -> worker.worker().name().equals(NO_COPY))) {
+      await(
+          "waits for a worker with a copy of the records that the controllers may have lost. If the cluster had no workers, or they are gone for good, start one with --name "
+              + NO_COPY);
     } else {
       search = null;
       controller.end();
@@ -189,10 +199,13 @@ public final class Takeover {
   }
 
   private void await(boolean behind, List<String> workers) {
-    String reason =
+    await(
         "waits for %s, which may hold records that the controllers have lost%s. If a worker is gone for good, start one with its --name and an empty state directory"
             .formatted(
-                String.join(", ", workers), behind ? ": a worker has seen a later record" : "");
+                String.join(", ", workers), behind ? ": a worker has seen a later record" : ""));
+  }
+
+  private void await(String reason) {
     if (ticks >= 3 * Ticks.PER_SECOND && !reason.equals(awaited)) {
       awaited = reason;
       LOG.warn("this controller {}", reason);
@@ -322,6 +335,13 @@ public final class Takeover {
               .filter(worker -> !controller.isDrained(worker.worker()))
               .toList();
       Replicas replicas = store.replicas().orElseThrow();
+      List<Member> drained =
+          controller.workers().stream()
+              .filter(worker -> worker.diskProblem().isEmpty())
+              .map(Heartbeat::worker)
+              .filter(controller::isDrained)
+              .toList();
+      choice.observe(drained, replicas);
       return choice.review(
           workers, replicas.voting(), host -> recorded.controllerOn(host, replicas), termOffset);
     }

@@ -5,16 +5,19 @@ import static java.util.function.Predicate.not;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tessera.core.metadata.Roster.Witness;
 import tessera.core.spi.MetadataStore.Replica;
+import tessera.core.spi.MetadataStore.Replicas;
 import tessera.core.task.Ticks;
 import tessera.protocol.Member;
 import tessera.protocol.Message.Heartbeat;
@@ -22,6 +25,13 @@ import tessera.protocol.Message.Heartbeat;
 /**
  * Keeps the {@link Roster} up to date, and picks the witness from it. The roster is short, because
  * a leader that has lost two disks must hear from all on it. Runs on the event loop.
+ *
+ * <pre>
+ * unlisted --> newcomer --every controller, or a known witness, has the roster--> known
+ * </pre>
+ *
+ * <p>Only a known worker's copy counts as a third disk. So however old a surviving controller's
+ * roster is, it names a worker with a later copy, whose roster names the next, up to the last.
  */
 final class WitnessChoice {
   private static final int USUAL_WITNESSES = 4;
@@ -39,6 +49,10 @@ final class WitnessChoice {
   private final Map<String, Long> fitTicks = new HashMap<>();
   private final Map<String, Long> failedTicks = new HashMap<>();
   private Map<String, Heartbeat> fit = Map.of();
+  private final Set<String> newcomers = new HashSet<>();
+  private List<Member> drained = List.of();
+  private Set<String> holders = Set.of();
+  private Predicate<String> isHoldersHost = _ -> false;
   private Roster roster;
   private long tick;
 
@@ -46,6 +60,17 @@ final class WitnessChoice {
   WitnessChoice(Roster inherited, Predicate<Member> isConnected) {
     this.isConnected = isConnected;
     roster = inherited;
+    inherited.witnesses().stream()
+        .filter(Witness::isNewcomer)
+        .forEach(w -> newcomers.add(w.name()));
+  }
+
+  /** Takes the live workers that are drained, and who has every write, before each review. */
+  void observe(List<Member> drained, Replicas replicas) {
+    this.drained = drained;
+    holders = new HashSet<>(replicas.upToDate());
+    holders.retainAll(replicas.voting().keySet());
+    isHoldersHost = host -> holders.stream().anyMatch(holder -> replicas.isOn(holder, host));
   }
 
   /** Takes the live workers that are not drained, once a tick. Returns what the roster is to be. */
@@ -64,9 +89,17 @@ final class WitnessChoice {
     controllers.putAll(voting);
     boolean required = roster.required() || workers.size() >= 3;
     List<Witness> witnesses = new ArrayList<>();
-    for (Witness witness : nextWitnesses()) {
+    // A controller that never had a roster asks nobody, and one whose roster is empty asks all.
+    boolean anyWillDo = controllers.size() < Replicas.COUNT || roster.witnesses().isEmpty();
+    List<Witness> next = withThoseStillNeeded(nextWitnesses());
+    newcomers.retainAll(next.stream().map(Witness::name).toList());
+    for (Witness witness : next) {
+      if (!anyWillDo && !isListed(witness.name())) {
+        newcomers.add(witness.name());
+      }
       Heartbeat heard = fit.get(witness.name());
-      witnesses.add(heard == null ? witness : witness.beside(controllerOn.apply(witness.host())));
+      Witness placed = heard == null ? witness : witness.beside(controllerOn.apply(witness.host()));
+      witnesses.add(placed.asNewcomer(newcomers.contains(witness.name())));
     }
     roster = new Roster(controllers, witnesses, required, termOffset, false);
     return roster;
@@ -98,7 +131,7 @@ final class WitnessChoice {
       boolean wanted =
           isConnected(other)
               && next.stream().filter(this::isConnected).count() < CONNECTED_WITNESSES;
-      if (wanted && next.size() == MOST_WITNESSES) {
+      if (wanted && next.size() >= MOST_WITNESSES) {
         next.remove(next.reversed().stream().filter(not(this::isConnected)).findFirst().get());
       }
       if (wanted
@@ -111,6 +144,78 @@ final class WitnessChoice {
     }
     fitTicks.keySet().retainAll(next.stream().map(Witness::name).toList());
     return next;
+  }
+
+  /** A known worker that left the roster would return as a newcomer, and could not stand in. */
+  private List<Witness> withThoseStillNeeded(List<Witness> next) {
+    List<Witness> able = next.stream().filter(w -> isKnown(w.name()) && isFit(w.name())).toList();
+    boolean enough =
+        holders.size() == Replicas.COUNT || !able.stream().allMatch(this::isBesideAHolder);
+    Stream<Witness> needed =
+        roster.witnesses().stream()
+            .filter(old -> isKnown(old.name()))
+            .filter(old -> next.stream().noneMatch(kept -> kept.name().equals(old.name())))
+            .filter(old -> able.isEmpty() || !(enough || isBesideAHolder(old)))
+            .map(old -> fit.containsKey(old.name()) ? Witness.of(fit.get(old.name())) : old);
+    return Stream.concat(next.stream(), needed).toList();
+  }
+
+  private boolean isBesideAHolder(Witness witness) {
+    return isHoldersHost.test(witness.ownHost());
+  }
+
+  private boolean isListed(String name) {
+    return roster.witnesses().stream().anyMatch(witness -> witness.name().equals(name));
+  }
+
+  private boolean isKnown(String name) {
+    return isListed(name) && !newcomers.contains(name);
+  }
+
+  /** Every controller has the latest roster. */
+  void controllersHaveRoster() {
+    newcomers.clear();
+  }
+
+  /**
+   * That worker's copy has the latest roster. If it may be lost with a controller's disk, it cannot
+   * be relied on to lead to a worker that would outlast both.
+   */
+  void witnessHasRoster(Member witness, Predicate<Member> isBeside) {
+    if (isKnown(witness.name())) {
+      candidates()
+          .filter(other -> !isBeside.test(witness) || isBeside.test(other))
+          .forEach(other -> newcomers.remove(other.name()));
+    }
+  }
+
+  /** Whether a write may be done once that worker has it. */
+  boolean counts(Member witness, Predicate<Member> isBeside) {
+    return !roster.required()
+        ? addsADisk(witness, isBeside)
+        : isKnown(witness.name()) && addsADisk(witness, isBeside);
+  }
+
+  /** What an operator can do if a newcomer would be the witness, were it known; or empty. */
+  Optional<String> adviceOnNewcomers(Predicate<Member> isBeside) {
+    List<String> unknown =
+        candidates()
+            .filter(worker -> !isKnown(worker.name()) && addsADisk(worker, isBeside))
+            .map(Member::name)
+            .toList();
+    if (unknown.isEmpty() || candidates().anyMatch(worker -> counts(worker, isBeside))) {
+      return Optional.empty();
+    }
+    List<String> absent =
+        roster.witnesses().stream()
+            .map(Witness::name)
+            .filter(name -> isKnown(name) && !fit.containsKey(name))
+            .toList();
+    return Optional.of(
+        "%s cannot stand in for the missing controller, which would not know to ask there. Start that controller, if need be with an empty state directory%s"
+            .formatted(
+                String.join(", ", unknown),
+                absent.isEmpty() ? "" : ", or bring back " + String.join(" or ", absent)));
   }
 
   private boolean isConnected(Witness witness) {
@@ -145,11 +250,17 @@ final class WitnessChoice {
    * @param isBeside whether a worker is on the machine of a controller that has every write
    */
   Optional<Member> best(Optional<Member> current, Predicate<Member> isBeside) {
-    return candidates()
+    // A drained worker is still good for making the newcomers known.
+    Stream<Member> leaving =
+        drained.stream().filter(worker -> isKnown(worker.name()) && !newcomers.isEmpty());
+    return Stream.concat(candidates(), leaving)
         .filter(worker -> roster.required() || isFit(worker.name()))
+        .filter(worker -> counts(worker, isBeside))
         .min(
             Comparator.<Member>comparingLong(worker -> failedTicks.getOrDefault(worker.name(), -1L))
                 .thenComparing(worker -> isBeside.test(worker))
+                .thenComparing(worker -> !isKnown(worker.name()))
+                .thenComparing(worker -> !fit.containsKey(worker.name()))
                 .thenComparing(worker -> !current.equals(Optional.of(worker)))
                 .thenComparing(worker -> !isConnected.test(worker)));
   }

@@ -83,6 +83,11 @@ final class WitnessedStore implements MetadataStore {
   /** The last revision that is known to be on three disks. */
   private long saved;
 
+  /** The revision of the latest roster, which is not committed while {@code rosterWrites > 0}. */
+  private long rosterRevision = Long.MAX_VALUE;
+
+  private int rosterWrites;
+
   /** The worker that has the third of them, if no controller is known to. */
   private Optional<Member> savedOn = Optional.empty();
 
@@ -122,6 +127,7 @@ final class WitnessedStore implements MetadataStore {
 
   @Override
   public void write(Map<String, byte[]> puts, Set<String> deletes, Runnable done) {
+    rosterWrites += puts.containsKey(Roster.KEY) ? 1 : 0;
     store.write(puts, deletes, () -> committed(puts, deletes, done));
   }
 
@@ -134,6 +140,10 @@ final class WitnessedStore implements MetadataStore {
   private void committed(Map<String, byte[]> puts, Set<String> deletes, Runnable done) {
     long revision = Math.max(committed, new Entries(puts).head().revision());
     waiting.add(new Committed(revision, done));
+    if (puts.containsKey(Roster.KEY)) {
+      rosterWrites--;
+      rosterRevision = revision;
+    }
     if (revision > committed) {
       committed = revision;
       termCommitted = true;
@@ -162,6 +172,9 @@ final class WitnessedStore implements MetadataStore {
 
   private void allHave(long revision) {
     laggingTicks = -1;
+    if (hasLatestRoster(revision)) {
+      choice.controllersHaveRoster();
+    }
     if (revision >= saved) {
       saved = revision;
       savedOn = Optional.empty();
@@ -170,6 +183,10 @@ final class WitnessedStore implements MetadataStore {
       askControllers();
     }
     release();
+  }
+
+  private boolean hasLatestRoster(long revision) {
+    return rosterWrites == 0 && revision >= rosterRevision;
   }
 
   void tick() {
@@ -257,13 +274,16 @@ final class WitnessedStore implements MetadataStore {
   }
 
   private void release() {
+    if (witness != null && hasLatestRoster(witness.holds)) {
+      choice.witnessHasRoster(witness.worker, this::isBesideAHolder);
+    }
     if (witness == null) {
       if (isLagging() && !choice.isRequired()) {
         saved = committed;
         savedOn = Optional.empty();
       }
     } else if ((witness.holds > saved || (witness.holds == saved && savedOn.isPresent()))
-        && choice.addsADisk(witness.worker, this::isBesideAHolder)) {
+        && choice.counts(witness.worker, this::isBesideAHolder)) {
       saved = witness.holds;
       savedOn = Optional.of(witness.worker);
     }
@@ -286,7 +306,10 @@ final class WitnessedStore implements MetadataStore {
   String problem() {
     return waiting.isEmpty() || laggingTicks < 3 * Ticks.PER_SECOND
         ? ""
-        : "waits for a third disk for its records; start the missing controller, or a worker";
+        : "waits for a third disk for its records; "
+            + choice
+                .adviceOnNewcomers(this::isBesideAHolder)
+                .orElse("start the missing controller, or a worker");
   }
 
   void close() {
