@@ -438,6 +438,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [Two hung disks stopped a serving job](two-hung-disks-stop-service.md)
 - [Two lost controllers' disks undid an acknowledged update, or stopped the cluster](two-lost-controller-disks.md)
 - [After two machines' disks were lost, the leader waited for their workers' old names](two-lost-machines-wait-for-old-names.md) (fixed in part)
+- [One new worker answered for every witness that had its host and state path](one-new-worker-answers-for-many.md)
 - [Two `yarn up` commands in one directory could delete each other's keys](two-yarn-ups-delete-keys.md)
 - [A crawler that answered no ping ran its gateway out of heap](unanswered-pings-exhaust-gateway.md)
 - [Another job's unfinished output beside the input failed a recovery](uncommitted-output-fails-recovery.md)

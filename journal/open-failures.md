@@ -6,7 +6,7 @@ The bugs that have a test are in [the README's known issues](../README.md#known-
 
 ## Leads that could lose data or give a wrong answer
 
-- One new worker answers for every witness that had the same host and state path, as containers on a host's network may.
+None is known.
 
 ## Progress
 

@@ -29,6 +29,8 @@ public sealed interface Message {
    * more often.
    *
    * @param beat counts this process's heartbeats, so that copies and late ones can be told
+   * @param seenNoChange whether this process began on an empty disk, and has been told of at most
+   *     one version since
    */
   record Heartbeat(
       Member worker,
@@ -38,6 +40,7 @@ public sealed interface Message {
       String stateDirectory,
       Processes processes,
       MetadataVersion seen,
+      boolean seenNoChange,
       List<JobProgress> jobs,
       List<ReplicaReport> replicaReports,
       String diskProblem)

@@ -33,6 +33,7 @@ public final class SimulatedClient implements Network.Receiver {
   private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
   private int favourite;
   private long ids;
+  private String lastProblem = "";
 
   private record Attempt(
       long id, PendingRequest pending, int controller, Network.Connection connection) {
@@ -64,6 +65,11 @@ public final class SimulatedClient implements Network.Receiver {
   /** Calls back once, with a reply that is neither "not the leader" nor "busy". */
   public void ask(Request request, Consumer<Reply> then) {
     attempt(new PendingRequest(request, then));
+  }
+
+  /** The last reason that a controller gave for not leading; or empty. */
+  public String lastProblem() {
+    return lastProblem;
   }
 
   private void attempt(PendingRequest pending) {
@@ -124,7 +130,8 @@ public final class SimulatedClient implements Network.Receiver {
       return;
     }
     switch (answer.reply()) {
-      case Reply.NotLeader _ -> {
+      case Reply.NotLeader(String problem) -> {
+        lastProblem = problem.isEmpty() ? lastProblem : problem;
         turnFrom(attempt);
         retrySoon(attempt);
       }

@@ -314,8 +314,8 @@ class ControllerDisksTest {
     loseDisksExcept(survivor, true);
     cluster.controllers().forEach(this::revive);
     cluster.addWorker();
-    List<Reply> replies = askFor(60, new Request.ListRevoked());
-    assertThat(replies).isEmpty();
+    assertThat(askFor(60, new Request.ListRevoked())).isEmpty();
+    assertThat(client.lastProblem()).contains("--name no-copy");
 
     Machine worker = cluster.workers().getFirst();
     worker.kill();
@@ -421,22 +421,36 @@ class ControllerDisksTest {
     return replies;
   }
 
-  /** The leader cannot tell it from a worker that was given the address of a late witness. */
-  @Test
+  /**
+   * It is not on a controller's machine, so the leader cannot tell it from a worker that was given
+   * the address of a late witness. Once it can, the cluster must answer without the old names.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
   @Tag("known-bug")
-  void unnamedWitnessThatComesBackEmptyNeedsNoOperator() {
-    startWithMadeUpNames(4);
-    Machine survivor = standby();
+  void unnamedWitnessThatComesBackEmptyNeedsNoOperator(int emptied) {
+    startWithMadeUpNames(3);
+    serve(0);
     cluster.machines().forEach(Machine::cutPower);
-    loseDisksExcept(survivor, true);
-    cluster.workers().getFirst().disk().erase();
-    cluster.rename(cluster.workers().getFirst());
+    loseDisksExcept(cluster.controllers().getFirst(), true);
+    List<Machine> lost = cluster.workers().subList(1, 1 + emptied);
+    List<String> names = lost.stream().map(cluster::nameOf).toList();
+    for (Machine worker : lost) {
+      worker.disk().erase();
+      cluster.rename(worker);
+    }
     cluster.machines().forEach(this::revive);
 
-    List<Reply> replies = new ArrayList<>();
-    client.ask(new Request.ListJobs(), replies::add);
-    world.eventQueue().runFor(60 * SECOND);
-    assertThrows(AssertionError.class, () -> assertThat(replies).isNotEmpty());
+    assertThat(askFor(60, new Request.ListJobs())).isEmpty();
+    assertThat(client.lastProblem())
+        .contains("waits for " + String.join(", ", names) + ", which may hold records");
+
+    for (int i = 0; i < emptied; i++) {
+      lost.get(i).kill();
+      cluster.rename(lost.get(i), names.get(i));
+      revive(lost.get(i));
+    }
+    assertThat(read()).isEqualTo(acknowledged);
   }
 
   private void assertRevocationIsNotDenied() {
@@ -511,9 +525,7 @@ class ControllerDisksTest {
   @Test
   void aWorkerWithAnEmptyDiskAnswersForTheOneThatWasInItsPlace() {
     startWithMadeUpNames(3);
-    for (int i = 0; i < 3; i++) {
-      cluster.ensemble().placeBeside(cluster.controllers().get(i), cluster.workers().get(i));
-    }
+    placeWorkersBesideControllers();
     serve(0);
     cluster.machines().forEach(Machine::cutPower);
     loseDisksExcept(cluster.controllers().getFirst(), true);
@@ -526,7 +538,37 @@ class ControllerDisksTest {
     assertThat(read()).isEqualTo(acknowledged);
   }
 
-  /** One thing that the test above relies on is missing, so the witness may yet come back. */
+  /** The survivor leads for a moment more, though none of its writes can be done. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newWorkerThatHeardTheOldLeaderStillAnswersForTheOneInItsPlace(boolean listed) {
+    startWithMadeUpNames(3);
+    placeWorkersBesideControllers();
+    serve(0);
+    world.eventQueue().runFor(5 * SECOND);
+    Machine survivor = Objects.requireNonNull(cluster.ensemble().leader());
+    Machine itsWorker = cluster.workers().get(cluster.controllers().indexOf(survivor));
+    Machine ensemble = cluster.ensemble().machine();
+    itsWorker.disk().health().stall(5 * SECOND);
+    Runnable mend = world.cut((_, to) -> !listed && to.equals(ensemble));
+    allBut(survivor).forEach(Machine::cutPower);
+    for (Machine worker : cluster.workers()) {
+      if (!worker.equals(itsWorker)) {
+        worker.cutPower();
+        worker.disk().erase();
+        cluster.rename(worker);
+        revive(worker);
+      }
+    }
+    world.eventQueue().runFor(2 * SECOND);
+    loseDisksExcept(survivor, true);
+    mend.run();
+    cluster.machines().forEach(this::revive);
+
+    assertThat(read()).isEqualTo(acknowledged);
+  }
+
+  /** One thing that the tests above rely on is missing, so the witness may yet come back. */
   @ParameterizedTest
   @ValueSource(strings = {"no controller", "reused address", "whole disk", "old worker", "named"})
   void workerInTheWitnessesPlaceDoesNotAnswerForItInDoubt(String doubt) {

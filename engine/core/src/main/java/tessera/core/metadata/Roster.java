@@ -59,6 +59,10 @@ record Roster(
       return new Witness(name, newcomer ? NEWCOMER + place : place, stateDirectory);
     }
 
+    boolean isAt(Witness place) {
+      return ownHost().equals(place.ownHost()) && stateDirectory.equals(place.stateDirectory);
+    }
+
     String ownHost() {
       return asNewcomer(false).host.replaceFirst(".*/", "");
     }
@@ -79,17 +83,21 @@ record Roster(
   /**
    * Whether this is the witness, or shows that the witness's disk is lost. Addresses are reused, so
    * a worker of another name does that only on a controller's machine: the witness was on it, the
-   * controller's disk is new, and so is the directory that held the witness's made-up name.
+   * controller's disk is new, and so is the directory that held the witness's made-up name. A new
+   * worker may have heard from a leader that had lost its majority, and been listed by it.
+   * Witnesses that share a host and a path have separate directories, so one tells nothing of them.
    */
   boolean speaksFor(Heartbeat worker, Witness witness, Replicas replicas) {
     Witness own = Witness.of(worker);
     if (own.name.equals(witness.name)) {
       return true;
     }
-    return worker.seen().revision() == 0
+    return (worker.seen().revision() == 0 || worker.seenNoChange())
         && MADE_UP_NAME.matcher(witness.name).matches()
         && own.stateDirectory.equals(witness.stateDirectory)
-        && witnesses.stream().noneMatch(other -> other.name.equals(own.name))
+        && witnesses.stream()
+            .filter(other -> !other.equals(witness))
+            .allMatch(other -> other.name.equals(own.name) ? other.isNewcomer() : !other.isAt(own))
         && controllers.keySet().stream()
             .filter(at -> own.beside(Optional.of(at)).host.equals(witness.asNewcomer(false).host))
             .anyMatch(at -> hasNewDisk(at, replicas.voting()) && replicas.isOn(at, own.host));

@@ -34,6 +34,7 @@ public final class HighWaterMark {
   private final String location;
   private final Scope scope;
   private MetadataVersion seen = new MetadataVersion(0, 0, 0);
+  private boolean seenNoChange;
   private boolean writing;
   private volatile String writeProblem = "";
 
@@ -57,6 +58,7 @@ public final class HighWaterMark {
             }
           } catch (NoSuchFileException _) {
             // A new disk has seen nothing.
+            scope.post(() -> seenNoChange = true);
           }
         },
         then);
@@ -64,6 +66,11 @@ public final class HighWaterMark {
 
   public MetadataVersion seen() {
     return seen;
+  }
+
+  /** Whether this process began on an empty disk, and has taken at most one version since. */
+  public boolean seenNoChange() {
+    return seenNoChange;
   }
 
   /** Why the file cannot be written, in words that follow the worker's name; or empty. */
@@ -77,6 +84,7 @@ public final class HighWaterMark {
       return false;
     }
     boolean moved = !version.equals(seen);
+    seenNoChange &= !moved || seen.term() == 0;
     seen = version;
     if (moved && !writing) {
       write();

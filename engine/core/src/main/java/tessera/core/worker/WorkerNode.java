@@ -100,6 +100,7 @@ public final class WorkerNode {
             settings.stateDirectory(),
             executors.processes(),
             highWaterMark.seen(),
+            highWaterMark.seenNoChange(),
             executors.progress(),
             Stream.concat(copier.reports().stream(), store.missing().stream()).toList(),
             store.readProblem().isEmpty() ? highWaterMark.writeProblem() : store.readProblem()));

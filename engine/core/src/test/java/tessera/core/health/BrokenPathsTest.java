@@ -76,6 +76,7 @@ class BrokenPathsTest {
             "",
             processes,
             new Message.MetadataVersion(1, 1, 1),
+            false,
             List.of(progress),
             List.of(),
             ""));

@@ -101,6 +101,7 @@ public final class FakeCluster {
                     new Processes.Report(
                         JOB, true, Optional.empty(), false, false, Optional.empty()))),
             new Message.MetadataVersion(1, 1, 1),
+            false,
             List.of(progress),
             List.of(),
             ""));

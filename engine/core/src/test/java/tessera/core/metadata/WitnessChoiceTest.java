@@ -43,6 +43,16 @@ class WitnessChoiceTest {
     Member member = new Member("w" + i, i, "h" + i / 4 + ":" + i, "", 1, 1 << 30);
     var seen = new MetadataVersion(0, 0, 0);
     return new Heartbeat(
-        member, Identity.ANY_NODE, 1, 1, "/" + i, Processes.NONE, seen, List.of(), List.of(), "");
+        member,
+        Identity.ANY_NODE,
+        1,
+        1,
+        "/" + i,
+        Processes.NONE,
+        seen,
+        false,
+        List.of(),
+        List.of(),
+        "");
   }
 }
