@@ -29,6 +29,9 @@ public final class Machine {
   /** Below this path, the machine finds its own disk in place of the shared store. */
   Optional<String> unmounted = Optional.empty();
 
+  /** Whether child processes that are launched here never get to run. */
+  boolean childrenHang;
+
   Machine(World world, String name) {
     this.world = world;
     this.name = name;
@@ -177,6 +180,11 @@ public final class Machine {
 
   void noteConnections(int open) {
     mostConnections = Math.max(mostConnections, open);
+  }
+
+  /** No child process that has yet to start here ever does, however quick it would have been. */
+  public void keepChildrenFromStarting() {
+    childrenHang = true;
   }
 
   @Override

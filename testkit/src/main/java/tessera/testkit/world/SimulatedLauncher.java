@@ -27,7 +27,12 @@ public record SimulatedLauncher(World world, SimulatedProcess node, Main main) i
   public Child launch(Options options, Listener listener) {
     SimulatedChild child = new SimulatedChild(options, listener);
     node.children().add(child);
-    Runnable start = () -> main.run(options, child.process, child.new ParentEnd());
+    Runnable start =
+        () -> {
+          if (!node.machine().childrenHang) {
+            main.run(options, child.process, child.new ParentEnd());
+          }
+        };
     child.startNanos = world.random().around(START);
     child.process.after(child.startNanos, start);
     return child;

@@ -1044,6 +1044,7 @@ class JobFateTest {
   }
 
   private void breakDrivers(Machine controller) {
+    controller.keepChildrenFromStarting();
     endChildren(controller, "could not be started");
     world.eventQueue().after(10 * MILLISECOND, () -> breakDrivers(controller));
   }
