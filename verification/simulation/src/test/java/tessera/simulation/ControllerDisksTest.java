@@ -361,8 +361,8 @@ class ControllerDisksTest {
 
   /** Whatever the two other machines know of the new worker would be lost with their disks. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void workerThatJoinsWhileOneOfThreeMachinesIsDownIsNoThirdDisk(boolean controllerReturns) {
+  @ValueSource(strings = {"controller", "known worker", "stop"})
+  void workerThatJoinsWhileOneOfThreeMachinesIsDownIsNoThirdDisk(String remedy) {
     start(1, 3, 3);
     placeWorkersBesideControllers();
     Machine absent = standby();
@@ -377,9 +377,14 @@ class ControllerDisksTest {
     List<Reply> replies = askFor(60, new Request.Revoke(77, false));
     assertThat(replies).isEmpty();
     assertThat(ask(new Request.Describe()).toString())
-        .contains("worker-3 cannot stand in", "bring back " + cluster.nameOf(itsWorker));
+        .contains(
+            "worker-3 cannot stand in", "bring back " + cluster.nameOf(itsWorker), "stop worker-3");
 
-    revive(controllerReturns ? absent : itsWorker);
+    switch (remedy) {
+      case "controller" -> revive(absent);
+      case "known worker" -> revive(itsWorker);
+      default -> cluster.workers().getLast().kill();
+    }
     await(() -> replies.contains(new Reply.Accepted()));
   }
 

@@ -212,10 +212,13 @@ final class WitnessChoice {
             .filter(name -> isKnown(name) && !fit.containsKey(name))
             .toList();
     return Optional.of(
-        "%s cannot stand in for the missing controller, which would not know to ask there. Start that controller, if need be with an empty state directory%s"
+        "%s cannot stand in for the missing controller, which would not know to ask there. Start that controller, if need be with an empty state directory%s%s"
             .formatted(
                 String.join(", ", unknown),
-                absent.isEmpty() ? "" : ", or bring back " + String.join(" or ", absent)));
+                absent.isEmpty() ? "" : ", or bring back " + String.join(" or ", absent),
+                candidates().anyMatch(worker -> isKnown(worker.name()))
+                    ? ". To go on with two disks, stop " + String.join(", ", unknown)
+                    : ""));
   }
 
   private boolean isConnected(Witness witness) {
