@@ -298,6 +298,10 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A new leader without the mount of an output failed its commit](leader-without-mount-fails-inherited-commit.md)
 - [A leader without the mount of a new job's files refused the job](leader-without-mount-refuses-new-job.md)
 - [What was left under a mount point hid that the leader lacked the mount](leftovers-hide-a-missing-mount.md)
+- [`resume` took a directory under a mount point for the shared one](resume-takes-leftover-for-shared-directory.md)
+- [A restore from a machine without the mount of `--checkpoints` fails late](restore-without-checkpoints-mount-fails-late.md) (open)
+- [A restore succeeded with its only copy under an empty mount point](restore-leaves-only-copy-under-mount-point.md)
+- [A damaged jar on the leader's disk failed every backup of its job](backup-fails-for-leaders-damaged-jar.md)
 - [The event `loaded` counted no bad records if ids were numbers](loaded-event-counts-no-bad-records.md)
 - [The look for Hadoop's checksums failed jobs whose input had none](long-file-name-fails-on-crc.md)
 - [A recovery needed more room than the run](long-history-fails-job-after-recovery.md)

@@ -2,7 +2,7 @@
 
 Date: 2027-01-06. Status: open.
 
-**Found by** reading the code, and confirmed in the simulator.
+**Found by** reading the code, and shown by a tester.
 
 **How it shows.** `restore --checkpoints` makes the job's directory, in this case under an empty mount point. No worker sees it, so nothing is copied, and the command gives up after its `--timeout` of 300 s. Nothing is lost.
 Its progress showed only a missing file. It now says that a worker cannot see the directory, and that both need the same mount.

@@ -154,6 +154,38 @@ class ServingStateTest {
     assertThat(get("job")).isEqualTo(100);
   }
 
+  @Test
+  void restoreIsRefusedIfOnlyTheLeadersMachineHasItsFilesAndTheStoreIsEmpty() {
+    serveWithInput(ServingStateTest::onGraph);
+    terminal.backUp();
+    Machine leader = cluster.ensemble().leader();
+    leader.setMounted(false);
+    leader.disk().put(INPUT, LINKS.getBytes(UTF_8));
+    terminal.checkpoints = Cluster.CHECKPOINTS;
+    // The files move to the leader's disk, as if a worker on its machine had copied them.
+    Runnable move =
+        () -> {
+          for (String file : world.shared().filesUnder(Cluster.CHECKPOINTS)) {
+            leader.disk().put(file, world.shared().read(file).orElseThrow());
+            world.shared().lose(file);
+          }
+          world.shared().lose(Cluster.CHECKPOINTS + "/copy-c");
+        };
+    terminal.beforeFirstPoll =
+        goOn ->
+            world
+                .eventQueue()
+                .after(
+                    10 * SECOND,
+                    () -> {
+                      move.run();
+                      goOn.run();
+                    });
+
+    assertThatThrownBy(() -> terminal.restore(Optional.empty()))
+        .hasMessageContaining("see different directories");
+  }
+
   /** To the leader that looks like workers whose mounts are late. */
   @Test
   @Tag("known-bug")

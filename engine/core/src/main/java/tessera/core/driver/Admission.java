@@ -276,7 +276,7 @@ public record Admission(Environment environment) {
           awaitMount(location, leader);
         }
         if (exists(files, location) || isNewBesideOthers(location)) {
-          awaitSameDirectory(location, leader);
+          awaitSameDirectory(location, request.restored().isPresent(), leader);
         }
       }
       if (request.hasSaved()
@@ -322,15 +322,18 @@ public record Admission(Environment environment) {
    * Waits while the workers find files beside a location, but not one that this machine puts there.
    * What this machine finds may have been left under a mount point, or be the directory that the
    * client of a restore has made on it.
+   *
+   * @param restored whether workers have just written there, so that an empty store is no excuse
    */
-  private void awaitSameDirectory(String location, LeaderProxy leader) throws IOException {
+  private void awaitSameDirectory(String location, boolean restored, LeaderProxy leader)
+      throws IOException {
     String parent = location.substring(0, Math.max(1, location.lastIndexOf('/')));
     String probe = location + MountCheck.PROBE;
     Retries retries = new Retries(false);
     for (long tick = 0; ; tick += Ticks.PER_SECOND) {
       // Workers do not count an empty directory.
       environment.files().makeDirectory(probe + "/entry");
-      boolean differs = !workersFind(probe, leader) && workersFind(parent, leader);
+      boolean differs = !workersFind(probe, leader) && (workersFind(parent, leader) || restored);
       environment.files().delete(probe);
       if (!differs) {
         return;
