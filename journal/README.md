@@ -453,6 +453,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A controller's address that the leader did not know stopped every leader](unknown-controller-address-stops-every-leader.md)
 - [After two lost disks, a witness that the surviving controller never knew was passed over](unlisted-witness-is-never-asked-again.md)
 - [One unread answer kept other crawlers from its queues](unread-answer-stalls-other-crawlers.md)
+- [A jar that could not be read held back the others](unreadable-jar-holds-back-others.md)
 - [After a mere restart, the leader waited for dead workers for ever](unrecorded-term-makes-leader-wait-for-dead-workers.md)
 - [An update of vertex 0 from an empty partition failed the job](update-of-vertex-zero-from-empty-partition.md)
 - [Updates were acknowledged on top of a file that had just been deleted](update-on-top-of-just-deleted-file-is-lost.md)

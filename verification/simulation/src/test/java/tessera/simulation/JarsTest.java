@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,8 +26,10 @@ import tessera.protocol.Frames;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
 import tessera.protocol.Message;
+import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.protocol.encoding.Bytes;
+import tessera.protocol.spi.Network;
 import tessera.testkit.cluster.Cluster;
 import tessera.testkit.cluster.ClusterShape;
 import tessera.testkit.cluster.SimulatedClient;
@@ -195,6 +198,50 @@ class JarsTest {
     connection.send(Frames.head(keep), ByteBuffer.allocate(0));
 
     await(() -> keeper.disk().filesUnder(JARS).stream().anyMatch(file -> file.contains(needed)));
+  }
+
+  @Test
+  void aJarThatCannotBeReadDoesNotKeepAnotherFromBeingFetched() {
+    assertThat(askedOfASourceThatFindsNothing(List.of("a", "b"), List.of()))
+        .startsWith("a", "b", "a", "b");
+  }
+
+  @Test
+  void anOfferedJarIsAskedForAgainAfterEachOtherThatCannotBeRead() {
+    assertThat(askedOfASourceThatFindsNothing(List.of("a", "b", "c", "new"), List.of("new")))
+        .startsWith("new", "a", "new", "b", "new", "c");
+  }
+
+  /** The digests that a keeper asks for, in order, if each download fails within two ticks. */
+  private List<String> askedOfASourceThatFindsNothing(List<String> digests, List<String> offered) {
+    world.eventQueue().runFor(5 * SECOND);
+    List<String> asked = new ArrayList<>();
+    Network.Receiver receiver =
+        new Network.Receiver() {
+          @Override
+          public void received(Network.Connection from, ByteBuffer frame) {
+            if (Frames.decode(frame).message()
+                instanceof Message.ClientRequest(long id, Request.ReadJar read)) {
+              asked.add(read.digest());
+              ByteBuffer reply = Frames.head(new Message.ClientReply(id, new Reply.JarMissing(0)));
+              world.eventQueue().after(SECOND / 7, () -> from.send(reply, ByteBuffer.allocate(0)));
+            }
+          }
+
+          @Override
+          public void closed(Network.Connection connection) {}
+        };
+    Network source = world.addMachine("source").boot().network();
+    source.accept(receiver);
+    Map<String, Long> since = new TreeMap<>();
+    digests.forEach(digest -> since.put(digest, 1L));
+    var keep = new Request.KeepJars(new Message.JarsInUse(1, since, offered), source.address());
+
+    var connection = source.connect(cluster.workers().getFirst().address(), receiver);
+    connection.send(Frames.head(new Message.Hello("")), ByteBuffer.allocate(0));
+    connection.send(Frames.head(new Message.ClientRequest(1, keep)), ByteBuffer.allocate(0));
+    await(() -> asked.size() >= 6);
+    return asked;
   }
 
   @Test

@@ -4,6 +4,8 @@ import static java.util.stream.Collectors.toMap;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -74,8 +76,11 @@ public final class JarStore {
   private long bytes;
   private boolean updating;
 
-  /** Whether the last download found its jar. One that is offered may still be on its way. */
-  private boolean fetched = true;
+  /** When each jar's download last began. They take turns, as one may never be read. */
+  private final Map<String, Long> triedTicks = new TreeMap<>();
+
+  /** Whether an offered jar went first and was not found. It may still be on its way. */
+  private boolean awaitedInVain;
 
   private boolean downloading;
   private boolean outdated;
@@ -134,9 +139,13 @@ public final class JarStore {
         missing().stream().filter(digest -> !rewriteTicks.containsKey(digest)).toList();
     if (!downloading && !updating && !missing.isEmpty()) {
       List<String> awaited = missing.stream().filter(inUse.offered()::contains).toList();
-      List<String> choice = awaited.isEmpty() || !fetched ? missing : awaited;
-      // Not always the first, which might never be read.
-      download(choice.get((int) (tick % choice.size())));
+      boolean awaitedFirst = !awaited.isEmpty() && !awaitedInVain;
+      awaitedInVain = awaitedFirst;
+      triedTicks.keySet().retainAll(inUse.since().keySet());
+      download(
+          Collections.min(
+              awaitedFirst ? awaited : missing,
+              Comparator.comparing(digest -> triedTicks.getOrDefault(digest, 0L))));
     }
   }
 
@@ -217,7 +226,7 @@ public final class JarStore {
 
   private void download(String digest) {
     downloading = true;
-    fetched = false;
+    triedTicks.put(digest, tick);
     long stamp = inUse.since().getOrDefault(digest, 0L);
     List<String> sources = holders.apply(digest);
     PartialJar jar = new PartialJar(digest);
@@ -225,7 +234,7 @@ public final class JarStore {
         "download-jar",
         () -> {
           if (jar.download(sources, requests, scope).isPresent()) {
-            scope.post(() -> fetched = true);
+            scope.post(() -> awaitedInVain = false);
             scope.call(written -> write(jar, stamp, written::complete));
           }
         },
