@@ -270,7 +270,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [Single lookups outlasted the client's time limit](java-lookups-outlast-their-timeout.md)
 - [Different ids and keys were taken for one in the Java client](java-update-ids-collide-on-surrogates.md)
 - [A job failed for full disks before it had tried the one with room](job-fails-before-it-has-tried-every-disk.md)
-- [A job that keeps more than an equal share can fail for another's garbage](job-that-fits-fails-for-a-neighbours-garbage.md) (open)
+- [A job that kept more than an equal share failed for another's garbage](job-that-fits-fails-for-a-neighbours-garbage.md)
 - [A job without checkpoints waited for a slow machine to its end](job-without-checkpoints-keeps-slow-machine.md)
 - [A job without checkpoints could start again without end](job-without-checkpoints-starts-again-without-end.md)
 - [A kept part no longer matched the kernel's other output](kept-part-misaligns-two-outputs.md)

@@ -14,8 +14,8 @@ Each such heap is smaller than the last, so a job that truly does not fit still 
 
 A serving job is given a smaller heap only if it takes more than an equal share, and the new heap is twice what it has steadily used. If that proves too small, it gets the whole heap back, and batch jobs make room.
 
-A job that keeps more than an equal share [can still fail](job-that-fits-fails-for-a-neighbours-garbage.md).
+A job that keeps more than an equal share [could still fail](job-that-fits-fails-for-a-neighbours-garbage.md).
 
-**Tests.** `JobProcessesTest.jobsWhoseGarbageOutrunsACollectionAreNotKilledForIt` and the five after it. The tester's case was not kept, and has been written again from its description.
+**Tests.** In `JobProcessesTest`, `jobsWhoseGarbageOutrunsACollectionAreNotKilledForIt`, `jobsWhoseGarbageFillsTheirHeapsAtOnceAreNotFailedForIt`, and those about a reduced heap. Two others check that a job which does not fit starts again exactly once. The tester's case was not kept, and has been written again from its description.
 
 **Cost.** A recovery for each new heap, even for a serving job, and a job that does not fit fails that much later. Processes have a new cause of exit, which is not stored. **Affected:** no results or stored data.

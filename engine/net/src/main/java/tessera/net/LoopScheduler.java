@@ -22,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -156,9 +157,14 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
   }
 
   @Override
-  public void shrinkHeap() {
+  public void shrinkHeap(LongConsumer onShrunk) {
     if (shrinkQueued.compareAndSet(false, true)) {
-      start("release", () -> SpareHeap.shrink(() -> shrinkQueued.set(false)));
+      start(
+          "release",
+          () -> {
+            long keptBytes = SpareHeap.shrink(() -> shrinkQueued.set(false));
+            post(() -> onShrunk.accept(keptBytes));
+          });
     }
   }
 

@@ -2,6 +2,7 @@ package tessera.net;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryType;
 
 /**
  * Gives unused heap back to the system. Left to itself, the collector keeps whatever loading once
@@ -61,10 +62,17 @@ final class SpareHeap {
     flags.setVMOption(LEAST_FREE, String.valueOf(leastFree));
   }
 
-  /** Releases what others need. {@code onBegin} runs once any earlier release has ended. */
-  static synchronized void shrink(Runnable onBegin) {
+  /**
+   * Releases what others need, and returns the size of the objects that have survived a collection.
+   * {@code onBegin} runs once any earlier release has ended.
+   */
+  static synchronized long shrink(Runnable onBegin) {
     onBegin.run();
     release(true);
+    return ManagementFactory.getMemoryPoolMXBeans().stream()
+        .filter(pool -> pool.getType() == MemoryType.HEAP && !pool.getName().contains("Eden"))
+        .mapToLong(pool -> pool.getUsage().getUsed())
+        .sum();
   }
 
   private static long usedBytes() {

@@ -1,6 +1,7 @@
 package tessera.testkit.world;
 
 import java.util.ArrayDeque;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +83,11 @@ public record SimulatedLauncher(World world, SimulatedProcess node, Main main) i
     /** Its heap holds only garbage from now on, and shrinks to this whenever the node asks. */
     public void shrinkTo(long bytes) {
       process.onShrinkHeap = () -> residentBytes = bytes;
+    }
+
+    /** Whenever the node asks it to shrink, it reports that its heap holds this much. */
+    public void setKeptBytes(long bytes) {
+      process.keptBytes = OptionalLong.of(bytes);
     }
 
     /** It falls silent, and uses the little processor time that an overloaded machine gives it. */

@@ -4,8 +4,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import tessera.core.spi.FileStore;
 import tessera.protocol.Health;
@@ -20,6 +22,7 @@ public final class SimulatedProcess implements Scheduler {
   private static final long BYTES_AN_OPERATION = 512 << 10;
 
   Runnable onShrinkHeap = () -> {};
+  OptionalLong keptBytes = OptionalLong.empty();
 
   private final World world;
   private final Machine machine;
@@ -185,8 +188,9 @@ public final class SimulatedProcess implements Scheduler {
   }
 
   @Override
-  public void shrinkHeap() {
+  public void shrinkHeap(LongConsumer onShrunk) {
     onShrinkHeap.run();
+    keptBytes.ifPresent(onShrunk);
   }
 
   @Override

@@ -1,7 +1,6 @@
 package tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.nio.charset.StandardCharsets;
@@ -11,7 +10,6 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -188,6 +186,7 @@ class JobProcessesTest {
     needUntilOneStops(2 * GIB, Map.of("growing", growing));
 
     assertThat(growing.failure().orElseThrow().kind()).isEqualTo(Failure.Kind.MEMORY);
+    assertThat(restarts(growing)).isEqualTo(1);
     assertThat(kinds(steady)).doesNotContain("fault", "failed");
   }
 
@@ -211,6 +210,7 @@ class JobProcessesTest {
     // Each JVM is allowed a quarter of a GiB besides.
     assertThat(2 * eachBytes).isLessThan(Cluster.MEMORY_BYTES + GIB / 2 + GIB / 8);
     needUntilOneStops(eachBytes, Map.of("one", jobs.getFirst(), "two", jobs.getLast()));
+    assertThat(jobs).extracting(JobProcessesTest::restarts).containsExactlyInAnyOrder(0L, 1L);
   }
 
   @Test
@@ -248,20 +248,77 @@ class JobProcessesTest {
     assertThat(status().workers()).allMatch(worker -> worker.excluded().isEmpty());
   }
 
+  /** A worker evicts in the very call that asks for a collection. */
   @Test
-  @Tag("known-bug")
-  void jobThatKeepsMoreThanAnEqualShareDoesNotFailForAnothersGarbage() {
-    running("small", JobSpec.DEFAULT_MEMORY);
-    Submission large = running("large", JobSpec.DEFAULT_MEMORY);
-    makeGarbage(List.of("small", "large"), 30);
-    SimulatedChild executor = child(Role.EXECUTOR, "large");
-    assertThat(executor.heapBytes()).isLessThan(3 * GIB);
+  void jobsWhoseGarbageFillsTheirHeapsAtOnceAreNotFailedForIt() {
+    List<Submission> jobs =
+        List.of(running("one", JobSpec.DEFAULT_MEMORY), running("two", JobSpec.DEFAULT_MEMORY));
 
-    // It needs 3 GiB, and the other an eighth of one.
-    executor.end(new ProcessExit(Cause.OUT_OF_MEMORY, "ran out of memory"));
+    for (String name : List.of("one", "two")) {
+      SimulatedChild executor = child(Role.EXECUTOR, name);
+      executor.shrinkTo(GIB / 8);
+      executor.setResidentBytes(executor.heapBytes());
+    }
     world.eventQueue().runFor(10 * SECOND);
 
-    assertThrows(AssertionError.class, () -> assertThat(large.state()).isEqualTo(JobState.RUNNING));
+    assertThat(jobs).allMatch(job -> job.state() == JobState.RUNNING);
+    assertThat(jobs).extracting(JobProcessesTest::restarts).containsExactlyInAnyOrder(0L, 1L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2600, 128", "3000, 128", "2400, 1300"})
+  void jobThatKeepsMoreThanAnEqualShareDoesNotFailForAnothersGarbage(long largeMib, long smallMib) {
+    Submission small = running("small", JobSpec.DEFAULT_MEMORY);
+    Submission large = running("large", JobSpec.DEFAULT_MEMORY);
+    makeGarbage(List.of("small", "large"), 10);
+    assertThat(child(Role.EXECUTOR, "large").heapBytes()).isLessThan(largeMib << 20);
+
+    keepAndMakeGarbage(Map.of("small", smallMib << 20, "large", largeMib << 20), 25);
+
+    assertThat(List.of(small, large)).allMatch(job -> job.state() == JobState.RUNNING);
+    long restarts = restarts(small) + restarts(large);
+    keepAndMakeGarbage(Map.of("small", smallMib << 20, "large", largeMib << 20), 10);
+    assertThat(restarts(small) + restarts(large)).isEqualTo(restarts);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true"})
+  void norDoesItIfEitherServes(boolean largeServes, boolean smallServes) {
+    Submission small = smallServes ? serving("small") : running("small", JobSpec.DEFAULT_MEMORY);
+    Submission large = largeServes ? serving("large") : running("large", JobSpec.DEFAULT_MEMORY);
+    makeGarbage(List.of("small", "large"), 10);
+
+    keepAndMakeGarbage(Map.of("small", GIB / 8, "large", 5 * GIB / 2), 25);
+
+    assertThat(List.of(small, large)).allMatch(job -> job.state() == JobState.RUNNING);
+  }
+
+  @Test
+  void jobThatFitsNoHeapBorrowsThreeTimesAndFailsAlone() {
+    Submission small = running("small", JobSpec.DEFAULT_MEMORY);
+    Submission large = running("large", JobSpec.DEFAULT_MEMORY);
+    makeGarbage(List.of("small", "large"), 10);
+    long before = restarts(large);
+
+    keepAndMakeGarbage(Map.of("small", GIB / 8, "large", 6 * GIB), 25);
+
+    assertThat(large.failure().map(Failure::kind)).contains(Failure.Kind.MEMORY);
+    assertThat(restarts(large) - before).isEqualTo(3);
+    assertThat(small.state()).isEqualTo(JobState.RUNNING);
+  }
+
+  @Test
+  void lenderThatNeedsItsMemoryBackOutlivesTheBorrower() {
+    Submission small = running("small", JobSpec.DEFAULT_MEMORY);
+    Submission large = running("large", JobSpec.DEFAULT_MEMORY);
+    makeGarbage(List.of("small", "large"), 10);
+    keepAndMakeGarbage(Map.of("small", GIB / 8, "large", 3 * GIB), 10);
+    assertThat(large.state()).isEqualTo(JobState.RUNNING);
+
+    keepAndMakeGarbage(Map.of("small", 11 * GIB / 4, "large", 3 * GIB), 25);
+
+    assertThat(large.failure().map(Failure::kind)).contains(Failure.Kind.MEMORY);
+    assertThat(small.state()).isEqualTo(JobState.RUNNING);
   }
 
   @Test
@@ -394,14 +451,18 @@ class JobProcessesTest {
   }
 
   private Submission serving() {
+    return serving("serving");
+  }
+
+  private Submission serving(String name) {
     cluster.offer(
-        "serving",
+        name,
         () ->
             (tables, _) -> {
               ServedTable.declare(tables, tables.longs("counts", Partitioner.hash(), Merge.sum()));
               return Controller::serveForever;
             });
-    Submission job = submit("serving", JobSpec.DEFAULT_MEMORY);
+    Submission job = submit(name, JobSpec.DEFAULT_MEMORY);
     await(() -> job.state() == JobState.RUNNING);
     return job;
   }
@@ -425,6 +486,33 @@ class JobProcessesTest {
       }
       world.eventQueue().runFor(SECOND / 100);
     }
+  }
+
+  /**
+   * These jobs keep so many bytes, and run out in a smaller heap. They fill the rest with garbage
+   * at 5 GiB a second, and a collection frees only a tenth of the heap.
+   */
+  private void keepAndMakeGarbage(Map<String, Long> kept, int seconds) {
+    for (int step = 0; step < 100 * seconds; step++) {
+      for (SimulatedChild each :
+          List.copyOf(cluster.workers().getFirst().process().orElseThrow().children())) {
+        Long bytes = kept.get(each.job());
+        if (bytes == null) {
+          continue;
+        }
+        long grown = Math.min(each.heapBytes(), each.residentBytes() + GIB / 20);
+        each.setResidentBytes(step % 100 == 99 ? grown / 10 * 9 : grown);
+        each.setKeptBytes(Math.min(bytes, grown));
+        if (grown == each.heapBytes() && grown < bytes) {
+          each.end(new ProcessExit(Cause.OUT_OF_MEMORY, "ran out of memory"));
+        }
+      }
+      world.eventQueue().runFor(SECOND / 100);
+    }
+  }
+
+  private static long restarts(Submission job) {
+    return kinds(job).stream().filter("fault"::equals).count();
   }
 
   /** Whatever heap they are given, these jobs' executors on the first worker need so much. */

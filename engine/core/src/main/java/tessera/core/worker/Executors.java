@@ -41,8 +41,11 @@ import tessera.protocol.spi.Scheduler;
  * of it, and is killed if it takes more. A job without one reserves a little, and may take whatever
  * the others leave. If those jobs together take too much, the one that is growing is killed. What
  * it took may have been garbage, so it starts again with an <em>allowance</em>: a heap that fits
- * beside the others. It fails only if that is too little, and those others all still run. A serving
- * job gets its whole heap back even then, and goes last.
+ * beside the others. If that is too little, it gets its whole heap back once one of those others
+ * has ended. A serving job gets it back even before, and goes last.
+ *
+ * <p>A job that would then fail first <em>borrows</em> part of what the others fill with garbage.
+ * That is a guess, so if a lender then runs out and cannot borrow in its turn, the borrower fails.
  */
 final class Executors {
   private static final Logger LOG = LoggerFactory.getLogger(Executors.class);
@@ -52,6 +55,12 @@ final class Executors {
 
   private static final long MIN_HEAP_BYTES = 128 << 20;
   private static final long NO_ALLOWANCE = Long.MAX_VALUE;
+
+  /** Each time costs a recovery, and delays the failure of a job that does not fit. */
+  private static final int MAX_BORROWINGS = 3;
+
+  /** Less than one of so many parts of the memory is not worth that. */
+  private static final int MIN_LOAN_PARTS = 64;
 
   private static final int RESTART_TICKS = Ticks.PER_SECOND;
   private static final int RELEASE_MEMORY_TICKS = 5 * Ticks.PER_SECOND;
@@ -215,7 +224,12 @@ final class Executors {
       running.forEach(Slot::releaseMemoryIfDue);
     }
     if (resident > limitBytes(running)) {
-      victim(running).ifPresent(slot -> evict(slot, running));
+      running.stream()
+          .filter(slot -> slot.residentBytes() > slot.unlentBytes)
+          .max(Comparator.comparingLong(slot -> slot.residentBytes() - slot.unlentBytes))
+          .ifPresentOrElse(
+              lender -> lender.kill(lender.share(lender.unlentBytes, taken(lender, running))),
+              () -> victim(running).ifPresent(slot -> evict(slot, running)));
     }
   }
 
@@ -264,27 +278,32 @@ final class Executors {
 
   private void evict(Slot slot, List<Slot> running) {
     long allowance = nextAllowance(slot, running);
-    String taken =
-        "it took %d MiB, and other jobs %d, of the worker's %d"
-            .formatted(
-                slot.residentBytes() >> 20,
-                (running.stream().mapToLong(Slot::residentBytes).sum() - slot.residentBytes())
-                    >> 20,
-                memoryBytes >> 20);
-    if (running.size() == 1
-        || slot.needsWholeHeap
+    String taken = taken(slot, running);
+    if (slot.needsWholeHeap) {
+      slot.borrow(taken).ifPresentOrElse(slot::kill, () -> slot.killAsOutOfMemory(taken));
+    } else if (running.size() == 1
         || slot.residentBytes() > slot.allowanceBytes
         || heapWithin(allowance) < MIN_HEAP_BYTES) {
-      slot.kill(new ProcessExit(Cause.OUT_OF_MEMORY, "ran out of memory: " + taken));
+      slot.killAsOutOfMemory(taken);
     } else {
-      slot.rivals.addAll(running);
-      slot.kill(slot.resize(allowance, taken));
+      slot.kill(slot.share(allowance, taken));
     }
+  }
+
+  private String taken(Slot slot, List<Slot> running) {
+    long all = running.stream().mapToLong(Slot::residentBytes).sum();
+    return "it took %d MiB, and other jobs %d, of the worker's %d"
+        .formatted(
+            slot.residentBytes() >> 20, (all - slot.residentBytes()) >> 20, memoryBytes >> 20);
   }
 
   /** An eighth is left for the collector's tables, and for the others to grow. */
   private long heapWithin(long allowanceBytes) {
     return Math.min(worker.heapBytes(), (allowanceBytes - JVM_BYTES) / 8 * 7 >> 20 << 20);
+  }
+
+  private static long allowanceFor(long heapBytes) {
+    return heapBytes / 7 * 8 + JVM_BYTES;
   }
 
   private static Launcher.Options options(long heapBytes, boolean vectorApi) {
@@ -311,6 +330,20 @@ final class Executors {
 
     /** Whether it serves, and an allowance has proved too small. Batch jobs must then make room. */
     boolean needsWholeHeap;
+
+    /** The largest allowance that has proved too small. */
+    long outgrownBytes;
+
+    /** How often it has borrowed since another job last ended. */
+    int borrowings;
+
+    /**
+     * What a loan has left it. This becomes its allowance if it takes more while memory is short.
+     */
+    long unlentBytes = NO_ALLOWANCE;
+
+    /** The job that would have failed without its loan. */
+    @Nullable Slot borrower;
 
     /** The least resident memory since it was last asked to release some. */
     long leastBytes;
@@ -359,8 +392,13 @@ final class Executors {
         lease.release(reusable);
       }
 
+      if (reserved) {
+        byJob.values().forEach(each -> each.jobEnded(this));
+      }
       requested = false;
       reserved = false;
+      outgrownBytes = 0;
+      borrower = null;
       allowanceBytes = NO_ALLOWANCE;
       rivals.clear();
       needsWholeHeap = false;
@@ -370,10 +408,16 @@ final class Executors {
     @Override
     public void received(byte[] message) {
       ExecutorMessage.Report report = Wire.decode(ExecutorMessage.Report.class, message);
-      if (report.progress().failure().filter(why -> why.kind() == Failure.Kind.MEMORY).isPresent()
-          && mayHaveWholeHeap()) {
-        kill(liftAllowance());
-        return;
+      if (report
+          .progress()
+          .failure()
+          .filter(why -> why.kind() == Failure.Kind.MEMORY)
+          .isPresent()) {
+        Optional<ProcessExit> resized = enlargeHeap();
+        if (resized.isPresent()) {
+          kill(resized.get());
+          return;
+        }
       }
       boolean news =
           ready.isEmpty()
@@ -391,7 +435,7 @@ final class Executors {
     @Override
     public void exited(ProcessExit ending) {
       boolean full = ending.cause() == Cause.OUT_OF_MEMORY || ending.cause() == Cause.FULL_HEAP;
-      ProcessExit exit = full && mayHaveWholeHeap() ? liftAllowance() : ending;
+      ProcessExit exit = full ? enlargeHeap().orElse(ending) : ending;
       LOG.warn("{}: its executor {}\n{}", request.name(), exit.description(), exit.stack());
       // One that cannot even start is not tried again at once.
       failedToStart = ready.isEmpty() && exit.cause() != Cause.RESIZED;
@@ -420,6 +464,12 @@ final class Executors {
       }
     }
 
+    /** It may not borrow after this. */
+    void killAsOutOfMemory(String reason) {
+      borrowings = MAX_BORROWINGS;
+      kill(new ProcessExit(Cause.OUT_OF_MEMORY, "ran out of memory: " + reason));
+    }
+
     /** Sets the next executor's allowance, and returns why this one ends. */
     ProcessExit resize(long bytes, String reason) {
       allowanceBytes = bytes;
@@ -436,14 +486,77 @@ final class Executors {
       return byJob.values().stream().filter(each -> each.reserved).allMatch(this::equals);
     }
 
-    boolean mayHaveWholeHeap() {
-      return hasAllowance()
-          && (request.serves() || rivals.stream().anyMatch(each -> !each.reserved));
+    /** As {@link #resize}, for an allowance that makes room for the other jobs. */
+    ProcessExit share(long bytes, String reason) {
+      byJob.values().stream().filter(each -> each.reserved).forEach(rivals::add);
+      needsWholeHeap = false;
+      unlentBytes = NO_ALLOWANCE;
+      return resize(bytes, reason);
     }
 
-    ProcessExit liftAllowance() {
+    /** Its executor lacks memory. Returns why that ends, if the next may have a larger heap. */
+    Optional<ProcessExit> enlargeHeap() {
+      if (!hasAllowance()) {
+        return Optional.empty();
+      }
+      String reason = "its smaller heap was too small";
+      outgrownBytes = Math.max(outgrownBytes, allowanceBytes);
+      if (!request.serves() && rivals.stream().allMatch(each -> each.reserved)) {
+        Optional<ProcessExit> borrowed = borrow(reason);
+        if (borrowed.isPresent() || borrower == null) {
+          return borrowed;
+        }
+        Slot debtor = borrower;
+        borrower = null;
+        debtor.killAsOutOfMemory("it does not fit beside " + request.name());
+      }
       needsWholeHeap = request.serves();
-      return resize(NO_ALLOWANCE, "its smaller heap was too small");
+      unlentBytes = NO_ALLOWANCE;
+      return Optional.of(resize(NO_ALLOWANCE, reason));
+    }
+
+    /** Takes half of the memory that no job is known to need, and leaves the lenders the rest. */
+    Optional<ProcessExit> borrow(String reason) {
+      List<Slot> sharing = byJob.values().stream().filter(each -> each.reserved).toList();
+      List<Slot> others = sharing.stream().filter(each -> !equals(each)).toList();
+      List<Slot> lenders = others.stream().filter(each -> each.lendsTo(this)).toList();
+      long needed = others.stream().mapToLong(each -> each.keptFrom(this)).sum();
+      long loan = (limitBytes(sharing) - outgrownBytes - needed) / 2;
+      if (borrowings == MAX_BORROWINGS
+          || others.isEmpty()
+          || loan < memoryBytes / MIN_LOAN_PARTS
+          || heapWithin(outgrownBytes) == worker.heapBytes()) {
+        return Optional.empty();
+      }
+      borrowings++;
+      for (Slot lender : lenders) {
+        lender.unlentBytes = lender.keptFrom(this) + loan / lenders.size();
+        if (!lender.equals(borrower)) {
+          lender.borrower = this;
+        }
+      }
+      return Optional.of(share(outgrownBytes + loan, reason));
+    }
+
+    boolean lendsTo(Slot other) {
+      return !hasBudget() && (!needsWholeHeap || other.request.serves());
+    }
+
+    /** What it does not lend. A serving job keeps ample room. */
+    long keptFrom(Slot other) {
+      if (!lendsTo(other)) {
+        return Math.max(residentBytes(), Math.max(reservation(), outgrownBytes));
+      }
+      // A heap that churns stays far larger than what it holds, however often it is shrunk.
+      long used = lease == null ? average : lease.keptBytes().orElse(average);
+      long heapBytes = Math.max(MIN_HEAP_BYTES, request.serves() ? 2 * used : used);
+      return Math.max(outgrownBytes, allowanceFor(heapBytes));
+    }
+
+    void jobEnded(Slot other) {
+      borrowings = 0;
+      unlentBytes = NO_ALLOWANCE;
+      borrower = other.equals(borrower) ? null : borrower;
     }
 
     /** What it takes, or may soon take again. */

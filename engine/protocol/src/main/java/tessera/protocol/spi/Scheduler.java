@@ -2,6 +2,7 @@ package tessera.protocol.spi;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 
 /**
  * A node's time and threads.
@@ -37,8 +38,12 @@ public interface Scheduler {
   /** Says that much memory has just become garbage. Returns at once. */
   default void releaseMemory() {}
 
-  /** Says that other processes need whatever memory this one can give back. Returns at once. */
-  default void shrinkHeap() {}
+  /**
+   * Says that other processes need whatever memory this one can give back. Returns at once.
+   *
+   * @param onShrunk may be told, on the event loop, how many bytes of the heap were still in use
+   */
+  default void shrinkHeap(LongConsumer onShrunk) {}
 
   /**
    * On the event loop: the totals that show how well the machine serves this process.
