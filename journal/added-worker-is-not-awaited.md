@@ -23,6 +23,7 @@ All lose power, the other two machines come back empty, and the fourth is late. 
 | Let a newcomer count if a worker beside a live controller knows it | That is the tester's case: the knowledge is lost with the two disks |
 
 **The tests.** In `ControllerDisksTest`: `witnessThatJoinedWhileTheSurvivorWasDownIsAwaited`, `newWorkersDoNotStandInForAWitnessThatTheSurvivorNeverKnew` and `workerThatJoinsWhileOneOfThreeMachinesIsDownIsNoThirdDisk`.
+`acknowledgedRecordsSurviveThoughWorkersCameAndWentWithoutTheSurvivor` draws such histories at random.
 `everyWorkerCanBeReplacedWhileAControllerIsDown` and `operatorCanSayThatNoWorkerHasACopy` guard the ways on.
 
 **The cost** is availability. While a controller is down, nothing is acknowledged in two more cases, until it or a known worker is back. `status` says so, and names them.

@@ -84,6 +84,46 @@ class ControllerDisksTest {
     }
   }
 
+  /** Any worker may be the last to return, and much later than the others. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void acknowledgedRecordsSurviveThoughWorkersCameAndWentWithoutTheSurvivor(long seed) {
+    start(seed, 3, 3);
+    assertThat(ask(new Request.Revoke(100, false))).isEqualTo(new Reply.Accepted());
+    List<Long> revoked = new ArrayList<>(List.of(100L));
+    Machine survivor = standby();
+    survivor.kill();
+    for (long step = random.between(3, 20); step > 0; step--) {
+      switch (random.below(8)) {
+        case 0, 1 -> cluster.addWorker();
+        case 2 -> cluster.workers().forEach(Machine::cutPower);
+        case 3, 4 -> random.among(cluster.workers()).cutPower();
+        case 5, 6 -> revive(random.among(cluster.workers()));
+        default -> cluster.ensemble().depose(0);
+      }
+      long serial = step;
+      client.ask(
+          new Request.Revoke(serial, false),
+          reply -> {
+            if (reply instanceof Reply.Accepted) {
+              revoked.add(serial);
+            }
+          });
+      world.eventQueue().runFor(random.span(10 * MILLISECOND, 20 * SECOND));
+    }
+    cluster.machines().forEach(Machine::cutPower);
+    List<Long> before = List.copyOf(revoked);
+    loseDisksExcept(survivor, true);
+    cluster.controllers().forEach(this::revive);
+    for (Machine worker : cluster.workers()) {
+      world.eventQueue().after(random.oneIn(2) ? 0 : 30 * SECOND, () -> revive(worker));
+    }
+
+    Reply first = ask(new Request.ListRevoked());
+    assertThat(first).isInstanceOf(Reply.Revoked.class);
+    assertThat(((Reply.Revoked) first).serials()).containsAll(before);
+  }
+
   private void disturb(Machine survivor) {
     Machine worker = random.oneIn(3) ? random.among(cluster.workers()) : witness();
     long nanos = random.span(100 * MILLISECOND, 20 * SECOND);
