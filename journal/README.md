@@ -167,7 +167,7 @@ counted when its row was last changed, over the mechanism's own classes. They le
 One entry for each bug since 13fc7636: who found it, its cause, the fix, its test and its cost. They are fixed unless marked. [What they cost together](cost-of-the-fixes.md) has the measurements.
 The names in the entries are those of cases that show the bugs on real processes. [`verification/cases`](../verification/cases/README.md) keeps those of open bugs, and of all that testers have found since that review.
 
-- [A witness that joined while a controller was down was not waited for](added-worker-is-not-awaited.md)
+- [A witness that joined while a controller was down was not waited for](added-worker-is-not-awaited.md) (fixed in part)
 - [Almost sorted input loaded for ever](almost-sorted-input-loads-forever.md)
 - [`--attach` guessed which arguments are relative paths](attach-depends-on-files-in-working-directory.md)
 - [`--attach` succeeded although the table was lost](attach-succeeds-for-lost-table.md)

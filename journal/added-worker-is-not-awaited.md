@@ -1,6 +1,6 @@
 # A witness that joined while a controller was down was not waited for
 
-Date: 2027-01-06. Status: fixed.
+Date: 2027-01-06. Status: fixed in part.
 
 **Who found it.** A tester of the fixes to the [witness](two-lost-controller-disks.md), as `added-worker-is-not-awaited`. a984cfef has it too.
 
@@ -28,10 +28,24 @@ All lose power, the other two machines come back empty, and the fourth is late. 
 
 **The cost** is availability. While a controller is down, nothing is acknowledged in two more cases, until it or a known worker is back. `status` says so, and names them.
 
-- Every known worker is gone too. The roster has up to seven.
+- Every known worker is gone too. The roster has workers on up to seven hosts.
 - The known workers that are left are all on the two live controllers' machines, and a newcomer is elsewhere. **So adding only a worker to a cluster of three machines, of which one is down, stops it from saving.** Without that worker it goes on with two disks, as before.
 
 A cluster that loses two controllers' disks before its first worker has joined needs an operator. Each change of the roster that adds a worker takes one more write.
 The stored format is the same, but a newcomer's host begins with a plus sign.
+
+## What a tester of this fix found
+
+| Case | Cause | Fix and test |
+|---|---|---|
+| `drained-worker-stops-failover` | A new leader knew of no drains before its first write. It listed a drained worker as a newcomer, which held that write up | It reads the drains first. `ControllerDisksTest.drainedWorkerThatStillRunsDoesNotHoldUpAFailover` |
+| `unlisted-worker-stops-saving` | The roster had one worker for each host. When that one crashed with its controller, the next was a newcomer | On up to four hosts it has two for each, so a leader may wait for up to 13 after two lost disks. `WitnessChoiceTest.eachOfAFewMachinesHasASecondKnownWorker`. If both crash, and a third runs there, saving still waits, as the second cost above says |
+| `replacement-with-old-name-is-not-awaited` | A worker on a fourth machine was known by the name that it took over, and the old worker later answered for it | A name that leaves a controller's machine is a newcomer. `ControllerDisksTest.workerThatTakesTheNameOfTheAbsentControllersWorkerIsANewcomer` |
+
+## What is left
+
+If a worker is replaced under its name while a controller is down, two disks are lost, and the old worker then returns in place of the new one, it answers for a copy that it never had.
+That is prevented only where the old one was on a controller's machine and no known worker could vouch for the new one. Comparing hosts everywhere would stop any cluster whose workers change their addresses, as pods do.
+A full fix needs an identity for each worker's disk, and so a new stored format; it has not been tried. `ControllerDisksTest.replacedWorkerThatReturnsDoesNotAnswerForItsNamesake` shows it.
 
 **Affected:** only clusters that lost two controllers' disks after a worker had joined while the third was down.

@@ -43,7 +43,7 @@ Every simulated cluster of three controllers now runs the protocol. `EmbeddedEns
 
   Each new witness is sent the whole store, so the last two grow with it. It was not measured on a large cluster.
 - **Availability.** With a controller away and no worker able to write, nothing is acknowledged, once a cluster has had three workers. A restart of two or three controllers waits up to 10 s for workers.
-  After two lost disks the leader waits for up to seven named workers, at least one of any name, and 5 s after the last that arrives; `docs/operations.md` says what to do if one is gone for good.
+  After two lost disks the leader waits for the named workers, on up to seven hosts, at least one of any name, and 5 s after the last that arrives; `docs/operations.md` says what to do if one is gone for good.
 - **Room.** While a controller is away, new jars must fit in the 128 MiB of metadata. A witness keeps its last copy, of up to three times the store's size plus 8 MiB, and two while one replaces the other. The leader keeps the store in memory once more.
 - **Format and protocol.** Format 6 adds the entries `lineage`, `roster` and `jar-DIGEST`, and a worker's directory `metadata-copy`. A store of an earlier build gains them at its first term.
 

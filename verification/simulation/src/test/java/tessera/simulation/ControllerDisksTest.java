@@ -452,6 +452,65 @@ class ControllerDisksTest {
     assertThat(ask(new Request.Revoke(77, false))).isEqualTo(new Reply.Accepted());
   }
 
+  @Test
+  void drainedWorkerThatStillRunsDoesNotHoldUpAFailover() {
+    start(1, 3, 3);
+    placeWorkersBesideControllers();
+    Machine leader = Objects.requireNonNull(cluster.ensemble().leader());
+    Machine itsWorker = cluster.workers().get(cluster.controllers().indexOf(leader));
+    assertThat(ask(new Request.Drain(cluster.nameOf(itsWorker)))).isEqualTo(new Reply.Accepted());
+    world.eventQueue().runFor(15 * SECOND);
+
+    leader.kill();
+
+    assertThat(ask(new Request.Revoke(77, false))).isEqualTo(new Reply.Accepted());
+  }
+
+  @Test
+  void workerThatTakesTheNameOfTheAbsentControllersWorkerIsANewcomer() {
+    start(1, 3, 3);
+    placeWorkersBesideControllers();
+    world.eventQueue().runFor(SECOND);
+    Machine absent = standby();
+    absent.kill();
+    replaceUnderItsName(cluster.workers().get(cluster.controllers().indexOf(absent)));
+
+    List<Reply> replies = askFor(60, new Request.Revoke(77, false));
+    assertThat(replies).isEmpty();
+    revive(absent);
+    await(() -> replies.contains(new Reply.Accepted()));
+  }
+
+  /** The leader cannot tell two workers of one name from one that has changed its address. */
+  @Test
+  @Tag("known-bug")
+  void replacedWorkerThatReturnsDoesNotAnswerForItsNamesake() {
+    start(1, 3, 3);
+    List<Machine> first = List.copyOf(cluster.workers());
+    Machine survivor = standby();
+    survivor.kill();
+    first.forEach(Machine::kill);
+    replaceUnderItsName(first.getFirst());
+    assertThat(ask(new Request.Revoke(77, false))).isEqualTo(new Reply.Accepted());
+    cluster.machines().forEach(Machine::cutPower);
+    loseDisksExcept(survivor, true);
+    cluster.controllers().forEach(this::revive);
+    first.forEach(this::revive);
+
+    assertThat(ask(new Request.ListRevoked())).isEqualTo(new Reply.Revoked(List.of()));
+  }
+
+  private void replaceUnderItsName(Machine old) {
+    old.kill();
+    world.eventQueue().runFor(5 * SECOND);
+    cluster.addWorker();
+    Machine replacement = cluster.workers().getLast();
+    replacement.kill();
+    cluster.rename(replacement, cluster.nameOf(old));
+    revive(replacement);
+    world.eventQueue().runFor(5 * SECOND);
+  }
+
   private void placeWorkersBesideControllers() {
     for (int i = 0; i < 3; i++) {
       cluster.ensemble().placeBeside(cluster.controllers().get(i), cluster.workers().get(i));

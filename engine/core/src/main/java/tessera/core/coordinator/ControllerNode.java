@@ -345,6 +345,11 @@ public final class ControllerNode {
     }
 
     @Override
+    public List<Member> drainedBefore(Term term) {
+      return Drains.inheritedBy(term);
+    }
+
+    @Override
     public void end() {
       if (leader != null) {
         leader.close();

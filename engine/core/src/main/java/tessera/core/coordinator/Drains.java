@@ -64,8 +64,12 @@ final class Drains {
 
   /** Takes over the drains of earlier leaders. */
   void inherit() {
-    term.inherited(KEY, Listed.class).ifPresent(listed -> drained.addAll(listed.workers));
+    drained.addAll(inheritedBy(term));
     drained.forEach(health::drain);
+  }
+
+  static List<Member> inheritedBy(Term term) {
+    return term.inherited(KEY, Listed.class).map(Listed::workers).orElse(List.of());
   }
 
   /** The write is ordered before any that confirms a reply to the client. */

@@ -63,6 +63,11 @@ record Roster(
       return ownHost().equals(place.ownHost()) && stateDirectory.equals(place.stateDirectory);
     }
 
+    /** The address of the controller on its machine, or empty. */
+    String controller() {
+      return asNewcomer(false).host.replaceFirst("/?[^/]*$", "");
+    }
+
     String ownHost() {
       return asNewcomer(false).host.replaceFirst(".*/", "");
     }

@@ -66,7 +66,10 @@ public final class Takeover {
 
     boolean isConnected(Member worker);
 
+    /** False until a leader has begun. */
     boolean isDrained(Member worker);
+
+    List<Member> drainedBefore(Term term);
 
     void begin(Term term);
 
@@ -299,6 +302,7 @@ public final class Takeover {
     private final WitnessChoice choice;
     private final long termOffset;
     private final Term term;
+    private final Set<Member> drainedBefore;
     private Roster recorded;
 
     Witnessing(Entries entries) {
@@ -308,6 +312,7 @@ public final class Takeover {
       long number = store.term() + termOffset;
       witnessed = new WitnessedStore(store, number, entries.byKey(), requests, choice);
       term = new Term(witnessed, author);
+      drainedBefore = Set.copyOf(controller.drainedBefore(term));
     }
 
     void begin() {
@@ -333,6 +338,11 @@ public final class Takeover {
       List<Heartbeat> workers =
           controller.workers().stream()
               .filter(worker -> !controller.isDrained(worker.worker()))
+              // As a newcomer, such a worker could hold up the term's first write for ever.
+              .filter(
+                  worker ->
+                      !drainedBefore.contains(worker.worker())
+                          || choice.isKnown(worker.worker().name()))
               .toList();
       Replicas replicas = store.replicas().orElseThrow();
       List<Member> drained =

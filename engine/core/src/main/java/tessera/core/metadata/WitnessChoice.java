@@ -36,8 +36,11 @@ import tessera.protocol.Message.Heartbeat;
 final class WitnessChoice {
   private static final int USUAL_WITNESSES = 4;
 
-  /** The rest must each add a host. */
+  /** The rest must each add a host, unless hosts are few. */
   private static final int MOST_WITNESSES = 7;
+
+  /** With so few, one worker's crash could leave no known one apart from the live controllers. */
+  private static final int FEW_HOSTS = 4;
 
   private static final int ABSENT_TICKS = 10 * Ticks.PER_SECOND;
   private static final int AVOIDED_TICKS = 30 * Ticks.PER_SECOND;
@@ -94,11 +97,11 @@ final class WitnessChoice {
     List<Witness> next = withThoseStillNeeded(nextWitnesses());
     newcomers.retainAll(next.stream().map(Witness::name).toList());
     for (Witness witness : next) {
-      if (!anyWillDo && !isListed(witness.name())) {
-        newcomers.add(witness.name());
-      }
       Heartbeat heard = fit.get(witness.name());
       Witness placed = heard == null ? witness : witness.beside(controllerOn.apply(witness.host()));
+      if (!anyWillDo && (!isListed(witness.name()) || hasLeftAController(placed))) {
+        newcomers.add(witness.name());
+      }
       witnesses.add(placed.asNewcomer(newcomers.contains(witness.name())));
     }
     roster = new Roster(controllers, witnesses, required, termOffset, false);
@@ -127,6 +130,7 @@ final class WitnessChoice {
     if (!others.isEmpty() && next.stream().noneMatch(witness -> isFit(witness.name()))) {
       next.subList(Math.min(next.size(), USUAL_WITNESSES - 1), next.size()).clear();
     }
+    long hosts = fit.values().stream().map(worker -> worker.worker().host()).distinct().count();
     for (Witness other : others) {
       boolean wanted =
           isConnected(other)
@@ -136,7 +140,10 @@ final class WitnessChoice {
       }
       if (wanted
           || next.size() < USUAL_WITNESSES
-          || (next.size() < MOST_WITNESSES
+          || (hosts <= FEW_HOSTS
+              && next.stream().filter(witness -> witness.ownHost().equals(other.host())).count()
+                  < 2)
+          || (next.stream().map(Witness::ownHost).distinct().count() < MOST_WITNESSES
               && next.stream().noneMatch(witness -> witness.host().equals(other.host())))) {
         next.add(other);
         fitTicks.put(other.name(), tick);
@@ -164,11 +171,18 @@ final class WitnessChoice {
     return isHoldersHost.test(witness.ownHost());
   }
 
+  /** The worker that had its name may come back with that controller, and answer for it. */
+  private boolean hasLeftAController(Witness now) {
+    return roster.witnesses().stream()
+        .filter(was -> was.name().equals(now.name()) && !was.ownHost().equals(now.ownHost()))
+        .anyMatch(was -> !was.controller().isEmpty() && !was.controller().equals(now.controller()));
+  }
+
   private boolean isListed(String name) {
     return roster.witnesses().stream().anyMatch(witness -> witness.name().equals(name));
   }
 
-  private boolean isKnown(String name) {
+  boolean isKnown(String name) {
     return isListed(name) && !newcomers.contains(name);
   }
 

@@ -8,6 +8,8 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tessera.core.spi.MetadataStore.Replica;
+import tessera.core.task.Ticks;
 import tessera.protocol.Identity;
 import tessera.protocol.Member;
 import tessera.protocol.Message.Heartbeat;
@@ -37,6 +39,19 @@ class WitnessChoiceTest {
 
     Member witness = choice.best(Optional.empty(), BESIDE_A_HOLDER).orElseThrow();
     assertThat(choice.addsADisk(witness, BESIDE_A_HOLDER)).isTrue();
+  }
+
+  @Test
+  void eachOfAFewMachinesHasASecondKnownWorker() {
+    Map<String, Replica> voting =
+        Map.of("h0:99", new Replica(1, 1), "h1:99", new Replica(1, 1), "h2:99", new Replica(1, 1));
+    choice.review(workers, voting, _ -> Optional.empty(), 0);
+    List<Heartbeat> left = workers.stream().filter(each -> !each.equals(workers.get(8))).toList();
+    for (int tick = 0; tick < 20 * Ticks.PER_SECOND; tick++) {
+      choice.review(left, voting, _ -> Optional.empty(), 0);
+    }
+
+    assertThat(choice.best(Optional.empty(), BESIDE_A_HOLDER).map(Member::host)).contains("h2");
   }
 
   private Heartbeat worker(int i) {
