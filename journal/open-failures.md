@@ -6,7 +6,7 @@ The bugs that have a test are in [the README's known issues](../README.md#known-
 
 ## Leads that could lose data or give a wrong answer
 
-None is known.
+- A worker that is drained and erased while a controller is down may hold the only record of [its successor as a witness](added-worker-is-not-awaited.md). After two lost disks the leader waits for it. If an operator then gives its name to an empty worker while the successor is late, a tester found that the cluster starts on old records. Start every surviving worker first.
 
 ## Progress
 
