@@ -225,6 +225,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [`file://localhost/dir` was taken for a relative path](file-uri-with-host-names-another-directory.md)
 - [A file whose name is not UTF-8 was skipped](file-with-non-utf8-name-is-skipped.md)
 - [Many filtered counts held up another client's listing](filtered-counts-hold-up-listings.md)
+- [`*/logs/` also read files named `logs`](final-slash-after-glob-reads-files.md)
 - [One answer had more than `max_urls_per_queue`](frontier-answer-exceeds-max-urls-per-queue.md)
 - [One bad URL ended a stream](frontier-bad-url-ends-the-stream.md)
 - [A late checkpoint broke a queue's delay](frontier-delay-broken-by-late-checkpoint.md)
@@ -298,6 +299,10 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A new leader without the mount of an output failed its commit](leader-without-mount-fails-inherited-commit.md)
 - [A leader without the mount of a new job's files refused the job](leader-without-mount-refuses-new-job.md)
 - [What was left under a mount point hid that the leader lacked the mount](leftovers-hide-a-missing-mount.md)
+- [A glob left out a link into a mount that the leader lacked](link-into-missing-mount-is-left-out.md)
+- [A marker under a mount point hid that a part of the input was not mounted](marker-hides-missing-mount-within-input.md)
+- [A mistyped glob over many empty directories timed out](mistyped-glob-over-empty-directories-times-out.md)
+- [`restore` waited for a mistyped bucket in `--checkpoints`](restore-waits-for-mistyped-checkpoints-bucket.md)
 - [`resume` took a directory under a mount point for the shared one](resume-takes-leftover-for-shared-directory.md)
 - [A restore from a machine without the mount of `--checkpoints` fails late](restore-without-checkpoints-mount-fails-late.md) (open)
 - [A restore succeeded with its only copy under an empty mount point](restore-leaves-only-copy-under-mount-point.md)

@@ -11,6 +11,8 @@ Date: 2027-01-06. Status: fixed.
 **The fix.** Before the first load, and after a load that has failed, the driver asks the workers about every empty directory that the input has or its glob searches. If one finds files there, the job waits.
 A mount that no machine has still looks like an empty directory. To have that refused, give each mount a glob of its own, such as `days/2/*`.
 
+Testers then found that [markers](marker-hides-missing-mount-within-input.md) and [links](link-into-missing-mount-is-left-out.md) got past this, so it now asks about more.
+
 **The test.** In `JobFateTest`, `leaderThatLacksAMountWithinTheInputLeavesNothingOut` and `newLeaderThatLacksAMountWithinTheInputWaitsForIt`.
 
 **The cost.** An input on a mounted file system is listed once more, and every worker looks into its empty directories. The message that asks them has changed.

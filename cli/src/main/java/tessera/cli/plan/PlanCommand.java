@@ -9,6 +9,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tessera.api.BadInputException;
+import tessera.api.Input;
+import tessera.api.Job;
 import tessera.cli.bundled.BundledJobs;
 import tessera.cli.bundled.JobChoice;
 import tessera.cli.command.Action;
@@ -83,14 +85,22 @@ public final class PlanCommand implements Action {
     String here = Path.of("").toAbsolutePath().toString();
     List<String> options = new ArrayList<>(job.arguments());
     try {
-      return Declarations.of(BundledJobs.loader().load(code, jar), new Arguments(options, here));
+      return declare(BundledJobs.loader().load(code, jar), new Arguments(options, here));
     } catch (BadInputException e) {
       // Only the job knows whether it takes an output, and one that does not would refuse it.
       if (!String.valueOf(e.getMessage()).endsWith("needs the option --output")) {
         throw e;
       }
       options.add("--output=never-written");
-      return Declarations.of(BundledJobs.loader().load(code, jar), new Arguments(options, here));
+      return declare(BundledJobs.loader().load(code, jar), new Arguments(options, here));
     }
+  }
+
+  private static Declarations declare(Job code, Arguments arguments) throws IOException {
+    Declarations declared = Declarations.of(code, arguments);
+    for (Input<?> input : declared.allInputs()) {
+      arguments.refuseIfSlashMatters(input.locations(), Storage.files());
+    }
+    return declared;
   }
 }

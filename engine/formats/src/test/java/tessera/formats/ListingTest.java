@@ -21,10 +21,14 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.BadInputException;
+import tessera.core.job.Arguments;
+import tessera.core.job.InputGaps;
 import tessera.core.spi.FileStore;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.edges.NamedVertexFiles;
+import tessera.formats.local.LocalFileStore;
 
 /** Which files an input has. */
 class ListingTest {
@@ -356,6 +360,33 @@ class ListingTest {
                 "--input",
                 directory + "/odd[1]/"))
         .containsExactly("5 6", "1 2", "3 4");
+  }
+
+  @Test
+  void finalSlashAfterAPlainNameInAGlobReadsNoFile() throws IOException {
+    write("one/logs/a", "1 2\n");
+    Arguments arguments = new Arguments(List.of("--input", "*/logs/"), directory.toString());
+    List<String> inputs = arguments.locations("--input");
+    arguments.refuseIfSlashMatters(inputs, new LocalFileStore());
+
+    write("two/logs", "3 4\n");
+    assertThatThrownBy(() -> arguments.refuseIfSlashMatters(inputs, new LocalFileStore()))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContainingAll("two/logs is a file", "*/logs/*'");
+    assertThat(Read.links(directory + "/*/logs/*", 100)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"days", "days/*", "days/*/", "days/*/words", "*/*/w*"})
+  void linkIntoAMissingMountIsAGapThatItsMountFills(String input) throws IOException {
+    write("days/1/words", "1 2\n");
+    Files.createSymbolicLink(directory.resolve("days/2[{*}]"), directory.resolve(".mount/2"));
+    LocalFileStore files = new LocalFileStore();
+    List<String> gaps = InputGaps.find(files, directory + "/" + input);
+    assertThat(gaps).noneMatch(gap -> InputGaps.hasData(files, gap));
+
+    write(".mount/2/words", "3 4\n");
+    assertThat(gaps).anyMatch(gap -> InputGaps.hasData(files, gap));
   }
 
   private void shell(String command) throws IOException, InterruptedException {

@@ -812,6 +812,32 @@ class JobFateTest {
     assertThat(read).contains("b");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "/days, .keep, x",
+    "/days, NOT_MOUNTED, ''",
+    "/days, old/_SUCCESS, x",
+    "/days/*, .keep, x",
+    "/days/*/*.txt, .keep, x",
+    "/days/*/*.txt, README, x",
+    "/days/*/b.txt, README, x"
+  })
+  void leftoverUnderAMountPointWithinTheInputHidesNothing(
+      String input, String leftover, String content) {
+    start(3);
+    Set<String> read = new HashSet<>();
+
+    leader().unmount(World.SHARED + "/days/2");
+    leader().disk().put(World.SHARED + "/days/2/" + leftover, content.getBytes(UTF_8));
+    runOnTwoDays(input, read);
+    world.eventQueue().runFor(MINUTE);
+    assertThat(status().jobs().getFirst().detail()).contains("/days/", "mount it there");
+    leader().setMounted(true);
+
+    finishes();
+    assertThat(read).contains("b");
+  }
+
   @Test
   void newLeaderThatLacksAMountWithinTheInputWaitsForIt() {
     start(3);
@@ -831,6 +857,20 @@ class JobFateTest {
     world.shared().put(World.SHARED + "/days/1/a.txt", "a\n".getBytes(UTF_8));
     world.shared().put(World.SHARED + "/days/2/b.txt", "b\n".getBytes(UTF_8));
     run(readingLines(World.SHARED + input, read::add));
+  }
+
+  @Test
+  void mistypedGlobOverManyEmptyDirectoriesIsRefusedSoon() {
+    start(3);
+    for (int day = 0; day < 5000; day++) {
+      world.shared().makeDirectory(World.SHARED + "/days/" + day);
+    }
+    cluster.workers().forEach(worker -> worker.setLag(50 * MILLISECOND));
+    run(readingLines(World.SHARED + "/days/*/mistyped", _ -> {}));
+
+    mayEnd = true;
+    world.eventQueue().runUntil(() -> job.state().stopped(), 10 * MINUTE);
+    assertThat(job.failure().map(Failure::kind)).contains(Failure.Kind.BAD_INPUT);
   }
 
   @Test

@@ -149,10 +149,11 @@ final class Admissions {
     @Override
     public void received(byte[] bytes) {
       switch (Wire.decode(DriverMessage.ToLeader.class, bytes)) {
-        case DriverMessage.FindOnWorkers(String path) -> {
+        case DriverMessage.FindOnWorkers(var question) -> {
           ProcessPool.Lease asker = driver;
+          String path = question.path();
           mountPoll.ask(
-              path,
+              question,
               found -> {
                 missingMount =
                     Optional.of(path).filter(_ -> found && !path.endsWith(MountCheck.PROBE));

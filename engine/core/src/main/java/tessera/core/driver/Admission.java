@@ -26,6 +26,7 @@ import tessera.core.health.Retries;
 import tessera.core.job.Arguments;
 import tessera.core.job.Declarations;
 import tessera.core.job.Glob;
+import tessera.core.job.InputGaps;
 import tessera.core.job.MountCheck;
 import tessera.core.job.Outline;
 import tessera.core.metadata.JobMetadata;
@@ -40,11 +41,13 @@ import tessera.core.store.DatasetDirectory;
 import tessera.core.task.Ticks;
 import tessera.protocol.Failure;
 import tessera.protocol.JobSpec;
+import tessera.protocol.Request;
 
 /** The checks that a job passes before it is recorded. They run on a task of its driver. */
 public record Admission(Environment environment) {
   private static final long MIN_MEMORY_BYTES = 32 << 20;
   private static final int ATTEMPTS = 3;
+  private static final int MOST_GAPS_ASKED = 20;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
   /** The system's errors that Java has no class for, and Hadoop's, which the core cannot name. */
@@ -248,17 +251,15 @@ public record Admission(Environment environment) {
     Declarations job = Declarations.of(spec, environment.jobs(), arguments);
     FileStore files = environment.files();
     for (Input<?> input : job.allInputs()) {
+      if (!hasRun) {
+        arguments.refuseIfSlashMatters(input.locations(), files);
+      }
       for (String location : input.locations()) {
-        if (!hasRun && !location.startsWith("generated:")) {
-          Glob.refuseIfDirectoryIsHidden(files, location, spec.arguments());
-        }
         try {
           checkInput(input, location, job.declaredOutput(), files);
         } catch (BadInputException _) {
           awaitMount(location, leader);
-          for (String empty : MountCheck.emptyDirectoriesOf(files, location)) {
-            awaitMount(empty, leader);
-          }
+          awaitMountWithin(location, leader);
           checkInput(input, location, job.declaredOutput(), files);
         }
       }
@@ -318,6 +319,31 @@ public record Admission(Environment environment) {
     }
   }
 
+  /** Waits while the workers find data in an input, and this machine finds none. */
+  private void awaitMountWithin(String location, LeaderProxy leader) {
+    if (!location.startsWith("/") || !onlyWorkersFindData(location, leader)) {
+      return;
+    }
+    String gap =
+        InputGaps.find(environment.files(), location).reversed().stream()
+            .limit(MOST_GAPS_ASKED)
+            .filter(each -> onlyWorkersFindData(each, leader))
+            .findFirst()
+            .orElse(location);
+    Retries retries = new Retries(false);
+    for (long tick = 0; onlyWorkersFindData(gap, leader); tick += Ticks.PER_SECOND) {
+      if (!retries.mayWait(tick, false)) {
+        throw new Failure.Expected(MountCheck.describe(gap));
+      }
+      leader.scope.sleep(Duration.ofSeconds(1));
+    }
+  }
+
+  private boolean onlyWorkersFindData(String glob, LeaderProxy leader) {
+    return !InputGaps.hasData(environment.files(), glob)
+        && workersFind(new Request.FindFiles(glob, /* isInput= */ true), leader);
+  }
+
   /**
    * Waits while the workers find files beside a location, but not one that this machine puts there.
    * What this machine finds may have been left under a mount point, or be the directory that the
@@ -348,7 +374,11 @@ public record Admission(Environment environment) {
   }
 
   private static boolean workersFind(String path, LeaderProxy leader) {
-    return ((DriverMessage.FoundOnWorkers) leader.ask(new DriverMessage.FindOnWorkers(path)))
+    return workersFind(new Request.FindFiles(path, /* isInput= */ false), leader);
+  }
+
+  private static boolean workersFind(Request.FindFiles question, LeaderProxy leader) {
+    return ((DriverMessage.FoundOnWorkers) leader.ask(new DriverMessage.FindOnWorkers(question)))
         .found();
   }
 

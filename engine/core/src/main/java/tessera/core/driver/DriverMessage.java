@@ -114,7 +114,7 @@ public final class DriverMessage {
   public record HistoryRead(List<byte[]> entries) implements ToDriver {}
 
   /** The driver of an admission finds no files at this path, and asks whether the workers do. */
-  public record FindOnWorkers(String path) implements ToLeader {}
+  public record FindOnWorkers(Request.FindFiles question) implements ToLeader {}
 
   /** The answer to {@link FindOnWorkers}. */
   public record FoundOnWorkers(boolean found) implements ToDriver {}

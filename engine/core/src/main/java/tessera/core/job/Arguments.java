@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.api.Options;
+import tessera.core.spi.FileStore;
 
 /** A job's options, which remember what was asked of them so that the rest can be refused. */
 public final class Arguments implements Options {
@@ -49,6 +50,7 @@ public final class Arguments implements Options {
   private final boolean firstRules;
   private final BitSet used = new BitSet();
   private final Set<String> known = new TreeSet<>();
+  private final Set<String> withFinalSlash = new TreeSet<>();
   private boolean hasRelativePaths;
 
   public Arguments(List<String> words, String directory) {
@@ -139,7 +141,20 @@ public final class Arguments implements Options {
       return Path.of(directory).resolve(path).normalize().toString();
     }
     hasRelativePaths |= !isUri(text) && !withoutScheme(text).startsWith("/");
-    return resolve(directory, text);
+    String location = resolve(directory, text);
+    if (text.endsWith("/") && !text.startsWith("generated:")) {
+      withFinalSlash.add(location);
+    }
+    return location;
+  }
+
+  /** Throws if an input has lost its final slash, and would read a file that the slash excludes. */
+  public void refuseIfSlashMatters(List<String> inputs, FileStore files) throws IOException {
+    for (String location : inputs) {
+      if (withFinalSlash.contains(location)) {
+        Glob.refuseIfSlashMatters(files, location);
+      }
+    }
   }
 
   /** Whether any location that the job has asked for depends on the working directory. */

@@ -2,7 +2,9 @@ package tessera.core.job;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -35,14 +37,24 @@ public final class Glob {
   public static List<Entry> expand(
       FileStore files, String location, BiConsumer<String, List<Entry>> searched)
       throws IOException {
+    return expand(files, location, searched, (_, _) -> {});
+  }
+
+  /** The same. Also shows each match of the glob's first parts, with the parts that follow. */
+  static List<Entry> expand(
+      FileStore files,
+      String location,
+      BiConsumer<String, List<Entry>> searched,
+      BiConsumer<Entry, String> passed)
+      throws IOException {
     if (files.keepsFirstRules() && matchesOnlyDirectories(location)) {
-      return expand(files, location.replaceFirst("/+$", ""), searched);
+      return expand(files, location.replaceFirst("/+$", ""), searched, passed);
     }
     Entry literal = files.describe(location).orElse(null);
     if (literal != null) {
       refuseIfAmbiguous(files, location);
       return matchesOnlyDirectories(location)
-          ? expand(files, location.replaceFirst("/+$", ""), searched)
+          ? expand(files, location.replaceFirst("/+$", ""), searched, passed)
           : List.of(literal);
     }
     // An IPv6 address has brackets too.
@@ -56,6 +68,8 @@ public final class Glob {
     List<Entry> matches = List.of(new Entry(base, true, 0, ""));
     String[] parts = location.substring(slash + 1).split("/", -1);
     for (int i = 0; i < parts.length; i++) {
+      String rest = String.join("/", Arrays.copyOfRange(parts, i, parts.length));
+      matches.forEach(match -> passed.accept(match, rest));
       if (!parts[i].isEmpty()) {
         matches = children(files, matches, parts[i], i == parts.length - 1, location, searched);
       }
@@ -77,20 +91,42 @@ public final class Glob {
   }
 
   /**
-   * Throws if the user has written a final slash after a name that is both an object and a
-   * directory. A location does not keep that slash, so the object would be read.
+   * For a location that the user wrote with a final slash, which it has not kept. Throws if a file
+   * would be read where only directories were meant.
    */
-  public static void refuseIfDirectoryIsHidden(FileStore files, String location, List<String> words)
-      throws IOException {
-    Pattern withSlash = Pattern.compile("(-[^=]*=)?" + Pattern.quote(location) + "/+");
-    if (!location.startsWith("/")
-        && words.stream().anyMatch(withSlash.asMatchPredicate())
-        && files.describe(location).filter(entry -> !entry.directory()).isPresent()
+  static void refuseIfSlashMatters(FileStore files, String location) throws IOException {
+    Optional<Entry> literal = files.describe(location);
+    if (literal.isEmpty()) {
+      refuseIfAnyIsAFile(files, location);
+    } else if (!location.startsWith("/")
+        && !literal.get().directory()
         && files.describe(location + "/").filter(Entry::directory).isPresent()) {
       throw new BadInputException(
           "%s is both an object and a directory; write '%s/*' to read the directory, or no final slash to read the object"
               .formatted(location, location));
     }
+  }
+
+  private static void refuseIfAnyIsAFile(FileStore files, String glob) throws IOException {
+    List<Entry> matches;
+    try {
+      matches = expand(files, glob);
+    } catch (BadInputException _) {
+      // Whoever uses the location will report that.
+      return;
+    }
+    for (Entry match : matches) {
+      if (!match.directory() && !match.isBrokenLink()) {
+        throw new BadInputException(
+            "%s is a file; write '%s/*' to read only directories, or no final slash to read it too"
+                .formatted(match.location(), glob));
+      }
+    }
+  }
+
+  /** A glob that matches only this path. */
+  static String quote(String path) {
+    return path.replaceAll("[*?\\[{}]", "[$0]");
   }
 
   /** Whether the name marks a file that is not data, such as {@code _SUCCESS}. */

@@ -2,7 +2,6 @@ package tessera.core.job;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.AccessDeniedException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +15,7 @@ import tessera.core.step.Step;
 import tessera.core.step.Steps;
 import tessera.core.task.Scope;
 import tessera.protocol.Reply;
+import tessera.protocol.Request;
 import tessera.protocol.Wire;
 
 /**
@@ -31,30 +31,29 @@ public final class MountCheck {
   private static final Duration POLL = Duration.ofSeconds(2);
 
   private static final int MOST_PATHS_PER_STEP = 1000;
-  private static final int DEEPEST_DIRECTORY = 64;
 
-  /** What the driver asks the workers: at which of these paths they find files. */
-  private record Question(List<String> paths, boolean areGlobs) {}
+  /** What the driver asks the workers: at which of these globs they find files, or else data. */
+  private record Question(List<String> paths, boolean onlyData) {}
 
   private MountCheck() {}
 
   /** In the driver: throws if it finds nothing at a path where a worker finds files. */
   public static void require(String location, FileStore files, Steps steps) throws IOException {
     if (location.startsWith("/") && !hasFiles(files, location)) {
-      requireNoneFound(new Question(List.of(location), true), steps);
+      requireNoneFound(new Question(List.of(location), /* onlyData= */ false), steps);
     }
   }
 
   /**
-   * In the driver: throws if a directory within an input is empty here, and not on a worker. The
-   * driver lists the input for all, so the job would leave those files out.
+   * In the driver: throws if a part of an input has no data here, but has on a worker. The driver
+   * lists the input for all, so the job would leave those files out.
    */
   public static void requireWithin(String location, FileStore files, Steps steps)
       throws IOException {
-    List<String> empty = emptyDirectoriesOf(files, location);
-    for (int from = 0; from < empty.size(); from += MOST_PATHS_PER_STEP) {
-      int to = Math.min(empty.size(), from + MOST_PATHS_PER_STEP);
-      requireNoneFound(new Question(empty.subList(from, to), false), steps);
+    List<String> gaps = InputGaps.find(files, location);
+    for (int from = 0; from < gaps.size(); from += MOST_PATHS_PER_STEP) {
+      int to = Math.min(gaps.size(), from + MOST_PATHS_PER_STEP);
+      requireNoneFound(new Question(gaps.subList(from, to), /* onlyData= */ true), steps);
     }
   }
 
@@ -64,56 +63,6 @@ public final class MountCheck {
     if (found >= 0) {
       throw new IOException(describe(question.paths.get(found)));
     }
-  }
-
-  /** Those that a local input has, or that its glob searches. Any may be a mount point. */
-  public static List<String> emptyDirectoriesOf(FileStore files, String location) {
-    if (!location.startsWith("/")) {
-      return List.of();
-    }
-    List<FileStore.Entry> roots = new ArrayList<>();
-    try {
-      roots.addAll(
-          Glob.expand(
-              files,
-              location,
-              (directory, children) -> {
-                if (children.isEmpty()) {
-                  roots.add(new FileStore.Entry(directory, true, 0, ""));
-                }
-              }));
-    } catch (BadInputException | IOException _) {
-      // Whoever uses the location will report that.
-    }
-    List<String> empty = new ArrayList<>();
-    addEmptyDirectories(files, roots, 0, empty);
-    return empty;
-  }
-
-  /** Returns false if it has given up at an error or a loop of links, which the load reports. */
-  private static boolean addEmptyDirectories(
-      FileStore files, List<FileStore.Entry> entries, int depth, List<String> empty) {
-    for (FileStore.Entry entry : entries) {
-      if (!entry.directory() || (depth > 0 && Glob.isHidden(entry.name()))) {
-        continue;
-      }
-      List<FileStore.Entry> children;
-      try {
-        children = files.list(entry.location());
-      } catch (AccessDeniedException | BadInputException _) {
-        // Not every table reads the directories below its own.
-        continue;
-      } catch (IOException _) {
-        return false;
-      }
-      if (children.isEmpty()) {
-        empty.add(entry.location());
-      }
-      if (depth == DEEPEST_DIRECTORY || !addEmptyDirectories(files, children, depth + 1, empty)) {
-        return false;
-      }
-    }
-    return true;
   }
 
   public static String describe(String location) {
@@ -144,8 +93,11 @@ public final class MountCheck {
     return gap;
   }
 
-  /** On a worker's event loop: answers a {@link tessera.protocol.Request.FindFiles}. */
-  public static void answer(Environment environment, String path, Consumer<Reply> leader) {
+  /** On a worker's event loop: answers a {@link Request.FindFiles}. */
+  public static void answer(
+      Environment environment, Request.FindFiles question, Consumer<Reply> leader) {
+    FileStore files = environment.files();
+    String path = question.path();
     Scope scope =
         new Scope(environment.scheduler(), failure -> leader.accept(new Reply.Refused(failure)));
     scope.start(
@@ -153,7 +105,9 @@ public final class MountCheck {
         () ->
             scope.post(
                 leader,
-                hasFilesAtExactly(environment.files(), path)
+                (question.isInput()
+                        ? InputGaps.hasData(files, path)
+                        : hasFilesAtExactly(files, path))
                     ? new Reply.Accepted()
                     : Reply.error("no files at " + path)));
   }
@@ -193,20 +147,11 @@ public final class MountCheck {
     int found = question.paths.size() - 1;
     for (; found >= 0; found--) {
       String path = question.paths.get(found);
-      if (question.areGlobs ? hasFiles(files, path) : showsFilesAtExactly(files, path)) {
+      if (question.onlyData ? InputGaps.hasData(files, path) : hasFiles(files, path)) {
         break;
       }
     }
     return Step.reporting(Integer.class, found, Math::max);
-  }
-
-  /** A worker need not be able to list an input's directories. */
-  private static boolean showsFilesAtExactly(FileStore files, String path) {
-    try {
-      return hasFilesAtExactly(files, path);
-    } catch (IOException | BadInputException _) {
-      return false;
-    }
   }
 
   /** A mount point with nothing mounted is an empty directory. */

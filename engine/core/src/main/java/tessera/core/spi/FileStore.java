@@ -241,10 +241,20 @@ public interface FileStore {
    */
   record Entry(String location, boolean directory, long bytes, String version) {
     private static final String UNREADABLE = "unreadable: ";
+    private static final String BROKEN_LINK = "broken link";
 
     /** Something that is listed but cannot be an input, such as a pipe. */
     public static Entry unreadable(String location, boolean directory, String reason) {
       return new Entry(location, directory, 0, UNREADABLE + reason);
+    }
+
+    /** A symbolic link to nowhere. It passes for a file, so that a reader fails at it. */
+    public static Entry brokenLink(String location) {
+      return new Entry(location, false, 1, BROKEN_LINK);
+    }
+
+    public boolean isBrokenLink() {
+      return version.equals(BROKEN_LINK);
     }
 
     /** Throws {@link BadInputException} if it is {@link #unreadable}. */

@@ -152,10 +152,12 @@ public final class WorkerNode {
           jars.follow(keep.jars());
           Peers.reply(from, new Message.ClientReply(id, new Reply.JarsHeld(jars.held())));
         }
-        case Message.ClientRequest(long id, Request.FindFiles(String path)) -> {
+        case Message.ClientRequest(long id, Request.FindFiles question) -> {
           heartbeats.keepConnections();
           MountCheck.answer(
-              environment, path, reply -> Peers.reply(from, new Message.ClientReply(id, reply)));
+              environment,
+              question,
+              reply -> Peers.reply(from, new Message.ClientReply(id, reply)));
         }
         case Message.ClientRequest(long id, Request.ReadJar read) ->
             jars.answer(read, reply -> Peers.reply(from, new Message.ClientReply(id, reply)));

@@ -94,7 +94,7 @@ public final class LocalFileStore implements FileStore {
         entries.add(entry.get());
       } else if (Files.isSymbolicLink(child)) {
         // Leaving out a link to nowhere would silently drop a part of an input.
-        entries.add(new Entry(location, false, 1, "broken link"));
+        entries.add(Entry.brokenLink(location));
       }
     }
     entries.sort(Comparator.comparing(Entry::location));

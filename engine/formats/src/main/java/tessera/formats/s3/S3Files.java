@@ -58,10 +58,14 @@ public final class S3Files implements FileStore {
     try {
       return at.headIfPresent();
     } catch (S3Key.BucketDeniedException e) {
-      // A listing tells a mistyped bucket from a failing store.
-      var _ = hasKeysBelow(at);
-      throw e;
+      throw unlessMistyped(at, e);
     }
+  }
+
+  /** Returns the denial, unless a listing throws. That tells a mistyped bucket from a failure. */
+  private IOException unlessMistyped(S3Key at, IOException denial) throws IOException {
+    var _ = hasKeysBelow(at);
+    return denial;
   }
 
   /** A page may be empty and yet not the last, as it is behind many delete markers. */
@@ -142,7 +146,11 @@ public final class S3Files implements FileStore {
   public void makeDirectory(String directory) throws IOException {
     S3Key at = S3Key.of(directory);
     if (!at.key().isEmpty()) {
-      at.withKey(at.prefix()).put(RequestBody.empty());
+      try {
+        at.withKey(at.prefix()).put(RequestBody.empty());
+      } catch (S3Key.BucketDeniedException e) {
+        throw unlessMistyped(at, e);
+      }
     }
   }
 

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.core.job.Arguments;
 import tessera.core.job.Glob;
 import tessera.core.output.Claims;
 import tessera.core.output.OutputDirectory;
@@ -120,17 +121,35 @@ class S3FilesTest {
   @Test
   void finalSlashIsRefusedOnlyWhereAnObjectHidesTheDirectory() throws IOException {
     String location = "s3://bucket/directory";
-    Glob.refuseIfDirectoryIsHidden(files, location, List.of(location + "/"));
+    checkSlash("--input", location + "/");
     store.objects.put("directory", CONTENT);
-    Glob.refuseIfDirectoryIsHidden(files, location, List.of(location));
+    checkSlash("--input", location);
 
-    for (String word : List.of(location + "/", "--input=" + location + "//")) {
-      assertThatThrownBy(() -> Glob.refuseIfDirectoryIsHidden(files, location, List.of(word)))
+    for (String words : List.of("--input " + location + "/", "--input=" + location + "//")) {
+      assertThatThrownBy(() -> checkSlash(words.split(" ")))
           .hasMessageContaining("'s3://bucket/directory/*'");
     }
     assertThat(Glob.expand(files, location + "/*"))
         .extracting(FileStore.Entry::location)
         .containsExactly(FILE);
+  }
+
+  private void checkSlash(String... words) throws IOException {
+    Arguments arguments = new Arguments(List.of(words), "/");
+    arguments.refuseIfSlashMatters(arguments.locations("--input"), files);
+  }
+
+  @Test
+  void directoryInAMistypedBucketIsRefusedAsAListingIs() {
+    store.fault =
+        (_, request) -> {
+          answer(request, 404, "<Error><Code>NoSuchBucket</Code></Error>");
+          return true;
+        };
+    assertThatIOException()
+        .isThrownBy(() -> files.makeDirectory("s3://bucket/checkpoints"))
+        .isExactlyInstanceOf(FileSystemException.class)
+        .withCauseInstanceOf(NoSuchFileException.class);
   }
 
   @Test

@@ -19,6 +19,10 @@ public record MountPoll(FailureDetector failureDetector, RequestClient requests)
    * Says whether most of those that answer do. Files that only a few see are on their own disks.
    */
   public void ask(String path, Consumer<Boolean> done) {
+    ask(new Request.FindFiles(path, /* isInput= */ false), done);
+  }
+
+  public void ask(Request.FindFiles question, Consumer<Boolean> done) {
     List<Member> workers = List.copyOf(failureDetector.workers());
     int asked = Math.min(MOST_ASKED, workers.size());
     if (asked == 0) {
@@ -27,7 +31,7 @@ public record MountPoll(FailureDetector failureDetector, RequestClient requests)
     Tally tally = new Tally(asked, done);
     for (int i = 0; i < asked; i++) {
       Member worker = workers.get(i * workers.size() / asked);
-      requests.ask(worker.address(), new Request.FindFiles(path), tally::count);
+      requests.ask(worker.address(), question, tally::count);
     }
   }
 
