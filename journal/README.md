@@ -198,6 +198,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [What is not text was read as text if it was compressed](compressed-utf16-is-read-as-garbage.md)
 - [On a user's ensemble, a new controller was listed before it had the jobs' jars](controller-is-listed-before-it-has-jars.md)
 - [A controller with a bad disk misjudged who could replace it](controller-misjudges-its-replacements.md)
+- [A copied CSV with timestamps stopped an upgraded job](copied-csv-with-timestamps-stops-upgraded-job.md)
 - [A serving job built on a corrupt file in `--checkpoints`](corrupt-file-in-checkpoint-store.md)
 - [A serving job on two workers never failed of its own bug](crashing-service-on-two-workers-never-fails.md)
 - [Damaged zstd and Parquet were read, although Hadoop's checksums showed the damage](crc-file-is-ignored-for-zstd.md)
@@ -333,6 +334,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A .npy file of no bytes was skipped](npy-cut-to-no-bytes-is-skipped.md)
 - [A backup of format 5 was not checked against a new jar](old-backup-is-not-checked-against-a-new-jar.md) (fixed, unless the backup's own jar no longer runs)
 - [An old jar that threw an Error stranded its backup of format 5](old-jar-that-throws-an-error-strands-backup.md)
+- [An old jar that exited late let tables swap their data](old-jar-that-exits-late-lets-tables-swap.md)
 - [An old Python `Job` read and updated a later job of its name](old-python-job-stands-for-a-later-one.md)
 - [Copies went only to a job's own workers](one-copy-on-four-workers.md)
 - [One damaged bit in a Parquet schema, or in Hadoop's snappy, gave another graph](one-damaged-bit-gives-another-graph.md) (fixed in part)
@@ -367,6 +369,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A refused jar kept the controllers' disks full](refused-jar-fills-controllers-disks.md)
 - [Updates were refused, and yet were in the output](refused-update-counts-when-serving-job-ends.md)
 - [A rename changed how a serving job's input was parsed](rename-changes-how-a-serving-jobs-input-is-parsed.md)
+- [A rename changed what a serving job's parser read from the name](rename-changes-what-a-parser-reads-from-the-name.md)
 - [Renumbering a saved graph read the disk for each link](renumbering-reads-disk-for-each-link.md)
 - [A long list of repeated absent seeds took quadratic time](repeated-absent-seeds-take-quadratic-time.md)
 - [A repeated request could reach a later job of the same name](repeated-request-reaches-later-job.md)

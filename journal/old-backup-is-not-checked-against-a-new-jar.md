@@ -7,7 +7,7 @@ Date: 2027-01-06. Status: fixed, unless the backup's own jar no longer runs.
 **Cause.** Such a backup names tables and aggregates by their indexes, and does not say what its job declared.
 
 **Fix.** The client uploads the backup's own jar as well. The driver that admits the job runs the `declare` of both, and compares them as it does for a later backup.
-If the old one fails, the tables and aggregates that it has declared until then are compared.
+If the old one fails, what it has declared until then is compared.
 
 **Tests.** `ServingStateTest`: `jarWithTablesInAnotherOrderIsRefusedForABackupOfFormat5` and `backupOfFormat5IsRestoredWithAJarThatAddsATable`.
 

@@ -12,5 +12,5 @@ Date: 2027-01-06. Status: fixed.
 
 **The tests.** The two in `ServingStateTest` whose names end in `OldJarThrowsAnError`.
 
-**An old jar that exits.** If the old `declare` called `System.exit`, the restore still failed. The driver now tells the leader before it runs that jar. If it then exits, the next driver leaves the jar alone, as one that no longer runs.
-After a kill or a crash the check is repeated, since skipping it could give tables each other's data. That costs one more start of a driver. The tests are `backupOfFormat5IsRestoredThoughItsOldJarExits` and `jarWithTablesInAnotherOrderIsRefusedThoughTheDriverIsKilledInTheOldJar`.
+**An old jar that exits.** If the old `declare` called `System.exit`, the restore still failed. The driver now tells the leader before it runs that jar. If it then exits, the next driver leaves the jar alone, as one that no longer runs. [What it had declared](old-jar-that-exits-late-lets-tables-swap.md) still counts.
+After a kill or a first crash the check is repeated, since skipping it could give tables each other's data. That costs one more start of a driver. The tests are `backupOfFormat5IsRestoredThoughItsOldJarExits` and `jarWithTablesInAnotherOrderIsRefusedThoughTheDriverIsKilledInTheOldJar`.

@@ -35,6 +35,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Codec;
 import tessera.api.Controller;
+import tessera.api.Fields;
 import tessera.api.FileInput;
 import tessera.api.Job;
 import tessera.api.LongTable;
@@ -509,8 +510,10 @@ class ServingStateTest {
     assertThat(get("copy")).isEqualTo(100);
   }
 
-  @Test
-  void jarWithTablesInAnotherOrderIsRefusedThoughTheDriverIsKilledInTheOldJar() {
+  @ParameterizedTest
+  @CsvSource({"KILLED", "CRASHED"})
+  void jarWithTablesInAnotherOrderIsRefusedThoughTheDriverIsKilledInTheOldJar(
+      ProcessExit.Cause cause) {
     serve(this::withNamedTables, List.of());
     terminal.backUp();
     List<String> oldNames = tableNames;
@@ -519,13 +522,63 @@ class ServingStateTest {
     Job old =
         (tables, _) -> {
           if (runs[0]++ == 0) {
-            endDriver(ProcessExit.Cause.KILLED);
+            endDriver(cause);
           }
           return withTables(tables, oldNames);
         };
 
     assertThatThrownBy(() -> restoreFormat5InPlaceOf(old)).hasMessageContaining("differ");
     assertThat(runs[0]).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, EXITED", "true, EXITED", "false, CRASHED", "true, CRASHED"})
+  void jarIsComparedWithTheTablesThatTheOldJarDeclaresBeforeItExits(
+      boolean reordered, ProcessExit.Cause cause) {
+    serve(this::withNamedTables, List.of());
+    terminal.backUp();
+    List<String> oldNames = tableNames;
+    tableNames = reordered ? tableNames.reversed() : tableNames;
+    Job old =
+        (tables, _) -> {
+          Program program = withTables(tables, oldNames);
+          endDriver(cause);
+          return program;
+        };
+
+    if (reordered) {
+      assertThatThrownBy(() -> restoreFormat5InPlaceOf(old))
+          .hasMessageContainingAll("BAD_INPUT", "differ between the backup and its code", "table");
+    } else {
+      restoreFormat5InPlaceOf(old);
+      assertThat(get("copy")).isEqualTo(100);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, true", "a b, true", "b, false", "b a, false"})
+  void jarIsComparedWithTheSharedValuesThatTheOldJarDeclaresBeforeItFails(
+      String old, boolean fits) {
+    serve(
+        (tables, options) -> {
+          List.of("a", "b").forEach(name -> tables.shared(name, Codec.BYTES));
+          return withNamedTables(tables, options);
+        },
+        List.of());
+    terminal.backUp();
+    Job failing =
+        (tables, options) -> {
+          List.of(old.split(" ")).forEach(name -> tables.shared(name, Codec.BYTES));
+          return unlinkable(tables, options);
+        };
+
+    if (fits) {
+      restoreFormat5InPlaceOf(failing);
+      assertThat(get("copy")).isEqualTo(100);
+    } else {
+      assertThatThrownBy(() -> restoreFormat5InPlaceOf(failing))
+          .hasMessageContaining("shared value");
+    }
   }
 
   private void endDriver(ProcessExit.Cause cause) {
@@ -853,6 +906,76 @@ class ServingStateTest {
     restartAsOfTheFirstRelease(DIRECTORY);
 
     assertThat(get("job")).isEqualTo(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lines", "columns", "filter"})
+  void jobOfTheFirstReleaseNoticesARenameOfAFileWhoseNameItReads(String reader) {
+    byte[] content = "1 2\n2 1\n".getBytes(UTF_8);
+    world.shared().put(INPUT + "-monday", content);
+    Job code =
+        (tables, options) -> {
+          if (reader.equals("filter")) {
+            GraphInput links =
+                GraphInput.from(options, GraphInput.Use.FOLLOW)
+                    .filter(
+                        List.of(),
+                        link -> link.file().endsWith(link.getLong(0) == 1 ? "y" : "monday"));
+            var _ = Graph.declare(tables, "links", links);
+          } else {
+            FileInput files = FileInput.from(options);
+            var source =
+                reader.equals("lines")
+                    ? Records.lines(files, Fields::file)
+                    : Records.columns(files, List.of("from", "to"), Fields::file);
+            var _ = Records.declare(tables, "lines", source.cached(Codec.STRING));
+          }
+          serveCounts(tables);
+          return Controller::serveForever;
+        };
+    Submission job = serve(code, DIRECTORY);
+
+    rename("-monday", "-friday", content);
+    restartAsOfTheFirstRelease(DIRECTORY);
+    awaitDoubtAboutNames(job);
+
+    rename("-friday", "-monday", content);
+    confirmNamesAndResume(job);
+  }
+
+  /** As text, each line has two fields, but the job would have refused them. */
+  @ParameterizedTest
+  @ValueSource(strings = {"graph", "records"})
+  void copiedCsvWithTimestampsNeedsNoConfirmation(String kind) {
+    byte[] content = "1,2,2026-01-01 10:00:00\n".repeat(500).getBytes(UTF_8);
+    List<String> options = List.of("--input", "input", "--columns", "0,1");
+    Job parsing =
+        (tables, given) -> {
+          var source =
+              Records.columns(FileInput.from(given), List.of("from", "to"), row -> row.getLong(0));
+          var _ = Records.declare(tables, "lines", source.cached(Codec.LONG));
+          serveCounts(tables);
+          return Controller::serveForever;
+        };
+    world.shared().put(INPUT + ".csv", content);
+    serve(kind.equals("records") ? parsing : ServingStateTest::onGraph, options);
+
+    world.shared().put(INPUT + ".csv", content);
+    restartAsOfTheFirstRelease(options);
+
+    assertThat(get("job")).isEqualTo(100);
+  }
+
+  @Test
+  void jobOfTheFirstReleaseNoticesARenameToCsvIfItsParserTakesBoth() {
+    byte[] content = "a,2026-01-01 10:00:00\n".repeat(500).getBytes(UTF_8);
+    world.shared().put(INPUT + ".txt", content);
+    Submission job = serve(onColumns("name", "time"), DIRECTORY);
+
+    rename(".txt", ".csv", content);
+    restartAsOfTheFirstRelease(DIRECTORY);
+
+    awaitDoubtAboutNames(job);
   }
 
   @Test

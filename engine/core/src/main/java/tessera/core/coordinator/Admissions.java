@@ -131,7 +131,9 @@ final class Admissions {
     /** Whether the driver is done with the new jar of a restore, and runs the backup's own. */
     private boolean inFormerJar;
 
+    private final Retries formerJarRetries = new Retries(false);
     private boolean formerJarExits;
+    private Optional<String> formerJarMisfit = Optional.empty();
 
     Attempt(JobSpec spec, Applicant applicant) {
       this.spec = spec;
@@ -164,9 +166,11 @@ final class Admissions {
         }
         case DriverMessage.MayRunFormerJar _ -> {
           inFormerJar = !formerJarExits;
-          driver.send(
-              Wire.encode(
-                  DriverMessage.ToDriver.class, new DriverMessage.FormerJar(formerJarExits)));
+          tellAboutFormerJar();
+        }
+        case DriverMessage.FormerJarDiffers(String misfit) -> {
+          formerJarMisfit = Optional.of(formerJarMisfit.orElse(misfit));
+          tellAboutFormerJar();
         }
         case DriverMessage.Claiming(String staging) -> {
           missingMount = Optional.empty();
@@ -194,6 +198,11 @@ final class Admissions {
       }
     }
 
+    private void tellAboutFormerJar() {
+      var known = new DriverMessage.FormerJar(formerJarExits, formerJarMisfit);
+      driver.send(Wire.encode(DriverMessage.ToDriver.class, known));
+    }
+
     private void releaseClaim() {
       claim.ifPresent(StorageCleanup.PendingClaim::release);
       claim = Optional.empty();
@@ -202,9 +211,11 @@ final class Admissions {
     @Override
     public void exited(ProcessExit exit) {
       releaseClaim();
-      if (inFormerJar && exit.cause() == ProcessExit.Cause.EXITED) {
-        // As if it had thrown: it no longer runs. A kill or a crash says nothing about it.
-        formerJarExits = true;
+      boolean crashed = exit.cause() == ProcessExit.Cause.CRASHED;
+      if (inFormerJar && (crashed || exit.cause() == ProcessExit.Cause.EXITED)) {
+        // As if it had thrown: it no longer runs. A kill or one crash says nothing about it, but
+        // Runtime.halt(1) looks like a crash.
+        formerJarExits = !crashed || !formerJarRetries.mayRetry(exit.cause(), 0);
         driver = startDriver();
       } else if (retries.mayRetry(exit.cause(), 0)) {
         driver = startDriver();

@@ -148,8 +148,9 @@ public record Admission(Environment environment) {
           .flatMap(DriverMessage.Restoring::outline)
           .flatMap(outline::whyNotFitting);
     }
-    if (((DriverMessage.FormerJar) leader.ask(new DriverMessage.MayRunFormerJar())).exits()) {
-      return Optional.empty();
+    var earlier = (DriverMessage.FormerJar) leader.ask(new DriverMessage.MayRunFormerJar());
+    if (earlier.exits() || earlier.misfit().isPresent()) {
+      return earlier.misfit();
     }
     Job former;
     try {
@@ -158,7 +159,10 @@ public record Admission(Environment environment) {
       // It no longer runs, and only the new jar can read its data.
       return Optional.empty();
     }
-    return outline.whyNotReplacing(former, argumentsOf(request));
+    return outline.whyNotReplacing(
+        former,
+        argumentsOf(request),
+        misfit -> leader.ask(new DriverMessage.FormerJarDiffers(misfit)));
   }
 
   private static List<DriverMessage.FixedTable> fixedTables(Declarations job) {

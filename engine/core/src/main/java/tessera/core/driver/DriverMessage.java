@@ -25,7 +25,8 @@ import tessera.protocol.TableInfo;
  * one epoch, so no message needs to say which.
  *
  * <pre>
- * Admit    is answered by [FindOnWorkers...,] [MayRunFormerJar,] [Claiming...,] Admitted.
+ * Admit    is answered by [FindOnWorkers...,] [MayRunFormerJar, [FormerJarDiffers...,]]
+ *          [Claiming...,] Admitted.
  * RunEpoch is answered by Begin, Step..., Loaded, Restore, Restored, then for each round
  *          [TakeCalls,] [AboutToPass,] Step, Reached, and at last Finished.
  * </pre>
@@ -122,12 +123,16 @@ public final class DriverMessage {
   /** The driver is about to run a backup's own jar, which may end the process. */
   public record MayRunFormerJar() implements ToLeader {}
 
+  /** What that jar has declared so far rules out the new one. */
+  public record FormerJarDiffers(String misfit) implements ToLeader {}
+
   /**
-   * The answer to {@link MayRunFormerJar}.
+   * The answer to {@link MayRunFormerJar} and {@link FormerJarDiffers}.
    *
    * @param exits whether that jar has ended an earlier driver
+   * @param misfit the first difference that any driver has reported
    */
-  public record FormerJar(boolean exits) implements ToDriver {}
+  public record FormerJar(boolean exits, Optional<String> misfit) implements ToDriver {}
 
   /** The driver may make the staging directory that it announced. */
   public record ClaimRecorded() implements ToDriver {}

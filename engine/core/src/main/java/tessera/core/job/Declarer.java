@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
@@ -62,10 +63,17 @@ final class Declarer implements Tables {
 
   private final Options options;
   private final Set<String> names = new HashSet<>();
+  private final Consumer<Declarer> afterEach;
   private boolean closed;
 
   Declarer(Options options) {
+    this(options, _ -> {});
+  }
+
+  /** The action runs whenever a handle has been added. */
+  Declarer(Options options, Consumer<Declarer> afterEach) {
     this.options = options;
+    this.afterEach = afterEach;
   }
 
   /**
@@ -294,6 +302,7 @@ final class Declarer implements Tables {
       throw new IllegalArgumentException("the name \"" + name + "\" is declared twice");
     }
     kind.add(handle);
+    afterEach.accept(this);
     return handle;
   }
 

@@ -21,6 +21,7 @@ final class ParsingSink<T> implements RecordSink {
   private final Consumer<? super T> visitor;
   private String file = "";
   private List<String> names = List.of();
+  private boolean hasReadName;
 
   ParsingSink(Records.Source<T> source, Runnable beforeBatch, Consumer<? super T> visitor) {
     this.source = source;
@@ -86,8 +87,35 @@ final class ParsingSink<T> implements RecordSink {
   @Override
   public void accept(RecordBatch batch) {
     beforeBatch.run();
+    parse(batch, visitor);
+  }
+
+  @Override
+  public void validate(RecordBatch batch) {
+    beforeBatch.run();
+    try {
+      parse(batch, _ -> {});
+    } catch (IllegalStateException parserThrew) {
+      throw new BadInputException(String.valueOf(parserThrew.getMessage()));
+    }
+  }
+
+  @Override
+  public boolean hasReadName() {
+    return hasReadName;
+  }
+
+  private void parse(RecordBatch batch, Consumer<? super T> results) {
     BatchFields fields =
         new BatchFields(file, names, batch, IntStream.range(0, names.size()).toArray());
+    try {
+      parse(batch, fields, results);
+    } finally {
+      hasReadName |= fields.fileWasRead();
+    }
+  }
+
+  private void parse(RecordBatch batch, BatchFields fields, Consumer<? super T> results) {
     for (int record = 0; record < batch.count(); record++) {
       fields.moveTo(record);
       T parsed;
@@ -107,7 +135,7 @@ final class ParsingSink<T> implements RecordSink {
                 .formatted(batch.placeOf(file, record), e, batch.show(record)),
             e);
       }
-      visitor.accept(parsed);
+      results.accept(parsed);
     }
   }
 }

@@ -221,6 +221,7 @@ final class Epoch {
       }
       case DriverMessage.FindOnWorkers _,
           DriverMessage.MayRunFormerJar _,
+          DriverMessage.FormerJarDiffers _,
           DriverMessage.Claiming _,
           DriverMessage.Admitted _ ->
           throw new IllegalStateException("an epoch admits no job");
