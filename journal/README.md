@@ -209,6 +209,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [Declarations that differed between nodes went unnoticed](declarations-differ-between-nodes-unnoticed.md)
 - [An update that waited at a paused controller counted in a later job](delayed-update-counts-in-later-job.md)
 - [A deleted checkpoint directory made a batch job leave out healthy workers](deleted-checkpoint-directory-evicts-healthy-workers.md)
+- [A deleted checkpoint directory stopped a batch job's checkpoints, and a drain](deleted-checkpoint-directory-stops-checkpoints-and-drain.md)
 - [`link/../x` named another file than it does to the system](dot-dot-after-symlink-names-another-directory.md)
 - [`drain` returned while its worker had the third copy of the records](drain-does-not-wait-for-the-next-witness.md)
 - [`drain` returned while the worker had the third copy of a jar](drain-leaves-jar-with-two-copies.md)

@@ -609,6 +609,40 @@ public class CopiesTest {
   }
 
   @Test
+  void batchJobWhoseCheckpointDirectoryIsDeletedSavesAgainAndCanBeDrained() {
+    start(3, 0, 0);
+    submit(counting(1, 30_000), List.of(), Cluster.CHECKPOINTS, 0);
+    await(() -> hasEvent("checkpoint"));
+    String file = world.shared().filesUnder(Cluster.CHECKPOINTS).getFirst();
+    loseEveryFile();
+    world.shared().lose(file.substring(0, file.lastIndexOf('/')));
+    List<Reply> replies = new ArrayList<>();
+
+    client.ask(new Request.Drain("worker-2"), replies::add);
+    world.eventQueue().runFor(15 * SECOND);
+
+    assertThat(replies).singleElement().isInstanceOf(Reply.Accepted.class);
+    assertThat(job.state()).isEqualTo(JobState.RUNNING);
+    assertThat(hasEvent("checkpoint_lost")).isFalse();
+  }
+
+  @Test
+  void batchJobThatCannotSaveMakesNoDirectoryUnderMountPointsThatAreAllEmpty() {
+    start(3, 0, 0);
+    submit(counting(1, 30_000), List.of(), Cluster.CHECKPOINTS, 0);
+    await(() -> hasEvent("checkpoint"));
+    for (Machine machine : cluster.machines()) {
+      machine.setMounted(false);
+      machine.disk().makeDirectory(Cluster.CHECKPOINTS);
+    }
+
+    world.eventQueue().runFor(15 * SECOND);
+
+    assertThat(status().jobs().getFirst().detail()).contains("the checkpoint is delayed");
+    assertThat(cluster.ensemble().leader().disk().exists(Cluster.CHECKPOINTS + "/job-3")).isFalse();
+  }
+
+  @Test
   void batchJobMakesNoDirectoryUnderMountPointsThatAreAllEmpty() {
     start(3, 0, 0);
     submit(counting(1, 200), List.of(), Cluster.CHECKPOINTS, 0);

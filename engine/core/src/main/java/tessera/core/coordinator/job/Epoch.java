@@ -422,7 +422,8 @@ final class Epoch {
   }
 
   /** Why the checkpoint in flight is delayed, if it is. */
-  private Optional<String> saveProblem() {
+  /** Why the checkpoint in flight is delayed. */
+  Optional<String> saveProblem() {
     return plan.members().stream()
         .flatMap(member -> barrier.progressOf(member).stream())
         .map(Message.JobProgress::saveProblem)

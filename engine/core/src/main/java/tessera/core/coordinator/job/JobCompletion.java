@@ -193,13 +193,13 @@ final class JobCompletion {
    * it was deleted. Otherwise every worker would seem to lack the mount. A serving job waits
    * instead, since its files may yet be put back.
    */
-  void remakeDeletedDirectory(Failure missed) {
+  void remakeDeletedDirectory(String problem) {
     Optional<DatasetDirectory> shared =
         DatasetDirectory.shared(environment.files(), metadata.spec());
     if (shared.isEmpty()
         || metadata.job().serves()
         || remaking
-        || !missed.message().contains(metadata.spec().checkpoints())) {
+        || !problem.contains(metadata.spec().checkpoints())) {
       return;
     }
     remaking = true;

@@ -81,6 +81,9 @@ public final class JobRun implements Launcher.Listener {
   /** On a large cluster an epoch outlives a storage failure by this long, to hear of others. */
   private static final int GATHERING_TICKS = 2 * Ticks.PER_SECOND;
 
+  /** How often the leader looks for the directory of a checkpoint that cannot be written. */
+  private static final int STUCK_SAVE_TICKS = 5 * Ticks.PER_SECOND;
+
   /** If storage fails on more than one worker in this many, the store may be at fault. */
   private static final int WORKERS_PER_CULPRIT = 8;
 
@@ -99,6 +102,7 @@ public final class JobRun implements Launcher.Listener {
   private final Room room;
   private final Map<Member, Failure> storageFailures = new LinkedHashMap<>();
   private long gatheredTick;
+  private long stuckSaveTicks;
 
   /** The workers that the latest epoch began without, because the job fails on them, and why. */
   private Map<Member, String> excluded = Map.of();
@@ -178,10 +182,21 @@ public final class JobRun implements Launcher.Listener {
         retries.progressed();
         roomSufficed();
       }
+      checkStuckSave(epoch);
       epoch.tick().ifPresent(this::handle);
       failIfGathered();
     } else {
       tryStartEpoch();
+    }
+  }
+
+  /** Workers retry a save for ever, but never make a directory in {@code --checkpoints}. */
+  private void checkStuckSave(Epoch present) {
+    Optional<String> problem =
+        metadata.spec().savesOnWorkers() ? Optional.empty() : present.saveProblem();
+    stuckSaveTicks = problem.isPresent() ? stuckSaveTicks + 1 : 0;
+    if (problem.isPresent() && stuckSaveTicks % STUCK_SAVE_TICKS == 0) {
+      completion.remakeDeletedDirectory(problem.get());
     }
   }
 
@@ -517,7 +532,7 @@ public final class JobRun implements Launcher.Listener {
     // After a loss of power no machine may have the mount yet, but then no executor gets to
     // restore.
     if (restoring || (symptom == Symptom.UNKNOWN_STORE && !isInherited())) {
-      completion.remakeDeletedDirectory(failure);
+      completion.remakeDeletedDirectory(failure.message());
     }
     if (restoring && failure.kind() == Failure.Kind.STORAGE) {
       checkpointOutOfReach(failure.message());
