@@ -167,7 +167,7 @@ counted when its row was last changed, over the mechanism's own classes. They le
 One entry for each bug since 13fc7636: who found it, its cause, the fix, its test and its cost. They are fixed unless marked. [What they cost together](cost-of-the-fixes.md) has the measurements.
 The names in the entries are those of cases that show the bugs on real processes. [`verification/cases`](../verification/cases/README.md) keeps those of open bugs, and of all that testers have found since that review.
 
-- [A witness that joined while a controller was down was not waited for](added-worker-is-not-awaited.md) (fixed in part)
+- [A witness that joined while a controller was down was not waited for](added-worker-is-not-awaited.md)
 - [Almost sorted input loaded for ever](almost-sorted-input-loads-forever.md)
 - [`--attach` guessed which arguments are relative paths](attach-depends-on-files-in-working-directory.md)
 - [`--attach` succeeded although the table was lost](attach-succeeds-for-lost-table.md)
@@ -214,6 +214,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [`drain` returned while its worker had the third copy of the records](drain-does-not-wait-for-the-next-witness.md)
 - [`drain` returned while the worker had the third copy of a jar](drain-leaves-jar-with-two-copies.md)
 - [A drain took a published table from three copies to one](drain-takes-table-down-to-one-copy.md)
+- [`drain` gave up the only disk that led to the witness](drained-worker-was-the-only-link.md)
 - [An emptied S3 prefix passed for a missing mount](emptied-s3-prefix-passes-for-missing-mount.md)
 - [Controllers waited in silence once a user's ensemble was erased under them](erased-ensemble-refuses-sessions-for-ever.md)
 - [An executor that had lost its mount took the checkpoint for lost](executor-without-mount-takes-checkpoint-for-lost.md)
@@ -304,6 +305,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A glob left out a link into a mount that the leader lacked](link-into-missing-mount-is-left-out.md)
 - [A marker under a mount point hid that a part of the input was not mounted](marker-hides-missing-mount-within-input.md)
 - [A mistyped glob over many empty directories timed out](mistyped-glob-over-empty-directories-times-out.md)
+- [A replaced worker that came back answered for the one that had taken its name](replaced-worker-answers-for-its-namesake.md)
 - [`restore` waited for a mistyped bucket in `--checkpoints`](restore-waits-for-mistyped-checkpoints-bucket.md)
 - [`resume` took a directory under a mount point for the shared one](resume-takes-leftover-for-shared-directory.md)
 - [A restore from a machine without the mount of `--checkpoints` fails late](restore-without-checkpoints-mount-fails-late.md) (open)
@@ -392,6 +394,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [`resume` took a directory under a mount point for the shared one](resume-takes-leftover-for-shared-directory.md)
 - [`resume` failed for a job with a `--publish` flag of its own](resume-trips-over-jobs-own-publish.md)
 - [On over 20 workers, one that returned stayed idle](returning-worker-is-never-taken-in.md)
+- [A worker that returned while a controller was down stopped all saving](returning-worker-stops-saving.md) (fixed in part)
 - [A worker with a witness's old address was taken for it](reused-address-stands-in-for-witness.md)
 - [A reused executor kept the last job's memory](reused-executor-keeps-last-jobs-memory.md)
 - [Revoking a directory left its earlier credentials valid](revoke-by-directory-misses-replaced-credentials.md)

@@ -1,6 +1,6 @@
 # A witness that joined while a controller was down was not waited for
 
-Date: 2027-01-06. Status: fixed in part.
+Date: 2027-01-06. Status: fixed.
 
 **Who found it.** A tester of the fixes to the [witness](two-lost-controller-disks.md), as `added-worker-is-not-awaited`. a984cfef has it too.
 
@@ -42,10 +42,6 @@ The stored format is the same, but a newcomer's host begins with a plus sign.
 | `unlisted-worker-stops-saving` | The roster had one worker for each host. When that one crashed with its controller, the next was a newcomer | On up to four hosts it has two for each, so a leader may wait for up to 13 after two lost disks. `WitnessChoiceTest.eachOfAFewMachinesHasASecondKnownWorker`. If both crash, and a third runs there, saving still waits, as the second cost above says |
 | `replacement-with-old-name-is-not-awaited` | A worker on a fourth machine was known by the name that it took over, and the old worker later answered for it | A name that leaves a controller's machine is a newcomer. `ControllerDisksTest.workerThatTakesTheNameOfTheAbsentControllersWorkerIsANewcomer` |
 
-## What is left
-
-If a worker is replaced under its name while a controller is down, two disks are lost, and the old worker then returns in place of the new one, it answers for a copy that it never had.
-That is prevented only where the old one was on a controller's machine and no known worker could vouch for the new one. Comparing hosts everywhere would stop any cluster whose workers change their addresses, as pods do.
-A full fix needs an identity for each worker's disk, and so a new stored format; it has not been tried. `ControllerDisksTest.replacedWorkerThatReturnsDoesNotAnswerForItsNamesake` shows it.
+Three more have entries of their own: [a replaced worker that comes back](replaced-worker-answers-for-its-namesake.md), [the drain of a link](drained-worker-was-the-only-link.md), and [a worker that returns](returning-worker-stops-saving.md).
 
 **Affected:** only clusters that lost two controllers' disks after a worker had joined while the third was down.

@@ -7,7 +7,7 @@ Date: 2027-01-06. Status: fixed.
 **Cause.** While a controller is behind, a worker keeps the third copy of the metadata. A drained witness was replaced, but `drain` did not wait until its successor had the copy.
 If that worker's disk was then wiped, and two controllers' disks were lost before the copy was made, acknowledged records were gone.
 
-**Fix.** The leader notes which worker the last saved write relies on. `drain` waits until the third controller or another witness has it, and `status` says so. With no other worker to take over, it returns as before.
+**Fix.** The leader notes which worker the last saved write relies on. `drain` waits until the third controller or another witness has it, and `status` says so. With no other worker to take over, it returns as before, [unless the cluster has had three](drained-worker-was-the-only-link.md).
 
 **Tests.** In `ControllerDisksTest`, `drainOfTheWitnessWaitsUntilAnotherHasTheRecords` and `drainOfTheLastWorkerDoesNotWaitForAnotherWitness`.
 

@@ -4,10 +4,6 @@ Date: 2027-01-06. Status: standing.
 
 The bugs that have a test are in [the README's known issues](../README.md#known-issues). Those here have none yet. Most come from reading the code, so confirm each first.
 
-## Leads that could lose data or give a wrong answer
-
-- A worker that is drained and erased while a controller is down may hold the only record of [its successor as a witness](added-worker-is-not-awaited.md). After two lost disks the leader waits for it. If an operator then gives its name to an empty worker while the successor is late, a tester found that the cluster starts on old records. Start every surviving worker first.
-
 ## Progress
 
 - **Starved cores.** `nights_under_load` [misses its time limits on three cores](../verification/faults/results/705956eb-nights.md), even of its own, where idle timers and cold JVMs take most of the time. Slower timers [help, but not enough](../verification/faults/results/33b22c0c.md).

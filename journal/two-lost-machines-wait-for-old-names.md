@@ -17,7 +17,7 @@ Two came back empty, their workers made up new names, and the leader waited for 
 - The witness's name was made up. One that was given comes back by itself.
 
 **Tests.** `ControllerDisksTest.aWorkerWithAnEmptyDiskAnswersForTheOneThatWasInItsPlace` is back, with its workers on the controllers' machines.
-`workerInTheWitnessesPlaceDoesNotAnswerForItInDoubt` takes the conditions away one at a time. `newWorkerThatHeardTheOldLeaderStillAnswersForTheOneInItsPlace` has the surviving leader, and so has the case now.
+`workerInTheWitnessesPlaceDoesNotAnswerForItInDoubt` takes the conditions away one at a time. `newWorkerThatHeardTheOldLeaderStillAnswersForTheOneInItsPlace` has the surviving leader, and the case runs both with it and with a surviving standby.
 
 **What is left.** If a worker without `--name` comes back empty on any other machine, or at another address, the leader still waits for an operator: it sees just what it would if the witness were late and its address reused.
 It also waits if the new worker heard the old leader and was then restarted. `ControllerDisksTest.unnamedWitnessThatComesBackEmptyNeedsNoOperator` shows the first, with one worker and with the two of the test that a984cfef passed.

@@ -29,6 +29,7 @@ public sealed interface Message {
    * more often.
    *
    * @param beat counts this process's heartbeats, so that copies and late ones can be told
+   * @param disk tells this state directory from any other that has had the worker's name
    * @param seenNoChange whether this process began on an empty disk, and has been told of at most
    *     one version since
    */
@@ -38,6 +39,7 @@ public sealed interface Message {
       long beat,
       long pid,
       String stateDirectory,
+      long disk,
       Processes processes,
       MetadataVersion seen,
       boolean seenNoChange,

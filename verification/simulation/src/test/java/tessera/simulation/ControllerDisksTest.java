@@ -440,7 +440,10 @@ class ControllerDisksTest {
     if (drainedAtOnce) {
       List<Reply> replies = new ArrayList<>();
       old.forEach(worker -> client.ask(new Request.Drain(cluster.nameOf(worker)), replies::add));
-      await(() -> replies.size() == old.size());
+      // The last one's disk is how the absent controller would find the new workers.
+      await(() -> replies.size() == old.size() - 1);
+      world.eventQueue().runFor(30 * SECOND);
+      assertThat(replies).hasSize(old.size() - 1);
       old.forEach(Machine::kill);
     } else {
       for (Machine worker : old) {
@@ -450,6 +453,37 @@ class ControllerDisksTest {
     }
 
     assertThat(ask(new Request.Revoke(77, false))).isEqualTo(new Reply.Accepted());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void workerThatReturnsWhileAControllerIsDownIsStillKnown(boolean besideIt) {
+    assertThat(revokeAfterAReturn(besideIt, 60)).contains(new Reply.Accepted());
+  }
+
+  /** If it stayed on the roster, a leader would wait for it after two lost disks. */
+  @Test
+  @Tag("known-bug")
+  void workerThatReturnsAfterAnHourWhileAControllerIsDownDoesNotStopSaving() {
+    assertThat(revokeAfterAReturn(false, 3700)).isEmpty();
+  }
+
+  private List<Reply> revokeAfterAReturn(boolean besideIt, int secondsAway) {
+    start(1, 3, 4);
+    placeWorkersBesideControllers();
+    world.eventQueue().runFor(SECOND);
+    Machine absent = standby();
+    Machine itsWorker = cluster.workers().get(cluster.controllers().indexOf(absent));
+    Machine returning = besideIt ? itsWorker : cluster.workers().getLast();
+    cluster.workers().getLast().kill();
+    returning.kill();
+    world.eventQueue().runFor(secondsAway * SECOND);
+    absent.kill();
+    itsWorker.kill();
+    assertThat(ask(new Request.Revoke(76, false))).isEqualTo(new Reply.Accepted());
+    revive(returning);
+    world.eventQueue().runFor(5 * SECOND);
+    return askFor(60, new Request.Revoke(77, false));
   }
 
   @Test
@@ -481,23 +515,210 @@ class ControllerDisksTest {
     await(() -> replies.contains(new Reply.Accepted()));
   }
 
-  /** The leader cannot tell two workers of one name from one that has changed its address. */
-  @Test
-  @Tag("known-bug")
-  void replacedWorkerThatReturnsDoesNotAnswerForItsNamesake() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacedWorkerThatReturnsDoesNotAnswerForItsNamesake(boolean vouchedFor) {
     start(1, 3, 3);
     List<Machine> first = List.copyOf(cluster.workers());
     Machine survivor = standby();
     survivor.kill();
     first.forEach(Machine::kill);
     replaceUnderItsName(first.getFirst());
-    assertThat(ask(new Request.Revoke(77, false))).isEqualTo(new Reply.Accepted());
+    List<Reply> replies = askFor(60, new Request.Revoke(77, false));
+    assertThat(replies).isEmpty();
+    if (!vouchedFor) {
+      revive(survivor);
+      await(() -> replies.contains(new Reply.Accepted()));
+      world.eventQueue().runFor(5 * SECOND);
+      survivor.kill();
+    } else {
+      revive(first.getLast());
+      await(() -> replies.contains(new Reply.Accepted()));
+      first.getLast().kill();
+    }
+    assertThat(ask(new Request.Revoke(78, false))).isEqualTo(new Reply.Accepted());
     cluster.machines().forEach(Machine::cutPower);
     loseDisksExcept(survivor, true);
     cluster.controllers().forEach(this::revive);
     first.forEach(this::revive);
 
-    assertThat(ask(new Request.ListRevoked())).isEqualTo(new Reply.Revoked(List.of()));
+    assertThat(askFor(60, new Request.ListRevoked())).isEmpty();
+    assertThat(client.lastProblem()).contains("worker-0 (not the one that runs now");
+    first.getFirst().kill();
+    revive(cluster.workers().getLast());
+    assertThat(ask(new Request.ListRevoked())).isEqualTo(new Reply.Revoked(List.of(77L, 78L)));
+  }
+
+  @Test
+  void workerThatOnlyChangesItsAddressStaysKnown() {
+    start(1, 3, 3);
+    standby().kill();
+    cluster.workers().forEach(Machine::kill);
+    Machine old = cluster.workers().getFirst();
+    world.eventQueue().runFor(5 * SECOND);
+    cluster.addWorker();
+    Machine moved = cluster.workers().getLast();
+    moved.kill();
+    moved.disk().erase();
+    moved.disk().makeDirectory(Cluster.STATE);
+    for (String file : old.disk().filesUnder(Cluster.STATE)) {
+      if (file.contains("/disk=")) {
+        moved.disk().put(file, new byte[0]);
+      }
+    }
+    cluster.rename(moved, cluster.nameOf(old));
+    revive(moved);
+
+    assertThat(ask(new Request.Revoke(77, false))).isEqualTo(new Reply.Accepted());
+  }
+
+  @Test
+  void rosterOfAnEarlierBuildTakesItsWorkersDisksAsTheyAre() {
+    start(1, 3, 3);
+    serve(0);
+    Machine absent = standby();
+    absent.kill();
+    update();
+    Map<String, byte[]> earlier = new HashMap<>(cluster.ensemble().metadata());
+    assertThat(earlier.remove("witness-disks")).isNotNull();
+    cluster.ensemble().restore(earlier);
+    cluster.ensemble().depose(0);
+
+    update();
+    assertThat(read()).isEqualTo(acknowledged);
+  }
+
+  /** The other two machines are lost whole, so only this worker's copy leads to the added one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void drainOfTheOnlyLinkToTheWitnessWaitsForTheController(boolean newLeader) {
+    start(1, 3, 3);
+    placeWorkersBesideControllers();
+    world.eventQueue().runFor(SECOND);
+    Machine absent = standby();
+    Machine link = cluster.workers().get(cluster.controllers().indexOf(absent));
+    absent.kill();
+    cluster.addWorker();
+    world.eventQueue().runFor(5 * SECOND);
+    assertThat(ask(new Request.Revoke(77, false))).isEqualTo(new Reply.Accepted());
+
+    List<Reply> replies = askFor(30, new Request.Drain(cluster.nameOf(link)));
+    if (newLeader) {
+      cluster.ensemble().depose(0);
+    }
+    assertThat(ask(new Request.Revoke(78, false))).isEqualTo(new Reply.Accepted());
+    world.eventQueue().runFor(30 * SECOND);
+    assertThat(replies).isEmpty();
+    assertThat(ask(new Request.Describe()).toString()).contains("a record that a controller lacks");
+
+    revive(absent);
+    await(() -> replies.contains(new Reply.Accepted()));
+  }
+
+  @Test
+  void drainOfALinkEndsOnceAWorkerThatEveryControllerListsHasTakenItsPlace() {
+    start(1, 3, 3);
+    standby().kill();
+    cluster.addWorker();
+    world.eventQueue().runFor(5 * SECOND);
+
+    for (int i = 0; i < 2; i++) {
+      Machine link = witness();
+      assertThat(ask(new Request.Drain(cluster.nameOf(link)))).isEqualTo(new Reply.Accepted());
+      link.kill();
+      link.disk().erase();
+    }
+  }
+
+  @Test
+  void workerWhoseDrainHasEndedDoesNotBecomeALink() {
+    start(1, 3, 3);
+    placeWorkersBesideControllers();
+    world.eventQueue().runFor(SECOND);
+    Machine absent = standby();
+    Machine drained = cluster.workers().get(cluster.controllers().indexOf(absent));
+    absent.kill();
+    assertThat(ask(new Request.Drain(cluster.nameOf(drained)))).isEqualTo(new Reply.Accepted());
+    cluster.addWorker();
+    world.eventQueue().runFor(5 * SECOND);
+
+    List<Reply> replies = askFor(60, new Request.Revoke(77, false));
+    assertThat(replies).isEmpty();
+    drained.kill();
+    revive(drained);
+    await(() -> replies.contains(new Reply.Accepted()));
+  }
+
+  /** Each name's first disk comes back at once if it is left, and otherwise an empty one does. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void acknowledgedRecordsSurviveThoughWorkersWereDrainedAndReplaced(long seed) {
+    start(seed, 3, 3);
+    assertThat(ask(new Request.Revoke(100, false))).isEqualTo(new Reply.Accepted());
+    world.eventQueue().runFor(5 * SECOND);
+    List<Long> revoked = new ArrayList<>(List.of(100L));
+    List<Machine> erased = new ArrayList<>();
+    Machine survivor = standby();
+    survivor.kill();
+    for (long step = random.between(3, 25); step > 0; step--) {
+      Machine worker = random.among(cluster.workers());
+      switch (random.below(8)) {
+        case 0 -> cluster.addWorker();
+        case 1 -> worker.cutPower();
+        case 2 -> cluster.ensemble().depose(0);
+        case 3 -> {
+          namesakesOf(worker).forEach(Machine::kill);
+          replaceUnderItsName(worker);
+        }
+        case 4 -> {
+          if (!erased.contains(worker)) {
+            namesakesOf(worker).forEach(Machine::kill);
+            revive(worker);
+          }
+        }
+        default -> {
+          if (worker.process().isPresent()
+              && askFor(10, new Request.Drain(cluster.nameOf(worker)))
+                  .contains(new Reply.Accepted())) {
+            worker.kill();
+            worker.disk().erase();
+            erased.add(worker);
+          }
+        }
+      }
+      long serial = step;
+      client.ask(
+          new Request.Revoke(serial, false),
+          reply -> {
+            if (reply instanceof Reply.Accepted) {
+              revoked.add(serial);
+            }
+          });
+      world.eventQueue().runFor(random.span(10 * MILLISECOND, 20 * SECOND));
+    }
+    cluster.machines().forEach(Machine::cutPower);
+    List<Long> before = List.copyOf(revoked);
+    loseDisksExcept(survivor, true);
+    cluster.controllers().forEach(this::revive);
+    for (Machine worker : cluster.workers().subList(0, 3)) {
+      revive(
+          namesakesOf(worker).stream()
+              .filter(each -> !erased.contains(each))
+              .findFirst()
+              .orElse(worker));
+    }
+
+    for (Reply reply : askFor(60, new Request.ListRevoked())) {
+      if (reply instanceof Reply.Revoked(List<Long> serials)) {
+        assertThat(serials).containsAll(before);
+      }
+    }
+  }
+
+  private List<Machine> namesakesOf(Machine worker) {
+    return cluster.workers().stream()
+        .filter(each -> cluster.nameOf(each).equals(cluster.nameOf(worker)))
+        .toList();
   }
 
   private void replaceUnderItsName(Machine old) {
@@ -788,6 +1009,20 @@ class ControllerDisksTest {
     assertThat(ask(new Request.Revoke(77, false))).isEqualTo(new Reply.Accepted());
 
     assertThat(ask(new Request.Drain("worker-0"))).isEqualTo(new Reply.Accepted());
+  }
+
+  @Test
+  void drainOfTheLastOfThreeWorkersWaitsForTheController() {
+    start(1, 3, 3);
+    Machine absent = standby();
+    absent.kill();
+    cluster.workers().subList(1, 3).forEach(Machine::kill);
+    assertThat(ask(new Request.Revoke(77, false))).isEqualTo(new Reply.Accepted());
+
+    List<Reply> replies = askFor(60, new Request.Drain("worker-0"));
+    assertThat(replies).isEmpty();
+    revive(absent);
+    await(() -> replies.contains(new Reply.Accepted()));
   }
 
   @Test

@@ -143,12 +143,15 @@ public final class Takeover {
             || !own.roster().hasTwoOf(voting, (was, is) -> was.disk() == is.disk());
     Roster roster = open.latest().roster();
     List<Heartbeat> workers = controller.workers();
+    WitnessDisks disks = open.latest().witnessDisks();
     List<String> unheard = new ArrayList<>();
     for (Witness witness : roster.witnesses()) {
       List<Heartbeat> speakers =
           workers.stream().filter(worker -> roster.speaksFor(worker, witness, replicas)).toList();
       speakers.forEach(open::ask);
-      if (speakers.stream().noneMatch(worker -> open.hasAnswered(worker.worker()))) {
+      if (speakers.stream().anyMatch(disks::isReplaced)) {
+        unheard.add(witness.name() + " (not the one that runs now, which was replaced)");
+      } else if (speakers.stream().noneMatch(worker -> open.hasAnswered(worker.worker()))) {
         unheard.add(witness.name());
       }
     }
@@ -203,7 +206,7 @@ public final class Takeover {
 
   private void await(boolean behind, List<String> workers) {
     await(
-        "waits for %s, which may hold records that the controllers have lost%s. If a worker is gone for good, start one with its --name and an empty state directory"
+        "waits for %s, which may hold records that the controllers have lost%s. Start every worker that still has its disk, named here or not. Only then, if a worker is gone for good, start one with its --name and an empty state directory"
             .formatted(
                 String.join(", ", workers), behind ? ": a worker has seen a later record" : ""));
   }
@@ -227,7 +230,7 @@ public final class Takeover {
         holder.worker().name());
     Roster partial = new Roster(Map.of(), List.of(Witness.of(holder)), true, 0, true);
     store.write(Map.of(Roster.KEY, Wire.encode(Roster.class, partial)), Set.of(), () -> {});
-    List<String> last = List.of(Term.HEAD, Lineage.KEY, Roster.KEY);
+    List<String> last = List.of(Term.HEAD, Lineage.KEY, Roster.KEY, WitnessDisks.KEY);
     List<String> differing =
         Stream.concat(own.byKey().keySet().stream(), copy.byKey().keySet().stream())
             .distinct()
@@ -283,7 +286,7 @@ public final class Takeover {
     return witnessing != null && witnessing.witnessed.isWitness(worker);
   }
 
-  /** Whether the worker has been the witness, and its successor does not have the records yet. */
+  /** Whether a controller that is behind could not find every record without the worker's disk. */
   public boolean reliesOn(Member worker) {
     return witnessing != null && witnessing.witnessed.reliesOn(worker);
   }
@@ -304,15 +307,17 @@ public final class Takeover {
     private final Term term;
     private final Set<Member> drainedBefore;
     private Roster recorded;
+    private WitnessDisks recordedDisks = WitnessDisks.NONE;
 
     Witnessing(Entries entries) {
       recorded = entries.roster();
       termOffset = Math.max(recorded.termOffset(), entries.lineage().lastTerm() + 1 - store.term());
-      choice = new WitnessChoice(recorded, controller::isConnected);
+      choice = new WitnessChoice(recorded, entries.witnessDisks(), controller::isConnected);
       long number = store.term() + termOffset;
       witnessed = new WitnessedStore(store, number, entries.byKey(), requests, choice);
       term = new Term(witnessed, author);
       drainedBefore = Set.copyOf(controller.drainedBefore(term));
+      choice.inheritDrains(drainedBefore);
     }
 
     void begin() {
@@ -320,18 +325,24 @@ public final class Takeover {
         witnessing = null;
         controller.begin(new Term(store, author));
       } else {
-        recorded = review();
-        record(term, new Term.Changes().put(Roster.KEY, Roster.class, recorded));
+        record(term, changesFor(review()));
       }
     }
 
     void tick() {
       Roster roster = review();
-      if (!roster.equals(recorded) && !term.isOver()) {
-        recorded = roster;
-        term.write(new Term.Changes().put(Roster.KEY, Roster.class, roster));
+      if (!(roster.equals(recorded) && choice.disks().equals(recordedDisks)) && !term.isOver()) {
+        term.write(changesFor(roster));
       }
       witnessed.tick();
+    }
+
+    private Term.Changes changesFor(Roster roster) {
+      recorded = roster;
+      recordedDisks = choice.disks();
+      return new Term.Changes()
+          .put(Roster.KEY, Roster.class, roster)
+          .put(WitnessDisks.KEY, WitnessDisks.class, recordedDisks);
     }
 
     private Roster review() {
@@ -345,13 +356,12 @@ public final class Takeover {
                           || choice.isKnown(worker.worker().name()))
               .toList();
       Replicas replicas = store.replicas().orElseThrow();
-      List<Member> drained =
+      List<Heartbeat> drained =
           controller.workers().stream()
               .filter(worker -> worker.diskProblem().isEmpty())
-              .map(Heartbeat::worker)
-              .filter(controller::isDrained)
+              .filter(worker -> controller.isDrained(worker.worker()))
               .toList();
-      choice.observe(drained, replicas);
+      choice.observe(drained, replicas, term.version().revision());
       return choice.review(
           workers, replicas.voting(), host -> recorded.controllerOn(host, replicas), termOffset);
     }

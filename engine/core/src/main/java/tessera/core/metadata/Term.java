@@ -21,10 +21,10 @@ import tessera.protocol.Wire;
  */
 public final class Term {
   /** Of the metadata store, and of the checkpoints that it points at. */
-  public static final int FORMAT = 7;
+  public static final int FORMAT = 8;
 
   /** The present format only adds to these, so entries of all can lie side by side. */
-  private static final List<Integer> EARLIER_FORMATS = List.of(5, 6);
+  private static final List<Integer> EARLIER_FORMATS = List.of(5, 6, 7);
 
   private static final int COUNTER_BITS = 38;
   static final String HEAD = "head";
@@ -32,7 +32,8 @@ public final class Term {
   /** Is in the store until that first holds anything but {@link #OWN_KEYS}. */
   private static final String BLANK = "blank";
 
-  private static final Set<String> OWN_KEYS = Set.of(HEAD, BLANK, Lineage.KEY, Roster.KEY);
+  private static final Set<String> OWN_KEYS =
+      Set.of(HEAD, BLANK, Lineage.KEY, Roster.KEY, WitnessDisks.KEY);
 
   /** Every release must be able to read this, so it never changes. */
   record Head(int format, long revision) {}

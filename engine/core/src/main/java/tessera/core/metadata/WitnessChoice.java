@@ -12,10 +12,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tessera.core.metadata.Roster.Witness;
+import tessera.core.metadata.WitnessDisks.Disk;
 import tessera.core.spi.MetadataStore.Replica;
 import tessera.core.spi.MetadataStore.Replicas;
 import tessera.core.task.Ticks;
@@ -28,10 +30,14 @@ import tessera.protocol.Message.Heartbeat;
  *
  * <pre>
  * unlisted --> newcomer --every controller, or a known witness, has the roster--> known
+ *                 ^------------------another disk takes its name------------------'
  * </pre>
  *
  * <p>Only a known worker's copy counts as a third disk. So however old a surviving controller's
  * roster is, it names a worker with a later copy, whose roster names the next, up to the last.
+ *
+ * <p>A witness that vouches for a newcomer in this way is a <em>link</em>. Its drain waits until
+ * every controller has the roster, or a worker that they all list has taken its place.
  */
 final class WitnessChoice {
   private static final int USUAL_WITNESSES = 4;
@@ -43,6 +49,10 @@ final class WitnessChoice {
   private static final int FEW_HOSTS = 4;
 
   private static final int ABSENT_TICKS = 10 * Ticks.PER_SECOND;
+
+  /** For a worker that no other could stand in for. Two lost disks make a leader wait for it. */
+  private static final int LONG_ABSENT_TICKS = 3600 * Ticks.PER_SECOND;
+
   private static final int AVOIDED_TICKS = 30 * Ticks.PER_SECOND;
 
   /** On a large cluster only heartbeat relays are, and a new leader is slow to open more. */
@@ -50,27 +60,53 @@ final class WitnessChoice {
 
   private final Predicate<Member> isConnected;
   private final Map<String, Long> fitTicks = new HashMap<>();
+
+  /** When each worker on the roster was last fit, unless it has been drained since. */
+  private final Map<String, Long> expectedBack = new HashMap<>();
+
   private final Map<String, Long> failedTicks = new HashMap<>();
   private Map<String, Heartbeat> fit = Map.of();
   private final Set<String> newcomers = new HashSet<>();
+  private final Set<String> vouchedFor = new TreeSet<>();
+  private final Set<String> links = new TreeSet<>();
   private List<Member> drained = List.of();
+
+  /** Their drains may have been confirmed, so they must not become links. */
+  private final Set<Member> erasable = new HashSet<>();
+
   private Set<String> holders = Set.of();
   private Predicate<String> isHoldersHost = _ -> false;
   private Roster roster;
+  private WitnessDisks disks;
+  private long revision;
   private long tick;
 
   /** {@code isConnected} says whether a worker has a connection to the controllers. */
-  WitnessChoice(Roster inherited, Predicate<Member> isConnected) {
+  WitnessChoice(Roster inherited, WitnessDisks inheritedDisks, Predicate<Member> isConnected) {
     this.isConnected = isConnected;
     roster = inherited;
+    disks = inheritedDisks;
+    vouchedFor.addAll(disks.vouchedFor());
+    links.addAll(disks.links());
+    inherited.witnesses().forEach(witness -> expectedBack.put(witness.name(), 0L));
     inherited.witnesses().stream()
         .filter(Witness::isNewcomer)
         .forEach(w -> newcomers.add(w.name()));
   }
 
-  /** Takes the live workers that are drained, and who has every write, before each review. */
-  void observe(List<Member> drained, Replicas replicas) {
-    this.drained = drained;
+  void inheritDrains(Set<Member> workers) {
+    workers.stream().filter(worker -> !links.contains(worker.name())).forEach(erasable::add);
+    workers.forEach(worker -> expectedBack.remove(worker.name()));
+  }
+
+  /**
+   * Before each review, takes the live workers that are drained, who has every write, and the last
+   * revision that workers were told of.
+   */
+  void observe(List<Heartbeat> drained, Replicas replicas, long revision) {
+    this.drained = drained.stream().filter(not(disks::isNamesake)).map(Heartbeat::worker).toList();
+    this.drained.forEach(worker -> expectedBack.remove(worker.name()));
+    this.revision = revision;
     holders = new HashSet<>(replicas.upToDate());
     holders.retainAll(replicas.voting().keySet());
     isHoldersHost = host -> holders.stream().anyMatch(holder -> replicas.isOn(holder, host));
@@ -94,18 +130,49 @@ final class WitnessChoice {
     List<Witness> witnesses = new ArrayList<>();
     // A controller that never had a roster asks nobody, and one whose roster is empty asks all.
     boolean anyWillDo = controllers.size() < Replicas.COUNT || roster.witnesses().isEmpty();
-    List<Witness> next = withThoseStillNeeded(nextWitnesses());
+    List<Witness> next = withThoseStillNeeded(nextWitnesses(), controllerOn);
+    next.stream()
+        .map(Witness::name)
+        .filter(fit::containsKey)
+        .forEach(name -> expectedBack.put(name, tick));
+    expectedBack.keySet().retainAll(next.stream().map(Witness::name).toList());
     newcomers.retainAll(next.stream().map(Witness::name).toList());
     for (Witness witness : next) {
       Heartbeat heard = fit.get(witness.name());
       Witness placed = heard == null ? witness : witness.beside(controllerOn.apply(witness.host()));
-      if (!anyWillDo && (!isListed(witness.name()) || hasLeftAController(placed))) {
+      boolean newDisk = heard != null && disks.isNamesake(heard);
+      if (!anyWillDo && (!isListed(witness.name()) || newDisk || hasLeftAController(placed))) {
         newcomers.add(witness.name());
       }
       witnesses.add(placed.asNewcomer(newcomers.contains(witness.name())));
     }
     roster = new Roster(controllers, witnesses, required, termOffset, false);
+    reviewDisks();
     return roster;
+  }
+
+  private void reviewDisks() {
+    Map<String, Disk> listed = new TreeMap<>();
+    for (Witness witness : roster.witnesses()) {
+      Heartbeat heard = fit.get(witness.name());
+      Disk disk = disks.listed().get(witness.name());
+      if (heard != null && (disk == null || disks.isNamesake(heard))) {
+        disk = new Disk(heard.disk(), revision);
+      }
+      if (disk != null) {
+        listed.put(witness.name(), disk);
+      }
+    }
+    vouchedFor.removeIf(not(this::isKnown));
+    disks = new WitnessDisks(listed, List.copyOf(vouchedFor), List.copyOf(links));
+    drained.stream()
+        .filter(worker -> !links.contains(worker.name()) && !canVouch(worker))
+        .forEach(erasable::add);
+  }
+
+  /** As of the last review. */
+  WitnessDisks disks() {
+    return disks;
   }
 
   private List<Witness> nextWitnesses() {
@@ -154,17 +221,32 @@ final class WitnessChoice {
   }
 
   /** A known worker that left the roster would return as a newcomer, and could not stand in. */
-  private List<Witness> withThoseStillNeeded(List<Witness> next) {
+  private List<Witness> withThoseStillNeeded(
+      List<Witness> next, Function<String, Optional<String>> controllerOn) {
     List<Witness> able = next.stream().filter(w -> isKnown(w.name()) && isFit(w.name())).toList();
     boolean enough =
         holders.size() == Replicas.COUNT || !able.stream().allMatch(this::isBesideAHolder);
+    // Whichever controller fails next, some known worker should be apart from the other two.
+    List<String> places =
+        able.stream().map(w -> controllerOn.apply(w.ownHost()).orElse("")).toList();
+    Predicate<Witness> hasNoSubstitute =
+        old -> !places.contains("") && !places.contains(old.controller()) && isExpectedBack(old);
     Stream<Witness> needed =
         roster.witnesses().stream()
             .filter(old -> isKnown(old.name()))
             .filter(old -> next.stream().noneMatch(kept -> kept.name().equals(old.name())))
-            .filter(old -> able.isEmpty() || !(enough || isBesideAHolder(old)))
+            .filter(
+                old ->
+                    able.isEmpty()
+                        || !(enough || isBesideAHolder(old))
+                        || hasNoSubstitute.test(old))
             .map(old -> fit.containsKey(old.name()) ? Witness.of(fit.get(old.name())) : old);
     return Stream.concat(next.stream(), needed).toList();
+  }
+
+  private boolean isExpectedBack(Witness witness) {
+    Long lastFit = expectedBack.get(witness.name());
+    return lastFit != null && tick - lastFit < LONG_ABSENT_TICKS;
   }
 
   private boolean isBesideAHolder(Witness witness) {
@@ -189,6 +271,8 @@ final class WitnessChoice {
   /** Every controller has the latest roster. */
   void controllersHaveRoster() {
     newcomers.clear();
+    vouchedFor.clear();
+    links.clear();
   }
 
   /**
@@ -196,11 +280,46 @@ final class WitnessChoice {
    * be relied on to lead to a worker that would outlast both.
    */
   void witnessHasRoster(Member witness, Predicate<Member> isBeside) {
-    if (isKnown(witness.name())) {
-      candidates()
-          .filter(other -> !isBeside.test(witness) || isBeside.test(other))
-          .forEach(other -> newcomers.remove(other.name()));
+    if (!isKnown(witness.name()) || erasable.contains(witness)) {
+      return;
     }
+    boolean beside = isBeside.test(witness);
+    for (Member other : candidates().toList()) {
+      if ((!beside || isBeside.test(other)) && newcomers.remove(other.name())) {
+        vouchedFor.add(other.name());
+        links.add(witness.name());
+      }
+    }
+    boolean leadsToAll =
+        roster.witnesses().stream()
+            .filter(other -> vouchedFor.contains(other.name()))
+            .allMatch(other -> !beside || isBesideAHolder(other));
+    if (leadsToAll && !vouchedFor.contains(witness.name())) {
+      links.clear();
+      if (!vouchedFor.isEmpty()) {
+        links.add(witness.name());
+      }
+    }
+  }
+
+  private boolean canVouch(Member worker) {
+    return isKnown(worker.name()) && !newcomers.isEmpty() && !erasable.contains(worker);
+  }
+
+  /** Whether it is a link, is still recorded as one, or may yet have to become one. */
+  boolean isNeededAsLink(Member worker) {
+    String name = worker.name();
+    boolean mayBecomeOne =
+        holders.size() < Replicas.COUNT
+            && isKnown(name)
+            && !erasable.contains(worker)
+            && (fit.containsKey(name) || drained.contains(worker));
+    return roster.required()
+        && (links.contains(name) || disks.links().contains(name) || mayBecomeOne);
+  }
+
+  List<Member> drained() {
+    return drained;
   }
 
   /** Whether a write may be done once that worker has it. */
@@ -268,8 +387,7 @@ final class WitnessChoice {
    */
   Optional<Member> best(Optional<Member> current, Predicate<Member> isBeside) {
     // A drained worker is still good for making the newcomers known.
-    Stream<Member> leaving =
-        drained.stream().filter(worker -> isKnown(worker.name()) && !newcomers.isEmpty());
+    Stream<Member> leaving = drained.stream().filter(this::canVouch);
     return Stream.concat(candidates(), leaving)
         .filter(worker -> roster.required() || isFit(worker.name()))
         .filter(worker -> counts(worker, isBeside))
@@ -278,6 +396,7 @@ final class WitnessChoice {
                 .thenComparing(worker -> isBeside.test(worker))
                 .thenComparing(worker -> !isKnown(worker.name()))
                 .thenComparing(worker -> !fit.containsKey(worker.name()))
+                .thenComparing(worker -> vouchedFor.contains(worker.name()))
                 .thenComparing(worker -> !current.equals(Optional.of(worker)))
                 .thenComparing(worker -> !isConnected.test(worker)));
   }

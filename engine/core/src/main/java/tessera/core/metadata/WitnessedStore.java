@@ -205,7 +205,8 @@ final class WitnessedStore implements MetadataStore {
     reviewWitness();
     send();
     release();
-    if (!waiting.isEmpty() && laggingTicks % Ticks.PER_SECOND == Ticks.PER_SECOND - 1) {
+    boolean awaited = !waiting.isEmpty() || choice.drained().stream().anyMatch(this::reliesOn);
+    if (awaited && laggingTicks % Ticks.PER_SECOND == Ticks.PER_SECOND - 1) {
       // A controller that has caught up shows it only by acknowledging a new write.
       store.checkFence(() -> {});
     }
@@ -296,10 +297,14 @@ final class WitnessedStore implements MetadataStore {
     return witness != null && witness.worker.equals(worker);
   }
 
-  /** Whether the worker has the third copy of a write, which another worker could take over. */
+  /** Whether it is a link, or has a write's third copy, which is required or could be moved. */
   boolean reliesOn(Member worker) {
-    return savedOn.equals(Optional.of(worker))
-        && choice.candidates().anyMatch(other -> !other.equals(worker));
+    // By name, since the copy outlasts a restart.
+    boolean hasCopy = savedOn.filter(holder -> holder.name().equals(worker.name())).isPresent();
+    return choice.isNeededAsLink(worker)
+        || (hasCopy
+            && (choice.isRequired()
+                || choice.candidates().anyMatch(other -> !other.equals(worker))));
   }
 
   /** Why writes are held up, in words that follow the leader's name; or empty. */

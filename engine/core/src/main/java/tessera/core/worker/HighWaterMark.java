@@ -3,7 +3,9 @@ package tessera.core.worker;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.Map;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.Partitioner;
@@ -15,12 +17,14 @@ import tessera.protocol.Wire;
 
 /**
  * The latest version of the metadata store that a worker has seen, kept on its disk. With it the
- * worker ignores a deposed leader, and a leader learns that its store has been rolled back. Runs on
- * the event loop.
+ * worker ignores a deposed leader, and a leader learns that its store has been rolled back. The
+ * disk's id is kept beside it, as the name of an empty file, which has no content to damage. Runs
+ * on the event loop.
  */
 public final class HighWaterMark {
   private static final Logger LOG = LoggerFactory.getLogger(HighWaterMark.class);
   private static final Duration WRITE_INTERVAL = Duration.ofSeconds(1);
+  private static final String DISK = "disk=";
 
   /** The version and a checksum of it. */
   private record Stored(MetadataVersion version, long check) {
@@ -31,14 +35,20 @@ public final class HighWaterMark {
   }
 
   private final FileStore files;
+  private final String stateDirectory;
   private final String location;
   private final Scope scope;
   private MetadataVersion seen = new MetadataVersion(0, 0, 0);
   private boolean seenNoChange;
   private boolean writing;
   private volatile String writeProblem = "";
+  private volatile long disk;
+  private volatile boolean diskIsSaved;
 
-  public HighWaterMark(Environment environment, String stateDirectory) {
+  /** {@code newDisk} becomes the disk's id if it has none. */
+  public HighWaterMark(Environment environment, String stateDirectory, long newDisk) {
+    this.stateDirectory = stateDirectory;
+    disk = newDisk;
     files = environment.files();
     location = stateDirectory + "/mark";
     scope =
@@ -59,9 +69,32 @@ public final class HighWaterMark {
           } catch (NoSuchFileException _) {
             // A new disk has seen nothing.
             scope.post(() -> seenNoChange = true);
+          } finally {
+            identifyDisk();
           }
         },
         then);
+  }
+
+  private void identifyDisk() throws IOException {
+    if (diskIsSaved) {
+      return;
+    }
+    Optional<String> saved =
+        files.list(stateDirectory).stream()
+            .map(FileStore.Entry::name)
+            .filter(name -> name.matches(DISK + "[0-9a-f]{16}"))
+            .min(String::compareTo);
+    if (saved.isPresent()) {
+      disk = HexFormat.fromHexDigitsToLong(saved.get().substring(DISK.length()));
+    } else {
+      files.write(stateDirectory + "/" + DISK + HexFormat.of().toHexDigits(disk), new byte[0]);
+    }
+    diskIsSaved = true;
+  }
+
+  public long disk() {
+    return disk;
   }
 
   public MetadataVersion seen() {
@@ -99,6 +132,7 @@ public final class HighWaterMark {
         "mark",
         () -> {
           try {
+            identifyDisk();
             files.write(
                 location + ".new",
                 Wire.encode(Stored.class, new Stored(version, Stored.checkOf(version))));

@@ -57,7 +57,8 @@ public final class WorkerNode {
     store = new WorkerStore(environment, peers.requests, settings.stateDirectory());
     copier = new FileCopier(environment.scheduler(), store, settings.member().name());
     tables = new ShardServer(environment.scheduler(), store);
-    highWaterMark = new HighWaterMark(environment, settings.stateDirectory());
+    highWaterMark =
+        new HighWaterMark(environment, settings.stateDirectory(), settings.member().incarnation());
     metadataCopy = new WitnessFiles(environment, settings.stateDirectory());
     jars = new JarStore(environment, settings.stateDirectory(), peers.requests, _ -> jarSources);
     log = new LogFile(environment, settings.stateDirectory());
@@ -98,6 +99,7 @@ public final class WorkerNode {
             ++beats,
             settings.pid(),
             settings.stateDirectory(),
+            highWaterMark.disk(),
             executors.processes(),
             highWaterMark.seen(),
             highWaterMark.seenNoChange(),

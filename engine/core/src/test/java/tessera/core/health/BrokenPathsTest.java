@@ -74,6 +74,7 @@ class BrokenPathsTest {
             1,
             1,
             "",
+            1,
             processes,
             new Message.MetadataVersion(1, 1, 1),
             false,

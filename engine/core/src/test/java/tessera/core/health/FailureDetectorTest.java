@@ -75,6 +75,7 @@ class FailureDetectorTest {
         beat,
         1,
         "",
+        1,
         Processes.NONE,
         new Message.MetadataVersion(1, 1, 1),
         false,

@@ -91,6 +91,7 @@ public final class FakeCluster {
             clock.now(),
             1,
             "",
+            1,
             new Processes(
                 List.of(),
                 0,

@@ -42,6 +42,7 @@ class RosterTest {
             1,
             1,
             "/state",
+            1,
             Processes.NONE,
             seen,
             true,

@@ -21,7 +21,7 @@ class WitnessChoiceTest {
   private static final Predicate<Member> BESIDE_A_HOLDER = worker -> !worker.host().equals("h2");
 
   private final List<Heartbeat> workers = IntStream.range(0, 12).mapToObj(this::worker).toList();
-  private final WitnessChoice choice = new WitnessChoice(Roster.NONE, _ -> true);
+  private final WitnessChoice choice = new WitnessChoice(Roster.NONE, WitnessDisks.NONE, _ -> true);
 
   @Test
   void onlyAWorkerOnTheThirdMachineAddsADisk() {
@@ -63,6 +63,7 @@ class WitnessChoiceTest {
         1,
         1,
         "/" + i,
+        1,
         Processes.NONE,
         seen,
         false,

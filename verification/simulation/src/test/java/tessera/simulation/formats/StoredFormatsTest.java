@@ -46,6 +46,7 @@ class StoredFormatsTest {
           "core.metadata.EventLog$Page",
           "core.metadata.Lineage",
           "core.metadata.Roster",
+          "core.metadata.WitnessDisks",
           "core.metadata.CopyPart",
           "core.coordinator.job.StorageCleanup$Listed",
           "core.coordinator.Drains$Listed",
@@ -95,7 +96,7 @@ class StoredFormatsTest {
   @Test
   void formatIsNotThatOfBuildsWhichMisreadShortDigests() {
     assertThat(Term.FORMAT).isGreaterThan(6);
-    assertThat(List.of(5, 6, Term.FORMAT)).allMatch(Term::canRead);
+    assertThat(List.of(5, 6, 7, Term.FORMAT)).allMatch(Term::canRead);
     assertThat(List.of(4, Term.FORMAT + 1)).noneMatch(Term::canRead);
   }
 
