@@ -259,6 +259,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A silent DataNode stalled erasure-coded input again and again](hdfs-silent-datanode-stalls-erasure-coded-input.md)
 - [An HDFS file that was never closed was read in part](hdfs-unclosed-file-is-read-in-part.md)
 - [`-h` or `--help` in the place of a value exited with 0](help-in-place-of-a-value-exits-with-0.md)
+- [A hidden file made a list of vertices pass for edges](hidden-file-spoils-common-crawl-layout.md)
 - [An HTTP drop ignored a version in its body](http-drop-ignores-version-in-body.md)
 - [HTTP ended a `top` that took over 60 s](http-ends-a-long-top.md)
 - [A key of 10 MB looked like an outage to Python](huge-key-looks-like-an-outage-to-python.md)
@@ -342,6 +343,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [Copies went only to a job's own workers](one-copy-on-four-workers.md)
 - [One damaged bit in a Parquet schema, or in Hadoop's snappy, gave another graph](one-damaged-bit-gives-another-graph.md) (fixed in part)
 - [One lost worker of ten failed a growing job for memory](one-lost-worker-of-ten-fails-growing-job.md)
+- [One `LC_*` variable that was not installed made Java read names as ASCII](one-missing-locale-makes-names-ascii.md)
 - [A user's directory named `_staging-20270105` was deleted](output-deletes-users-staging-directory.md)
 - [More than 2^31 edges of one vertex or partition overflowed](over-two-billion-edges-overflow.md)
 - [An HTTP body far over the limit looked like an outage](oversized-body-looks-like-an-outage.md)
@@ -352,6 +354,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A `--start` file with spaces beside its tabs was ignored](padded-start-file-is-ignored.md)
 - [`pagerank --start` filled the heap](pagerank-start-fills-heap.md)
 - [`--start` took a tiny rank for a missing one](pagerank-start-revives-untrusted-pages.md)
+- [A Parquet file that was cut to `PAR1` was read as text](parquet-cut-to-its-magic-is-read-as-text.md)
 - [Parquet decimals lost digits when read as text](parquet-decimals-lose-digits-as-text.md)
 - [Damage to a Parquet footer dropped rows](parquet-footer-damage-drops-rows.md)
 - [Sound Parquet with the codec LZ4 was refused as damaged](parquet-lz4-large-page-is-called-damaged.md)
@@ -475,6 +478,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [An upgrade stranded a serving job on text ids](upgrade-strands-serving-job-on-text-ids.md)
 - [A jar that no longer linked stranded a serving job](upgrade-strands-serving-job.md)
 - [A serving job without digests could recover with changed input](upgraded-job-reads-changed-broadcast.md)
+- [UTF-16 that began beyond Latin-1 was read as garbage](utf16-beyond-latin1-is-read-as-garbage.md)
 - [A value that starts with `-h` printed the help, and exited with 0](value-starting-with-dash-h-prints-help.md)
 - [`backup --verify` exited with 1 for a mistyped bucket](verify-exits-with-1-for-mistyped-bucket.md)
 - [A list of vertices was misread](vertex-list-is-misread.md)

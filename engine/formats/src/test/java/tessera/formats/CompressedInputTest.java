@@ -142,6 +142,29 @@ class CompressedInputTest {
     }
   }
 
+  @Test
+  void parquetThatIsCutToItsMagicNumberIsDamaged() throws IOException {
+    for (String start : List.of("P", "PA", "PAR", "PAR1")) {
+      assertDamaged("a.parquet", start.getBytes(UTF_8));
+    }
+    OneFile magic = new OneFile("PAR1".getBytes(UTF_8));
+    assertDamaged("000000_0", magic.bytes());
+    var text = Read.input("a.txt", "--max-bad-records", "1");
+    assertThat(Read.numbers(magic, text, 100, Columns.LINKS).lines()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\ufeff\u041f b\n", "\ufeff\r\na b\n"})
+  void utf16IsRefusedWhateverItsFirstCharacter(String text) throws IOException {
+    for (var encoding : List.of(StandardCharsets.UTF_16LE, StandardCharsets.UTF_16BE)) {
+      byte[] plain = text.getBytes(encoding);
+      for (byte[] file : List.of(plain, Compressors.GZIP.compress(plain))) {
+        assertThatThrownBy(() -> Read.texts(new OneFile(file), Read.input("a"), 1000))
+            .hasMessageContaining("UTF-16");
+      }
+    }
+  }
+
   private static void assertDamaged(String name, byte[] content) {
     var input = Read.input(name, "--max-bad-records", "9");
     assertThatThrownBy(() -> Read.numbers(new OneFile(content), input, 1 << 20, Columns.LINKS))

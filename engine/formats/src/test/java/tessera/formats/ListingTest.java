@@ -187,6 +187,24 @@ class ListingTest {
   }
 
   @Test
+  void otherFilesAreNoPartOfAGraphWithNamedVertices() throws IOException {
+    Path vertices = write("cc-vertices.txt", "0\tcom.a\n1\tcom.b\n");
+    Path edges = write("cc-edges.txt", "0\t1\n");
+    Read.addHadoopsChecksums(vertices, 512);
+    write("._cc-edges.txt", "\0");
+    write("cc-edges.txt.md5", "0a cc-edges.txt\n");
+    write("cc-vertices.txt.sha256", "0a cc-vertices.txt\n");
+    NamedVertexFiles graph = new NamedVertexFiles(Storage.files());
+    var layout = graph.detect(Read.input(directory), Optional.empty()).orElseThrow();
+    assertThat(layout.edges().locations()).containsExactly(edges.toString());
+    assertThat(layout.vertices().locations()).containsExactly(vertices.toString());
+
+    write("a-vertices.txt", "0\n1\n");
+    assertThatThrownBy(() -> graph.detect(Read.input(directory), Optional.empty()))
+        .hasMessageContaining("several graphs");
+  }
+
+  @Test
   void hadoopsSnappyIsComparedWithTheChecksumsBesideIt() throws IOException {
     // One block of one literal.
     byte[] snappy = "\0\0\0\10\0\0\0\12\10\0341 2\n2 3\n".getBytes(StandardCharsets.US_ASCII);

@@ -86,7 +86,13 @@ public final class InputVersions {
      * Stands for no file. A record that has it is not empty, and shows which rules its job keeps.
      */
     private static Digested placeholder(Rules rules) {
-      return new Digested(new Entry("", false, 0, ""), rules == Rules.SECOND ? digestOf("") : "");
+      String mark =
+          switch (rules) {
+            case FIRST, THIRD -> "";
+            case SECOND -> digestOf("");
+            case PRESENT -> "4";
+          };
+      return new Digested(new Entry("", false, 0, ""), mark);
     }
 
     /** Stands for the names of files that are too many to be digested. */
@@ -108,13 +114,18 @@ public final class InputVersions {
   }
 
   /**
-   * Of which release; see {@link FileStore#keepsFirstRules} and {@link
-   * FileStore#keepsEarlierRules}.
+   * Of which release; see {@link FileStore#keepsFirstRules}, {@link FileStore#keepsEarlierRules}
+   * and {@link FileStore#keepsThirdRules}.
    */
   private enum Rules {
     FIRST,
     SECOND,
-    PRESENT
+    THIRD,
+    PRESENT;
+
+    boolean areEarlier() {
+      return this == FIRST || this == SECOND;
+    }
   }
 
   /** The versions under which files were first read, by the {@link #keyOf} what they are now. */
@@ -159,7 +170,8 @@ public final class InputVersions {
           try {
             return switch (method.getName()) {
               case "keepsFirstRules" -> rules == Rules.FIRST;
-              case "keepsEarlierRules" -> rules != Rules.PRESENT;
+              case "keepsEarlierRules" -> rules.areEarlier();
+              case "keepsThirdRules" -> rules != Rules.PRESENT;
               case "goesByChecksums" -> byChecksums;
               case "hasSameNames" -> sameNames;
               case "listsAgain" -> listsAgain;
@@ -264,10 +276,12 @@ public final class InputVersions {
     boolean second =
         recorded.stream().anyMatch(Digested::isInFull)
             || (listsAgain && recorded.isEmpty() && servesFromFiles(job));
-    rules = keepsFirstRules ? Rules.FIRST : second ? Rules.SECOND : Rules.PRESENT;
+    boolean third = !recorded.isEmpty() && !recorded.contains(Digested.placeholder(Rules.PRESENT));
+    rules =
+        keepsFirstRules ? Rules.FIRST : second ? Rules.SECOND : third ? Rules.THIRD : Rules.PRESENT;
     // An earlier release's job may have got its digests only after its files' versions had changed.
     byChecksums =
-        rules != Rules.PRESENT
+        rules.areEarlier()
             || recorded.equals(List.of(Digested.placeholder(rules)))
             || recorded.stream().anyMatch(each -> each.file.location().equals(NAMES));
     Map<String, Digested> byName = new TreeMap<>();
@@ -296,7 +310,7 @@ public final class InputVersions {
         found.clear();
       }
     }
-    if (!found.isEmpty() || byChecksums) {
+    if (!found.isEmpty() || byChecksums || rules != Rules.PRESENT) {
       announce(found, steps);
     }
   }

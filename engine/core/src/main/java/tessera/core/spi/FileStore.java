@@ -82,6 +82,14 @@ public interface FileStore {
   }
 
   /**
+   * The same for a serving job that began with any of the first three releases. Those read more
+   * files as text, and took hidden files and checksums for parts of a graph with named vertices.
+   */
+  default boolean keepsThirdRules() {
+    return keepsEarlierRules();
+  }
+
+  /**
    * Whether an input file with another version is to be read all the same, and known by the
    * checksums of its first read. That is for a serving job which may have recorded no digests.
    */

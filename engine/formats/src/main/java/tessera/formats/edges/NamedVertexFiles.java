@@ -9,6 +9,7 @@ import java.util.regex.Pattern;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
 import tessera.core.input.Split;
+import tessera.core.job.Glob;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.FileStore.Entry;
 import tessera.formats.edges.EdgeReader.Columns;
@@ -26,6 +27,8 @@ import tessera.formats.records.Selection;
 public record NamedVertexFiles(FileStore files) {
   private static final Pattern EDGES = Pattern.compile("(.*-)?edges(\\.txt(\\.[a-z0-9]+)?)?");
   private static final Pattern VERTICES = Pattern.compile("(.*-)?vertices(\\.txt(\\.[a-z0-9]+)?)?");
+  private static final Pattern CHECKSUM_OR_SIGNATURE =
+      Pattern.compile(".*\\.((md5|sha\\d*|b2)(sum)?|crc(32c?)?|cksum|asc|sig)");
   private static final long SAMPLE_BYTES = 1 << 20;
 
   /**
@@ -76,7 +79,12 @@ public record NamedVertexFiles(FileStore files) {
       return Optional.empty();
     }
     new RecordFiles(files).refuseIfUncommitted(location, children);
-    Optional<Layout> layout = ifNamed(input.withLocations(edgeParts), vertexParts.getFirst());
+    Optional<Layout> layout = Optional.empty();
+    // A stray file that sorts first must not make the true list pass for edges.
+    int candidates = files.keepsThirdRules() ? 1 : vertexParts.size();
+    for (int i = 0; i < candidates && layout.isEmpty(); i++) {
+      layout = ifNamed(input.withLocations(edgeParts), vertexParts.get(i));
+    }
     if (layout.isPresent() && edgeParts.size() + vertexParts.size() > 2) {
       throw new BadInputException(
           location + ": holds several graphs; choose one with --input EDGES --vertices VERTICES");
@@ -112,11 +120,16 @@ public record NamedVertexFiles(FileStore files) {
     return new RecordFiles(files).read(split, parser).checksum();
   }
 
-  private static List<String> matching(List<Entry> children, Pattern name) {
+  private List<String> matching(List<Entry> children, Pattern name) {
     return children.stream()
         .filter(child -> name.matcher(child.name()).matches())
+        .filter(child -> files.keepsThirdRules() || isData(child.name()))
         .map(Entry::location)
         .toList();
+  }
+
+  private static boolean isData(String name) {
+    return !Glob.isHidden(name) && !CHECKSUM_OR_SIGNATURE.matcher(name).matches();
   }
 
   private Optional<Layout> ifNamed(FileInput edges, String vertices) throws IOException {

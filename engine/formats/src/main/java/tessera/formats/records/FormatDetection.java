@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.formats.compression.Compression;
 import tessera.formats.optional.OptionalLibraries;
@@ -35,7 +36,7 @@ final class FormatDetection {
 
   private static final Unsupported JSON = new Unsupported("JSON", "", "json|jsonl|ndjson");
 
-  private static final List<Unsupported> UNSUPPORTED =
+  private static final List<Unsupported> ALWAYS_UNSUPPORTED =
       List.of(
           new Unsupported("xz", "\\xfd7zXZ\\x00", ""),
           new Unsupported("a zip archive", "PK\\x03\\x04", ""),
@@ -55,6 +56,15 @@ final class FormatDetection {
           JSON,
           new Unsupported("UTF-16 text", "\\xff\\xfe.\\x00|\\xfe\\xff\\x00", ""));
 
+  /** The first three releases read the further ones as text. */
+  private static final List<Unsupported> UNSUPPORTED =
+      Stream.concat(
+              ALWAYS_UNSUPPORTED.stream(),
+              Stream.of(
+                  new Unsupported("a tar archive", "", "tbz2?|tzst"),
+                  new Unsupported("UTF-16 text", "\\xff\\xfe|\\xfe\\xff", "")))
+          .toList();
+
   private FormatDetection() {}
 
   /** A reader of whole lines takes CSV and JSON as any other text. */
@@ -67,9 +77,12 @@ final class FormatDetection {
           RecordFormat.class, "tessera.formats.parquet.ParquetRecords");
     }
     String name = usualSpelling(location, input.earlierRules);
+    if (!input.thirdRules && isParquetCutToItsMagic(name, magic)) {
+      throw new BadInputException(location + ": damaged Parquet file: it is cut short");
+    }
     boolean namedPlain = Compression.ofName(name) == Compression.NONE;
     String innerName = namedPlain ? name : name.substring(0, name.lastIndexOf('.'));
-    for (Unsupported format : UNSUPPORTED) {
+    for (Unsupported format : unsupportedIn(input)) {
       boolean found =
           format.magic.matcher(magic).lookingAt() || format.name.matcher(innerName).matches();
       if (found && !(wholeLines && format.equals(JSON))) {
@@ -100,6 +113,17 @@ final class FormatDetection {
     return new TextFormat(compression, csv, innerName.endsWith(".tsv"), byteOrderMark);
   }
 
+  private static List<Unsupported> unsupportedIn(OpenSplit input) {
+    return input.thirdRules ? ALWAYS_UNSUPPORTED : UNSUPPORTED;
+  }
+
+  /** A writer that dies before its first row group leaves this. Hive's files have no suffix. */
+  private static boolean isParquetCutToItsMagic(String name, String head) {
+    return name.endsWith(".parquet")
+        ? "PAR1".startsWith(head)
+        : head.equals("PAR1") && !name.matches("(?s).*\\.(txt|csv|tsv)");
+  }
+
   /** What is refused, or is not text, when it is plain must not pass for text when compressed. */
   private static void refuseBinaryContent(OpenSplit input, Compression compression)
       throws IOException {
@@ -111,7 +135,7 @@ final class FormatDetection {
     }
     String location = input.split.location();
     String magic = new String(head, StandardCharsets.ISO_8859_1);
-    for (Unsupported format : UNSUPPORTED) {
+    for (Unsupported format : unsupportedIn(input)) {
       if (format.magic.matcher(magic).lookingAt()) {
         throw unsupported(location, format.description + " inside " + compression);
       }

@@ -23,6 +23,9 @@ public final class OpenSplit implements Closeable {
   /** See {@link FileStore#keepsEarlierRules}. */
   public final boolean earlierRules;
 
+  /** See {@link FileStore#keepsThirdRules}. */
+  final boolean thirdRules;
+
   final FileStore store;
 
   private final FileStore.Reader reader;
@@ -33,6 +36,7 @@ public final class OpenSplit implements Closeable {
   OpenSplit(Split split, FileStore.Reader reader, long fileBytes, FileStore store) {
     firstRules = store.keepsFirstRules();
     earlierRules = store.keepsEarlierRules();
+    thirdRules = store.keepsThirdRules();
     this.store = store;
     this.split = split;
     this.reader = reader;
