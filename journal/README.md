@@ -258,6 +258,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A lagging Observer NameNode failed commits](hdfs-observer-namenode-fails-commit.md)
 - [A silent DataNode stalled erasure-coded input again and again](hdfs-silent-datanode-stalls-erasure-coded-input.md)
 - [An HDFS file that was never closed was read in part](hdfs-unclosed-file-is-read-in-part.md)
+- [A table was published with one copy after broken paths had healed](healed-cut-leaves-one-copy.md)
 - [`-h` or `--help` in the place of a value exited with 0](help-in-place-of-a-value-exits-with-0.md)
 - [A hidden file made a list of vertices pass for edges](hidden-file-spoils-common-crawl-layout.md)
 - [An HTTP drop ignored a version in its body](http-drop-ignores-version-in-body.md)
@@ -307,7 +308,9 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A marker under a mount point hid that a part of the input was not mounted](marker-hides-missing-mount-within-input.md)
 - [A mistyped glob over many empty directories timed out](mistyped-glob-over-empty-directories-times-out.md)
 - [A replaced worker that came back answered for the one that had taken its name](replaced-worker-answers-for-its-namesake.md)
+- [A pause of the other workers let a restore pass under a mount point](paused-workers-let-restore-pass-under-mount-point.md)
 - [`restore` waited for a mistyped bucket in `--checkpoints`](restore-waits-for-mistyped-checkpoints-bucket.md)
+- [A restored job failed if its program had used a published table's version](restored-job-fails-for-new-table-version.md)
 - [`resume` took a directory under a mount point for the shared one](resume-takes-leftover-for-shared-directory.md)
 - [A restore from a machine without the mount of `--checkpoints` fails late](restore-without-checkpoints-mount-fails-late.md) (open)
 - [A restore succeeded with its only copy under an empty mount point](restore-leaves-only-copy-under-mount-point.md)

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -234,6 +235,41 @@ public class CopiesTest {
                     && (from.equals(worker(2)) || to.equals(worker(2))));
 
     updateEveryKey();
+  }
+
+  @Test
+  void workersThatWereCutOffFromAnEarlierJobCountForTheNextTable() {
+    start(1, 2, 0);
+    Runnable heal =
+        world.cut(
+            (from, to) ->
+                cluster.isWorker(from)
+                    && cluster.isWorker(to)
+                    && from.equals(worker(0)) != to.equals(worker(0)));
+    submit(counting(1, 3000), List.of(), "", 0);
+    await(() -> hasEvent("checkpoint"));
+    ask(new Request.Cancel("job", Optional.empty()));
+    world.eventQueue().runFor(30 * SECOND);
+    heal.run();
+    world.eventQueue().runFor(30 * SECOND);
+
+    publish();
+
+    assertThat(job.events().stream().flatMap(event -> event.get("survives_lost_disks").stream()))
+        .containsExactly("2");
+  }
+
+  @Test
+  void tableOfAWorkerThatStaysCutOffIsPublishedAllTheSame() {
+    start(1, 2, 0);
+    var _ =
+        world.cut(
+            (from, to) ->
+                cluster.isWorker(from)
+                    && cluster.isWorker(to)
+                    && from.equals(worker(0)) != to.equals(worker(0)));
+
+    publish();
   }
 
   @Test
@@ -533,7 +569,7 @@ public class CopiesTest {
   void filesOfACancelledJobAreRemovedThoughTheLeaderLacksTheCheckpointStore() {
     serveUnderALeaderWithoutTheMount();
 
-    var _ = ask(new Request.Cancel("job"));
+    var _ = ask(new Request.Cancel("job", Optional.empty()));
 
     await(() -> world.shared().filesUnder(Cluster.CHECKPOINTS).isEmpty());
   }
@@ -544,7 +580,7 @@ public class CopiesTest {
     serveUnderALeaderWithoutTheMount();
     cluster.workers().forEach(worker -> worker.setMounted(worker.equals(worker(mounted))));
 
-    var _ = ask(new Request.Cancel("job"));
+    var _ = ask(new Request.Cancel("job", Optional.empty()));
 
     await(() -> world.shared().filesUnder(Cluster.CHECKPOINTS).isEmpty());
   }

@@ -41,9 +41,11 @@ import tessera.api.Job;
 import tessera.api.LongTable;
 import tessera.api.Merge;
 import tessera.api.Options;
+import tessera.api.Output;
 import tessera.api.Partitioner;
 import tessera.api.Points;
 import tessera.api.Program;
+import tessera.api.PublishedInput;
 import tessera.api.Records;
 import tessera.api.ServedTable;
 import tessera.api.TableReply;
@@ -153,6 +155,64 @@ class ServingStateTest {
     world.shared().put(INPUT, LINKS.getBytes(UTF_8));
     restart();
     assertThat(get("job")).isEqualTo(100);
+  }
+
+  @Test
+  void restoredJobSeesTheVersionOfAPublishedTableThatItBeganWith() {
+    publish(2);
+    serve(
+        (tables, _) -> {
+          var table = PublishedInput.declare(tables, "in", "table", PublishedInput.Mode.REQUIRED);
+          var label = tables.kernel("label", Codec.LONG, (_, _) -> {});
+          serveCounts(tables);
+          return controller -> {
+            controller.pass(label, table.version(controller));
+            controller.serveForever();
+          };
+        },
+        List.of());
+    terminal.backUp();
+    publish(3);
+
+    terminal.restore(Optional.empty());
+
+    assertThat(get("copy")).isEqualTo(100);
+  }
+
+  private void publish(long id) {
+    Job publisher =
+        (tables, _) -> {
+          Output output = tables.output();
+          var write =
+              tables.kernel("write", each -> each.of(output).add(each.index()).add(1).endLine());
+          return controller -> controller.pass(write);
+        };
+    String name = "publisher-" + id;
+    List<String> options = List.of("--publish=table");
+    cluster.offer(name, () -> publisher);
+    Submission submission =
+        new Submission(
+            cluster,
+            new JobSpec(name, id, name, new byte[0], options, World.SHARED, 3, 1, "", 3, 0));
+    submission.submit();
+    await(() -> submission.state() == JobState.DONE);
+  }
+
+  @Test
+  void workersThatSeeAnotherDirectoryKeepTheirVoteWhileTheyAreAway() {
+    serve(this::withNamedTables, List.of());
+    terminal.backUp();
+    terminal.checkpoints = Cluster.CHECKPOINTS;
+    List<Machine> others = cluster.workers().subList(1, 3);
+    terminal.beforeFirstPoll =
+        goOn -> {
+          others.forEach(worker -> worker.unmount(Cluster.CHECKPOINTS + "/copy-c.mount-probe"));
+          world.eventQueue().after(30 * SECOND, () -> others.forEach(Machine::kill));
+          goOn.run();
+        };
+
+    assertThatThrownBy(() -> terminal.restore(Optional.empty()))
+        .hasMessageContaining("see different directories");
   }
 
   @Test

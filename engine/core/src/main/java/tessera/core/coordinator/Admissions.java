@@ -1,5 +1,6 @@
 package tessera.core.coordinator;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ import tessera.protocol.Failure;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
 import tessera.protocol.ProcessExit;
+import tessera.protocol.Request;
 import tessera.protocol.Status;
 import tessera.protocol.Wire;
 
@@ -124,6 +126,7 @@ final class Admissions {
     private final Applicant applicant;
     private final Retries retries = new Retries(false);
     private final long sinceNanos = environment.scheduler().nowNanos();
+    private final Map<Request.FindFiles, Map<String, Integer>> votes = new HashMap<>();
     private ProcessPool.Lease driver;
     private Optional<StorageCleanup.PendingClaim> claim = Optional.empty();
     private Optional<String> missingMount = Optional.empty();
@@ -156,6 +159,7 @@ final class Admissions {
           String path = question.path();
           mountPoll.ask(
               question,
+              votes.computeIfAbsent(question, _ -> new HashMap<>()),
               found -> {
                 missingMount =
                     Optional.of(path).filter(_ -> found && !path.endsWith(MountCheck.PROBE));

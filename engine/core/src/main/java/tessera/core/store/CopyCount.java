@@ -37,8 +37,11 @@ final class CopyCount {
   private final Store store;
   private final Set<Member> unreadableDisks = new HashSet<>();
 
-  /** When each last failed to reach all the holders of a file that others could read. */
-  private final Map<Member, Long> cutOffTicks = new HashMap<>();
+  /**
+   * When each last failed to reach all the holders of a dataset's file that others could read. That
+   * excuses it only in that dataset, whose repair keeps trying it and so notices when paths heal.
+   */
+  private final Map<Member, Map<Long, Long>> cutOffTicks = new HashMap<>();
 
   CopyCount(Store store) {
     this.store = store;
@@ -49,8 +52,8 @@ final class CopyCount {
     return unreadable ? unreadableDisks.add(worker) : unreadableDisks.remove(worker);
   }
 
-  void cannotReachHolders(Member worker) {
-    cutOffTicks.put(worker, store.clock.now());
+  void cannotReachHolders(Member worker, long dataset) {
+    cutOffTicks.computeIfAbsent(worker, _ -> new HashMap<>()).put(dataset, store.clock.now());
   }
 
   void reachedHolders(Member worker) {
@@ -60,18 +63,22 @@ final class CopyCount {
   void forgetDeadWorkers() {
     unreadableDisks.removeIf(worker -> !store.failureDetector.isAlive(worker));
     cutOffTicks.keySet().removeIf(worker -> !store.failureDetector.isAlive(worker));
-    cutOffTicks.values().removeIf(tick -> store.clock.now() - tick > CUT_OFF_TICKS);
+    for (Map<Long, Long> ticks : cutOffTicks.values()) {
+      ticks.values().removeIf(tick -> store.clock.now() - tick > CUT_OFF_TICKS);
+    }
+    cutOffTicks.values().removeIf(Map::isEmpty);
   }
 
   /**
-   * How many copies a new file needs.
+   * How many copies a new file of a dataset needs.
    *
    * @param earlier the files that it joins. Their holders may not yet have found a new controller
    */
-  int needed(List<SavedFile> earlier) {
+  int needed(long dataset, List<SavedFile> earlier) {
     long workers =
         store.failureDetector.workers().stream()
-            .filter(this::isConnected)
+            .filter(worker -> store.health.reason(worker).isEmpty())
+            .filter(worker -> !cutOffTicks.getOrDefault(worker, Map.of()).containsKey(dataset))
             .limit(ReplicaSet.COPIES)
             .count();
     if (isStartingUp()) {
@@ -92,11 +99,9 @@ final class CopyCount {
 
   /** Whether a new copy is likely to reach the worker's disk. */
   boolean isGoodTarget(Member worker) {
-    return isConnected(worker) && !store.health.shouldStorageAvoid(worker);
-  }
-
-  private boolean isConnected(Member worker) {
-    return store.health.reason(worker).isEmpty() && !cutOffTicks.containsKey(worker);
+    return store.health.reason(worker).isEmpty()
+        && !cutOffTicks.containsKey(worker)
+        && !store.health.shouldStorageAvoid(worker);
   }
 
   /** What a dataset knows of single copies. */

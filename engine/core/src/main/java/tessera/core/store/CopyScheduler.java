@@ -412,7 +412,7 @@ final class CopyScheduler {
         // this one's paths. One failure proves nothing: the holder may have failed since that read.
         boolean again = !failedReaders.add(target);
         if (again && fetched && kind == Kind.TOP_UP && durableCopies > 0) {
-          store.copyCount.cannotReachHolders(target);
+          store.copyCount.cannotReachHolders(target, to.dataset());
         }
       } else if (kind != Kind.TRANSFER) {
         // A transfer's failure may be that of the shared storage.

@@ -248,7 +248,7 @@ public final class Dataset {
   }
 
   private int copiesNeeded() {
-    int needed = store.copyCount.needed(recorded.map(Manifest::files).orElse(List.of()));
+    int needed = store.copyCount.needed(id, recorded.map(Manifest::files).orElse(List.of()));
     return Math.max(needed, owner.map(Owner::leastCopies).orElse(1));
   }
 

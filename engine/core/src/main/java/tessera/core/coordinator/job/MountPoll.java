@@ -1,6 +1,8 @@
 package tessera.core.coordinator.job;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import tessera.core.health.FailureDetector;
 import tessera.core.rpc.RequestClient;
@@ -19,19 +21,36 @@ public record MountPoll(FailureDetector failureDetector, RequestClient requests)
    * Says whether most of those that answer do. Files that only a few see are on their own disks.
    */
   public void ask(String path, Consumer<Boolean> done) {
-    ask(new Request.FindFiles(path, /* isInput= */ false), done);
+    ask(new Request.FindFiles(path, /* isInput= */ false), new HashMap<>(), done);
   }
 
-  public void ask(Request.FindFiles question, Consumer<Boolean> done) {
+  /**
+   * The same, for a question that is repeated while somebody waits.
+   *
+   * @param votes each worker's latest answer by its name, 1 or -1, which this keeps up to date. It
+   *     stands while the worker is silent or away, so that a pause cannot turn the majority
+   */
+  public void ask(Request.FindFiles question, Map<String, Integer> votes, Consumer<Boolean> done) {
     List<Member> workers = List.copyOf(failureDetector.workers());
+    Map<String, Integer> absent = new HashMap<>(votes);
+    workers.forEach(worker -> absent.remove(worker.name()));
+    int lead = absent.values().stream().mapToInt(vote -> vote).sum();
     int asked = Math.min(MOST_ASKED, workers.size());
     if (asked == 0) {
-      done.accept(false);
+      done.accept(lead > 0);
     }
-    Tally tally = new Tally(asked, done);
+    Tally tally = new Tally(asked, lead, done);
     for (int i = 0; i < asked; i++) {
       Member worker = workers.get(i * workers.size() / asked);
-      requests.ask(worker.address(), question, tally::count);
+      requests.ask(
+          worker.address(),
+          question,
+          reply -> {
+            if (!(reply instanceof Reply.Busy)) {
+              votes.put(worker.name(), reply instanceof Reply.Accepted ? 1 : -1);
+            }
+            tally.count(votes.getOrDefault(worker.name(), 0));
+          });
     }
   }
 
@@ -41,14 +60,15 @@ public record MountPoll(FailureDetector failureDetector, RequestClient requests)
     private int lead;
     private boolean decided;
 
-    Tally(int asked, Consumer<Boolean> done) {
+    Tally(int asked, int lead, Consumer<Boolean> done) {
+      this.lead = lead;
       this.done = done;
       open = asked;
     }
 
-    void count(Reply reply) {
+    void count(int vote) {
       open--;
-      lead += reply instanceof Reply.Accepted ? 1 : reply instanceof Reply.Busy ? 0 : -1;
+      lead += vote;
       if (!decided && (lead > open || lead + open <= 0)) {
         decided = true;
         done.accept(lead > 0);

@@ -43,7 +43,8 @@ final class PublishedInputTable implements KernelInput {
 
   private static final Duration SERVING_PATIENCE = Duration.ofSeconds(3);
 
-  private record Opened(Optional<TableInfo> table) {}
+  /** {@code version} is the number that the job sees. A restore gives the table another. */
+  private record Opened(Optional<TableInfo> table, long version) {}
 
   private final PublishedInput input;
   private final Scheduler scheduler;
@@ -68,8 +69,10 @@ final class PublishedInputTable implements KernelInput {
           TableInfo.noSuchTable(input.table())
               + ". A job that is run without --cluster gets a new cluster, which has no tables");
     }
-    steps.run(Wire.encode(Opened.class, new Opened(table)), Map.of());
-    long version = table.map(TableInfo::version).orElse(0L);
+    // The program may have used the number, and must replay as it first ran.
+    Optional<Long> first = recorded.map(loaded -> loaded.counts().get("table_version"));
+    long version = table.map(info -> first.orElse(info.version())).orElse(0L);
+    steps.run(Wire.encode(Opened.class, new Opened(table, version)), Map.of());
     return new Loaded(followsLatest() ? Map.of() : Map.of("table_version", version), new byte[0]);
   }
 
@@ -80,14 +83,16 @@ final class PublishedInputTable implements KernelInput {
 
   @Override
   public Step step(Placement placement, int worker, byte[] common, byte[] own) {
-    Optional<TableInfo> table = Wire.decode(Opened.class, common).table;
-    reader = table.map(info -> new TableReader(info, Objects.requireNonNull(nodes)));
+    Opened opened = Wire.decode(Opened.class, common);
+    reader =
+        opened.table.map(
+            info -> new TableReader(info, opened.version, Objects.requireNonNull(nodes)));
     return Step.reporting(Boolean.class, true, Boolean::logicalAnd);
   }
 
   @Override
   public long version() {
-    return reader.map(each -> each.table.version()).orElse(0L);
+    return reader.map(each -> each.version).orElse(0L);
   }
 
   @Override
@@ -114,7 +119,7 @@ final class PublishedInputTable implements KernelInput {
       implements PublishedInput.View {
     @Override
     public long version() {
-      return reader.map(each -> each.table.version()).orElse(0L);
+      return reader.map(each -> each.version).orElse(0L);
     }
 
     @Override
@@ -156,6 +161,7 @@ final class PublishedInputTable implements KernelInput {
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
     private final TableInfo table;
+    private final long version;
     private final Nodes nodes;
     private final ShardClient replicas;
     private final Map<Integer, ShardLocation> locations = new HashMap<>();
@@ -165,7 +171,8 @@ final class PublishedInputTable implements KernelInput {
      */
     private volatile long impatientUntilNanos = scheduler.nowNanos();
 
-    TableReader(TableInfo table, Nodes nodes) {
+    TableReader(TableInfo table, long version, Nodes nodes) {
+      this.version = version;
       this.table = table;
       this.nodes = nodes;
       replicas = new ShardClient(scheduler, nodes.requests(), (_, _) -> {});
