@@ -202,6 +202,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A serving job built on a corrupt file in `--checkpoints`](corrupt-file-in-checkpoint-store.md)
 - [A serving job on two workers never failed of its own bug](crashing-service-on-two-workers-never-fails.md)
 - [Damaged zstd and Parquet were read, although Hadoop's checksums showed the damage](crc-file-is-ignored-for-zstd.md)
+- [`--removed` and `--seeds` were read without the options for CSV](csv-options-skip-removed-and-seeds.md)
 - [A gateway that was cut off deleted later URLs](cut-off-gateway-deletes-later-urls.md)
 - [Under systemd, a controller that could not bind its dashboard stayed down](dashboard-port-in-use-stops-controller-for-good.md)
 - [A disk that failed under a live worker was never repaired](dead-disk-is-never-repaired.md)

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Row;
 import tessera.jobs.pagerank.PageRank;
@@ -57,6 +58,28 @@ class ListsOfIdsTest {
     tester.file("links.tsv", "a \tb\n").file("ranks.tsv", "a \t0.9\n b\t0.1\n");
     assertThat(rank("links.tsv --ids text --start ranks.tsv").notes())
         .anyMatch(note -> note.contains("0 of 2 pages are new"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({".csv, --csv-escape backslash", "'', --csv"})
+  void removedPagesAndSeedsAreReadAsCsvAsTheEdgesAre(String suffix, String option) {
+    String page = "\"a,\\\\z\"";
+    tester.file("links" + suffix, page + ",b\nc,b\n").file("list" + suffix, page + "\n");
+    String links = "links" + suffix + " --ids text " + option;
+    assertThat(rank(links + " --removed list" + suffix).byKey()).containsOnlyKeys("b", "c");
+    assertThat(rank(links + " --seeds list" + suffix).byKey()).containsEntry("c", "0.0");
+  }
+
+  @Test
+  void aListOfNumbersStaysTextAndIsNotToldToAddAHeader() {
+    tester
+        .file("links", "src,dst\n1,2\n3,2\n")
+        .file("gone", "# gone\n1\n")
+        .file("named", "id\n1\n");
+    assertThat(rank("links --csv --header --removed gone").byKey()).containsOnlyKeys("2", "3");
+    assertThatThrownBy(() -> rank("links --csv --header --removed named"))
+        .hasMessageContaining("named:1")
+        .hasMessageNotContaining("--header");
   }
 
   @Test

@@ -32,6 +32,19 @@ public record Split(
     return new Split(location, start, end, bytes, version, List.of(), settings, isUnrecognised);
   }
 
+  /** The same, to be read as CSV when and how another input is. */
+  public Split withCsvOptionsOf(FileInput other) {
+    FileInput its =
+        new FileInput(
+            settings.locations(),
+            settings.columns(),
+            settings.header(),
+            other.csv(),
+            other.backslashEscapes(),
+            settings.maxBadRecords());
+    return new Split(location, start, end, bytes, version, hosts, its, unrecognised);
+  }
+
   /** As it is listed. */
   public Split(
       String location,

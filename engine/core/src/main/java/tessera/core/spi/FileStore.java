@@ -83,7 +83,8 @@ public interface FileStore {
 
   /**
    * The same for a serving job that began with any of the first three releases. Those read more
-   * files as text, and took hidden files and checksums for parts of a graph with named vertices.
+   * files as text, took hidden files and checksums for parts of a graph with named vertices, and
+   * read lists of text ids without the edges' options for CSV.
    */
   default boolean keepsThirdRules() {
     return keepsEarlierRules();

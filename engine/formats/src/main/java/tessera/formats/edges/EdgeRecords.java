@@ -118,6 +118,11 @@ abstract sealed class EdgeRecords implements RecordSink {
     firstRules = true;
   }
 
+  @Override
+  public final boolean takesHeaderOption() {
+    return kind.areEdges() || kind == Columns.VERTICES;
+  }
+
   /** A column that is chosen by its name needs the header. */
   @Override
   public final boolean mayLackHeader() {

@@ -49,6 +49,11 @@ public interface RecordSink {
   /** Called first, if the store {@linkplain tessera.core.spi.FileStore#keepsFirstRules says so}. */
   default void keepFirstRules() {}
 
+  /** Whether {@code --header} applies to such a file, and is therefore worth advising. */
+  default boolean takesHeaderOption() {
+    return true;
+  }
+
   /** Whether the file goes with another, whose options it has but whose header it may lack. */
   default boolean mayLackHeader() {
     return false;

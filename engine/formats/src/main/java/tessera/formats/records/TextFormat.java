@@ -176,7 +176,9 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
     if (!csv && sink.textLayout() != TextLayout.LINES && bad.found.contains(",")) {
       advice.add("if the file is CSV, add --csv or name it *.csv");
     }
-    if (line == 1 && split.settings().header() == FileInput.Header.ABSENT) {
+    if (line == 1
+        && sink.takesHeaderOption()
+        && split.settings().header() == FileInput.Header.ABSENT) {
       advice.add("if this line names the columns, add --header");
     }
     advice.addAll(sink.adviceFor(bad.found));

@@ -270,7 +270,15 @@ public final class AnyIdGraphTable implements KernelInput {
     UnaryOperator<byte[]> envelope =
         request -> KernelInput.request(graph, request.length).put(request).array();
     return new TextIds(
-        dictionary.dictionary(run.thread(), envelope), edges.keysOf(run.partition()), run);
+        dictionary.dictionary(run.thread(), envelope),
+        edges.keysOf(run.partition()),
+        run,
+        this::asListOfIds);
+  }
+
+  /** The same bytes must be the same text id among the edges, the removed pages and the seeds. */
+  private Split asListOfIds(Split split) {
+    return store.keepsThirdRules() ? split : split.withCsvOptionsOf(input.files());
   }
 
   /** The driver's work in one epoch. */
@@ -505,10 +513,11 @@ public final class AnyIdGraphTable implements KernelInput {
         return new ScanStep.Outcome(checksum, BadRecords.NONE, new byte[0]);
       }
       Columns ofEdges = input.weighted() ? Columns.WEIGHTED_LINKS : Columns.LINKS;
+      Columns columns = GraphFiles.columnsOf(task.input(), ofEdges);
       ReadSummary summary =
           reader.readText(
-              task.split(),
-              GraphFiles.columnsOf(task.input(), ofEdges),
+              columns == Columns.IDS ? asListOfIds(task.split()) : task.split(),
+              columns,
               edges -> {
                 thread.checkAborted();
                 writer.add(edges, GraphFiles.precedenceOf(task.input()));

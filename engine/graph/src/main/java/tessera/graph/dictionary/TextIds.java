@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import tessera.api.BadInputException;
 import tessera.api.DoubleTable;
@@ -32,14 +33,16 @@ public final class TextIds implements VertexIds, Import.Names {
   private final Dictionary dictionary;
   private final DenseKeys own;
   private final KernelRun run;
+  private final UnaryOperator<Split> asListOfIds;
   private final SortKeys sortKeys = new SortKeys();
   private long[] prefetchedIds = {};
   private List<ByteString> prefetched = List.of();
 
-  TextIds(Dictionary dictionary, DenseKeys own, KernelRun run) {
+  TextIds(Dictionary dictionary, DenseKeys own, KernelRun run, UnaryOperator<Split> asListOfIds) {
     this.dictionary = dictionary;
     this.own = own;
     this.run = run;
+    this.asListOfIds = asListOfIds;
   }
 
   @Override
@@ -93,7 +96,7 @@ public final class TextIds implements VertexIds, Import.Names {
     // Spaces beside a tab are part of an id that a job wrote, but no part of one among the edges.
     boolean mayBePadded = columns == EdgeReader.Columns.VALUES;
     source.readText(
-        split,
+        columns == EdgeReader.Columns.IDS ? asListOfIds.apply(split) : split,
         columns,
         records -> {
           run.thread().checkAborted();
