@@ -437,6 +437,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A crawler that was always slow never got a large URL](slow-crawler-never-gets-large-url.md)
 - [A slow disk cancelled a slow crawler's call, and an ended call kept its extension](slow-disk-cancels-slow-crawlers-call.md)
 - [An export failed over a slow link](slow-link-fails-export.md)
+- [A slow link passed for a cut, and a table was published with one copy](slow-link-leaves-one-copy.md)
 - [A slow upload kept a worker from fetching other jars](slow-upload-holds-back-other-jars.md)
 - [A slow worker with more threads than the others was never left out](slow-worker-with-more-threads-is-never-left-out.md)
 - [Small temporary blocks came back with zeroed words](small-blocks-are-read-with-zeroed-words.md)

@@ -14,3 +14,4 @@ A holder that has failed cannot read the file in the second attempt either, and 
 **Test.** `CopiesTest.workerIsNotTakenForCutOffWhenTheHolderFailsAfterMakingItsOwnCopy`.
 
 **Cost.** A job that needs a copy from a worker that is really cut off waits for one more attempt before it goes on without it: a second, and the time that the worker takes to give up its read.
+A tester found that this is one more for each file that is being copied, at about 20 s each: two small jobs took 185 s, against 25 s before.

@@ -12,4 +12,4 @@ Date: 2027-01-07. Status: fixed.
 
 **The test.** `CopiesTest.workersThatWereCutOffFromAnEarlierJobCountForTheNextTable`.
 
-**The cost.** While such a cut lasts, each new job and each publication on one or two workers waits for the fetches to fail, which takes about 40 s.
+**The cost.** While such a cut lasts, each new job and each publication on one or two workers waits for the fetches to fail, which takes 20 s for each new file and 20 s more.

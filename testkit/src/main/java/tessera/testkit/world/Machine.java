@@ -22,6 +22,7 @@ public final class Machine {
   long handshakeNanos;
   private long nanosAByte;
   private long linkFreeAt;
+  private long longestQueueNanos = LONGEST_QUEUE;
   private int mostConnections;
   private int boots;
   boolean writesShared = true;
@@ -146,11 +147,16 @@ public final class Machine {
     linkFreeAt = 0;
   }
 
+  /** Lets frames wait this long for the machine's link. By default, the wait is cut short. */
+  public void setLongestQueue(long nanos) {
+    longestQueueNanos = nanos;
+  }
+
   /** Queues a frame on the machine's link, and returns how long it takes to get through. */
   long transmit(int bytes) {
     long now = world.eventQueue().now();
     // Flow control keeps a real queue from growing without bound.
-    linkFreeAt = Math.min(Math.max(linkFreeAt, now) + bytes * nanosAByte, now + LONGEST_QUEUE);
+    linkFreeAt = Math.min(Math.max(linkFreeAt, now) + bytes * nanosAByte, now + longestQueueNanos);
     return linkFreeAt - now;
   }
 

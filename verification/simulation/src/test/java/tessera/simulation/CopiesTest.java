@@ -259,6 +259,33 @@ public class CopiesTest {
         .containsExactly("2");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {250_000, 500_000})
+  void slowLinkIsNotTakenForACut(int bytesASecond) {
+    start(1, 2, 0);
+    worker(0).setBandwidth(bytesASecond);
+    worker(0).setLongestQueue(PATIENCE);
+    Job publisher =
+        (tables, _) -> {
+          Output output = tables.output();
+          var write =
+              tables.kernel(
+                  "write",
+                  partition -> {
+                    for (int row = 0; row < 3000; row++) {
+                      partition.of(output).add(row).add("x".repeat(1000)).endLine();
+                    }
+                  });
+          return controller -> controller.pass(write);
+        };
+
+    submit(publisher, List.of("--publish=table"), "", 1);
+    await(() -> job.state() == JobState.DONE);
+
+    assertThat(job.events().stream().flatMap(event -> event.get("survives_lost_disks").stream()))
+        .containsExactly("2");
+  }
+
   @Test
   void tableOfAWorkerThatStaysCutOffIsPublishedAllTheSame() {
     start(1, 2, 0);

@@ -414,6 +414,9 @@ final class CopyScheduler {
         if (again && fetched && kind == Kind.TOP_UP && durableCopies > 0) {
           store.copyCount.cannotReachHolders(target, to.dataset());
         }
+      } else if (report.outcome() == Outcome.READ_IN_PART) {
+        failedReads++;
+        failedReaders.remove(target);
       } else if (kind != Kind.TRANSFER) {
         // A transfer's failure may be that of the shared storage.
         store.health.copyFailed(target);

@@ -146,25 +146,30 @@ public final class FileCopier {
   /** It must not throw, since its queue would then run nothing more. */
   private ReplicaReport run(long id, Task task) {
     try {
-      Optional<String> problem =
-          switch (task) {
-            case Copy copy -> copy(copy);
-            case Verify verify -> verify(verify);
-            case Inspect inspect -> inspect(inspect);
-          };
-      return new ReplicaReport(
-          id, problem.isEmpty() ? Outcome.DONE : Outcome.UNREADABLE, problem.orElse(""));
+      return switch (task) {
+        case Copy copy -> copy(id, copy);
+        case Verify verify -> report(id, verify(verify));
+        case Inspect inspect -> report(id, inspect(inspect));
+      };
     } catch (IOException | RuntimeException | LinkageError e) {
       return new ReplicaReport(id, Outcome.FAILED, e.toString());
     }
   }
 
-  /** Returns why a source cannot be read, and throws if the copy cannot be written. */
-  private Optional<String> copy(Copy work) throws IOException {
+  private static ReplicaReport report(long id, Optional<String> problem) {
+    return new ReplicaReport(
+        id, problem.isEmpty() ? Outcome.DONE : Outcome.UNREADABLE, problem.orElse(""));
+  }
+
+  /** Reports a source that cannot be read, and throws if the copy cannot be written. */
+  private ReplicaReport copy(long id, Copy work) throws IOException {
     DatasetDirectory from = store.directoryAt(work.from);
     DatasetDirectory to = store.directoryAt(work.to);
     SavedFileReader reader =
         SavedFileReader.outsideAnEpoch(scope, store, work.from, self, work.addresses);
+    if (work.urgent) {
+      reader.pace();
+    }
     // A shared directory must exist, or a path that is not shared would silently take the file.
     if (!work.to.isShared()) {
       to.files().makeDirectory(to.location());
@@ -178,7 +183,9 @@ public final class FileCopier {
         for (Manifest.Segment segment : source.segments) {
           SegmentSearch search = new SegmentSearch(reader, source.file, segment);
           if (!append(search, work.partBytes, file)) {
-            return Optional.of(
+            return new ReplicaReport(
+                id,
+                reader.hasFetched() ? Outcome.READ_IN_PART : Outcome.UNREADABLE,
                 work.from.isShared()
                     ? from.locationOf(segment.file()) + " is missing or fails its checksum"
                     : "no good copy is within reach");
@@ -187,7 +194,7 @@ public final class FileCopier {
       }
       file.commit();
     }
-    return Optional.empty();
+    return report(id, Optional.empty());
   }
 
   /** Returns whether all of the segment was found. */

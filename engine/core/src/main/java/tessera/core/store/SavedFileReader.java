@@ -33,6 +33,10 @@ import tessera.protocol.Reply;
  */
 public final class SavedFileReader {
   private static final int FETCHES_AHEAD = 16;
+
+  /** A reader that {@linkplain #pace paces} itself has its fetches queue for about this long. */
+  private static final Duration PACED_DELAY = Duration.ofSeconds(1);
+
   private static final Duration OWN_DISK_PATIENCE = Duration.ofSeconds(2);
   private static final int OWN_DISK_BYTES_PER_MILLI = 20_000;
   private static final Duration STORE_PATIENCE = Duration.ofMinutes(1);
@@ -65,6 +69,9 @@ public final class SavedFileReader {
   private final Map<String, Integer> members = new HashMap<>();
   private final Set<Attempt> unanswered = ConcurrentHashMap.newKeySet();
   private volatile boolean ownDiskIsSlow;
+  private volatile boolean hasFetched;
+  private boolean paced;
+  private int fetchesAhead = FETCHES_AHEAD;
 
   private SavedFileReader(
       Scope scope,
@@ -108,6 +115,20 @@ public final class SavedFileReader {
     List<String> names = addresses.keySet().stream().sorted().toList();
     Reader reader = new Reader(names, new Grid(names.size(), 1), names.indexOf(self));
     return new SavedFileReader(scope, store, place, reader, addresses, /* restoring= */ false);
+  }
+
+  /**
+   * Has it ask for no more at once than a slow link carries before the requests time out. That is
+   * for files with too few holders to pass a slow one over. Only one task may then use it.
+   */
+  void pace() {
+    paced = true;
+    fetchesAhead = 1;
+  }
+
+  /** Whether any bytes have come from another worker. */
+  boolean hasFetched() {
+    return hasFetched;
   }
 
   /** The file's holders, in the order in which to try them. */
@@ -213,13 +234,21 @@ public final class SavedFileReader {
 
   private Optional<List<Payload>> fetch(Attempt attempt, FileRange range) {
     List<Payload> chunks = new ArrayList<>();
-    Queue<CompletableFuture<WorkerStore.Fetched>> asked = new ArrayDeque<>();
+    record Fetch(CompletableFuture<WorkerStore.Fetched> outcome, long askedNanos) {}
+    Queue<Fetch> asked = new ArrayDeque<>();
     for (long at = 0; at < range.bytes() || !asked.isEmpty(); ) {
-      for (; at < range.bytes() && asked.size() < FETCHES_AHEAD; at += range.chunkBytes()) {
-        asked.add(store.fetch(attempt.first, range.request(attempt.onward, place.dataset(), at)));
+      for (; at < range.bytes() && asked.size() < fetchesAhead; at += range.chunkBytes()) {
+        var request = range.request(attempt.onward, place.dataset(), at);
+        asked.add(new Fetch(store.fetch(attempt.first, request), scope.nowNanos()));
       }
-      WorkerStore.Fetched outcome = scope.await(asked.remove());
+      Fetch oldest = asked.remove();
+      WorkerStore.Fetched outcome = scope.await(oldest.outcome);
+      if (paced) {
+        boolean prompt = scope.nowNanos() - oldest.askedNanos < PACED_DELAY.toNanos();
+        fetchesAhead = Math.clamp(prompt ? fetchesAhead + 1 : fetchesAhead / 2, 1, FETCHES_AHEAD);
+      }
       if (outcome.reply() instanceof Reply.Accepted) {
+        hasFetched = true;
         chunks.add(outcome.bytes());
       } else if (outcome.reply() instanceof Reply.Busy) {
         return Optional.empty();
