@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.testkit.world.EventQueue.MILLISECOND;
 import static tessera.testkit.world.EventQueue.SECOND;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import tessera.api.Codec;
@@ -82,7 +85,11 @@ class OverloadTest {
   private void assertBacksOff(ObjLongConsumer<Machine> delay) {
     Submission job = running("first", 1);
 
-    List<Long> waits = IntStream.range(1, 4).mapToObj(n -> timeToLeaveOut(job, n, delay)).toList();
+    // A lagging worker may be taken for dead, which says nothing of the back-off.
+    List<Long> waits = new ArrayList<>();
+    for (int worker = 1; waits.size() < 3; worker++) {
+      timeToLeaveOut(job, worker, delay).ifPresent(waits::add);
+    }
 
     assertThat(waits.subList(0, 2)).allMatch(wait -> wait < SECOND);
     assertThat(waits.get(2)).isGreaterThanOrEqualTo(4 * SECOND);
@@ -108,6 +115,7 @@ class OverloadTest {
                 WORKERS,
                 0));
     serving.submit();
+    await(serving::accepted);
     world.eventQueue().runFor(2 * SECOND);
     cluster.controllers().getFirst().process().orElseThrow().children().stream()
         .filter(driver -> driver.job().equals("counters"))
@@ -119,21 +127,25 @@ class OverloadTest {
     assertThat(events(serving, "recovery")).hasSize(1);
   }
 
-  /** From the verdict to the end of the epoch. */
-  private long timeToLeaveOut(Submission job, int worker, ObjLongConsumer<Machine> delay) {
+  /** From the verdict to the end of the epoch; empty if that ended for the worker's silence. */
+  private OptionalLong timeToLeaveOut(Submission job, int worker, ObjLongConsumer<Machine> delay) {
     Machine machine = cluster.workers().get(worker);
     String name = cluster.nameOf(machine);
     delay.accept(machine, 200 * MILLISECOND);
     await(() -> events(job, "slow_machine").size() == worker);
     Event verdict = events(job, "slow_machine").getLast();
     long start = world.eventQueue().now();
-    await(
-        () ->
-            job.events().stream()
-                .dropWhile(event -> !event.equals(verdict))
-                .anyMatch(event -> event.get("cause").orElse("").contains(name)));
+    await(() -> causesAfter(job, verdict).anyMatch(cause -> cause.contains(name)));
     delay.accept(machine, 0);
-    return world.eventQueue().now() - start;
+    return causesAfter(job, verdict).anyMatch((name + " stopped answering")::equals)
+        ? OptionalLong.empty()
+        : OptionalLong.of(world.eventQueue().now() - start);
+  }
+
+  private static Stream<String> causesAfter(Submission job, Event first) {
+    return job.events().stream()
+        .dropWhile(event -> !event.equals(first))
+        .flatMap(event -> event.get("cause").stream());
   }
 
   /** Unlike a lag, this is steady, and never silences the worker for so long that it seems dead. */

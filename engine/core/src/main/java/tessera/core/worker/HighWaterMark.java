@@ -38,6 +38,7 @@ public final class HighWaterMark {
   private final String stateDirectory;
   private final String location;
   private final Scope scope;
+  private final Runnable onProblem;
   private MetadataVersion seen = new MetadataVersion(0, 0, 0);
   private boolean seenNoChange;
   private boolean writing;
@@ -45,8 +46,13 @@ public final class HighWaterMark {
   private volatile long disk;
   private volatile boolean diskIsSaved;
 
-  /** {@code newDisk} becomes the disk's id if it has none. */
-  public HighWaterMark(Environment environment, String stateDirectory, long newDisk) {
+  /**
+   * {@code newDisk} becomes the disk's id if it has none. {@code onProblem} runs when writes begin
+   * to fail.
+   */
+  public HighWaterMark(
+      Environment environment, String stateDirectory, long newDisk, Runnable onProblem) {
+    this.onProblem = onProblem;
     this.stateDirectory = stateDirectory;
     disk = newDisk;
     files = environment.files();
@@ -139,7 +145,11 @@ public final class HighWaterMark {
             files.move(Map.of(location + ".new", location));
             writeProblem = "";
           } catch (IOException e) {
+            boolean first = writeProblem.isEmpty();
             writeProblem = "cannot write to its disk: " + e.getMessage();
+            if (first) {
+              scope.post(onProblem);
+            }
             throw e;
           } finally {
             scope.sleep(WRITE_INTERVAL);

@@ -58,7 +58,11 @@ public final class WorkerNode {
     copier = new FileCopier(environment.scheduler(), store, settings.member().name());
     tables = new ShardServer(environment.scheduler(), store);
     highWaterMark =
-        new HighWaterMark(environment, settings.stateDirectory(), settings.member().incarnation());
+        new HighWaterMark(
+            environment,
+            settings.stateDirectory(),
+            settings.member().incarnation(),
+            this::heartbeat);
     metadataCopy = new WitnessFiles(environment, settings.stateDirectory());
     jars = new JarStore(environment, settings.stateDirectory(), peers.requests, _ -> jarSources);
     log = new LogFile(environment, settings.stateDirectory());
