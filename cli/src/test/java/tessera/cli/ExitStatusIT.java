@@ -132,7 +132,8 @@ class ExitStatusIT {
   void revokingADirectoryOfAnEarlierReleaseShutsOutNoNamesake() throws IOException {
     List<String> grant = List.of("cluster", "grant", "cluster", "--role=read", "--output");
     String other = Command.start(work, grant, "alice/prod").succeeds().out().strip();
-    Command.start(work, grant, "bob/prod").succeeds();
+    String own = Command.start(work, grant, "bob/prod").succeeds().out().strip();
+    Files.delete(work.resolve("bob/prod/replaced").resolve(own));
     Files.delete(work.resolve("bob/prod/replaced"));
 
     Command revoke = Command.start(work, "cluster", "revoke", "cluster", "bob/prod");

@@ -7,6 +7,7 @@ import java.security.SecureRandom;
 import java.util.List;
 import tessera.protocol.Frames;
 import tessera.protocol.JobSpec;
+import tessera.protocol.Locations;
 
 /** A job to submit with {@link Client#run}. Its settings are those of {@code tessera run}. */
 public final class JobRequest {
@@ -56,9 +57,15 @@ public final class JobRequest {
     return this;
   }
 
-  /** An absolute path or a URI. By default, the workers' own disks. */
+  /**
+   * A path, which starts from the current directory, or a URI. By default, the workers' own disks.
+   */
   public JobRequest checkpoints(String checkpoints) {
-    this.checkpoints = checkpoints;
+    // Nodes check for a missing mount only if the location is an absolute path.
+    this.checkpoints =
+        checkpoints.isEmpty() || Locations.isUri(checkpoints)
+            ? checkpoints
+            : Path.of(Locations.withoutScheme(checkpoints)).toAbsolutePath().toString();
     return this;
   }
 

@@ -1,5 +1,8 @@
 package tessera.core.job;
 
+import static tessera.protocol.Locations.isUri;
+import static tessera.protocol.Locations.withoutScheme;
+
 import java.io.IOException;
 import java.nio.file.InvalidPathException;
 import java.nio.file.LinkOption;
@@ -178,20 +181,6 @@ public final class Arguments implements Options {
     } catch (InvalidPathException e) {
       throw new BadInputException("not a valid path: " + e.getMessage());
     }
-  }
-
-  /** Hadoop writes hdfs:/path and file:/path too, which must not pass for relative paths. */
-  private static boolean isUri(String location) {
-    return location.matches("(?s)([a-z][a-z0-9]*://|(hdfs|viewfs|s3a?):/|generated:).*")
-        && !location.startsWith("file://");
-  }
-
-  private static String withoutScheme(String location) {
-    String path = location.replaceFirst("^file:(//(?i:localhost)(?=/)|//|(?=/))", "");
-    if (location.startsWith("file://") && !path.startsWith("/")) {
-      throw new BadInputException(location + " names a host; write file:///PATH, or only the path");
-    }
-    return path;
   }
 
   /**

@@ -29,7 +29,7 @@ import tessera.protocol.Role;
  * cluster.properties   the cluster's id and its controllers' addresses
  * credentials/         the holder's {@link Credentials}
  * authority/           the {@link Authority}, only where credentials are issued
- * replaced/            in a granted directory, a note of each of its earlier credentials
+ * replaced/            in a granted directory, a note of the present and each earlier credentials
  * </pre>
  */
 public final class ClusterDirectory {
@@ -231,7 +231,8 @@ public final class ClusterDirectory {
         DurableFiles.write(output.resolve(ZOOKEEPER_SETTINGS), Files.readString(zooKeeperSettings));
       }
     }
-    noteReplaced(output, replaced);
+    // Noted now, since a copy of other credentials over these leaves no note.
+    noteReplaced(output, List.of(new Held(grant.identity(), true)));
     writeSettings(output);
     return grant;
   }
@@ -255,7 +256,8 @@ public final class ClusterDirectory {
 
   /**
    * The credentials in a granted directory, and those that they replaced and that have not expired.
-   * Earlier releases kept no note of those.
+   * If the present ones have no note, they were copied in or an earlier release granted them, and
+   * the notes may be incomplete.
    */
   public List<Held> heldBy(ClusterDirectory granted) throws IOException {
     List<Held> held = new ArrayList<>();
@@ -268,9 +270,15 @@ public final class ClusterDirectory {
           held.add(parseNote(note));
         }
       }
-    } else if (current.isPresent() && authority().isPresent()) {
+    }
+    List<Long> noted = held.stream().map(each -> each.identity().serial()).toList();
+    if (current.isPresent()
+        && !noted.contains(current.get().getSerialNumber().longValue())
+        && authority().isPresent()) {
       for (Identity namesake : requireAuthority().earlierNamesakes(current.get())) {
-        held.add(new Held(namesake, false));
+        if (!noted.contains(namesake.serial())) {
+          held.add(new Held(namesake, false));
+        }
       }
     }
     held.removeIf(each -> each.identity().hasExpired(Instant.now()));

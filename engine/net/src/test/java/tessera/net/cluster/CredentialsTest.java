@@ -89,11 +89,28 @@ class CredentialsTest {
     assertThat(cluster.heldBy(ClusterDirectory.open(billing)))
         .containsExactly(new Held(second, true));
 
+    Files.delete(billing.resolve("replaced").resolve(second.serialText()));
     Files.delete(billing.resolve("replaced"));
     Identity third = cluster.grant("renamed", Role.READ, DAY, billing).identity();
 
     assertThat(cluster.heldBy(ClusterDirectory.open(billing)))
         .containsOnly(new Held(first, false), new Held(second, true), new Held(third, true));
+  }
+
+  @Test
+  void credentialsThatWereReplacedByACopyAreStillHeld() throws IOException {
+    Path billing = work.resolve("billing");
+    Path fresh = work.resolve("fresh");
+    Identity first = cluster.grant("billing", Role.READ, DAY, billing).identity();
+    Identity second = cluster.grant("billing", Role.READ, DAY, fresh).identity();
+    Identity third = cluster.grant("billing", Role.READ, DAY, fresh).identity();
+    for (String file : List.of("credentials/certificate.pem", "credentials/key.pem")) {
+      Files.write(billing.resolve(file), Files.readAllBytes(fresh.resolve(file)));
+    }
+
+    assertThat(cluster.heldBy(ClusterDirectory.open(billing)))
+        .containsExactlyInAnyOrder(
+            new Held(first, true), new Held(second, false), new Held(third, true));
   }
 
   @Test
@@ -103,7 +120,11 @@ class CredentialsTest {
     try (Stream<Path> files = Files.walk(work.resolve("client"))) {
       assertThat(files.filter(Files::isRegularFile).map(file -> file.getFileName().toString()))
           .containsExactlyInAnyOrder(
-              "cluster.properties", "authority.pem", "certificate.pem", "key.pem");
+              "cluster.properties",
+              "authority.pem",
+              "certificate.pem",
+              "key.pem",
+              client.identity().serialText());
     }
     KeyMaterial own = client.current();
     assertThat(own.key()).isNotEqualTo(cluster.credentials().current().key());

@@ -1,0 +1,34 @@
+package tessera.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class JobRequestTest {
+  @ParameterizedTest
+  @CsvSource({
+    "file:///shared/saved/, /shared/saved",
+    "file:/shared/saved, /shared/saved",
+    "file://localhost/shared/saved, /shared/saved",
+    "/shared/saved, /shared/saved",
+    "hdfs://nn/saved, hdfs://nn/saved",
+    "'', ''"
+  })
+  void checkpointsOnAMountAreSentAsAPath(String given, String sent) {
+    assertThat(sent(given)).isEqualTo(sent);
+  }
+
+  @Test
+  void checkpointsDoNotDependOnTheDirectoryOfANode() {
+    assertThat(sent("saved")).isEqualTo(Path.of("saved").toAbsolutePath().toString());
+    assertThatThrownBy(() -> sent("file://host/saved")).hasMessageContaining("names a host");
+  }
+
+  private static String sent(String checkpoints) {
+    return new JobRequest("counters").checkpoints(checkpoints).toSpec().checkpoints();
+  }
+}

@@ -1,0 +1,23 @@
+package tessera.protocol;
+
+import tessera.api.BadInputException;
+
+/** Tells the locations in a store from the paths of mounted file systems. */
+public final class Locations {
+  private Locations() {}
+
+  /** Hadoop writes hdfs:/path and file:/path too, which must not pass for relative paths. */
+  public static boolean isUri(String location) {
+    return location.matches("(?s)([a-z][a-z0-9]*://|(hdfs|viewfs|s3a?):/|generated:).*")
+        && !location.startsWith("file://");
+  }
+
+  /** The path in a location that is no {@linkplain #isUri URI}. It may be relative. */
+  public static String withoutScheme(String location) {
+    String path = location.replaceFirst("^file:(//(?i:localhost)(?=/)|//|(?=/))", "");
+    if (location.startsWith("file://") && !path.startsWith("/")) {
+      throw new BadInputException(location + " names a host; write file:///PATH, or only the path");
+    }
+    return path;
+  }
+}
