@@ -23,6 +23,7 @@ import tessera.api.Tables;
 import tessera.jobs.counters.Counters;
 import tessera.protocol.Event;
 import tessera.protocol.JobSpec;
+import tessera.protocol.JobState;
 import tessera.testkit.cluster.Cluster;
 import tessera.testkit.cluster.ClusterShape;
 import tessera.testkit.cluster.Submission;
@@ -115,7 +116,7 @@ class OverloadTest {
                 WORKERS,
                 0));
     serving.submit();
-    await(serving::accepted);
+    await(() -> serving.state() == JobState.RUNNING);
     world.eventQueue().runFor(2 * SECOND);
     cluster.controllers().getFirst().process().orElseThrow().children().stream()
         .filter(driver -> driver.job().equals("counters"))
