@@ -391,6 +391,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A leader that resigned beside a standby with a hung disk was never replaced](resigned-leader-is-never-replaced.md)
 - [Restarts hid an old metadata store, and three controllers hid the reason for stopping](restarts-defeat-rollback-check.md)
 - [`restore --jar` accepted a jar that did not fit the backup](restore-accepts-jar-that-does-not-fit.md)
+- [A restored jar with another partitioner hid saved keys](restore-jar-with-other-partitioner-hides-keys.md)
 - [`restore` discarded the checkpoint of a failed batch job](restore-discards-failed-batch-job.md)
 - [A restore hung after a worker's pause](restore-hangs-after-worker-pause.md)
 - [A restore never gave up while one disk hung](restore-never-gives-up-on-hung-disk.md)

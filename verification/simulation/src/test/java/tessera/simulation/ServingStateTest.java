@@ -38,6 +38,7 @@ import tessera.api.Controller;
 import tessera.api.Fields;
 import tessera.api.FileInput;
 import tessera.api.Job;
+import tessera.api.Lifetime;
 import tessera.api.LongTable;
 import tessera.api.Merge;
 import tessera.api.Options;
@@ -496,6 +497,62 @@ class ServingStateTest {
 
     assertThatThrownBy(() -> terminal.restore(Optional.of(new byte[] {1, 2, 3})))
         .hasMessageContainingAll("BAD_INPUT", "differ between the backup and its code", kind);
+  }
+
+  /** The second range moves only the last of the keys. */
+  @ParameterizedTest
+  @CsvSource({"longs, 1003", "objects, 1003", "longs, 1000", "objects, 1000"})
+  void restoredJobFailsIfItsJarPlacesAnySavedKeyElsewhere(String kind, long end) {
+    serve(withRange(kind, 1000), List.of());
+    terminal.backUp();
+    cluster.offer("job", () -> withRange(kind, end));
+
+    terminal.restore(Optional.of(new byte[] {1, 2, 3}));
+
+    if (end == 1000) {
+      assertThat(get("copy")).isEqualTo(100);
+    } else {
+      assertThatThrownBy(() -> get("copy")).hasMessageContaining("Refused");
+      world.eventQueue().runFor(SECOND);
+      List<Reply> replies = new ArrayList<>();
+      client.ask(new Request.Describe(), replies::add);
+      await(() -> !replies.isEmpty());
+      assertThat(((Reply.Described) replies.getFirst()).status().jobs().toString())
+          .contains("table \"ranged\"", "partitioner");
+    }
+  }
+
+  private static Job withRange(String kind, long end) {
+    return (tables, _) -> {
+      serveCounts(tables);
+      Partitioner range = Partitioner.range(0, end);
+      LongTable longs = tables.longs(kind.equals("longs") ? "ranged" : "spare", range, Merge.sum());
+      var objects =
+          tables.objects(
+              kind.equals("objects") ? "ranged" : "spare",
+              Codec.STRING,
+              Codec.LONG,
+              Long::parseLong,
+              range,
+              Long::sum,
+              Lifetime.JOB);
+      var fill =
+          tables.kernel(
+              "fill",
+              partition -> {
+                for (long key = 0; key <= 334; key++) {
+                  if (kind.equals("longs")) {
+                    partition.of(longs).update(key, 1);
+                  } else {
+                    partition.of(objects).update(Long.toString(key), 1L);
+                  }
+                }
+              });
+      return controller -> {
+        controller.round(fill);
+        controller.serveForever();
+      };
+    };
   }
 
   /** Such a backup does not say what its job declared, and names each table by its index. */

@@ -21,9 +21,16 @@ import tessera.protocol.Wire;
  * every worker its next segments.
  */
 public final class RestorePlan {
-  /** One worker's chains, and the addresses of the live holders of their checkpoint files. */
+  /**
+   * One worker's chains, and the addresses of the live holders of their checkpoint files.
+   *
+   * @param checksKeys whether to make sure that the job's code places each key where it was saved
+   */
   record Command(
-      List<Manifest.Chain> chains, List<Manifest.SavedFile> files, Map<String, String> addresses) {}
+      List<Manifest.Chain> chains,
+      List<Manifest.SavedFile> files,
+      Map<String, String> addresses,
+      boolean checksKeys) {}
 
   /**
    * How a restore went.
@@ -56,11 +63,14 @@ public final class RestorePlan {
   private final Map<SavedFileName, Manifest.SavedFile> files = new HashMap<>();
   private final Map<Integer, Deque<Manifest.Chain>> left = new TreeMap<>();
   private final Map<String, String> addresses;
+  private final boolean checksKeys;
   private Result result = new Result(List.of(), List.of(), List.of());
 
   /** The addresses are those of all live workers, by name, whether or not they are in the epoch. */
-  public RestorePlan(Manifest manifest, Placement placement, Map<String, String> addresses) {
+  public RestorePlan(
+      Manifest manifest, Placement placement, Map<String, String> addresses, boolean checksKeys) {
     this.addresses = addresses;
+    this.checksKeys = checksKeys;
     manifest.files().forEach(file -> files.put(file.name(), file));
     for (Manifest.Chain chain : manifest.chains()) {
       left.computeIfAbsent(placement.ownerOf(chain.partition()), _ -> new ArrayDeque<>())
@@ -116,7 +126,7 @@ public final class RestorePlan {
         .flatMap(file -> file.holders().stream())
         .filter(addresses::containsKey)
         .forEach(holder -> live.put(holder, addresses.get(holder)));
-    return Wire.encode(Command.class, new Command(chains, needed, live));
+    return Wire.encode(Command.class, new Command(chains, needed, live, checksKeys));
   }
 
   /** Any file that cannot be read because too few of its holders are alive. */

@@ -34,10 +34,13 @@ import tessera.protocol.Wire;
  * One worker's part in a restore: it finds each segment of its chains, and applies them in order.
  */
 public final class RestoreStep implements Step {
-  /** Takes the next segment of a chain, whose checksum was good. */
-  @FunctionalInterface
+  /** The tables that are to be filled. */
   public interface Target {
+    /** Takes the next segment of a chain, whose checksum was good. */
     void restore(int table, int partition, InputStream segment) throws IOException;
+
+    /** Fails the job if a partition holds a key that belongs in another. */
+    void checkKeys(int table, int partition);
   }
 
   /** A read waits for a disk or a peer, and chains have many small segments, so reads overlap. */
@@ -73,7 +76,7 @@ public final class RestoreStep implements Step {
     scope = context.scope();
     this.command =
         command.length == 0
-            ? new RestorePlan.Command(List.of(), List.of(), Map.of())
+            ? new RestorePlan.Command(List.of(), List.of(), Map.of(), /* checksKeys= */ false)
             : Wire.decode(RestorePlan.Command.class, command);
     reader = SavedFileReader.inEpoch(context, store, this.command.addresses());
     this.command.files().forEach(file -> files.put(file.name(), file));
@@ -159,6 +162,9 @@ public final class RestoreStep implements Step {
       if (!apply(read)) {
         return;
       }
+    }
+    if (command.checksKeys()) {
+      chains.forEach(chain -> tables.checkKeys(chain.table(), chain.partition()));
     }
   }
 

@@ -104,6 +104,11 @@ public final class RoundRunner {
     tables.all().get(table).partition(partition).restore(segment);
   }
 
+  /** Fails the job if a restored partition holds a key that belongs in another. */
+  public void checkKeys(int table, int partition) {
+    tables.all().get(table).checkKeys(partition);
+  }
+
   /**
    * This worker's part in a round, whose {@link Step#finish} makes the pending version the frozen
    * one. Called on a task, after the previous step has finished on every worker.

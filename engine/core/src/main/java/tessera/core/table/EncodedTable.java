@@ -1,6 +1,7 @@
 package tessera.core.table;
 
 import java.nio.ByteBuffer;
+import java.util.function.IntConsumer;
 import tessera.api.Codec;
 import tessera.api.KeyHash;
 import tessera.api.ObjectTable;
@@ -56,6 +57,12 @@ public final class EncodedTable<K, V> extends OwnedTable<ObjectPartition<K, V>> 
         placedByEncoding
             ? KeyHash.of(key, at, length)
             : declared.placement().applyAsLong(TableCodecs.readKey(declared, key, at, length)));
+  }
+
+  @Override
+  void forEachPlace(int partition, IntConsumer visitor) {
+    partition(partition)
+        .forEachKey((bytes, at, length) -> visitor.accept(partitionOfKey(bytes, at, length)));
   }
 
   public static void writeEntry(ByteBuffer out, int partition, int offset, byte[] key) {

@@ -2,6 +2,7 @@ package tessera.core.table;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Partitioner;
@@ -47,6 +48,11 @@ public final class NumberTable extends OwnedTable<NumberPartition> {
   /** How many longs a value has. */
   public int width() {
     return width;
+  }
+
+  @Override
+  void forEachPlace(int partition, IntConsumer visitor) {
+    partition(partition).forEach((key, _, _) -> visitor.accept(partitionOf(key)));
   }
 
   /** An owned partition of a table with dense keys. */

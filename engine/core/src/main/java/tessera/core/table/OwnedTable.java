@@ -5,12 +5,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Partitioner;
 import tessera.api.Table;
 import tessera.core.table.partition.TablePartition;
 import tessera.core.table.primitive.Merger;
+import tessera.protocol.Failure;
 import tessera.protocol.Placement;
 import tessera.protocol.WireException;
 
@@ -64,6 +66,29 @@ public abstract sealed class OwnedTable<P extends TablePartition>
     }
     return partition;
   }
+
+  /**
+   * Fails the job if a restored partition holds a key that belongs in another, where reads would
+   * not find it. A partitioner is code, so only the keys can show that it has changed.
+   */
+  public final void checkKeys(int partition) {
+    if (table.keys() instanceof Partitioner) {
+      forEachPlace(
+          partition,
+          place -> {
+            if (place != partition) {
+              throw new Failure.Expected(
+                  ("table \"%s\" has saved a key in partition %d that the job's code puts in %d."
+                          + " Its partitioner, placement and key codec must stay as they were; if"
+                          + " the job was restored with --jar, cancel it, and restore it with such a jar")
+                      .formatted(name(), partition, place));
+            }
+          });
+    }
+  }
+
+  /** For each key in an owned partition, visits the partition that it belongs in. */
+  abstract void forEachPlace(int partition, IntConsumer visitor);
 
   public @Nullable P partitionIfOwned(int partition) {
     return partitions.get(partition);

@@ -38,7 +38,8 @@ class RestorePlanTest {
               .toList(),
           0);
 
-  private final RestorePlan plan = new RestorePlan(manifest, placement, Map.of());
+  private final RestorePlan plan =
+      new RestorePlan(manifest, placement, Map.of(), /* checksKeys= */ false);
 
   @Test
   void everySegmentGoesToItsOwnerOnceAndInOrderInMessagesThatStaySmall() {

@@ -64,6 +64,8 @@ final class CheckpointCoordinator implements Dataset.Owner {
   /** Whether this epoch takes no more checkpoints. */
   private boolean suspended;
 
+  private boolean hasRestored;
+
   /** The worker whose file of the checkpoint in flight was the last to be durable. */
   private Optional<Field> slowest = Optional.empty();
 
@@ -110,6 +112,7 @@ final class CheckpointCoordinator implements Dataset.Owner {
    */
   void restored(List<SegmentSearch.BadCopy> bad) {
     Optional<Manifest> from = metadata.checkpoint.get();
+    hasRestored = true;
     state.resumed(from, now());
     currentCut =
         from.map(saved -> new ConsistentCut(saved.round(), restoredHistory()))
@@ -118,6 +121,11 @@ final class CheckpointCoordinator implements Dataset.Owner {
     wanted = false;
     dataset.repairNow(bad);
     maybeBegin(false);
+  }
+
+  /** Whether an epoch of this run has got that far. Until then the job's code may be new. */
+  boolean hasRestored() {
+    return hasRestored;
   }
 
   /** {@code last} says whether the program expects only its output to follow. */

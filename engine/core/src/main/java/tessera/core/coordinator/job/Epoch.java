@@ -189,7 +189,10 @@ final class Epoch {
       case DriverMessage.Restore _ ->
           restore(
               new RestorePlan(
-                  checkpoints.state.restoring(), plan.placement(), executors.addresses()));
+                  checkpoints.state.restoring(),
+                  plan.placement(),
+                  executors.addresses(),
+                  /* checksKeys= */ !checkpoints.hasRestored()));
       case DriverMessage.Restored(RestorePlan.Result result) -> {
         driverPlace = "the program";
         if (result.isWhole()) {

@@ -82,6 +82,21 @@ public final class ObjectPartition<K, V> implements TablePartition {
         });
   }
 
+  /** Takes a key that is still encoded. */
+  @FunctionalInterface
+  public interface KeyVisitor {
+    void visit(byte[] bytes, int at, int length);
+  }
+
+  public void forEachKey(KeyVisitor visitor) {
+    frozen.forEach(
+        address -> {
+          byte[] slab = frozen.log().slab(address);
+          int at = Log.offset(address);
+          visitor.visit(slab, LogRecord.keyAt(slab, at), LogRecord.keyLength(slab, at));
+        });
+  }
+
   /** Adds writes from a message, which has them as a {@link WriteBuffer} does. */
   public synchronized void receive(byte[] bytes, int from, int byteCount) {
     for (int at = from, end = from + byteCount, size; at < end; at += size) {

@@ -2,6 +2,7 @@ package tessera.core.worker.epoch;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -322,7 +323,7 @@ public final class WorkerEpoch {
         case RESTORE -> {
           // A large checkpoint takes several steps.
           RoundRunner filled = runner == null ? newRunner() : runner();
-          yield new RestoreStep(context, store, filled::restore, own);
+          yield new RestoreStep(context, store, targetOf(filled), own);
         }
         case ROUND, QUIET_ROUND -> runner().round(command.common(), own);
         case SHARE -> runner().share(command.input(), command.common());
@@ -401,6 +402,20 @@ public final class WorkerEpoch {
       return Stream.concat(
           Stream.ofNullable(runner).flatMap(changing -> changing.hotKeys().stream()),
           inputs().stream().flatMap(input -> input.hotKeys().stream()));
+    }
+
+    private static RestoreStep.Target targetOf(RoundRunner runner) {
+      return new RestoreStep.Target() {
+        @Override
+        public void restore(int table, int partition, InputStream segment) throws IOException {
+          runner.restore(table, partition, segment);
+        }
+
+        @Override
+        public void checkKeys(int table, int partition) {
+          runner.checkKeys(table, partition);
+        }
+      };
     }
 
     private RoundRunner newRunner() {
