@@ -14,4 +14,4 @@ Date: 2027-01-07. Status: fixed, unless the job accepts the file both as CSV and
 
 **The cost.** One more parse of such a split, in a recovery that knows neither names nor times; not measured.
 
-**What is left.** Without a header, a job that takes any text, such as a graph with text ids, could have read that file either way. Its records are the same for a copy and for a rename, so it still asks for `_same-names`.
+**What is left.** Without a header, a job that takes any text, such as a graph with text ids, could have read that file either way. Its records are the same for a copy and for a rename, so it still asks for `_same-names`. `ServingStateTest.copiedCsvThatTheJobWouldAlsoAcceptAsTextNeedsNoConfirmation` shows that, and is expected to fail.

@@ -1083,6 +1083,22 @@ class ServingStateTest {
     assertThat(get("job")).isEqualTo(100);
   }
 
+  /** What that release recorded is the same as after the rename in the next test. */
+  @Test
+  @Tag("known-bug")
+  void copiedCsvThatTheJobWouldAlsoAcceptAsTextNeedsNoConfirmation() {
+    byte[] content = "a,2026-01-01 10:00:00\n".repeat(500).getBytes(UTF_8);
+    world.shared().put(INPUT + ".csv", content);
+    Submission job = serve(onColumns("name", "time"), DIRECTORY);
+
+    world.shared().put(INPUT + ".csv", content);
+    restartAsOfTheFirstRelease(DIRECTORY);
+
+    assertThrows(AssertionError.class, () -> get("job"));
+    awaitDoubtAboutNames(job);
+    confirmNamesAndResume(job);
+  }
+
   @Test
   void jobOfTheFirstReleaseNoticesARenameToCsvIfItsParserTakesBoth() {
     byte[] content = "a,2026-01-01 10:00:00\n".repeat(500).getBytes(UTF_8);
