@@ -178,6 +178,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A backup waited for missing credentials](backup-waits-for-missing-credentials.md)
 - [A bad record was taken for a missing file, and a wrong path for an outage](bad-record-is-taken-for-a-missing-file.md)
 - [A batch job failed when its checkpoint could not be read from its store](batch-job-fails-without-its-checkpoint-store.md)
+- [A restore failed while the workers lacked the backup's mount](brief-loss-of-mount-fails-restore.md)
 - [`--by host` gave other hosts and counts on a saved graph](by-host-bad-records-differ.md)
 - [`--by host` on a saved graph counted tables for every page](by-host-of-saved-graph-is-refused.md)
 - [A job that was cancelled during its admission could still run](cancel-during-admission-is-forgotten.md)
@@ -309,6 +310,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A glob left out a link into a mount that the leader lacked](link-into-missing-mount-is-left-out.md)
 - [A marker under a mount point hid that a part of the input was not mounted](marker-hides-missing-mount-within-input.md)
 - [A mistyped glob over many empty directories timed out](mistyped-glob-over-empty-directories-times-out.md)
+- [An outage of the job's store failed a restore that had copied everything](outage-of-input-store-fails-restore.md)
 - [A replaced worker that came back answered for the one that had taken its name](replaced-worker-answers-for-its-namesake.md)
 - [A pause of the other workers let a restore pass under a mount point](paused-workers-let-restore-pass-under-mount-point.md)
 - [`restore` waited for a mistyped bucket in `--checkpoints`](restore-waits-for-mistyped-checkpoints-bucket.md)
@@ -445,6 +447,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A slow worker with more threads than the others was never left out](slow-worker-with-more-threads-is-never-left-out.md)
 - [Small temporary blocks came back with zeroed words](small-blocks-are-read-with-zeroed-words.md)
 - [A job with a reduced heap failed, though it could have had the whole heap](smaller-heap-fails-serving-job-in-first-load.md)
+- [A stalled restore of a table replaced a later version](stalled-restore-publishes-again-over-later-table.md)
 - [A state directory named `link/../x` was made in another place](state-directory-after-symlink.md)
 - [The controllers' true state was refused once a new worker had followed an empty one](state-put-back-is-refused-for-a-new-worker.md)
 - [While records waited for a third disk, `status` said that no controller was leading](status-fails-while-records-wait-for-a-third-disk.md)

@@ -180,6 +180,63 @@ class ServingStateTest {
     assertThat(get("copy")).isEqualTo(100);
   }
 
+  @Test
+  void restoreOfATableThatIsAskedForAgainReplacesNoLaterVersion() {
+    publish(2);
+    terminal.run(() -> terminal.backups.backUp(11, "table", Request.BackUp.Kind.TABLE));
+    Scope.Body restore =
+        () -> terminal.backups.restoreTable(12, "table", terminal.directory.open(), true);
+    terminal.run(restore);
+    publish(3);
+    byte[] names = cluster.ensemble().metadata().get("table-names");
+    restart();
+
+    terminal.run(restore);
+
+    assertThat(cluster.ensemble().metadata().get("table-names")).isNotNull().isEqualTo(names);
+  }
+
+  @Test
+  void restoreWaitsForWorkersThatLackTheBackupsMount() {
+    serve(this::withNamedTables, List.of());
+    terminal.backUp();
+    cluster.workers().forEach(worker -> worker.unmount(BACKUP));
+    world
+        .eventQueue()
+        .after(30 * SECOND, () -> cluster.workers().forEach(worker -> worker.setMounted(true)));
+
+    terminal.restore(Optional.empty());
+
+    assertThat(get("copy")).isEqualTo(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreWaitsForTheStoreOfItsInputUntilItsTimeLimit(boolean returns) {
+    serveWithInput(ServingStateTest::onGraph);
+    terminal.backUp();
+    List<Runnable> recovery = new ArrayList<>();
+    terminal.beforeFirstPoll =
+        goOn ->
+            world
+                .eventQueue()
+                .after(
+                    10 * SECOND,
+                    () -> {
+                      recovery.add(world.shared().health().takeDown());
+                      goOn.run();
+                    });
+
+    if (returns) {
+      world.eventQueue().after(40 * SECOND, () -> recovery.getFirst().run());
+      terminal.restore(Optional.empty());
+      assertThat(get("copy")).isEqualTo(100);
+    } else {
+      assertThatThrownBy(() -> terminal.restore(Optional.empty()))
+          .hasMessageContainingAll("gave up after", "cannot use the job's input");
+    }
+  }
+
   private void publish(long id) {
     Job publisher =
         (tables, _) -> {

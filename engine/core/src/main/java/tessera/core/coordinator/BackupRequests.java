@@ -19,6 +19,7 @@ import tessera.core.coordinator.catalog.Catalog;
 import tessera.core.coordinator.checkpoint.SavedHistory;
 import tessera.core.coordinator.job.JobRun;
 import tessera.core.coordinator.job.Jobs;
+import tessera.core.driver.Admission;
 import tessera.core.driver.DriverMessage;
 import tessera.core.driver.Origin;
 import tessera.core.driver.program.History;
@@ -32,6 +33,7 @@ import tessera.core.store.Store;
 import tessera.core.store.Transfer;
 import tessera.core.task.TickClock;
 import tessera.core.task.Ticks;
+import tessera.protocol.Failure;
 import tessera.protocol.JobSpec;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
@@ -64,6 +66,9 @@ final class BackupRequests {
   private static final int MAX_OPEN_TRANSFERS = 16;
   private static final long MAX_KEPT_BYTES = 64 << 20;
   private static final int IDLE_TICKS = 60 * Ticks.PER_SECOND;
+
+  /** Between a restored job's admissions while a store is down. Polls then show the reason. */
+  private static final int OUTAGE_TICKS = 5 * Ticks.PER_SECOND;
 
   private final Term term;
   private final TickClock clock;
@@ -376,6 +381,11 @@ final class BackupRequests {
     /** Its id becomes that of a restored job. */
     private final Dataset dataset;
 
+    /** Why the job's last admission failed, if a store was out of reach. */
+    private String outage = "";
+
+    private long nextAdmissionTick;
+
     Import(Request.Restore request, byte[] encoded) {
       this.request = request;
       BackupContents whole = Wire.decode(BackupContents.class, encoded);
@@ -411,7 +421,7 @@ final class BackupRequests {
             Reply.badInput(
                 "the backup is damaged, or the workers cannot see it: "
                     + copies.unreadableSource().get()));
-      } else if (lackOfWorkers().isEmpty()) {
+      } else if (lackOfWorkers().isEmpty() && clock.now() >= nextAdmissionTick) {
         switch (backup.subject()) {
           case BackupContents.Job job ->
               copies.result(term.nextStamp()).ifPresent(saved -> recordJob(job, saved));
@@ -445,7 +455,7 @@ final class BackupRequests {
 
     private Optional<Reply> checkTable() {
       String name = request.name();
-      if (catalog.latest(name).filter(each -> each.job().equals(origin())).isPresent()) {
+      if (submissions.hasRestoredTable(name, request.id())) {
         return Optional.of(new Reply.Accepted());
       }
       return catalog.isTaken(name) && !request.overwrite()
@@ -456,7 +466,7 @@ final class BackupRequests {
           : Optional.empty();
     }
 
-    /** Stands where a table names its job, so that a later leader recognises this restore. */
+    /** Stands where a table names its job. */
     private String origin() {
       return "restore-" + Long.toHexString(request.id());
     }
@@ -475,7 +485,7 @@ final class BackupRequests {
 
     @Override
     String problem() {
-      return lackOfWorkers().orElseGet(copies::problem);
+      return lackOfWorkers().orElseGet(() -> outage.isEmpty() ? copies.problem() : outage);
     }
 
     private void recordJob(BackupContents.Job job, Manifest checkpoint) {
@@ -502,7 +512,11 @@ final class BackupRequests {
           reply -> {
             writing = false;
             unpin.run();
-            if (!(reply instanceof Reply.Busy)) {
+            if (reply instanceof Reply.Refused(Failure failure) && Admission.isOutage(failure)) {
+              // The copies are kept, and the command decides when to give up.
+              outage = failure.message();
+              nextAdmissionTick = clock.now() + OUTAGE_TICKS;
+            } else if (!(reply instanceof Reply.Busy)) {
               finish(reply);
             }
           });
@@ -523,6 +537,7 @@ final class BackupRequests {
       writing = true;
       Term.Changes changes = new Term.Changes();
       catalog.restore(request.name(), origin(), table, manifest, changes);
+      submissions.recordRestoredTable(request.name(), request.id(), changes);
       term.write(changes, () -> finish(new Reply.Accepted()));
     }
 

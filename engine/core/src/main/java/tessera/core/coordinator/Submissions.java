@@ -121,6 +121,9 @@ final class Submissions {
   /** The last jobs that were cancelled before they were recorded. Their clients may ask again. */
   private final MetadataEntry<ErasedJobs> cancelled;
 
+  /** The last restores of tables. One that is asked for again must not replace a later version. */
+  private final MetadataEntry<ErasedJobs> restoredTables;
+
   Submissions(
       ProcessPool drivers,
       Environment environment,
@@ -140,6 +143,7 @@ final class Submissions {
     this.jobs = jobs;
     erased = new MetadataEntry<>(term, "erased-jobs", ErasedJobs.class);
     cancelled = new MetadataEntry<>(term, "cancelled-submissions", ErasedJobs.class);
+    restoredTables = new MetadataEntry<>(term, "restored-tables", ErasedJobs.class);
     scope = new Scope(environment.scheduler(), _ -> {});
   }
 
@@ -569,6 +573,14 @@ final class Submissions {
   /** Whether a job that is being recorded needs this version of a published table. */
   boolean hasPinned(long version) {
     return unlisted.stream().anyMatch(job -> job.hasPinned(version));
+  }
+
+  boolean hasRestoredTable(String name, long restore) {
+    return listed(restoredTables).contains(new Erased(name, restore));
+  }
+
+  void recordRestoredTable(String name, long restore, Term.Changes changes) {
+    append(restoredTables, new Erased(name, restore), changes);
   }
 
   private static List<Erased> listed(MetadataEntry<ErasedJobs> entry) {

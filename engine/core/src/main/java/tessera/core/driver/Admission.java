@@ -46,6 +46,7 @@ import tessera.protocol.Request;
 /** The checks that a job passes before it is recorded. They run on a task of its driver. */
 public record Admission(Environment environment) {
   private static final long MIN_MEMORY_BYTES = 32 << 20;
+  private static final String UNUSABLE = "cannot use the job's ";
   private static final int ATTEMPTS = 3;
   private static final int MOST_GAPS_ASKED = 20;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
@@ -213,8 +214,13 @@ public record Admission(Environment environment) {
     }
   }
 
+  /** Whether a job was refused only because a store kept failing. */
+  public static boolean isOutage(Failure refusal) {
+    return refusal.kind() != Failure.Kind.BAD_INPUT && refusal.message().startsWith(UNUSABLE);
+  }
+
   private static RuntimeException unusable(String what, Exception cause) {
-    String message = "cannot use the job's " + what + ": " + cause;
+    String message = UNUSABLE + what + ": " + cause;
     return isWrongLocation(cause) ? new BadInputException(message) : new Failure.Expected(message);
   }
 

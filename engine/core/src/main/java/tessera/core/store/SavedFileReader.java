@@ -64,7 +64,6 @@ public final class SavedFileReader {
   private final WorkerStore store;
   private final Place place;
   private final Reader reader;
-  private final boolean restoring;
   private final Map<String, String> addresses;
   private final Map<String, Integer> members = new HashMap<>();
   private final Set<Attempt> unanswered = ConcurrentHashMap.newKeySet();
@@ -74,13 +73,7 @@ public final class SavedFileReader {
   private int fetchesAhead = FETCHES_AHEAD;
 
   private SavedFileReader(
-      Scope scope,
-      WorkerStore store,
-      Place place,
-      Reader reader,
-      Map<String, String> addresses,
-      boolean restoring) {
-    this.restoring = restoring;
+      Scope scope, WorkerStore store, Place place, Reader reader, Map<String, String> addresses) {
     this.scope = scope;
     this.store = store;
     this.place = place;
@@ -101,12 +94,7 @@ public final class SavedFileReader {
     List<String> names = plan.members().stream().map(Member::name).toList();
     Reader reader = new Reader(names, Grid.of(plan), context.self());
     return new SavedFileReader(
-        context.scope(),
-        store,
-        Place.ofJob(plan.job(), plan.spec()),
-        reader,
-        addresses,
-        /* restoring= */ true);
+        context.scope(), store, Place.ofJob(plan.job(), plan.spec()), reader, addresses);
   }
 
   /** For re-replication and backups. The addresses include this worker's own. */
@@ -114,7 +102,7 @@ public final class SavedFileReader {
       Scope scope, WorkerStore store, Place place, String self, Map<String, String> addresses) {
     List<String> names = addresses.keySet().stream().sorted().toList();
     Reader reader = new Reader(names, new Grid(names.size(), 1), names.indexOf(self));
-    return new SavedFileReader(scope, store, place, reader, addresses, /* restoring= */ false);
+    return new SavedFileReader(scope, store, place, reader, addresses);
   }
 
   /**
@@ -225,7 +213,7 @@ public final class SavedFileReader {
       // A worker's failing disk is one bad copy of several, but shared storage may yet come back.
       if (place.isShared() && !(e instanceof NoSuchFileException)) {
         throw e;
-      } else if (place.isShared() && restoring) {
+      } else if (place.isShared()) {
         store.directoryAt(place).confirmAbsent(range.file());
       }
     }
