@@ -494,6 +494,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [`backup --verify` exited with 1 for a mistyped bucket](verify-exits-with-1-for-mistyped-bucket.md)
 - [A list of vertices was misread](vertex-list-is-misread.md)
 - [`webhdfs://` failed for want of a class](webhdfs-lacks-a-class.md)
+- [Through WebHDFS, a file that was never closed was read in part](webhdfs-unclosed-file-is-read-in-part.md)
 - [Weights that --columns left out got no note](weighted-run-ignores-weight-column-silently.md)
 - [A leader that woke from a pause said that a running job was done](woken-leader-says-running-job-is-done.md)
 - [A standby that woke repeated an update or a cancel in a later job](woken-standby-repeats-update-in-later-job.md)

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -29,6 +31,7 @@ import tessera.core.job.InputVersions;
 import tessera.core.job.InputVersions.Digested;
 import tessera.core.spi.Environment;
 import tessera.core.spi.FileStore;
+import tessera.core.spi.FileStore.Block;
 import tessera.core.step.Steps;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.edges.NamedVertexFiles;
@@ -72,6 +75,33 @@ class KeptRulesTest {
     }
     for (FileStore files : driverAndWorker(present)) {
       assertThat(new NamedVertexFiles(files).detect(input, Optional.empty())).isPresent();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "webhdfs://nn/a, true, true",
+    "webhdfs://nn/a, false, false",
+    "hdfs://nn/a, true, false"
+  })
+  void onlyAJobOfTheThirdReleaseStillReadsAnUnclosedFileThroughWebHdfs(
+      String location, boolean third, boolean read) throws IOException {
+    InvocationHandler handler =
+        (_, method, arguments) ->
+            switch (method.getName()) {
+              case "keepsThirdRules" -> third;
+              case "blocks" -> Map.of(location, List.of(new Block(4, List.of()), Block.UNCLOSED));
+              default -> method.invoke(new OneFile("1 2\n3 4\n".getBytes(UTF_8)), arguments);
+            };
+    Class<?>[] types = {FileStore.class};
+    var files =
+        (FileStore) Proxy.newProxyInstance(FileStore.class.getClassLoader(), types, handler);
+
+    if (read) {
+      assertThat(Storage.links(files).split(location, 100)).hasSize(2);
+    } else {
+      assertThatThrownBy(() -> Storage.links(files).split(location, 100))
+          .hasMessageContaining("has not closed");
     }
   }
 

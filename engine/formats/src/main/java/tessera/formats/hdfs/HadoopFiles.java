@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.BlockLocation;
 import org.apache.hadoop.fs.EtagSource;
@@ -28,6 +29,7 @@ import org.apache.hadoop.fs.UnsupportedFileSystemException;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.fs.viewfs.ViewFileSystem;
 import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
+import org.apache.hadoop.hdfs.web.WebHdfsFileSystem;
 import org.apache.hadoop.security.AccessControlException;
 import org.apache.hadoop.util.functional.BiFunctionRaisingIOE;
 import tessera.api.BadInputException;
@@ -89,7 +91,13 @@ public final class HadoopFiles implements FileStore {
             file instanceof HdfsLocatedFileStatus inHdfs
                 && inHdfs.getLocatedBlocks() != null
                 && inHdfs.getLocatedBlocks().isUnderConstruction();
-        blocks.put(name, unclosed ? List.of(Block.UNCLOSED) : blocksOf(file.getBlockLocations()));
+        List<Block> its = unclosed ? List.of(Block.UNCLOSED) : blocksOf(file.getBlockLocations());
+        if (files instanceof WebHdfsFileSystem web
+            && WebHdfsLeases.isUnclosed(web, file.getPath())) {
+          // Serving jobs of earlier releases still cut the file at its blocks.
+          its = Stream.concat(its.stream(), Stream.of(Block.UNCLOSED)).toList();
+        }
+        blocks.put(name, its);
       }
     }
     return blocks;

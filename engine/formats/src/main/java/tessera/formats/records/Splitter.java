@@ -130,7 +130,7 @@ final class Splitter {
       tables.refuseIfInside(resolved);
     }
     List<Block> blocks = blocksByFile.getOrDefault(file.location(), List.of());
-    if (blocks.contains(Block.UNCLOSED) && files.keepsFirstRules()) {
+    if (blocks.contains(Block.UNCLOSED) && readsUnclosed(resolved)) {
       blocks = blocks.stream().filter(block -> !block.equals(Block.UNCLOSED)).toList();
     } else if (blocks.contains(Block.UNCLOSED)) {
       throw new BadInputException(
@@ -160,6 +160,12 @@ final class Splitter {
       start = end;
     }
     cut(file, start, file.bytes(), expansion, List.of());
+  }
+
+  /** The first release never noticed such a file, and the next two did not through WebHDFS. */
+  private boolean readsUnclosed(String resolved) {
+    return files.keepsFirstRules()
+        || (files.keepsThirdRules() && resolved.matches("(?s)s?webhdfs:.*"));
   }
 
   private void cut(Entry file, long start, long end, int expansion, List<String> hosts) {
