@@ -191,6 +191,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A leader without the mount made the job's checkpoint directory on its own disk](checkpoint-directory-under-empty-mount-point.md)
 - [A checkpoint of many segments could not be restored](checkpoint-of-many-segments-cannot-be-restored.md)
 - [A checkpoint of PageRank takes longer than a round](checkpoint-takes-longer-than-a-round.md) (open)
+- [Among three jobs, loans of memory formed a circle, and a lender failed](circle-of-loans-fails-a-lender.md)
 - [Clients with short timeouts never left a silent controller](clients-never-leave-silent-controller.md)
 - [Cluster directories were readable by every user](cluster-directory-is-readable-by-everyone.md)
 - [`cluster init` and `cluster up` overwrote keys](cluster-init-overwrites-keys.md)
@@ -200,6 +201,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [On a user's ensemble, a new controller was listed before it had the jobs' jars](controller-is-listed-before-it-has-jars.md)
 - [A controller with a bad disk misjudged who could replace it](controller-misjudges-its-replacements.md)
 - [A copied CSV with timestamps stopped an upgraded job](copied-csv-with-timestamps-stops-upgraded-job.md)
+- [The leader ignored the report of a copy that broke off](copy-that-breaks-off-is-not-reported.md)
 - [A serving job built on a corrupt file in `--checkpoints`](corrupt-file-in-checkpoint-store.md)
 - [A serving job on two workers never failed of its own bug](crashing-service-on-two-workers-never-fails.md)
 - [Damaged zstd and Parquet were read, although Hadoop's checksums showed the damage](crc-file-is-ignored-for-zstd.md)
@@ -306,6 +308,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A leader without the mount of `--checkpoints` missed lost files](leader-without-checkpoint-mount-misses-lost-files.md)
 - [A new leader without the mount of an output failed its commit](leader-without-mount-fails-inherited-commit.md)
 - [A leader without the mount of a new job's files refused the job](leader-without-mount-refuses-new-job.md)
+- [A leak in one job fails a steady job that has borrowed from it](leak-in-lender-fails-steady-borrower.md)
 - [What was left under a mount point hid that the leader lacked the mount](leftovers-hide-a-missing-mount.md)
 - [A glob left out a link into a mount that the leader lacked](link-into-missing-mount-is-left-out.md)
 - [A marker under a mount point hid that a part of the input was not mounted](marker-hides-missing-mount-within-input.md)

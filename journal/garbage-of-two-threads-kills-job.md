@@ -16,6 +16,6 @@ A serving job is given a smaller heap only if it takes more than an equal share,
 
 A job that keeps more than an equal share [could still fail](job-that-fits-fails-for-a-neighbours-garbage.md).
 
-**Tests.** In `JobProcessesTest`, `jobsWhoseGarbageOutrunsACollectionAreNotKilledForIt`, `jobsWhoseGarbageFillsTheirHeapsAtOnceAreNotFailedForIt`, and those about a reduced heap. Two others check that a job which does not fit starts again exactly once. The tester's case was not kept, and has been written again from its description.
+**Tests.** In `JobProcessesTest`, `jobsWhoseGarbageOutrunsACollectionAreNotKilledForIt`, `jobsWhoseGarbageFillsTheirHeapsAtOnceAreNotFailedForIt`, and those about a reduced heap. Two others check that a job which does not fit starts again exactly once, where its memory lies outside the heap. One that lacks heap may also [borrow](job-that-fits-fails-for-a-neighbours-garbage.md), and a tester saw five restarts. The tester's case was not kept, and has been written again from its description.
 
 **Cost.** A recovery for each new heap, even for a serving job, and a job that does not fit fails that much later. Processes have a new cause of exit, which is not stored. **Affected:** no results or stored data.

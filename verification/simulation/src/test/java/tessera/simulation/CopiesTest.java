@@ -265,6 +265,29 @@ public class CopiesTest {
     start(1, 2, 0);
     worker(0).setBandwidth(bytesASecond);
     worker(0).setLongestQueue(PATIENCE);
+
+    submitLargeTable();
+    await(() -> job.state() == JobState.DONE);
+
+    assertThat(job.events().stream().flatMap(event -> event.get("survives_lost_disks").stream()))
+        .containsExactly("2");
+  }
+
+  @Test
+  void copyThatBreaksOffIsReportedAtOnce() {
+    start(1, 2, 0);
+    worker(0).setBandwidth(500_000);
+    worker(0).setLongestQueue(PATIENCE);
+    submitLargeTable();
+    world.eventQueue().runFor(5 * SECOND);
+
+    var _ = world.cut((from, to) -> cluster.isWorker(from) && cluster.isWorker(to));
+    world.eventQueue().runFor(25 * SECOND);
+
+    assertThat(status().jobs().getFirst().detail()).contains("no good copy is within reach");
+  }
+
+  private void submitLargeTable() {
     Job publisher =
         (tables, _) -> {
           Output output = tables.output();
@@ -280,10 +303,6 @@ public class CopiesTest {
         };
 
     submit(publisher, List.of("--publish=table"), "", 1);
-    await(() -> job.state() == JobState.DONE);
-
-    assertThat(job.events().stream().flatMap(event -> event.get("survives_lost_disks").stream()))
-        .containsExactly("2");
   }
 
   @Test

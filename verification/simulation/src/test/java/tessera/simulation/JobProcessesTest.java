@@ -1,6 +1,7 @@
 package tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.nio.charset.StandardCharsets;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -319,6 +321,39 @@ class JobProcessesTest {
 
     assertThat(large.failure().map(Failure::kind)).contains(Failure.Kind.MEMORY);
     assertThat(small.state()).isEqualTo(JobState.RUNNING);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1800, 700, 1500", "1600, 900, 1500"})
+  void lendersThatBorrowInTheirTurnOutliveTheFirstBorrower(long largeMib, long mib, long laterMib) {
+    Submission one = running("one", JobSpec.DEFAULT_MEMORY);
+    Submission two = running("two", JobSpec.DEFAULT_MEMORY);
+    Submission large = running("large", JobSpec.DEFAULT_MEMORY);
+    makeGarbage(List.of("one", "two", "large"), 10);
+    keepAndMakeGarbage(Map.of("one", GIB / 8, "two", GIB / 8, "large", largeMib << 20), 25);
+    assertThat(large.state()).isEqualTo(JobState.RUNNING);
+
+    keepAndMakeGarbage(Map.of("one", mib << 20, "two", GIB / 8, "large", largeMib << 20), 10);
+    keepAndMakeGarbage(Map.of("one", mib << 20, "two", mib << 20, "large", largeMib << 20), 10);
+    keepAndMakeGarbage(
+        Map.of("one", laterMib << 20, "two", laterMib << 20, "large", largeMib << 20), 25);
+
+    assertThat(List.of(one, two)).allMatch(job -> job.state() == JobState.RUNNING);
+  }
+
+  @Test
+  @Tag("known-bug")
+  void lenderThatFitsNoHeapFailsAlone() {
+    Submission small = running("small", JobSpec.DEFAULT_MEMORY);
+    Submission large = running("large", JobSpec.DEFAULT_MEMORY);
+    makeGarbage(List.of("small", "large"), 10);
+    keepAndMakeGarbage(Map.of("small", GIB / 8, "large", 3 * GIB), 10);
+    assertThat(large.state()).isEqualTo(JobState.RUNNING);
+
+    keepAndMakeGarbage(Map.of("small", 6 * GIB, "large", 3 * GIB), 25);
+
+    assertThat(small.failure().map(Failure::kind)).contains(Failure.Kind.MEMORY);
+    assertThrows(AssertionError.class, () -> assertThat(large.state()).isEqualTo(JobState.RUNNING));
   }
 
   @Test

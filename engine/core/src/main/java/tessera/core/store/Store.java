@@ -127,7 +127,7 @@ public final class Store {
             SavedFileName.parse(report.problem())
                 .ifPresent(file -> suspect(worker.address(), file));
         case DISK_UNREADABLE -> unreadable = true;
-        case DONE, UNREADABLE, FAILED -> scheduler.received(worker, report);
+        case DONE, UNREADABLE, READ_IN_PART, FAILED -> scheduler.received(worker, report);
       }
     }
     if (copyCount.setUnreadable(worker, unreadable)) {

@@ -529,10 +529,15 @@ final class Executors {
         return Optional.empty();
       }
       borrowings++;
+      // A job that borrows because it has lent passes the debt on, so debts form no circle.
+      Slot first = this;
+      while (first.borrower != null) {
+        first = first.borrower;
+      }
       for (Slot lender : lenders) {
         lender.unlentBytes = lender.keptFrom(this) + loan / lenders.size();
-        if (!lender.equals(borrower)) {
-          lender.borrower = this;
+        if (!lender.equals(first)) {
+          lender.borrower = first;
         }
       }
       return Optional.of(share(outgrownBytes + loan, reason));
