@@ -178,6 +178,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A backup waited for missing credentials](backup-waits-for-missing-credentials.md)
 - [A bad record was taken for a missing file, and a wrong path for an outage](bad-record-is-taken-for-a-missing-file.md)
 - [A batch job failed when its checkpoint could not be read from its store](batch-job-fails-without-its-checkpoint-store.md)
+- [A bracket in an input's path made the check for mounts quadratic](brackets-and-empty-directories-stall-load.md)
 - [A restore failed while the workers lacked the backup's mount](brief-loss-of-mount-fails-restore.md)
 - [`--by host` gave other hosts and counts on a saved graph](by-host-bad-records-differ.md)
 - [`--by host` on a saved graph counted tables for every page](by-host-of-saved-graph-is-refused.md)
@@ -329,6 +330,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A file name that was too long was waited for as an outage](long-output-name-is-waited-for.md)
 - [A long vector could not be read from another worker](long-vector-cannot-be-read-remotely.md)
 - [A loop's state differed after a recovery](loop-state-differs-after-recovery.md)
+- [An unreadable `lost+found` hid a missing mount within an input](lost-and-found-hides-missing-mount.md)
 - [Records of small blocks filled the heap](many-edges-fill-heap-with-block-records.md)
 - [Many partitions filled the heap while loading](many-partitions-fill-heap-while-loading.md)
 - [Millions of seeds filled the heap](many-seeds-fill-heap.md)

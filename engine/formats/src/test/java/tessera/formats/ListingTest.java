@@ -407,6 +407,53 @@ class ListingTest {
     assertThat(gaps).anyMatch(gap -> InputGaps.hasData(files, gap));
   }
 
+  @Test
+  void directoryThatMayNotBeListedHidesNoDataBesideIt() throws IOException {
+    write("day/lost+found/a", "1 2\n");
+    FileStore files =
+        listing(
+            listed -> {
+              if (listed.endsWith("lost+found")) {
+                throw new AccessDeniedException(listed);
+              }
+            });
+    assertThat(InputGaps.hasData(files, directory + "/day")).isFalse();
+
+    write("day/words", "3 4\n");
+    assertThat(InputGaps.hasData(files, directory + "/day")).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "/*/words"})
+  void gapBelowABracketIsCheckedWithoutListingItsSiblings(String rest) throws IOException {
+    write("logs [1]/1/words", "1 2\n");
+    write("logs [1]/2/_SUCCESS", "");
+    String top = directory + "/logs [1]";
+    List<String> gaps = InputGaps.find(new LocalFileStore(), top + rest);
+    FileStore files = listing(listed -> assertThat(listed).startsWith(top + "/2"));
+    assertThat(gaps).hasSize(1).noneMatch(gap -> InputGaps.hasData(files, gap));
+
+    write("logs [1]/2/words", "3 4\n");
+    assertThat(gaps).allMatch(gap -> InputGaps.hasData(files, gap));
+  }
+
+  private interface BeforeListing {
+    void accept(String directory) throws IOException;
+  }
+
+  private static FileStore listing(BeforeListing before) {
+    FileStore local = new LocalFileStore();
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (method.getName().equals("list")) {
+            before.accept(arguments[0].toString());
+          }
+          return method.invoke(local, arguments);
+        };
+    Class<?>[] type = {FileStore.class};
+    return (FileStore) Proxy.newProxyInstance(FileStore.class.getClassLoader(), type, handler);
+  }
+
   private void shell(String command) throws IOException, InterruptedException {
     assertThat(
             new ProcessBuilder("sh", "-c", command).directory(directory.toFile()).start().waitFor())

@@ -129,6 +129,31 @@ public final class Glob {
     return path.replaceAll("[*?\\[{}]", "[$0]");
   }
 
+  /**
+   * As {@link #expand}, but goes straight to a {@linkplain #quote quoted} path at the start, where
+   * that would list every directory on the way. Empty if the path does not exist.
+   */
+  static List<Entry> expandQuoted(FileStore files, String location) throws IOException {
+    List<String> parts = List.of(location.split("/"));
+    List<String> quoted =
+        parts.stream().takeWhile(part -> quote(unquote(part)).equals(part)).toList();
+    String start = String.join("/", quoted);
+    if (unquote(start).equals(start) || files.describe(start).isPresent()) {
+      return expand(files, location);
+    }
+    List<Entry> matches = files.describe(unquote(start)).stream().toList();
+    for (String part : parts.subList(quoted.size(), parts.size())) {
+      if (!part.isEmpty()) {
+        matches = children(files, matches, part, /* isLast= */ true, location, (_, _) -> {});
+      }
+    }
+    return location.endsWith("/") ? matches.stream().filter(Entry::directory).toList() : matches;
+  }
+
+  private static String unquote(String glob) {
+    return glob.replaceAll("\\[([*?\\[{}])]", "$1");
+  }
+
   /** Whether the name marks a file that is not data, such as {@code _SUCCESS}. */
   public static boolean isHidden(String name) {
     return name.startsWith("_") || name.startsWith(".");

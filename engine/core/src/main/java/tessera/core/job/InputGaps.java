@@ -65,7 +65,7 @@ public final class InputGaps {
   /** Whether this machine can see data at a location, which may be a glob. */
   public static boolean hasData(FileStore files, String location) {
     try {
-      return anyHasData(files, Glob.expand(files, location), 0);
+      return anyHasData(files, Glob.expandQuoted(files, location), 0);
     } catch (IOException | BadInputException _) {
       // A worker need not be able to list an input's directories.
       return false;
@@ -75,10 +75,14 @@ public final class InputGaps {
   private static boolean anyHasData(FileStore files, List<Entry> entries, int depth)
       throws IOException {
     for (Entry entry : entries) {
-      if (entry.directory()
-          ? anyHasData(files, visibleChildren(files, entry, depth), depth + 1)
-          : isData(entry)) {
-        return true;
+      try {
+        if (entry.directory()
+            ? anyHasData(files, visibleChildren(files, entry, depth), depth + 1)
+            : isData(entry)) {
+          return true;
+        }
+      } catch (AccessDeniedException | BadInputException _) {
+        // A lost+found says nothing about the entries beside it.
       }
     }
     return false;
