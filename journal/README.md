@@ -312,6 +312,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A leak in one job fails a steady job that has borrowed from it](leak-in-lender-fails-steady-borrower.md)
 - [What was left under a mount point hid that the leader lacked the mount](leftovers-hide-a-missing-mount.md)
 - [A glob left out a link into a mount that the leader lacked](link-into-missing-mount-is-left-out.md)
+- [An unreadable `lost+found` hid a missing mount within an input](lost-and-found-hides-missing-mount.md)
 - [A marker under a mount point hid that a part of the input was not mounted](marker-hides-missing-mount-within-input.md)
 - [A mistyped glob over many empty directories timed out](mistyped-glob-over-empty-directories-times-out.md)
 - [An outage of the job's store failed a restore that had copied everything](outage-of-input-store-fails-restore.md)
@@ -322,7 +323,6 @@ The names in the entries are those of cases that show the bugs on real processes
 - [`resume` took a directory under a mount point for the shared one](resume-takes-leftover-for-shared-directory.md)
 - [A restore from a machine without the mount of `--checkpoints` fails late](restore-without-checkpoints-mount-fails-late.md) (open)
 - [A restore succeeded with its only copy under an empty mount point](restore-leaves-only-copy-under-mount-point.md)
-- [A damaged jar on the leader's disk failed every backup of its job](backup-fails-for-leaders-damaged-jar.md)
 - [The event `loaded` counted no bad records if ids were numbers](loaded-event-counts-no-bad-records.md)
 - [The look for Hadoop's checksums failed jobs whose input had none](long-file-name-fails-on-crc.md)
 - [A recovery needed more room than the run](long-history-fails-job-after-recovery.md)
@@ -330,7 +330,6 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A file name that was too long was waited for as an outage](long-output-name-is-waited-for.md)
 - [A long vector could not be read from another worker](long-vector-cannot-be-read-remotely.md)
 - [A loop's state differed after a recovery](loop-state-differs-after-recovery.md)
-- [An unreadable `lost+found` hid a missing mount within an input](lost-and-found-hides-missing-mount.md)
 - [Records of small blocks filled the heap](many-edges-fill-heap-with-block-records.md)
 - [Many partitions filled the heap while loading](many-partitions-fill-heap-while-loading.md)
 - [Millions of seeds filled the heap](many-seeds-fill-heap.md)
@@ -407,7 +406,6 @@ The names in the entries are those of cases that show the bugs on real processes
 - [`resume` replaced a later job's table, or the output of a later job after an upgrade](resume-publishes-over-later-table.md)
 - [`resume` replaced a later job's output](resume-replaces-later-jobs-output.md)
 - [`resume` reported success for a job whose table had gone](resume-reports-success-without-its-table.md)
-- [`resume` took a directory under a mount point for the shared one](resume-takes-leftover-for-shared-directory.md)
 - [`resume` failed for a job with a `--publish` flag of its own](resume-trips-over-jobs-own-publish.md)
 - [On over 20 workers, one that returned stayed idle](returning-worker-is-never-taken-in.md)
 - [A worker that returned while a controller was down stopped all saving](returning-worker-stops-saving.md) (fixed in part)
@@ -444,12 +442,14 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A job that had fitted failed for memory when workers were away](short-pause-fails-job-that-fills-memory.md)
 - [A slow cluster cut short the answer to a quick crawler](slow-cluster-cuts-answer-short.md)
 - [On a slow cluster, every `GetURLs` took three round trips](slow-cluster-starves-hasty-crawler.md)
+- [Over a slow link, a large new file was copied again and again](slow-copy-is-begun-again-for-ever.md)
 - [A crawler that was always slow never got a large URL](slow-crawler-never-gets-large-url.md)
 - [A slow disk cancelled a slow crawler's call, and an ended call kept its extension](slow-disk-cancels-slow-crawlers-call.md)
 - [An export failed over a slow link](slow-link-fails-export.md)
 - [A slow link passed for a cut, and a table was published with one copy](slow-link-leaves-one-copy.md)
 - [A slow upload kept a worker from fetching other jars](slow-upload-holds-back-other-jars.md)
 - [A slow worker with more threads than the others was never left out](slow-worker-with-more-threads-is-never-left-out.md)
+- [A worker that was crowded out of a slow link passed for cut off](slower-link-leaves-two-copies.md)
 - [Small temporary blocks came back with zeroed words](small-blocks-are-read-with-zeroed-words.md)
 - [A job with a reduced heap failed, though it could have had the whole heap](smaller-heap-fails-serving-job-in-first-load.md)
 - [A stalled restore of a table replaced a later version](stalled-restore-publishes-again-over-later-table.md)

@@ -266,7 +266,7 @@ public class CopiesTest {
     worker(0).setBandwidth(bytesASecond);
     worker(0).setLongestQueue(PATIENCE);
 
-    submitLargeTable();
+    submitLargeTable(3000);
     await(() -> job.state() == JobState.DONE);
 
     assertThat(job.events().stream().flatMap(event -> event.get("survives_lost_disks").stream()))
@@ -278,7 +278,7 @@ public class CopiesTest {
     start(1, 2, 0);
     worker(0).setBandwidth(500_000);
     worker(0).setLongestQueue(PATIENCE);
-    submitLargeTable();
+    submitLargeTable(3000);
     world.eventQueue().runFor(5 * SECOND);
 
     var _ = world.cut((from, to) -> cluster.isWorker(from) && cluster.isWorker(to));
@@ -287,7 +287,42 @@ public class CopiesTest {
     assertThat(status().jobs().getFirst().detail()).contains("no good copy is within reach");
   }
 
-  private void submitLargeTable() {
+  @Test
+  void workerThatHasFetchedPartOfAFileIsWaitedForThoughItsNextAttemptsGetNothing() {
+    start(1, 2, 0);
+    worker(0).setBandwidth(500_000);
+    worker(0).setLongestQueue(PATIENCE);
+    submitLargeTable(3000);
+    world.eventQueue().runFor(5 * SECOND);
+
+    Runnable heal =
+        world.cut(
+            (from, to) ->
+                cluster.isWorker(from)
+                    && cluster.isWorker(to)
+                    && (from.equals(worker(2)) || to.equals(worker(2))));
+    world.eventQueue().runFor(90 * SECOND);
+    heal.run();
+
+    await(() -> job.state() == JobState.DONE);
+    assertThat(job.events().stream().flatMap(event -> event.get("survives_lost_disks").stream()))
+        .containsExactly("2");
+  }
+
+  @Test
+  void copyThatTakesLongerThanItsLimitGetsMoreTime() {
+    start(1, 2, 0);
+    worker(0).setBandwidth(250_000);
+    worker(0).setLongestQueue(PATIENCE);
+
+    submitLargeTable(12_000);
+
+    world.eventQueue().runUntil(() -> job.state() == JobState.DONE, 10 * PATIENCE);
+    assertThat(job.events().stream().flatMap(event -> event.get("survives_lost_disks").stream()))
+        .containsExactly("2");
+  }
+
+  private void submitLargeTable(int rows) {
     Job publisher =
         (tables, _) -> {
           Output output = tables.output();
@@ -295,7 +330,7 @@ public class CopiesTest {
               tables.kernel(
                   "write",
                   partition -> {
-                    for (int row = 0; row < 3000; row++) {
+                    for (int row = 0; row < rows; row++) {
                       partition.of(output).add(row).add("x".repeat(1000)).endLine();
                     }
                   });

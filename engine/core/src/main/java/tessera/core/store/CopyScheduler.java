@@ -86,6 +86,9 @@ final class CopyScheduler {
     final Map<Long, Task> tasks = new TreeMap<>();
     long progressTick;
 
+    /** How often its top-ups have taken too long since one was done. Their link may be slow. */
+    int overruns;
+
     long bytes() {
       return tasks.values().stream().mapToLong(Task::bytes).sum();
     }
@@ -116,6 +119,7 @@ final class CopyScheduler {
       Task task = queue.tasks.remove(report.task());
       if (task != null) {
         queue.progressTick = store.clock.now();
+        queue.overruns = report.outcome() == Outcome.DONE ? 0 : queue.overruns;
         task.done.accept(report);
       }
     }
@@ -130,7 +134,11 @@ final class CopyScheduler {
         List.copyOf(queue.tasks.values()).forEach(task -> task.lost.run());
         continue;
       }
-      if (store.clock.now() - queue.progressTick > TASK_TICKS + queue.bytes() / BYTES_PER_TICK) {
+      long limit = TASK_TICKS + queue.bytes() / BYTES_PER_TICK;
+      if (store.clock.now() - queue.progressTick > limit << queue.overruns) {
+        if (key.kind == Kind.TOP_UP && !queue.tasks.isEmpty()) {
+          queue.overruns = Math.min(queue.overruns + 1, MAX_DOUBLINGS);
+        }
         for (long task : List.copyOf(queue.tasks.keySet())) {
           received(key.worker, new ReplicaReport(task, Outcome.FAILED, "it took too long"));
         }

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -84,6 +86,9 @@ public final class FileCopier {
   /** A checkpoint waits for a listing, which must not wait for a sweep, a scrub or another job. */
   private static final int INSPECTIONS_AT_ONCE = 16;
 
+  /** So long after part of a new file has arrived, a failure to fetch it is no sign of a cut. */
+  private static final Duration FETCH_MEMORY = Duration.ofMinutes(2);
+
   private final WorkerStore store;
   private final String self;
   private final Scope scope;
@@ -96,6 +101,10 @@ public final class FileCopier {
   private final TaskQueue inspections;
 
   private final Map<Long, ReplicaReport> reports = new TreeMap<>();
+
+  /** When top-ups last fetched any of each file. Only their queue's task uses it. */
+  private final Map<SavedFileName, Long> fetchedNanos = new HashMap<>();
+
   private volatile Set<Long> wanted = Set.of();
   private long latestTask;
 
@@ -185,7 +194,7 @@ public final class FileCopier {
           if (!append(search, work.partBytes, file)) {
             return new ReplicaReport(
                 id,
-                reader.hasFetched() ? Outcome.READ_IN_PART : Outcome.UNREADABLE,
+                hasFetchedLately(work, reader) ? Outcome.READ_IN_PART : Outcome.UNREADABLE,
                 work.from.isShared()
                     ? from.locationOf(segment.file()) + " is missing or fails its checksum"
                     : "no good copy is within reach");
@@ -194,7 +203,25 @@ public final class FileCopier {
       }
       file.commit();
     }
+    // The attempt may have been given up meanwhile, and be followed by another.
+    var _ = hasFetchedLately(work, reader);
     return report(id, Optional.empty());
+  }
+
+  /**
+   * Notes whether this attempt has fetched anything, and returns whether it or a recent one has.
+   */
+  private boolean hasFetchedLately(Copy work, SavedFileReader reader) {
+    if (!work.urgent) {
+      return reader.hasFetched();
+    }
+    long nowNanos = scope.nowNanos();
+    SavedFileName file = work.sources.getFirst().file.name();
+    fetchedNanos.values().removeIf(nanos -> nowNanos - nanos > FETCH_MEMORY.toNanos());
+    if (reader.hasFetched()) {
+      fetchedNanos.put(file, nowNanos);
+    }
+    return fetchedNanos.containsKey(file);
   }
 
   /** Returns whether all of the segment was found. */
