@@ -173,12 +173,14 @@ The names in the entries are those of cases that show the bugs on real processes
 - [`--attach` succeeded although the table was lost](attach-succeeds-for-lost-table.md)
 - [A backup that was copied over a controller's files still passed for a restart](backup-copied-over-controllers-undoes-update.md)
 - [A damaged jar on the leader's disk failed every backup of its job](backup-fails-for-leaders-damaged-jar.md)
+- [A backup of a cancelled job waited for a mount](backup-of-cancelled-job-waits-for-a-mount.md)
 - [The backup of a long history killed the controllers](backup-of-long-history-kills-controllers.md)
 - [A backup turned to a later job of the same name](backup-switches-to-later-job-of-the-name.md)
 - [A backup waited for missing credentials](backup-waits-for-missing-credentials.md)
 - [A bad record was taken for a missing file, and a wrong path for an outage](bad-record-is-taken-for-a-missing-file.md)
 - [A batch job failed when its checkpoint could not be read from its store](batch-job-fails-without-its-checkpoint-store.md)
 - [A bracket in an input's path made the check for mounts quadratic](brackets-and-empty-directories-stall-load.md)
+- [On one machine, a brief loss of the mount can cost a batch job its checkpoint](brief-loss-of-mount-costs-batch-checkpoint.md)
 - [A restore failed while the workers lacked the backup's mount](brief-loss-of-mount-fails-restore.md)
 - [`--by host` gave other hosts and counts on a saved graph](by-host-bad-records-differ.md)
 - [`--by host` on a saved graph counted tables for every page](by-host-of-saved-graph-is-refused.md)

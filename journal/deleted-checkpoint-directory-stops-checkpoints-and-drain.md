@@ -12,6 +12,6 @@ Date: 2027-01-07. Status: fixed.
 
 **The tests.** `CopiesTest.batchJobWhoseCheckpointDirectoryIsDeletedSavesAgainAndCanBeDrained` and `batchJobThatCannotSaveMakesNoDirectoryUnderMountPointsThatAreAllEmpty`, and the case of this entry's name.
 
-**The cost.** If the leader and most workers are on one machine, and that loses a mount at `--checkpoints` itself for 5 s, a batch job saves under the mount point until the mount returns. Those files are left there.
+**The cost.** If the leader and most workers are on one machine, and that loses a mount at `--checkpoints` itself for 5 s, a batch job saves under the mount point until the mount returns. Those files are left there, and [the job may have to start again](brief-loss-of-mount-costs-batch-checkpoint.md).
 
 **What still waits.** A serving job, whose files may yet be put back, and any job whose `--checkpoints` itself has gone. `status` says that the checkpoint is delayed. Make the directory again.

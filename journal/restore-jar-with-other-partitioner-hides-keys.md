@@ -18,5 +18,6 @@ Every key is checked, since a small change to a range moves only a few. Later re
 **The cost.** Those restores make one more pass over the keys of tables that have a partitioner; not measured. Tables on an input's keys are left out. Nothing stored changes.
 
 **Affected.** Jobs that were restored with such a jar, by any earlier build. They now fail at their next recovery. Restore the backup again with the old partitioner.
+A tester found that such a job, if it has taken updates since, has keys under both partitioners, so that no jar can serve it. Read those updates out before the upgrade, or back the job up and restore it with the earlier build. Letting it go on would keep giving wrong answers.
 
 **What cannot be checked.** Whether a new codec or merge means the same as the old one. [The reference](../docs/reference.md#backups) now says so.

@@ -237,6 +237,35 @@ class ServingStateTest {
     }
   }
 
+  @Test
+  void backupOfAJobThatIsCancelledWithItsDirectorySaysSo() {
+    cluster.offer("job", () -> this::withNamedTables);
+    String checkpoints = Cluster.CHECKPOINTS;
+    Submission job =
+        new Submission(
+            cluster,
+            new JobSpec(
+                "job", 1, "job", new byte[0], List.of(), World.SHARED, 3, 1, checkpoints, 3, 0));
+    job.submit();
+    await(job::accepted);
+    call("job", new TableRequest.Update(1, 100, new TableRequest.NamedId("id")));
+    cluster.workers().forEach(worker -> worker.unmount(BACKUP));
+    terminal.beforeFirstPoll =
+        goOn -> {
+          world.eventQueue().after(2 * SECOND, job::cancel);
+          world
+              .eventQueue()
+              .after(
+                  10 * SECOND,
+                  () -> {
+                    cluster.workers().forEach(worker -> worker.setMounted(true));
+                    goOn.run();
+                  });
+        };
+
+    assertThatThrownBy(terminal::backUp).hasMessageContaining("cancelled during its backup");
+  }
+
   private void publish(long id) {
     Job publisher =
         (tables, _) -> {

@@ -341,6 +341,12 @@ final class BackupRequests {
       } else if (copies.unreadableSource().isPresent()) {
         // Its holders have gone or been replaced. The latest state has been repaired since.
         takeLatestState();
+      } else if (source.subject() instanceof BackupContents.Job was
+          && !was.spec().savesOnWorkers()
+          && !copies.problem().isEmpty()
+          && job().isEmpty()) {
+        // Its directory has gone with it, which workers take for a missing mount.
+        takeLatestState();
       }
     }
 

@@ -80,7 +80,7 @@ public abstract sealed class OwnedTable<P extends TablePartition>
               throw new Failure.Expected(
                   ("table \"%s\" has saved a key in partition %d that the job's code puts in %d."
                           + " Its partitioner, placement and key codec must stay as they were; if"
-                          + " the job was restored with --jar, cancel it, and restore it with such a jar")
+                          + " the job was restored with --jar, restore that backup again with such a jar. Updates since then are only in this job, so back it up before you cancel it")
                       .formatted(name(), partition, place));
             }
           });
