@@ -221,6 +221,9 @@ The names in the entries are those of cases that show the bugs on real processes
 - [`drain` returned while its worker had the third copy of the records](drain-does-not-wait-for-the-next-witness.md)
 - [`drain` returned while the worker had the third copy of a jar](drain-leaves-jar-with-two-copies.md)
 - [A drain took a published table from three copies to one](drain-takes-table-down-to-one-copy.md)
+- [A worker that was drained for its full disk later became the only link](drained-full-disk-becomes-a-link.md)
+- [A worker that was drained for its full disk was awaited for an hour](drained-full-disk-is-awaited-for-an-hour.md)
+- [A worker that has just been drained is awaited after two lost disks](drained-worker-is-awaited-after-two-lost-disks.md)
 - [`drain` gave up the only disk that led to the witness](drained-worker-was-the-only-link.md)
 - [An emptied S3 prefix passed for a missing mount](emptied-s3-prefix-passes-for-missing-mount.md)
 - [Controllers waited in silence once a user's ensemble was erased under them](erased-ensemble-refuses-sessions-for-ever.md)
@@ -500,6 +503,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A value that starts with `-h` printed the help, and exited with 0](value-starting-with-dash-h-prints-help.md)
 - [`backup --verify` exited with 1 for a mistyped bucket](verify-exits-with-1-for-mistyped-bucket.md)
 - [A list of vertices was misread](vertex-list-is-misread.md)
+- [Adding a worker to end a drain stopped all saving](waiting-drain-stops-saving-when-a-worker-is-added.md)
 - [`webhdfs://` failed for want of a class](webhdfs-lacks-a-class.md)
 - [Through WebHDFS, a file that was never closed was read in part](webhdfs-unclosed-file-is-read-in-part.md)
 - [Weights that --columns left out got no note](weighted-run-ignores-weight-column-silently.md)

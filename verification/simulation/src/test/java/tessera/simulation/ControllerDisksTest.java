@@ -1,5 +1,6 @@
 package tessera.simulation;
 
+import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static tessera.testkit.world.EventQueue.MILLISECOND;
@@ -647,6 +648,62 @@ class ControllerDisksTest {
     drained.kill();
     revive(drained);
     await(() -> replies.contains(new Reply.Accepted()));
+  }
+
+  @Test
+  void workerThatWasDrainedForItsFullDiskDoesNotBecomeALink() {
+    start(1, 3, 3);
+    placeWorkersBesideControllers();
+    world.eventQueue().runFor(SECOND);
+    Machine absent = standby();
+    Machine drained = cluster.workers().get(cluster.controllers().indexOf(absent));
+    Runnable freeSpace = drained.disk().health().fill();
+    absent.kill();
+    assertThat(askFor(30, new Request.Revoke(76, false))).contains(new Reply.Accepted());
+    assertThat(ask(new Request.Drain(cluster.nameOf(drained)))).isEqualTo(new Reply.Accepted());
+    cluster.addWorker();
+    world.eventQueue().runFor(5 * SECOND);
+    freeSpace.run();
+    world.eventQueue().runFor(60 * SECOND);
+
+    assertThat(askFor(60, new Request.Revoke(77, false))).isEmpty();
+  }
+
+  @Test
+  void workerThatWasDrainedForItsFullDiskIsNotAwaited() {
+    start(1, 3, 4);
+    placeWorkersBesideControllers();
+    serve(0);
+    Machine full = cluster.workers().getLast();
+    var _ = full.disk().health().fill();
+    update();
+    world.eventQueue().runFor(30 * SECOND);
+    assertThat(ask(new Request.Drain(cluster.nameOf(full)))).isEqualTo(new Reply.Accepted());
+    full.kill();
+    world.eventQueue().runFor(20 * SECOND);
+
+    loseDisksExcept(standby(), true);
+    cluster.controllers().forEach(this::revive);
+
+    assertThat(askFor(60, new Request.Revoke(77, false))).contains(new Reply.Accepted());
+  }
+
+  @Test
+  void workerWhoseDrainWaitsVouchesForTheOneThatIsAddedToEndIt() {
+    start(1, 3, 3);
+    placeWorkersBesideControllers();
+    serve(0);
+    Machine absent = standby();
+    Machine itsWorker = cluster.workers().get(cluster.controllers().indexOf(absent));
+    Machine other = cluster.workers().stream().filter(not(itsWorker::equals)).findFirst().get();
+    absent.kill();
+    assertThat(ask(new Request.Drain(cluster.nameOf(other)))).isEqualTo(new Reply.Accepted());
+    assertThat(askFor(30, new Request.Drain(cluster.nameOf(itsWorker)))).isEmpty();
+
+    cluster.addWorker();
+    world.eventQueue().runFor(10 * SECOND);
+
+    assertThat(askFor(60, new Request.Revoke(77, false))).contains(new Reply.Accepted());
   }
 
   /** Each name's first disk comes back at once if it is left, and otherwise an empty one does. */

@@ -119,6 +119,12 @@ public final class ControllerNode {
     return takeover != null && takeover.reliesOn(worker);
   }
 
+  void releaseWitness(Member worker) {
+    if (takeover != null) {
+      takeover.release(worker);
+    }
+  }
+
   private boolean isJob(String name) {
     return leader != null && leader.jobs.named(name).isPresent();
   }

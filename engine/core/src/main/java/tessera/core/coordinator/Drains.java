@@ -38,6 +38,10 @@ final class Drains {
   private final Store store;
   private final JarKeepers jarKeepers;
   private final Predicate<Member> isNeededAsWitness;
+
+  /** Hears of a worker before anybody is told that it is drained, and so may erase it. */
+  private final Consumer<Member> onDrained;
+
   private final LongSupplier newStamp;
   private final List<Unconfirmed> unconfirmed = new ArrayList<>();
   private final List<Member> drained = new ArrayList<>();
@@ -51,7 +55,9 @@ final class Drains {
       Store store,
       JarKeepers jarKeepers,
       Predicate<Member> isNeededAsWitness,
+      Consumer<Member> onDrained,
       LongSupplier newStamp) {
+    this.onDrained = onDrained;
     this.jobs = jobs;
     this.store = store;
     this.jarKeepers = jarKeepers;
@@ -106,9 +112,12 @@ final class Drains {
     if (!health.isDrained(worker)) {
       return Optional.empty();
     }
-    return whoNeeds(worker)
-        .map(user -> "is being drained, but " + user + " still needs it")
-        .or(() -> Optional.of("is drained"));
+    Optional<String> user = whoNeeds(worker);
+    if (user.isPresent()) {
+      return Optional.of("is being drained, but " + user.get() + " still needs it");
+    }
+    onDrained.accept(worker);
+    return Optional.of("is drained");
   }
 
   private Optional<String> whoNeeds(Member worker) {
@@ -134,6 +143,9 @@ final class Drains {
         // A worker that has only just joined may since have been found to keep jars.
         boolean done =
             alive && !jarKeepers.needs(drain.worker) && !isNeededAsWitness.test(drain.worker);
+        if (done) {
+          onDrained.accept(drain.worker);
+        }
         drain.client.accept(done ? new Reply.Accepted() : new Reply.Busy());
       }
     }

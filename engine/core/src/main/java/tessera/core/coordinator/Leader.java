@@ -114,6 +114,7 @@ final class Leader {
             store,
             jars.keepers,
             node::reliesOnWitness,
+            node::releaseWitness,
             () -> requestedStamp = term.nextStamp());
     backups = new BackupRequests(term, clock, store, catalog, health, jobs, submissions);
     leadershipCheck = new LeadershipCheck(term);

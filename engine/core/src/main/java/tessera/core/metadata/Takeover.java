@@ -291,6 +291,13 @@ public final class Takeover {
     return witnessing != null && witnessing.witnessed.reliesOn(worker);
   }
 
+  /** The worker's drain has ended, so its disk may be erased at any time. */
+  public void release(Member worker) {
+    if (witnessing != null) {
+      witnessing.choice.release(worker);
+    }
+  }
+
   /** The term is over. */
   public void close() {
     closed = true;
@@ -358,7 +365,6 @@ public final class Takeover {
       Replicas replicas = store.replicas().orElseThrow();
       List<Heartbeat> drained =
           controller.workers().stream()
-              .filter(worker -> worker.diskProblem().isEmpty())
               .filter(worker -> controller.isDrained(worker.worker()))
               .toList();
       choice.observe(drained, replicas, term.version().revision());

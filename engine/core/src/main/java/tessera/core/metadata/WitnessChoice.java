@@ -104,8 +104,13 @@ final class WitnessChoice {
    * revision that workers were told of.
    */
   void observe(List<Heartbeat> drained, Replicas replicas, long revision) {
-    this.drained = drained.stream().filter(not(disks::isNamesake)).map(Heartbeat::worker).toList();
-    this.drained.forEach(worker -> expectedBack.remove(worker.name()));
+    List<Heartbeat> listed = drained.stream().filter(not(disks::isNamesake)).toList();
+    listed.forEach(heard -> expectedBack.remove(heard.worker().name()));
+    this.drained =
+        listed.stream()
+            .filter(heard -> heard.diskProblem().isEmpty())
+            .map(Heartbeat::worker)
+            .toList();
     this.revision = revision;
     holders = new HashSet<>(replicas.upToDate());
     holders.retainAll(replicas.voting().keySet());
@@ -165,9 +170,11 @@ final class WitnessChoice {
     }
     vouchedFor.removeIf(not(this::isKnown));
     disks = new WitnessDisks(listed, List.copyOf(vouchedFor), List.copyOf(links));
-    drained.stream()
-        .filter(worker -> !links.contains(worker.name()) && !canVouch(worker))
-        .forEach(erasable::add);
+  }
+
+  /** The worker's drain has ended. */
+  void release(Member worker) {
+    erasable.add(worker);
   }
 
   /** As of the last review. */
@@ -313,7 +320,7 @@ final class WitnessChoice {
         holders.size() < Replicas.COUNT
             && isKnown(name)
             && !erasable.contains(worker)
-            && (fit.containsKey(name) || drained.contains(worker));
+            && (fit.containsKey(name) || (drained.contains(worker) && canVouch(worker)));
     return roster.required()
         && (links.contains(name) || disks.links().contains(name) || mayBecomeOne);
   }
