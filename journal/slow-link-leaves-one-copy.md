@@ -14,4 +14,4 @@ Date: 2027-01-07. Status: fixed.
 
 **The cost.** A job on one or two workers waits for its copies over a slow link, and for ever over one that keeps breaking in the middle of a file. Such a copy takes up to four more round trips. A worker's report has a new outcome.
 
-**What is left.** A link that cannot carry one chunk of 128 KiB in 5 s still counts as cut.
+**What is left.** A link that cannot carry one chunk of 128 KiB in 5 s [still counts as cut](slower-link-leaves-two-copies.md).

@@ -310,6 +310,38 @@ public class CopiesTest {
   }
 
   @Test
+  void copyOutlastsALinkThatKeepsStalling() {
+    start(1, 2, 0);
+    worker(0).setBandwidth(250_000);
+    worker(0).setLongestQueue(PATIENCE);
+    submitLargeTable(3000);
+
+    for (int stall = 0; stall < 20 && job.state() != JobState.DONE; stall++) {
+      world.eventQueue().runFor(10 * SECOND);
+      Runnable heal = world.cut((from, to) -> cluster.isWorker(from) && cluster.isWorker(to));
+      world.eventQueue().runFor(12 * SECOND);
+      heal.run();
+    }
+
+    assertThat(job.events().stream().flatMap(event -> event.get("survives_lost_disks").stream()))
+        .containsExactly("2");
+  }
+
+  /** Its requests time out, as they do across a cut. */
+  @Test
+  @Tag("known-bug")
+  void workerWhoseChunksAllComeLateIsWaitedFor() {
+    start(1, 2, 0);
+    worker(0).setDelayTo(worker(2), 6 * SECOND);
+    worker(1).setDelayTo(worker(2), 6 * SECOND);
+
+    publish();
+
+    assertThat(job.events().stream().flatMap(event -> event.get("survives_lost_disks").stream()))
+        .containsExactly("1");
+  }
+
+  @Test
   void copyThatTakesLongerThanItsLimitGetsMoreTime() {
     start(1, 2, 0);
     worker(0).setBandwidth(250_000);

@@ -37,6 +37,9 @@ public final class SavedFileReader {
   /** A reader that {@linkplain #pace paces} itself has its fetches queue for about this long. */
   private static final Duration PACED_DELAY = Duration.ofSeconds(1);
 
+  /** How often such a reader asks again for a chunk in its last try, once others have arrived. */
+  private static final int PACED_REPEATS = 2;
+
   private static final Duration OWN_DISK_PATIENCE = Duration.ofSeconds(2);
   private static final int OWN_DISK_BYTES_PER_MILLI = 20_000;
   private static final Duration STORE_PATIENCE = Duration.ofMinutes(1);
@@ -222,12 +225,13 @@ public final class SavedFileReader {
 
   private Optional<List<Payload>> fetch(Attempt attempt, FileRange range) {
     List<Payload> chunks = new ArrayList<>();
-    record Fetch(CompletableFuture<WorkerStore.Fetched> outcome, long askedNanos) {}
+    record Fetch(CompletableFuture<WorkerStore.Fetched> outcome, long at, long askedNanos) {}
     Queue<Fetch> asked = new ArrayDeque<>();
+    int timeOuts = 0;
     for (long at = 0; at < range.bytes() || !asked.isEmpty(); ) {
       for (; at < range.bytes() && asked.size() < fetchesAhead; at += range.chunkBytes()) {
         var request = range.request(attempt.onward, place.dataset(), at);
-        asked.add(new Fetch(store.fetch(attempt.first, request), scope.nowNanos()));
+        asked.add(new Fetch(store.fetch(attempt.first, request), at, scope.nowNanos()));
       }
       Fetch oldest = asked.remove();
       WorkerStore.Fetched outcome = scope.await(oldest.outcome);
@@ -237,9 +241,16 @@ public final class SavedFileReader {
       }
       if (outcome.reply() instanceof Reply.Accepted) {
         hasFetched = true;
+        timeOuts = 0;
         chunks.add(outcome.bytes());
       } else if (outcome.reply() instanceof Reply.Busy) {
-        return Optional.empty();
+        if (!paced || !hasFetched || !attempt.lastTry || ++timeOuts > PACED_REPEATS) {
+          return Optional.empty();
+        }
+        // A link that drops packets may stall for seconds, and the whole file would start again.
+        asked.clear();
+        at = oldest.at;
+        fetchesAhead = 1;
       }
     }
     return Optional.of(chunks);
