@@ -499,6 +499,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [An upgrade stranded a serving job on text ids](upgrade-strands-serving-job-on-text-ids.md)
 - [A jar that no longer linked stranded a serving job](upgrade-strands-serving-job.md)
 - [A serving job without digests could recover with changed input](upgraded-job-reads-changed-broadcast.md)
+- [`S3://bucket/x` named a local directory](upper-case-scheme-names-a-directory.md)
 - [UTF-16 that began beyond Latin-1 was read as garbage](utf16-beyond-latin1-is-read-as-garbage.md)
 - [A value that starts with `-h` printed the help, and exited with 0](value-starting-with-dash-h-prints-help.md)
 - [`backup --verify` exited with 1 for a mistyped bucket](verify-exits-with-1-for-mistyped-bucket.md)

@@ -8,7 +8,7 @@ Date: 2027-01-07. Status: fixed.
 
 **The cause.** A copy has 60 s, and one more for each megabyte. That limit never grew. And on a link that drops packets, two late chunks anywhere in the file ended the attempt.
 
-**The fix.** For new files it doubles after each overrun, up to 32 times the first. A worker that has received some chunks asks for a late one twice more.
+**The fix.** For new files it doubles after each overrun, up to 32 times the first, and a copy that was given up stops at its next segment. A worker that has received some chunks asks for a late one twice more.
 
 **The tests.** In `CopiesTest`, `copyThatTakesLongerThanItsLimitGetsMoreTime` and `copyOutlastsALinkThatKeepsStalling`.
 

@@ -137,7 +137,14 @@ final class CopyScheduler {
       long limit = TASK_TICKS + queue.bytes() / BYTES_PER_TICK;
       if (store.clock.now() - queue.progressTick > limit << queue.overruns) {
         if (key.kind == Kind.TOP_UP && !queue.tasks.isEmpty()) {
-          queue.overruns = Math.min(queue.overruns + 1, MAX_DOUBLINGS);
+          // The other targets share the holder's link, and will be started again too.
+          int overruns = Math.min(queue.overruns + 1, MAX_DOUBLINGS);
+          queues.forEach(
+              (other, its) -> {
+                if (other.kind == Kind.TOP_UP && !its.tasks.isEmpty()) {
+                  its.overruns = Math.max(its.overruns, overruns);
+                }
+              });
         }
         for (long task : List.copyOf(queue.tasks.keySet())) {
           received(key.worker, new ReplicaReport(task, Outcome.FAILED, "it took too long"));

@@ -190,6 +190,11 @@ public final class FileCopier {
     try (FileStore.Writer file = to.files().createIrreplaceable(to.locationOf(work.name))) {
       for (Source source : work.sources) {
         for (Manifest.Segment segment : source.segments) {
+          if (work.urgent && !wanted.contains(id)) {
+            // Its next attempt is waiting behind it.
+            var _ = hasFetchedLately(work, reader);
+            return new ReplicaReport(id, Outcome.FAILED, "it was withdrawn");
+          }
           SegmentSearch search = new SegmentSearch(reader, source.file, segment);
           if (!append(search, work.partBytes, file)) {
             return new ReplicaReport(

@@ -50,4 +50,10 @@ class LocationsTest {
     assertThatThrownBy(() -> Arguments.resolve("/home", "file://data/links"))
         .isInstanceOf(BadInputException.class);
   }
+
+  @Test
+  void schemeInUpperCaseIsNotTakenForADirectory() {
+    assertThatThrownBy(() -> Arguments.resolve("/home", "S3://bucket/ranks"))
+        .hasMessageContaining("lower case");
+  }
 }
