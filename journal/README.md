@@ -234,6 +234,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A commit that stopped half way left neither output](failed-commit-destroys-old-output.md)
 - [A failed job could not be backed up after its controllers had lost its jar](failed-job-cannot-be-backed-up-after-disk-loss.md)
 - [A failing holder made the other workers look cut off](failing-holder-makes-others-look-cut-off.md)
+- [A failover during a drain that waits stops a serving job](failover-during-waiting-drain-stops-serving-job.md)
 - [A file with a glob's own name hid all that the glob matched](file-named-like-the-glob-hides-matches.md)
 - [`file://localhost/dir` was taken for a relative path](file-uri-with-host-names-another-directory.md)
 - [A file whose name is not UTF-8 was skipped](file-with-non-utf8-name-is-skipped.md)
@@ -279,6 +280,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A leader whose disk hung stopped the cluster](hung-disk-of-leader-stops-cluster.md)
 - [With a standby's disk hung, restarting the leader stopped the cluster](hung-standby-blocks-election-after-leader-restart.md)
 - [Import dropped links for weights that no job used](import-drops-links-for-unused-weights.md)
+- [After a failover, adding a worker to end a drain stops all saving](inherited-waiting-drain-stops-saving.md)
 - [An interrupted fault check filled the machine's own disk](interrupted-check-fills-the-machines-disk.md)
 - [An interrupted `generate --overwrite` left neither output](interrupted-generate-leaves-neither-output.md)
 - [A jar that fitted only the leader's disk stopped the cluster](jar-that-fits-only-the-leader-stops-the-cluster.md)

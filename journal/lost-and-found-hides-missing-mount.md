@@ -12,4 +12,6 @@ Date: 2027-01-07. Status: fixed.
 
 **The test.** `ListingTest.directoryThatMayNotBeListedHidesNoDataBesideIt`.
 
+**Found next.** A tester of this fix found the same for a glob that searches `lost+found`, such as `days/*/*/words` (`lost-and-found-under-glob-hides-missing-mount`). A worker now passes over it there too, and the test covers that.
+
 **The cost.** None.

@@ -14,4 +14,4 @@ Date: 2027-01-07. Status: fixed.
 
 **The cost.** None.
 
-**What is left.** A new leader cannot know whether a drain has ended, and assumes so. Restart that worker if saving then stops.
+**What is left.** A new leader cannot know whether a drain has ended, and [assumes so](inherited-waiting-drain-stops-saving.md). Restart that worker if saving then stops.

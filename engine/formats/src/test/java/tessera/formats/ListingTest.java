@@ -421,6 +421,9 @@ class ListingTest {
 
     write("day/words", "3 4\n");
     assertThat(InputGaps.hasData(files, directory + "/day")).isTrue();
+
+    write("day/noon/words", "5 6\n");
+    assertThat(InputGaps.hasData(files, directory + "/day/*/words")).isTrue();
   }
 
   @ParameterizedTest

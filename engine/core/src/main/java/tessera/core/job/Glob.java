@@ -1,6 +1,7 @@
 package tessera.core.job;
 
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -47,14 +48,24 @@ public final class Glob {
       BiConsumer<String, List<Entry>> searched,
       BiConsumer<Entry, String> passed)
       throws IOException {
+    return expand(files, location, searched, passed, /* skipsDenied= */ false);
+  }
+
+  private static List<Entry> expand(
+      FileStore files,
+      String location,
+      BiConsumer<String, List<Entry>> searched,
+      BiConsumer<Entry, String> passed,
+      boolean skipsDenied)
+      throws IOException {
     if (files.keepsFirstRules() && matchesOnlyDirectories(location)) {
-      return expand(files, location.replaceFirst("/+$", ""), searched, passed);
+      return expand(files, location.replaceFirst("/+$", ""), searched, passed, skipsDenied);
     }
     Entry literal = files.describe(location).orElse(null);
     if (literal != null) {
       refuseIfAmbiguous(files, location);
       return matchesOnlyDirectories(location)
-          ? expand(files, location.replaceFirst("/+$", ""), searched, passed)
+          ? expand(files, location.replaceFirst("/+$", ""), searched, passed, skipsDenied)
           : List.of(literal);
     }
     // An IPv6 address has brackets too.
@@ -71,7 +82,9 @@ public final class Glob {
       String rest = String.join("/", Arrays.copyOfRange(parts, i, parts.length));
       matches.forEach(match -> passed.accept(match, rest));
       if (!parts[i].isEmpty()) {
-        matches = children(files, matches, parts[i], i == parts.length - 1, location, searched);
+        matches =
+            children(
+                files, matches, parts[i], i == parts.length - 1, location, searched, skipsDenied);
       }
     }
     if (location.endsWith("/")) {
@@ -131,7 +144,8 @@ public final class Glob {
 
   /**
    * As {@link #expand}, but goes straight to a {@linkplain #quote quoted} path at the start, where
-   * that would list every directory on the way. Empty if the path does not exist.
+   * that would list every directory on the way. Empty if the path does not exist. It passes over
+   * directories that it may not list.
    */
   static List<Entry> expandQuoted(FileStore files, String location) throws IOException {
     List<String> parts = List.of(location.split("/"));
@@ -139,12 +153,20 @@ public final class Glob {
         parts.stream().takeWhile(part -> quote(unquote(part)).equals(part)).toList();
     String start = String.join("/", quoted);
     if (unquote(start).equals(start) || files.describe(start).isPresent()) {
-      return expand(files, location);
+      return expand(files, location, (_, _) -> {}, (_, _) -> {}, /* skipsDenied= */ true);
     }
     List<Entry> matches = files.describe(unquote(start)).stream().toList();
     for (String part : parts.subList(quoted.size(), parts.size())) {
       if (!part.isEmpty()) {
-        matches = children(files, matches, part, /* isLast= */ true, location, (_, _) -> {});
+        matches =
+            children(
+                files,
+                matches,
+                part,
+                /* isLast= */ true,
+                location,
+                (_, _) -> {},
+                /* skipsDenied= */ true);
       }
     }
     return location.endsWith("/") ? matches.stream().filter(Entry::directory).toList() : matches;
@@ -211,7 +233,8 @@ public final class Glob {
       String part,
       boolean isLast,
       String location,
-      BiConsumer<String, List<Entry>> searched)
+      BiConsumer<String, List<Entry>> searched,
+      boolean skipsDenied)
       throws IOException {
     Pattern pattern;
     try {
@@ -229,7 +252,15 @@ public final class Glob {
         continue;
       }
       parent.requireReadable();
-      List<Entry> children = files.list(parent.location());
+      List<Entry> children;
+      try {
+        children = files.list(parent.location());
+      } catch (AccessDeniedException e) {
+        if (skipsDenied) {
+          continue;
+        }
+        throw e;
+      }
       List<Entry> found =
           children.stream().filter(child -> pattern.matcher(child.name()).matches()).toList();
       if (!found.isEmpty()) {
