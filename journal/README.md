@@ -284,6 +284,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [An interrupted fault check filled the machine's own disk](interrupted-check-fills-the-machines-disk.md)
 - [An interrupted `generate --overwrite` left neither output](interrupted-generate-leaves-neither-output.md)
 - [A jar that fitted only the leader's disk stopped the cluster](jar-that-fits-only-the-leader-stops-the-cluster.md)
+- [Without a locale, the Java client refused a path beyond ASCII for checkpoints](java-checkpoints-beyond-ascii-need-a-locale.md)
 - [After a cluster was erased, a running client read another table](java-client-reads-other-table-after-restore.md)
 - [A `file:` URI from the Java client skipped the checks for a missing mount](java-file-uri-skips-mount-checks.md)
 - [Single lookups outlasted the client's time limit](java-lookups-outlast-their-timeout.md)
@@ -420,6 +421,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [A reused executor kept the last job's memory](reused-executor-keeps-last-jobs-memory.md)
 - [Revoking a directory left its earlier credentials valid](revoke-by-directory-misses-replaced-credentials.md)
 - [Revoking left HTTP connections open](revoke-leaves-http-connections-open.md)
+- [Revoking a directory missed credentials that lay between two copies](revoke-misses-credentials-between-two-copies.md)
 - [Revoking a directory missed credentials that a copy had replaced](revoke-misses-credentials-replaced-by-copy.md)
 - [A revoked controller could lead on an outside ensemble](revoked-controller-takes-the-seat.md)
 - [`run` gave up while the leader waited for a mount, and the job ran all the same](run-gives-up-while-leader-waits-for-mount.md)

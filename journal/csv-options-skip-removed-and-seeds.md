@@ -13,3 +13,4 @@ Date: 2027-01-07. Status: fixed.
 **The test.** In `ListsOfIdsTest`, `removedPagesAndSeedsAreReadAsCsvAsTheEdgesAre` and `aListOfNumbersStaysTextAndIsNotToldToAddAHeader`.
 
 **The cost.** Under `--csv` such a list has no comments, spaces are part of an id, and an unquoted id with a comma is refused. A batch job with such a list that is resumed across the upgrade reads it by the new rule, so run it again instead.
+A tester confirmed these costs: a line that ends in a space removes nothing and gets no note, and the resumed job may fail for "changed input".

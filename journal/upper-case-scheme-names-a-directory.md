@@ -8,8 +8,8 @@ Date: 2027-01-07. Status: fixed.
 
 **The cause.** Only a scheme in lower case made a location a URI. Anything else was a path.
 
-**The fix.** Such a location is refused.
+**The fix.** A path that begins like a scheme is refused. A tester then found that [the Java client](java-file-uri-skips-mount-checks.md) had got the same bug, and that `webhdfs:/x` has it too (`java-checkpoints-uri-becomes-local-directory`).
 
-**The test.** `LocationsTest.schemeInUpperCaseIsNotTakenForADirectory`.
+**The test.** `LocationsTest.schemeInUpperCaseIsNotTakenForADirectory` and `JobRequestTest.misspeltStoreIsNotTakenForADirectory`.
 
 **The cost.** A job that is under way with such a location fails after the upgrade.

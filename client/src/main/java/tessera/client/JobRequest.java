@@ -65,7 +65,7 @@ public final class JobRequest {
     this.checkpoints =
         checkpoints.isEmpty() || Locations.isUri(checkpoints)
             ? checkpoints
-            : Path.of(Locations.withoutScheme(checkpoints)).toAbsolutePath().toString();
+            : absolute(Locations.withoutScheme(checkpoints));
     return this;
   }
 
@@ -79,6 +79,12 @@ public final class JobRequest {
   public JobRequest memoryBytes(long memoryBytes) {
     this.memoryBytes = memoryBytes;
     return this;
+  }
+
+  /** It is the nodes' path, which this process may be unable to encode. */
+  private static String absolute(String path) {
+    String whole = path.startsWith("/") ? path : System.getProperty("user.dir") + "/" + path;
+    return whole.replaceAll("/+", "/").replaceFirst("(?<=.)/$", "");
   }
 
   JobSpec toSpec() {

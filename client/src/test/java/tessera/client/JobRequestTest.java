@@ -28,6 +28,17 @@ class JobRequestTest {
     assertThatThrownBy(() -> sent("file://host/saved")).hasMessageContaining("names a host");
   }
 
+  @Test
+  void misspeltStoreIsNotTakenForADirectory() {
+    assertThatThrownBy(() -> sent("S3://bucket/saved")).hasMessageContaining("lower case");
+    assertThatThrownBy(() -> sent("webhdfs:/saved")).hasMessageContaining("scheme://");
+  }
+
+  @Test
+  void pathThatThisProcessCannotEncodeIsSentAsItIs() {
+    assertThat(sent("/shared/\ud800")).isEqualTo("/shared/\ud800");
+  }
+
   private static String sent(String checkpoints) {
     return new JobRequest("counters").checkpoints(checkpoints).toSpec().checkpoints();
   }

@@ -48,6 +48,8 @@ final class RevokeCommand implements Action {
   @Option(names = "--force", description = "Even if nodes still use them, which shuts those out.")
   boolean force;
 
+  private boolean mayMissSome;
+
   @Override
   public void perform() throws IOException {
     ClusterDirectory cluster = ClusterDirectory.open(directory);
@@ -75,6 +77,11 @@ final class RevokeCommand implements Action {
                     which,
                     String.join(
                         ", ", doubtful.stream().map(HexFormat.of()::toHexDigits).toList())));
+      }
+      if (mayMissSome) {
+        throw new CommandFailure(
+            which
+                + " may also have held other credentials, which only the authority can list; repeat this in its directory");
       }
     }
   }
@@ -124,6 +131,7 @@ final class RevokeCommand implements Action {
       throw new BadInputException(which + " is for another cluster");
     }
     List<Held> held = new ArrayList<>(cluster.heldBy(granted));
+    mayMissSome = cluster.authority().isEmpty() && !granted.hasNoteOfItsCredentials();
     if (named.isEmpty()) {
       // Refuses credentials that cannot be read.
       held.add(new Held(granted.credentials().identity(), true));

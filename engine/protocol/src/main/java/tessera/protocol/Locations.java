@@ -18,6 +18,10 @@ public final class Locations {
     if (location.startsWith("file://") && !path.startsWith("/")) {
       throw new BadInputException(location + " names a host; write file:///PATH, or only the path");
     }
+    if (path.matches("(?s)[A-Za-z][A-Za-z0-9+.-]+:/.*")) {
+      throw new BadInputException(
+          location + ": write a store as scheme://..., in lower case, or a path as ./" + path);
+    }
     return path;
   }
 }

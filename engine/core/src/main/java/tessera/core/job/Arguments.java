@@ -170,9 +170,6 @@ public final class Arguments implements Options {
     if (isUri(location)) {
       return location.replaceFirst("(?<=[^:/])/+$", "");
     }
-    if (location.matches("(?s)[A-Za-z][A-Za-z0-9]*://.*") && !location.startsWith("file://")) {
-      throw new BadInputException(location + ": write the scheme in lower case");
-    }
     try {
       Path path = Path.of(directory).resolve(withoutScheme(location));
       Path shortened = Objects.requireNonNullElse(path.getRoot(), Path.of(""));

@@ -286,6 +286,14 @@ public final class ClusterDirectory {
     return held.stream().distinct().toList();
   }
 
+  /** Whether {@code grant} wrote the present credentials here, and so noted all before them. */
+  public boolean hasNoteOfItsCredentials() {
+    return readIfSound(path.resolve(CREDENTIALS).resolve(KeyMaterial.CERTIFICATE_FILE))
+        .flatMap(Certificates::identity)
+        .filter(own -> Files.exists(path.resolve(REPLACED).resolve(own.serialText())))
+        .isPresent();
+  }
+
   /** Granting again is how damaged credentials are repaired. */
   private static Optional<X509Certificate> readIfSound(Path certificate) {
     try {

@@ -17,11 +17,13 @@ import java.security.cert.PKIXParameters;
 import java.security.cert.TrustAnchor;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.net.cluster.ClusterDirectory.Held;
@@ -111,6 +113,25 @@ class CredentialsTest {
     assertThat(cluster.heldBy(ClusterDirectory.open(billing)))
         .containsExactlyInAnyOrder(
             new Held(first, true), new Held(second, false), new Held(third, true));
+  }
+
+  @Test
+  @Tag("known-bug")
+  void credentialsOfAnotherNameThatWereCopiedInAndReplacedAreStillHeld() throws IOException {
+    Path billing = work.resolve("billing");
+    var _ = cluster.grant("billing", Role.READ, DAY, billing);
+    List<Identity> copied = new ArrayList<>();
+    for (String name : List.of("billing-2027", "billing-2028")) {
+      copied.add(cluster.grant(name, Role.READ, DAY, work.resolve(name)).identity());
+      for (String file : List.of("credentials/certificate.pem", "credentials/key.pem")) {
+        Files.write(billing.resolve(file), Files.readAllBytes(work.resolve(name).resolve(file)));
+      }
+    }
+
+    assertThat(cluster.heldBy(ClusterDirectory.open(billing)))
+        .extracting(Held::identity)
+        .contains(copied.getLast())
+        .doesNotContain(copied.getFirst());
   }
 
   @Test

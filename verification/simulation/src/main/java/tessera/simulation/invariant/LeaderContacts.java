@@ -24,7 +24,10 @@ final class LeaderContacts implements Observer {
   private record Contact(
       long incarnation, long beat, Optional<SimulatedProcess> process, long since, long last) {}
 
+  private record Beat(long incarnation, long number) {}
+
   private final Cluster cluster;
+  private final Map<Beat, Long> sentNanos = new HashMap<>();
   private final Map<Pair, Contact> contacts = new HashMap<>();
 
   LeaderContacts(Cluster cluster) {
@@ -50,6 +53,10 @@ final class LeaderContacts implements Observer {
             all.forEach(directive -> answered(from, directive));
         default -> {}
       }
+    } else if (cluster.isWorker(from)
+        && cluster.controllers().contains(to)
+        && Frames.decode(frame).message() instanceof Message.Heartbeat heartbeat) {
+      sentNanos.putIfAbsent(new Beat(heartbeat.worker().incarnation(), heartbeat.beat()), now());
     }
   }
 
@@ -76,7 +83,10 @@ final class LeaderContacts implements Observer {
     } else {
       // A late heartbeat of a process that has ended says nothing of its successor.
       Optional<SimulatedProcess> process = cluster.processOf(directive.route().worker());
-      contacts.put(pair, new Contact(incarnation, beat, process, now(), now()));
+      // A new leader's first directive may echo what it heard long ago, as a standby.
+      long last = sentNanos.getOrDefault(new Beat(incarnation, beat), now());
+      last = now() - last > LONGEST_GAP ? last : now();
+      contacts.put(pair, new Contact(incarnation, beat, process, now(), last));
     }
   }
 

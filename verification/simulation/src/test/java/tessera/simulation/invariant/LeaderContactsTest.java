@@ -53,4 +53,37 @@ class LeaderContactsTest {
     world.eventQueue().runFor(10 * SECOND);
     assertThat(contacts.isUnbrokenSince(world.eventQueue().now(), leader, worker)).isTrue();
   }
+
+  @Test
+  void echoOfAnOldHeartbeatIsNoContact() {
+    Cluster cluster =
+        new Cluster(world, new ClusterShape(1, 1, 1, 0, 2 * SECOND, ShuffleSettings.DEFAULT));
+    Machine leader = cluster.controllers().getFirst();
+    Machine worker = cluster.workers().getFirst();
+    LeaderContacts contacts = new LeaderContacts(cluster);
+    List<ByteBuffer> answers = new ArrayList<>();
+    world.addObserver(
+        new Observer() {
+          @Override
+          public void sent(Machine from, Machine to, ByteBuffer frame) {
+            ByteBuffer copy = ByteBuffer.allocate(frame.remaining()).order(frame.order());
+            copy.put(frame.duplicate()).flip();
+            if (from.equals(worker)) {
+              contacts.sent(from, to, copy);
+            } else if (Frames.decode(copy.duplicate().order(frame.order())).message()
+                instanceof Message.Directive) {
+              answers.add(copy);
+            }
+          }
+        });
+    world.eventQueue().runFor(5 * SECOND);
+    ByteBuffer old = answers.getLast();
+    world.eventQueue().runFor(3 * SECOND);
+
+    contacts.sent(leader, worker, old);
+    assertThat(contacts.isUnbrokenSince(world.eventQueue().now(), leader, worker)).isFalse();
+
+    contacts.sent(leader, worker, answers.getLast());
+    assertThat(contacts.isUnbrokenSince(world.eventQueue().now(), leader, worker)).isTrue();
+  }
 }
