@@ -1,6 +1,6 @@
 # What the fixes since 13fc7636 cost
 
-Date: 2027-01-06. Status: standing.
+Date: 2027-01-07. Status: standing.
 
 **The main job is no slower, within the noise.** These are PageRank's 30 rounds on 500M `web` links from files, with a checkpoint every 5 rounds. Four workers of four threads and three controllers
 shared 16 cores of a quiet machine. The builds took turns, and each run had a new cluster.
@@ -36,5 +36,17 @@ The first run of all was on a cold machine. This graph fits in memory, so the fi
 | The median checkpoint, in s | 0.29, 0.28, 0.24 | 0.30, 0.27, 0.29 |
 | An update from Python, median of 500, in ms | 25.0, 24.3, 23.6 | 30.3, 27.8, 28.8 |
 | Its 99th percentile | 54, 55, 49 | 65, 60, 70 |
+
+**All fixes up to 896ad8a1** add about 2 ms to an update, and about 10 ms to its 99th percentile. PageRank is within the noise. The set-up is the same, and the first run of each build is left out as a warm-up.
+
+| | 13fc7636 | 896ad8a1 |
+|---|--:|--:|
+| PageRank, 30 rounds on 500M generated links, in s | 9.6, 10.0, 10.1, 9.7 | 9.9, 10.2, 9.8, 9.8 |
+| The median round, in s | 0.13 in all | 0.13, 0.14, 0.13, 0.13 |
+| The median checkpoint, in s | 0.27, 0.29, 0.28, 0.25 | 0.26, 0.27, 0.27, 0.25 |
+| An update from Python, median of 500, in ms | 21.0, 25.7, 24.8, 26.9 | 27.0, 27.5, 27.5, 26.0 |
+| Its 99th percentile | 44, 50, 51, 53 | 64, 61, 62, 57 |
+
+The warm-ups took 12.6 s and 9.9 s. The checks of input on a mounted file system, and of saved keys at a restore, are not in these figures.
 
 **Availability.** Each bug's entry has its own costs. The two largest come from waiting for a third copy: [of a controller's record](two-lost-controller-disks.md#costs), and [of a checkpoint or table](one-copy-on-four-workers.md).

@@ -1,8 +1,31 @@
 # Failures and leads that are still open
 
-Date: 2027-01-06. Status: standing.
+Date: 2027-01-07. Status: standing.
 
 The bugs that have a test are in [the README's known issues](../README.md#known-issues). Those here have none yet. Most come from reading the code, so confirm each first.
+
+## Limits of fixes, with no test
+
+- An HttpFS gateway that cannot list a file's blocks [cannot show that the file is still open](webhdfs-unclosed-file-is-read-in-part.md).
+- A Parquet file without its suffix that is cut to under four bytes [passes for text](parquet-cut-to-its-magic-is-read-as-text.md).
+- A bare mount point with [over 100 entries](marker-hides-missing-mount-within-input.md) is not taken for one. Nor is it if [only the leader's own machine answers](paused-workers-let-restore-pass-under-mount-point.md).
+- `restore --jar` does not check a table's value codecs. A job that an earlier build restored with another partitioner, and that has taken updates since, [cannot be served by this one](restore-jar-with-other-partitioner-hides-keys.md).
+
+## Leads that could give a wrong answer
+
+- One file that is given through both `hdfs://` and `webhdfs://`, or through a fallback of viewfs, may count twice.
+- A line of TSV that mixes spaces and tabs may be a bad record on only one of the parser's two paths.
+- After a restore on another cluster, a job that follows a table sees its version numbers start again at 1. One that compares them may ignore new versions.
+
+## Other leads
+
+- A job that kept 1,400 MiB failed once on a worker of 2 GiB, beside two that kept 100 MiB each. What a job keeps may be overstated.
+- If a job that has lent memory then borrows from a third, the third's shortage fails the first borrower, even if that is steady.
+- A job whose glob searches a directory that it may not list exits with 1 and a stack trace, not with 2, if it first waited for a mount.
+- Workers that come back with a mount under new names may be outvoted by their own old answers for 150 s.
+- `cluster renew` cannot replace credentials that are damaged. `cancel` during a commit may exit with 0 although the job publishes.
+- The check for open files on WebHDFS bypasses Hadoop's failover, so one failed request costs a recovery.
+- `OverloadTest.jobThatKeepsLeavingOutWorkersBacksOff` passes with its own seed, but missed its limit of 1 s with two of twelve others.
 
 ## Progress
 
