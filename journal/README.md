@@ -288,6 +288,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [After a cluster was erased, a running client read another table](java-client-reads-other-table-after-restore.md)
 - [A `file:` URI from the Java client skipped the checks for a missing mount](java-file-uri-skips-mount-checks.md)
 - [Single lookups outlasted the client's time limit](java-lookups-outlast-their-timeout.md)
+- [Without a locale, the Java client garbles the directory of a relative path](java-relative-checkpoints-go-astray-without-locale.md)
 - [Different ids and keys were taken for one in the Java client](java-update-ids-collide-on-surrogates.md)
 - [A job failed for full disks before it had tried the one with room](job-fails-before-it-has-tried-every-disk.md)
 - [A job that kept more than an equal share failed for another's garbage](job-that-fits-fails-for-a-neighbours-garbage.md)

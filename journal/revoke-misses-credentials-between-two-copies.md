@@ -15,3 +15,4 @@ Date: 2027-01-07. Status: fixed in part.
 **The cost.** It does so for any directory of an earlier build too.
 
 **What is left.** Credentials that were copied in, and then replaced by a copy with another name, leave no trace anywhere. `CredentialsTest.credentialsOfAnotherNameThatWereCopiedInAndReplacedAreStillHeld` is expected to fail.
+A tester of this fix found that a copy of a whole granted directory hides them too, since it brings its own note. The case `revoke-misses-credentials-before-whole-copy` is expected to fail; no fix was tried.

@@ -107,7 +107,8 @@ heartbeats of the process that had ended, and then gave that process up. It had 
 was answered (`LeaderContactsTest`). The same run then passes.
 
 Seed 8008200387 on 896ad8a1 was a fourth. A new leader's first directive to a worker that was cut off from it echoed a heartbeat of 3 s before, and `LeaderContacts` took that for an answer.
-The leader then gave the worker up, as it should. An echo of a heartbeat that is over a second old now begins no contact, and the same run passes.
+The leader then gave the worker up, as it should. An echo of a heartbeat that is over a second old now counts only once another heartbeat has been answered, and the same run passes.
+A tester confirmed the error, and found a first correction too weak for a worker whose heartbeats always come late. This one is what the tester proposed.
 
 Seeds from 18000000000 have outages: uneven boots, flapping workers, several full disks, the leader's hung disk, a worker without the store, and a store that is down for minutes.
 Those from 19000000000 leave readers with a deposed leader. There about one seed in eight catches the planted bug that breaks `LatestIsNeverStale`, against one in a thousand elsewhere.

@@ -21,8 +21,14 @@ final class LeaderContacts implements Observer {
 
   private record Pair(Machine leader, String worker) {}
 
+  /** {@code onlyEcho} says that all that the leader has answered so far is one old heartbeat. */
   private record Contact(
-      long incarnation, long beat, Optional<SimulatedProcess> process, long since, long last) {}
+      long incarnation,
+      long beat,
+      Optional<SimulatedProcess> process,
+      long since,
+      long last,
+      boolean onlyEcho) {}
 
   private record Beat(long incarnation, long number) {}
 
@@ -38,6 +44,7 @@ final class LeaderContacts implements Observer {
   boolean isUnbrokenSince(long nanos, Machine leader, Machine worker) {
     Contact contact = contacts.get(new Pair(leader, cluster.nameOf(worker)));
     return contact != null
+        && !contact.onlyEcho
         && contact.since <= nanos
         && now() - contact.last <= LONGEST_GAP
         && worker.process().isPresent()
@@ -79,14 +86,14 @@ final class LeaderContacts implements Observer {
       return;
     }
     if (before != null && before.incarnation == incarnation && now() - before.last <= LONGEST_GAP) {
-      contacts.put(pair, new Contact(incarnation, beat, before.process, before.since, now()));
+      contacts.put(
+          pair, new Contact(incarnation, beat, before.process, before.since, now(), false));
     } else {
       // A late heartbeat of a process that has ended says nothing of its successor.
       Optional<SimulatedProcess> process = cluster.processOf(directive.route().worker());
       // A new leader's first directive may echo what it heard long ago, as a standby.
-      long last = sentNanos.getOrDefault(new Beat(incarnation, beat), now());
-      last = now() - last > LONGEST_GAP ? last : now();
-      contacts.put(pair, new Contact(incarnation, beat, process, now(), last));
+      long age = now() - sentNanos.getOrDefault(new Beat(incarnation, beat), now());
+      contacts.put(pair, new Contact(incarnation, beat, process, now(), now(), age > LONGEST_GAP));
     }
   }
 
