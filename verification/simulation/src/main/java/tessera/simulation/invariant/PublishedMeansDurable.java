@@ -134,7 +134,9 @@ public final class PublishedMeansDurable extends Invariant implements Observer {
     } else {
       List<Place> written =
           manifest.files().stream().flatMap(file -> placesOf(manifest, file).stream()).toList();
-      due = Math.max(due, repairs.dueFor(leader, written));
+      // A member may have been drained since it wrote its shard, and then no longer counts.
+      long staying = cluster.workers().stream().filter(each -> !damage.isDrained(each)).count();
+      due = Math.max((int) Math.min(due, Math.max(2, staying)), repairs.dueFor(leader, written));
     }
     for (Manifest.SavedFile checkpointFile : manifest.files()) {
       List<Place> places = placesOf(manifest, checkpointFile);
