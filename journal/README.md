@@ -324,6 +324,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [An unreadable `lost+found` hid a missing mount within an input](lost-and-found-hides-missing-mount.md)
 - [A marker under a mount point hid that a part of the input was not mounted](marker-hides-missing-mount-within-input.md)
 - [A mistyped glob over many empty directories timed out](mistyped-glob-over-empty-directories-times-out.md)
+- [Asking workers about a mount took a large cluster over its bound on connections](mount-poll-opens-too-many-connections.md)
 - [An outage of the job's store failed a restore that had copied everything](outage-of-input-store-fails-restore.md)
 - [A replaced worker that came back answered for the one that had taken its name](replaced-worker-answers-for-its-namesake.md)
 - [A pause of the other workers let a restore pass under a mount point](paused-workers-let-restore-pass-under-mount-point.md)

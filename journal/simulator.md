@@ -107,11 +107,11 @@ heartbeats of the process that had ended, and then gave that process up. It had 
 was answered (`LeaderContactsTest`). The same run then passes.
 
 Seed 8008200387 on 896ad8a1 was a fourth. A new leader's first directive to a worker that was cut off from it echoed a heartbeat of 3 s before, and `LeaderContacts` took that for an answer.
-The leader then gave the worker up, as it should. An echo of a heartbeat that is over a second old now counts only once another heartbeat has been answered, and the same run passes.
-A tester confirmed the error, and found a first correction too weak for a worker whose heartbeats always come late. This one is what the tester proposed.
+The leader then gave the worker up, as it should. An echo of a heartbeat that arrived over a second before now counts only once another heartbeat has been answered, and the same run passes.
+Two testers confirmed the error, and found earlier corrections too weak for heartbeats that come late. This one is what they proposed.
 
 Seed 6008301548 on 1a2f8afe broke `PublishedMeansDurable`, which asked for a copy for each member that had written a shard. Three of five workers were being drained by then, two of them members, and the third member's disk hung.
-The table got two copies, as the reference says of a cluster with two workers that are not drained. The invariant now asks for two there, and the same run passes.
+The table got two copies, as the reference says of a cluster with two workers that are not drained. A tester confirmed that. As the tester proposed, the invariant now excuses only processes whose drain the leader has recorded, and the same run passes.
 
 Seeds from 18000000000 have outages: uneven boots, flapping workers, several full disks, the leader's hung disk, a worker without the store, and a store that is down for minutes.
 Those from 19000000000 leave readers with a deposed leader. There about one seed in eight catches the planted bug that breaks `LatestIsNeverStale`, against one in a thousand elsewhere.

@@ -10,6 +10,9 @@ public interface Observer {
 
   default void sent(Machine from, Machine to, ByteBuffer frame) {}
 
+  /** A frame reaches the process that it was sent to. */
+  default void arrived(Machine from, Machine to, ByteBuffer frame) {}
+
   /** A process learns that a connection that it dialled has closed before anything came back. */
   default void unanswered(SimulatedProcess caller, Machine called) {}
 

@@ -174,6 +174,9 @@ public final class Socket implements Network.Connection {
       to.drop();
     } else if (frame != null) {
       to.awaitsAnswer = false;
+      for (Observer observer : world.observers) {
+        observer.arrived(process.machine(), remote, ByteBuffer.wrap(frame.bytes));
+      }
       to.receiver.received(to, ByteBuffer.wrap(frame.bytes));
       // A frame is valid only during the call.
       Arrays.fill(frame.bytes, (byte) 0x55);

@@ -32,10 +32,6 @@ public final class Damage {
     return !goneForGood.contains(worker) && !drained.contains(worker);
   }
 
-  public boolean isDrained(Machine worker) {
-    return drained.contains(worker);
-  }
-
   /** Whether some fault may have kept a machine from answering for a time. */
   public boolean mayHaveBeenSilent(Machine machine) {
     return answersDelayed || stopped.contains(machine);

@@ -30,10 +30,10 @@ final class LeaderContacts implements Observer {
       long last,
       boolean onlyEcho) {}
 
-  private record Beat(long incarnation, long number) {}
+  private record Beat(Machine controller, long incarnation, long number) {}
 
   private final Cluster cluster;
-  private final Map<Beat, Long> sentNanos = new HashMap<>();
+  private final Map<Beat, Long> heardNanos = new HashMap<>();
   private final Map<Pair, Contact> contacts = new HashMap<>();
 
   LeaderContacts(Cluster cluster) {
@@ -60,10 +60,20 @@ final class LeaderContacts implements Observer {
             all.forEach(directive -> answered(from, directive));
         default -> {}
       }
-    } else if (cluster.isWorker(from)
-        && cluster.controllers().contains(to)
-        && Frames.decode(frame).message() instanceof Message.Heartbeat heartbeat) {
-      sentNanos.putIfAbsent(new Beat(heartbeat.worker().incarnation(), heartbeat.beat()), now());
+    }
+  }
+
+  @Override
+  public void arrived(Machine from, Machine to, ByteBuffer frame) {
+    if (cluster.isWorker(from) && cluster.controllers().contains(to)) {
+      List<Message.Heartbeat> heard =
+          switch (Frames.decode(frame).message()) {
+            case Message.Heartbeat one -> List.of(one);
+            case Message.Heartbeats relayed -> relayed.heartbeats();
+            default -> List.of();
+          };
+      heard.forEach(
+          each -> heardNanos.put(new Beat(to, each.worker().incarnation(), each.beat()), now()));
     }
   }
 
@@ -92,7 +102,7 @@ final class LeaderContacts implements Observer {
       // A late heartbeat of a process that has ended says nothing of its successor.
       Optional<SimulatedProcess> process = cluster.processOf(directive.route().worker());
       // A new leader's first directive may echo what it heard long ago, as a standby.
-      long age = now() - sentNanos.getOrDefault(new Beat(incarnation, beat), now());
+      long age = now() - heardNanos.getOrDefault(new Beat(leader, incarnation, beat), now());
       contacts.put(pair, new Contact(incarnation, beat, process, now(), now(), age > LONGEST_GAP));
     }
   }

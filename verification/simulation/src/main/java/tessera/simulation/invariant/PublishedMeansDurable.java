@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import tessera.core.store.Manifest;
+import tessera.protocol.Member;
 import tessera.protocol.TableInfo;
 import tessera.protocol.Wire;
 import tessera.simulation.fault.Damage;
@@ -23,6 +24,8 @@ import tessera.testkit.world.Observer;
  */
 public final class PublishedMeansDurable extends Invariant implements Observer {
   static final String MANIFEST = "table-manifest-";
+
+  private record Drained(List<Member> workers) {}
 
   private final Cluster cluster;
   private final Damage damage;
@@ -109,6 +112,25 @@ public final class PublishedMeansDurable extends Invariant implements Observer {
     return Wire.decode(Contents.class, contents).info;
   }
 
+  /**
+   * How many workers' last processes the leader has recorded as drained. A restart ends a drain.
+   */
+  private long drainedProcesses() {
+    byte[] recorded = cluster.ensemble().metadata().get("drained");
+    List<Member> drained =
+        recorded == null ? List.of() : Wire.decode(Drained.class, recorded).workers;
+    return drained.stream()
+        .filter(
+            member ->
+                cluster.processOf(member).isPresent()
+                    || cluster.workers().stream()
+                        .anyMatch(
+                            each ->
+                                cluster.nameOf(each).equals(member.name())
+                                    && each.process().isEmpty()))
+        .count();
+  }
+
   private void check(Machine leader, long version, Manifest manifest) {
     // Each member of the job's epoch wrote one shard.
     int published = Math.min(SavedMeansDurable.COPIES, manifest.chains().size());
@@ -135,7 +157,7 @@ public final class PublishedMeansDurable extends Invariant implements Observer {
       List<Place> written =
           manifest.files().stream().flatMap(file -> placesOf(manifest, file).stream()).toList();
       // A member may have been drained since it wrote its shard, and then no longer counts.
-      long staying = cluster.workers().stream().filter(each -> !damage.isDrained(each)).count();
+      long staying = cluster.workers().size() - drainedProcesses();
       due = Math.max((int) Math.min(due, Math.max(2, staying)), repairs.dueFor(leader, written));
     }
     for (Manifest.SavedFile checkpointFile : manifest.files()) {

@@ -69,7 +69,7 @@ class LeaderContactsTest {
             ByteBuffer copy = ByteBuffer.allocate(frame.remaining()).order(frame.order());
             copy.put(frame.duplicate()).flip();
             if (from.equals(worker)) {
-              contacts.sent(from, to, copy);
+              contacts.arrived(from, to, copy);
             } else if (Frames.decode(copy.duplicate().order(frame.order())).message()
                 instanceof Message.Directive) {
               answers.add(copy);

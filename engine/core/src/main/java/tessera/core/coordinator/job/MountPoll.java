@@ -15,7 +15,8 @@ import tessera.protocol.Request;
  * epoch. See {@link tessera.core.job.MountCheck}. Runs on the event loop.
  */
 public record MountPoll(FailureDetector failureDetector, RequestClient requests) {
-  private static final int MOST_ASKED = 9;
+  /** Each costs the leader a connection, of which a large cluster leaves it few to spare. */
+  private static final int MOST_ASKED = 5;
 
   /**
    * Says whether most of those that answer do. Files that only a few see are on their own disks.
