@@ -210,6 +210,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [Damaged zstd and Parquet were read, although Hadoop's checksums showed the damage](crc-file-is-ignored-for-zstd.md)
 - [`--removed` and `--seeds` were read without the options for CSV](csv-options-skip-removed-and-seeds.md)
 - [A gateway that was cut off deleted later URLs](cut-off-gateway-deletes-later-urls.md)
+- [A worker that is cut off is waited for by every file, job and table](cut-off-worker-is-waited-for-once-per-file.md)
 - [Under systemd, a controller that could not bind its dashboard stayed down](dashboard-port-in-use-stops-controller-for-good.md)
 - [A disk that failed under a live worker was never repaired](dead-disk-is-never-repaired.md)
 - [A folder beside `--state` opened a debugger port](debug-folder-beside-state-opens-debugger.md)
@@ -459,6 +460,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [An export failed over a slow link](slow-link-fails-export.md)
 - [A slow link passed for a cut, and a table was published with one copy](slow-link-leaves-one-copy.md)
 - [A slow upload kept a worker from fetching other jars](slow-upload-holds-back-other-jars.md)
+- [A very slow worker delays each of a series of short jobs](slow-worker-delays-each-short-job.md)
 - [A slow worker with more threads than the others was never left out](slow-worker-with-more-threads-is-never-left-out.md)
 - [A worker that was crowded out of a slow link passed for cut off](slower-link-leaves-two-copies.md)
 - [Small temporary blocks came back with zeroed words](small-blocks-are-read-with-zeroed-words.md)

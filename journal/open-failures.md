@@ -9,7 +9,7 @@ The bugs that have a test are in [the README's known issues](../README.md#known-
 - An HttpFS gateway that cannot list a file's blocks [cannot show that the file is still open](webhdfs-unclosed-file-is-read-in-part.md).
 - A Parquet file without its suffix that is cut to under four bytes [passes for text](parquet-cut-to-its-magic-is-read-as-text.md).
 - A bare mount point with [over 100 entries](marker-hides-missing-mount-within-input.md) is not taken for one. Nor is it if [only the leader's own machine answers](paused-workers-let-restore-pass-under-mount-point.md).
-- `restore --jar` does not check a table's value codecs. A job that an earlier build restored with another partitioner, and that has taken updates since, [cannot be served by this one](restore-jar-with-other-partitioner-hides-keys.md).
+- `restore --jar` [does not check a table's value codecs](restore-jar-with-other-partitioner-hides-keys.md).
 
 ## Leads that could give a wrong answer
 

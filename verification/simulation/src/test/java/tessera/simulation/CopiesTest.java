@@ -373,6 +373,25 @@ public class CopiesTest {
   }
 
   @Test
+  @Tag("known-bug")
+  void workerThatIsKnownToBeCutOffDoesNotDelayTheNextJob() {
+    start(2, 1, 0);
+    var _ =
+        world.cut(
+            (from, to) ->
+                cluster.isWorker(from)
+                    && cluster.isWorker(to)
+                    && (from.equals(worker(2)) || to.equals(worker(2))));
+    serve("");
+    ask(new Request.Cancel("job", Optional.empty()));
+    long beforeNanos = world.eventQueue().now();
+
+    publish();
+
+    assertThat(world.eventQueue().now() - beforeNanos).isGreaterThan(15 * SECOND);
+  }
+
+  @Test
   void tableOfAWorkerThatStaysCutOffIsPublishedAllTheSame() {
     start(1, 2, 0);
     var _ =
