@@ -329,6 +329,7 @@ The names in the entries are those of cases that show the bugs on real processes
 - [An outage of the job's store failed a restore that had copied everything](outage-of-input-store-fails-restore.md)
 - [A replaced worker that came back answered for the one that had taken its name](replaced-worker-answers-for-its-namesake.md)
 - [A pause of the other workers let a restore pass under a mount point](paused-workers-let-restore-pass-under-mount-point.md)
+- [Resets of the leader's connections made a repair leave two copies](resets-make-repair-drop-a-copy.md)
 - [`restore` waited for a mistyped bucket in `--checkpoints`](restore-waits-for-mistyped-checkpoints-bucket.md)
 - [A restored job failed if its program had used a published table's version](restored-job-fails-for-new-table-version.md)
 - [`resume` took a directory under a mount point for the shared one](resume-takes-leftover-for-shared-directory.md)
