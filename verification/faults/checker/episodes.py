@@ -1,6 +1,6 @@
 """Which faults strike when. An episode starts on a healthy cluster, and undoes all that it did.
 
-Episodes stay within what docs/reference.md tolerates: one destroys at most two workers' disks or
+Episodes stay within what docs/reference/ tolerates: one destroys at most two workers' disks or
 one controller's, and does so first, once tolerance.py has seen the last such loss made good.
 """
 

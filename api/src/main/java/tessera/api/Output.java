@@ -95,7 +95,7 @@ public record Output(
       // With zstd a line of ranks takes 11.3 bytes in place of 33.6, for 102 ns. Off because
       // scripts read the text, and on one machine it only broke even. Turn it on if the output
       // crosses a network or space is short; the time saved there was not measured. See
-      // journal/output-format.md.
+      // journal/decisions/output-format.md.
       options.describe("--output-compression", "For text parts; none by default.");
       String name = options.choice("--output-compression", "none", "gzip", "zstd").orElse("none");
       return valueOf(name.toUpperCase(Locale.ROOT));

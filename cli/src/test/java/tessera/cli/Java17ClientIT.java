@@ -118,7 +118,8 @@ class Java17ClientIT {
   @ValueSource(strings = {"3.5.6", "4.0.1"})
   void worksInSparksDriverAndTasks(String version) throws Exception {
     // Runs the client inside real Spark. Off because it downloads Spark; that was not timed. Turn
-    // it on after changing the client or its shading. See journal/debugging-and-the-client.md.
+    // it on after changing the client or its shading. See
+    // journal/decisions/debugging-and-the-client.md.
     assumeTrue(
         System.getenv("TESSERA_TEST_SPARK") != null, "downloads Spark; set TESSERA_TEST_SPARK=1");
     Path bin = findJdk17().orElseThrow().resolve("bin");

@@ -26,7 +26,8 @@ public record Endpoint(int port, Optional<Tls> tls) {
     Optional<String> clients = options.optionalLocation("--tls-clients");
     // Admits crawlers that have no certificate; no gain in speed was measured. Off because anyone
     // who reaches the port can then read and delete URLs. Turn it on only behind a firewall. It has
-    // no journal entry of its own; journal/client-limits.md says what any admitted client can do.
+    // no journal entry of its own; journal/decisions/client-limits.md says what any admitted client
+    // can do.
     boolean anyClient = options.flag("--allow-any-client");
     if (certificate.isEmpty() && key.isEmpty() && clients.isEmpty() && !anyClient) {
       return new Endpoint(port, Optional.empty());

@@ -45,7 +45,7 @@ final class RankOrder {
   static Optional<PublishedInput> declare(Tables tables, Options options) {
     // Hands out the best-ranked pages first; the gain to a crawl was not measured. Off because it
     // needs a published table, and 8 bytes for each new URL of a queue in use. Turn it on if the
-    // crawl cannot fetch all that it finds. See journal/published-tables.md.
+    // crawl cannot fetch all that it finds. See journal/decisions/published-tables.md.
     options.describe("--order-by", "A published table of ranks, by which URLs are ordered.");
     return options
         .optionalText("--order-by")

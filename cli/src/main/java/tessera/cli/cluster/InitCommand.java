@@ -37,8 +37,9 @@ final class InitCommand implements Action {
 
   // Keeps the metadata off the controllers' disks; no gain in speed was measured. Off because the
   // embedded ensemble needs no setting up, and guards itself against old and empty disks. Turn it
-  // on if you run such an ensemble and those disks do not last. See journal/leadership.md and
-  // journal/old-disks.md.
+  // on if you run such an ensemble and those disks do not last. See journal/decisions/leadership.md
+  // and
+  // journal/decisions/old-disks.md.
   @Option(names = "--zookeeper", paramLabel = "HOST:PORT,...", description = ZOOKEEPER)
   String zookeeper = "";
 

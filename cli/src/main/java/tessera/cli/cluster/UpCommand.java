@@ -46,7 +46,7 @@ final class UpCommand implements Action {
       description = "Default: 1. Three survive the loss of one.")
   int controllers;
 
-  // As for init: see InitCommand, and journal/leadership.md.
+  // As for init: see InitCommand, and journal/decisions/leadership.md.
   @Option(names = "--zookeeper", paramLabel = "HOST:PORT,...", description = InitCommand.ZOOKEEPER)
   String zookeeper = "";
 

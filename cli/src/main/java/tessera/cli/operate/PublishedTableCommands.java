@@ -153,7 +153,7 @@ final class PublishedTableCommands {
 
     // With zstd a job's ranks take a third of the bytes; an export was not measured. Off because
     // scripts read the text. Turn it on if the network or space is short. See
-    // journal/output-format.md.
+    // journal/decisions/output-format.md.
     @Option(names = "--output-compression", paramLabel = "gzip|zstd", description = "For text.")
     String compression = "none";
 

@@ -69,7 +69,7 @@ public final class RestoreCommand implements Action {
       description = "For a job: waits until this many workers have joined.")
   int minWorkers;
 
-  // As for run: see JobOptions, and journal/stripes.md.
+  // As for run: see JobOptions, and journal/decisions/stripes.md.
   @Option(
       names = "--checkpoints",
       paramLabel = "URI",

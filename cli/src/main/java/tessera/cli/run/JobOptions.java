@@ -36,7 +36,7 @@ final class JobOptions {
 
   // Makes saved state survive the loss of every worker's disk. Off because it needs a shared store,
   // and a checkpoint took 1.48 s on HDFS against 0.97 s on the workers. Turn it on if the workers'
-  // disks do not last. See journal/stripes.md.
+  // disks do not last. See journal/decisions/stripes.md.
   @Option(
       names = "--checkpoints",
       paramLabel = "URI",

@@ -69,7 +69,7 @@ public final class RunCommand implements Action {
 
   // Lets a debugger stop the job's code. Off because it opens two ports without credentials, and
   // silent processes are then not killed; nothing was timed. Turn it on to step through a job on
-  // your own machine. See journal/debugging-and-the-client.md.
+  // your own machine. See journal/decisions/debugging-and-the-client.md.
   @Option(
       names = "--debug",
       description =

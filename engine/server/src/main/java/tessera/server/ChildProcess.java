@@ -34,7 +34,7 @@ public record ChildProcess(ParentPipe parent, LoopScheduler scheduler, Settings 
 
   /**
    * The loop alone can move what so many kernel threads send. Threads for the network would add two
-   * hand-offs to every message; see journal/hand-offs.md.
+   * hand-offs to every message; see journal/decisions/hand-offs.md.
    */
   private static final int MOST_THREADS_ON_ONE_LOOP = 4;
 

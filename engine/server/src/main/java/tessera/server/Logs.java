@@ -87,14 +87,15 @@ final class Logs {
     String choice = System.getProperty("tessera.log", fallback);
     // "debug" adds Tessera's details, and what gRPC and ZooKeeper log. Off because those two then
     // let any broken peer fill the log; neither gain nor cost was measured. Turn it on while
-    // tracing a fault. It has no journal entry of its own; see journal/client-limits.md for such
+    // tracing a fault. It has no journal entry of its own; see journal/decisions/client-limits.md
+    // for such
     // peers.
     boolean debug = choice.equals("debug");
     setLevel("", Level.WARNING);
     setLevel(LogFile.PRINTED, Level.INFO);
     // Logs each health sample, which shows why a machine was judged slow. Off because every
     // executor sends two a second; the cost was not measured. Turn it on to explain a verdict, or
-    // to record a run for RecordedSamplesTest. See journal/slow-machines.md.
+    // to record a run for RecordedSamplesTest. See journal/decisions/slow-machines.md.
     setLevel("samples", Boolean.getBoolean("tessera.samples") ? Level.FINE : Level.OFF);
     setLevel("tessera", debug ? Level.FINE : choice.equals("info") ? Level.INFO : Level.WARNING);
     // gRPC warns, with a stack trace, of every stream that a crawler breaks, which would let one

@@ -31,7 +31,7 @@ public final class LabelCounts implements Job {
             links.vertices(),
             Codec.mapOf(Codec.LONG, Codec.LONG),
             // --own-merge gains nothing: it took 54.6 s against 31.4 s, and so is off. Turn it on
-            // to see what a merge of your own costs. See journal/merging-objects.md.
+            // to see what a merge of your own costs. See journal/decisions/merging-objects.md.
             options.flag("--own-merge") ? LabelCounts::add : Merge.sumByKey(),
             Lifetime.ROUND);
     Output output = tables.output();

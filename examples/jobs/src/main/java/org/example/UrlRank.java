@@ -34,7 +34,7 @@ public final class UrlRank implements Job {
     List<String> largeSites = List.of(options.optionalText("--large-sites").orElse("").split(","));
     // --by-site keeps most updates within a partition. Off because on one machine it took 26.7 s
     // against 25.3 s. Try it where the network is the limit, which was not measured. See
-    // journal/merging-objects.md.
+    // journal/decisions/merging-objects.md.
     ToLongFunction<String> placement =
         options.flag("--by-site") ? Hosts.spreading(largeSites) : new KeyHash<>(Codec.STRING);
     Records<Link> input =

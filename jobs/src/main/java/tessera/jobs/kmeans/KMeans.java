@@ -33,7 +33,8 @@ public final class KMeans implements Job {
     options.describe("--iterations", "How many rounds at most.");
     // Above 0, saves the last rounds, in which centroids hardly move; that gain was not measured.
     // It is 0 because a fitting distance depends on the data's scale. Set it if you know that
-    // scale. It has no journal entry of its own; journal/kmeans-arithmetic.md describes the rounds.
+    // scale. It has no journal entry of its own; journal/decisions/kmeans-arithmetic.md describes
+    // the rounds.
     options.describe("--tolerance", "Stops once no centroid moves farther in a round.");
     long iterations = options.integer("--iterations", 0, Integer.MAX_VALUE, 10);
     double tolerance = options.number("--tolerance", 0, Double.MAX_VALUE, 0);

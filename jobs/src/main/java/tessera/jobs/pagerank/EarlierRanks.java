@@ -63,7 +63,7 @@ final class EarlierRanks {
       Options options, Tables tables, Graph links, DoubleTable received) {
     // Both save rounds: 11 of 26, or 0.7 s, on 20M links with 3% of the pages changed. Off because
     // reading the ranks cost 1.7 s there, and in general as much as 25 to 65 rounds. Turn one on
-    // with a tolerance far below 1e-6, or a damping near 1. See journal/earlier-ranks.md.
+    // with a tolerance far below 1e-6, or a damping near 1. See journal/decisions/earlier-ranks.md.
     options.describe("--start", "The output of an earlier run, to start from.");
     options.describe("--start-table", "The same, from a published table.");
     Optional<String> files = options.optionalLocation("--start");

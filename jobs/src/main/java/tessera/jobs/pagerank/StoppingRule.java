@@ -29,7 +29,7 @@ final class StoppingRule {
     // Stops early: 1e-6 took 10 rounds on an rmat graph, but 45 on a web graph. Off because LDBC
     // defines PageRank by a number of rounds, and with it every round must include the pages
     // without links. Turn it on if accuracy matters more than a fixed time. See
-    // journal/earlier-ranks.md and journal/layout-in-files.md.
+    // journal/decisions/earlier-ranks.md and journal/decisions/layout-in-files.md.
     options.describe("--tolerance", "Stops once a round changes the ranks by less, in total.");
     options.describe(
         "--iterations", "How many rounds. With --tolerance, a limit that defaults to 1000.");

@@ -11,7 +11,7 @@ import java.util.zip.CRC32C;
  *
  * <p>The copies go through typed buffers. {@code MemorySegment.copy} would be shorter, but JDK
  * 25.0.3 at times compiles its loop for under 64 bytes wrongly. See
- * journal/small-blocks-are-read-with-zeroed-words.md.
+ * journal/bugs/input/small-blocks-are-read-with-zeroed-words.md.
  */
 record ArraySlice(Object array, int from, int length) {
   /** Odd, so that multiplying by it loses no bit. */

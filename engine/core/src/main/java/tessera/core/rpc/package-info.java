@@ -5,6 +5,6 @@
  *
  * <p>A path that carries nothing is left to {@code PathRepair}, whoever notices it. If a stream has
  * still had no answer after 6 s, it reports the member as unreachable. The reasons are in
- * journal/membership.md.
+ * journal/decisions/membership.md.
  */
 package tessera.core.rpc;

@@ -21,7 +21,7 @@ public record ShuffleSettings(
 
   /**
    * What the parts of an exchange cost in terms of each other, as measured on one-core machines;
-   * see journal/relays.md.
+   * see journal/decisions/relays.md.
    *
    * @param bytesPerMessage how many bytes take as long to relay as a message takes to send
    * @param messagesPerHop how many messages take as long to send as a second hop takes to wait for

@@ -38,7 +38,7 @@ import tessera.core.spi.LocalDisk;
  * <p>Rounds read their files in a cycle, and a page cache that is a little too small for that
  * misses every time. So the files together keep only a fixed number of blocks in the cache: the
  * first to be used while there is room. The others bypass it ({@code O_DIRECT}), which also takes
- * far less processor time than finding free pages does. See journal/direct-io.md.
+ * far less processor time than finding free pages does. See journal/decisions/direct-io.md.
  *
  * <p>A {@code FileChannel} closes when a thread that uses it is interrupted, as tasks are at the
  * end of every epoch. An asynchronous channel does not, so this uses those, on the caller's own

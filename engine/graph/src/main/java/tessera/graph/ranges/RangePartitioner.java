@@ -36,7 +36,7 @@ public record RangePartitioner(
   /** A fast machine may only have had idle neighbours, and all would wait for it later. */
   private static final double MAX_SPEED = 1;
 
-  /** Machines differ less in a round than in reading; see journal/shares-by-speed.md. */
+  /** Machines differ less in a round than in reading; see journal/decisions/shares-by-speed.md. */
   private static final double SPEED_EXPONENT = 0.7;
 
   /** {@code sizes} says what each partition costs. */

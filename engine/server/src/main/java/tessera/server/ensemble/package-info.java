@@ -5,6 +5,6 @@
  * its {@code DataDirectory}. A {@code QuorumMember} acts on an election only if its {@code
  * VoteGuard} allows that. The guard knows each member's {@code MemberState}, because its {@code
  * RecoveryRequester} polls each other member's {@code RecoveryResponder}. The reasons are in {@code
- * journal/old-disks.md}.
+ * journal/decisions/old-disks.md}.
  */
 package tessera.server.ensemble;

@@ -1,0 +1,499 @@
+# Index of the journal
+
+This page is written by journal/make-index.
+
+## Decisions
+
+- [The shape of the API](decisions/api.md)
+- [Backups](decisions/backups.md)
+- [Giving a checkpoint the processor first](decisions/checkpoint-first.md)
+- [Bounding what a client can make a server hold](decisions/client-limits.md)
+- [How a client finds the leader](decisions/client.md)
+- [Components and paths on deep graphs](decisions/components-and-paths.md)
+- [What the core had twice](decisions/core-duplicates.md)
+- [A generated crawl with very large sites](decisions/crawl-generator.md)
+- [Credentials: an authority, roles and revocation](decisions/credentials.md)
+- [Seeing what happens, without paying for it](decisions/dashboard.md)
+- [A debugger for jobs, and a client inside Spark](decisions/debugging-and-the-client.md)
+- [Direct reads and writes beyond the page cache](decisions/direct-io.md)
+- [When starting from earlier ranks pays](decisions/earlier-ranks.md)
+- [The edge layout](decisions/edge-layout.md)
+- [Serving the whole URLFrontier API](decisions/frontier-api.md)
+- [How the frontier lays out 100M URLs](decisions/frontier-layout.md)
+- [Frontier commands that arrive twice, or are answered late](decisions/frontier-retries.md)
+- [Gathering neighbours, and vectors along edges](decisions/graph-jobs.md)
+- [The fixed cost of a round](decisions/hand-offs.md)
+- [Output on a network that dislikes new paths](decisions/hdfs-output.md)
+- [Heartbeats through relays](decisions/heartbeat-relays.md)
+- [The HTTP API and the Python package](decisions/http-api.md)
+- [Reading files as other tools write them](decisions/input-formats.md)
+- [Graphs as a library](decisions/input-tables.md)
+- [A job's code in processes of its own](decisions/isolation.md)
+- [Jars are kept by content on the controllers' disks](decisions/jars.md)
+- [Judging machines by the harm that they do](decisions/judging-machines.md)
+- [K-means that is fast, and gives the same bits everywhere](decisions/kmeans-arithmetic.md)
+- [The edge layout in files, and rounds that leave out pages without links](decisions/layout-in-files.md)
+- [Leadership and the metadata store on ZooKeeper](decisions/leadership.md)
+- [Rounds that do little](decisions/light-rounds.md)
+- [The memory of a graph's load, and of the job after it](decisions/load-memory.md)
+- [Deciding who is dead, and what follows](decisions/membership.md)
+- [Merging objects: a hash table, larger bins, and a merge for counts](decisions/merging-objects.md)
+- [Other threads, large values and changed inputs](decisions/misuse-and-limits.md)
+- [The network, the loop and the credentials](decisions/network-and-loop.md)
+- [A controller that comes back with an old or empty disk](decisions/old-disks.md)
+- [One way to read input, and files for what does not fit](decisions/one-input-mechanism.md)
+- [One store for saved files](decisions/one-store.md)
+- [Publishing that a deposed leader cannot disturb](decisions/output-commit.md)
+- [Cheaper output](decisions/output-format.md)
+- [Ownership of an output, held in the store](decisions/output-ownership.md)
+- [`--overwrite` removes only what a job wrote](decisions/overwrite.md)
+- [Parquet by column, and numbers by the JDK](decisions/parquet-output.md)
+- [Plain updates, and the other operations on tables](decisions/plain-updates.md)
+- [Published tables](decisions/published-tables.md)
+- [Looking after saved data when its job is not running](decisions/re-replication.md)
+- [Records that a job parses itself](decisions/records.md)
+- [Recovering after a power loss on a starved machine](decisions/recovery-after-power-loss.md)
+- [Relays: combining, and when to use them](decisions/relays.md)
+- [Releasing, and documents for outsiders](decisions/release.md)
+- [Rows, filters and groups in the edge readers](decisions/rows-and-filters.md)
+- [Saved graphs, and changes](decisions/saved-graphs.md)
+- [Shares by speed, again](decisions/shares-by-speed.md)
+- [A silent DataNode](decisions/silent-datanode.md)
+- [A simulator that runs the real engine](decisions/simulator.md)
+- [Checkpoints that wait for no single disk](decisions/slow-holders.md)
+- [Slow machines](decisions/slow-machines.md)
+- [Where a checkpoint cuts the job](decisions/snapshot-cut.md)
+- [One load: sorted rows in local files](decisions/sorted-rows.md)
+- [Why a split that is read where it lies still opened new paths](decisions/split-boundaries.md)
+- [Starting and stopping a local cluster](decisions/start-up.md)
+- [Making a checkpoint cheaper](decisions/stripes.md)
+- [How tables are held and saved](decisions/table-stores.md)
+- [Text ids at full size: waves, and a replica of each shard](decisions/text-ids-in-waves.md)
+- [Text ids by an external sort](decisions/text-ids-on-disk.md)
+- [Parsing links](decisions/text-parser.md)
+- [Three jobs on plain tables](decisions/three-table-jobs.md)
+- [Totals as differences, measured again](decisions/totals-as-differences.md)
+- [Checkpoints that named a file with two copies](decisions/under-replicated-files.md)
+- [Standard terms, and modules that say what they do](decisions/vocabulary-and-layout.md)
+- [Running on YARN](decisions/yarn.md)
+
+## Measurements
+
+- [The baseline](measurements/baseline.md)
+- [Running a table of faults on many machines](measurements/cluster-benchmarks.md)
+- [Rereading the whole tree](measurements/code-review.md)
+- [What the fixes since 13fc7636 cost](measurements/cost-of-the-fixes.md)
+- [A newcomer's try](measurements/first-use.md)
+- [The frontier under load](measurements/frontier-load.md)
+- [The main job on 100 machines](measurements/hundred-machines.md)
+- [The main job after the move to files](measurements/main-job-on-vms.md)
+- [Ten optimisations, on and off](measurements/optimisations-on-and-off.md)
+- [The first measurements on one machine](measurements/performance-first-results.md)
+- [The first measurements on 8 to 600 machines](measurements/scale-first-results.md)
+- [What broke first at each size](measurements/scale.md)
+
+## Replaced decisions
+
+- [The bytes of a round](replaced/bytes-of-a-round.md)
+- [A kernel that fills the heap](replaced/full-heap.md)
+- [Loading links, and keeping them through a death](replaced/graph-loading.md)
+- [Loading on uneven machines](replaced/loading-on-uneven-machines.md)
+- [The main job's bottlenecks, in the order found](replaced/pagerank-bottlenecks.md)
+- [Foreseeing memory](replaced/plan.md)
+- [URLs as ids](replaced/text-ids.md)
+- [Uneven machines, and links that stay where they were read](replaced/uneven-machines.md)
+
+## Bugs: [Requests that reach the wrong job](bugs/clients/README.md)
+
+- [`--attach` succeeded although the table was lost](bugs/clients/attach-succeeds-for-lost-table.md)
+- [A backup turned to a later job of the same name](bugs/clients/backup-switches-to-later-job-of-the-name.md)
+- [A job that was cancelled during its admission could still run](bugs/clients/cancel-during-admission-is-forgotten.md)
+- [`cluster up` failed if a state directory was a symbolic link](bugs/clients/cluster-up-fails-for-linked-state-directory.md)
+- [An update that waited at a paused controller counted in a later job](bugs/clients/delayed-update-counts-in-later-job.md)
+- [`-h` or `--help` in the place of a value exited with 0](bugs/clients/help-in-place-of-a-value-exits-with-0.md)
+- [An HTTP drop ignored a version in its body](bugs/clients/http-drop-ignores-version-in-body.md)
+- [HTTP ended a `top` that took over 60 s](bugs/clients/http-ends-a-long-top.md)
+- [A key of 10 MB looked like an outage to Python](bugs/clients/huge-key-looks-like-an-outage-to-python.md)
+- [Without a locale, the Java client refused a path beyond ASCII for checkpoints](bugs/clients/java-checkpoints-beyond-ascii-need-a-locale.md)
+- [After a cluster was erased, a running client read another table](bugs/clients/java-client-reads-other-table-after-restore.md)
+- [Single lookups outlasted the client's time limit](bugs/clients/java-lookups-outlast-their-timeout.md)
+- [Without a locale, the Java client garbles the directory of a relative path](bugs/clients/java-relative-checkpoints-go-astray-without-locale.md)
+- [Different ids and keys were taken for one in the Java client](bugs/clients/java-update-ids-collide-on-surrogates.md)
+- [A long job was forgotten as soon as it stopped](bugs/clients/long-job-is-forgotten-as-it-stops.md)
+- [One `LC_*` variable that was not installed made Java read names as ASCII](bugs/clients/one-missing-locale-makes-names-ascii.md)
+- [An HTTP body far over the limit looked like an outage](bugs/clients/oversized-body-looks-like-an-outage.md)
+- [Python's `checkpoints=False` made a directory named `False`](bugs/clients/python-checkpoints-false-names-a-directory.md)
+- [Python never got a `top` that took over 15 s](bugs/clients/python-gives-up-long-top.md)
+- [A run that Python reported as refused started later](bugs/clients/python-refused-run-starts-later.md)
+- [Python could repeat an update in a later job of the name](bugs/clients/python-repeats-update-by-name.md)
+- [A repeated request could reach a later job of the same name](bugs/clients/repeated-request-reaches-later-job.md)
+- [`restore` discarded the checkpoint of a failed batch job](bugs/clients/restore-discards-failed-batch-job.md)
+- [A restore hung after a worker's pause](bugs/clients/restore-hangs-after-worker-pause.md)
+- [A restored job failed if its program had used a published table's version](bugs/clients/restored-job-fails-for-new-table-version.md)
+- [`resume` replaced a later job's table, or the output of a later job after an upgrade](bugs/clients/resume-publishes-over-later-table.md)
+- [`resume` reported success for a job whose table had gone](bugs/clients/resume-reports-success-without-its-table.md)
+- [`resume` failed for a job with a `--publish` flag of its own](bugs/clients/resume-trips-over-jobs-own-publish.md)
+- [A slow cluster cut short the answer to a quick crawler](bugs/clients/slow-cluster-cuts-answer-short.md)
+- [A stalled restore of a table replaced a later version](bugs/clients/stalled-restore-publishes-again-over-later-table.md)
+- [A state directory named `link/../x` was made in another place](bugs/clients/state-directory-after-symlink.md)
+- [A short outage of the store failed a backup or restore as it began](bugs/clients/store-outage-at-start-fails-backup.md)
+- [Commands exited with 0 although their standard output had failed](bugs/clients/table-top-ignores-failed-write.md)
+- [A value that starts with `-h` printed the help, and exited with 0](bugs/clients/value-starting-with-dash-h-prints-help.md)
+- [A leader that woke from a pause said that a running job was done](bugs/clients/woken-leader-says-running-job-is-done.md)
+- [A standby that woke repeated an update or a cancel in a later job](bugs/clients/woken-standby-repeats-update-in-later-job.md)
+
+## Bugs: [The controllers' disks](bugs/controller-disks/README.md)
+
+- [A witness that joined while a controller was down was not waited for](bugs/controller-disks/added-worker-is-not-awaited.md)
+- [A backup that was copied over a controller's files still passed for a restart](bugs/controller-disks/backup-copied-over-controllers-undoes-update.md)
+- [A damaged jar on the leader's disk failed every backup of its job](bugs/controller-disks/backup-fails-for-leaders-damaged-jar.md)
+- [The backup of a long history killed the controllers](bugs/controller-disks/backup-of-long-history-kills-controllers.md)
+- [Clients with short timeouts never left a silent controller](bugs/controller-disks/clients-never-leave-silent-controller.md)
+- [On a user's ensemble, a new controller was listed before it had the jobs' jars](bugs/controller-disks/controller-is-listed-before-it-has-jars.md)
+- [A controller with a bad disk misjudged who could replace it](bugs/controller-disks/controller-misjudges-its-replacements.md)
+- [Under systemd, a controller that could not bind its dashboard stayed down](bugs/controller-disks/dashboard-port-in-use-stops-controller-for-good.md)
+- [`drain` returned while its worker had the third copy of the records](bugs/controller-disks/drain-does-not-wait-for-the-next-witness.md)
+- [`drain` returned while the worker had the third copy of a jar](bugs/controller-disks/drain-leaves-jar-with-two-copies.md)
+- [A worker that was drained for its full disk later became the only link](bugs/controller-disks/drained-full-disk-becomes-a-link.md)
+- [A worker that was drained for its full disk was awaited for an hour](bugs/controller-disks/drained-full-disk-is-awaited-for-an-hour.md)
+- [A worker that has just been drained is awaited after two lost disks](bugs/controller-disks/drained-worker-is-awaited-after-two-lost-disks.md)
+- [`drain` gave up the only disk that led to the witness](bugs/controller-disks/drained-worker-was-the-only-link.md)
+- [Controllers waited in silence once a user's ensemble was erased under them](bugs/controller-disks/erased-ensemble-refuses-sessions-for-ever.md)
+- [After a failed candidacy, no standby took over from a paused leader](bugs/controller-disks/failed-candidacy-leaves-no-leader.md)
+- [A failover during a drain that waits stops a serving job](bugs/controller-disks/failover-during-waiting-drain-stops-serving-job.md)
+- [On a user's ensemble, a controller with a full disk led](bugs/controller-disks/full-controller-leads-on-outside-zookeeper.md)
+- [A leader whose disk hung stopped the cluster](bugs/controller-disks/hung-disk-of-leader-stops-cluster.md)
+- [With a standby's disk hung, restarting the leader stopped the cluster](bugs/controller-disks/hung-standby-blocks-election-after-leader-restart.md)
+- [After a failover, adding a worker to end a drain stops all saving](bugs/controller-disks/inherited-waiting-drain-stops-saving.md)
+- [A jar that fitted only the leader's disk stopped the cluster](bugs/controller-disks/jar-that-fits-only-the-leader-stops-the-cluster.md)
+- [Kubernetes could evict a second controller before the first voted](bugs/controller-disks/kubernetes-budget-evicts-second-controller.md)
+- [On Kubernetes, every start of a controller counted as a new disk](bugs/controller-disks/kubernetes-fs-group-makes-a-new-disk.md)
+- [Jobs with large jars were refused while a controller was down](bugs/controller-disks/large-jars-fill-metadata-while-a-controller-is-down.md)
+- [With much metadata and a slow network, no leader was ever established](bugs/controller-disks/large-metadata-never-elects.md)
+- [A new job's jar waited behind those of other jobs](bugs/controller-disks/new-jar-waits-behind-old-ones.md)
+- [A new leader waited for a drained worker that had stopped](bugs/controller-disks/new-leader-waits-for-drained-worker.md)
+- [One new worker answered for every witness that had its host and state path](bugs/controller-disks/one-new-worker-answers-for-many.md)
+- [A refused jar kept the controllers' disks full](bugs/controller-disks/refused-jar-fills-controllers-disks.md)
+- [The repeat of an accepted submission was refused for its jar](bugs/controller-disks/repeated-submission-is-refused-for-its-jar.md)
+- [A replaced worker that came back answered for the one that had taken its name](bugs/controller-disks/replaced-worker-answers-for-its-namesake.md)
+- [A leader that resigned beside a standby with a hung disk was never replaced](bugs/controller-disks/resigned-leader-is-never-replaced.md)
+- [Restarts hid an old metadata store, and three controllers hid the reason for stopping](bugs/controller-disks/restarts-defeat-rollback-check.md)
+- [Two controllers that were put back from backups did not wait for the witness](bugs/controller-disks/restored-controller-files-pass-for-a-restart.md)
+- [A worker that returned while a controller was down stopped all saving](bugs/controller-disks/returning-worker-stops-saving.md)
+- [A worker with a witness's old address was taken for it](bugs/controller-disks/reused-address-stands-in-for-witness.md)
+- [A scan could mix the rows of two tables after a cluster was erased](bugs/controller-disks/scan-of-erased-clusters-snapshot.md)
+- [With SELinux, every new pod of a controller could count as a new disk](bugs/controller-disks/selinux-relabelling-makes-a-new-disk.md)
+- [A slow upload kept a worker from fetching other jars](bugs/controller-disks/slow-upload-holds-back-other-jars.md)
+- [The controllers' true state was refused once a new worker had followed an empty one](bugs/controller-disks/state-put-back-is-refused-for-a-new-worker.md)
+- [While records waited for a third disk, `status` said that no controller was leading](bugs/controller-disks/status-fails-while-records-wait-for-a-third-disk.md)
+- [Two lost controllers' disks undid an acknowledged update, or stopped the cluster](bugs/controller-disks/two-lost-controller-disks.md)
+- [After two machines' disks were lost, the leader waited for their workers' old names](bugs/controller-disks/two-lost-machines-wait-for-old-names.md)
+- [A leader that could run no job did not step down](bugs/controller-disks/unfit-leader-does-not-step-down.md)
+- [An unfit leader stayed while another controller was down](bugs/controller-disks/unfit-leader-stays-while-a-controller-is-down.md)
+- [A controller's address that the leader did not know stopped every leader](bugs/controller-disks/unknown-controller-address-stops-every-leader.md)
+- [After two lost disks, a witness that the surviving controller never knew was passed over](bugs/controller-disks/unlisted-witness-is-never-asked-again.md)
+- [A jar that could not be read held back the others](bugs/controller-disks/unreadable-jar-holds-back-others.md)
+- [After a mere restart, the leader waited for dead workers for ever](bugs/controller-disks/unrecorded-term-makes-leader-wait-for-dead-workers.md)
+- [Adding a worker to end a drain stopped all saving](bugs/controller-disks/waiting-drain-stops-saving-when-a-worker-is-added.md)
+
+## Bugs: [Too few copies](bugs/copies/README.md)
+
+- [A checkpoint of many segments could not be restored](bugs/copies/checkpoint-of-many-segments-cannot-be-restored.md)
+- [The leader ignored the report of a copy that broke off](bugs/copies/copy-that-breaks-off-is-not-reported.md)
+- [A serving job built on a corrupt file in `--checkpoints`](bugs/copies/corrupt-file-in-checkpoint-store.md)
+- [A worker that is cut off is waited for by every file, job and table](bugs/copies/cut-off-worker-is-waited-for-once-per-file.md)
+- [A disk that failed under a live worker was never repaired](bugs/copies/dead-disk-is-never-repaired.md)
+- [A drain took a published table from three copies to one](bugs/copies/drain-takes-table-down-to-one-copy.md)
+- [A failed job could not be backed up after its controllers had lost its jar](bugs/copies/failed-job-cannot-be-backed-up-after-disk-loss.md)
+- [A failing holder made the other workers look cut off](bugs/copies/failing-holder-makes-others-look-cut-off.md)
+- [With every disk full, a job that could not load took too long to say so](bugs/copies/full-disks-are-reported-too-late.md)
+- [A table was published with one copy after broken paths had healed](bugs/copies/healed-cut-leaves-one-copy.md)
+- [A hung disk held up a load for ever](bugs/copies/hung-disk-in-load-hangs-job.md)
+- [An interrupted fault check filled the machine's own disk](bugs/copies/interrupted-check-fills-the-machines-disk.md)
+- [A job failed for full disks before it had tried the one with room](bugs/copies/job-fails-before-it-has-tried-every-disk.md)
+- [Nothing could be saved where a file system has large blocks](bugs/copies/large-block-file-system-saves-nothing.md)
+- [A large lookup failed on healthy disks](bugs/copies/large-lookup-fails-on-healthy-disks.md)
+- [A job whose members' disks all fail cannot save](bugs/copies/members-disks-all-fail.md)
+- [A new leader let a serving job go down to one copy](bugs/copies/new-leader-forgets-three-copies.md)
+- [Copies went only to a job's own workers](bugs/copies/one-copy-on-four-workers.md)
+- [On three workers, publishing waits for a full disk](bugs/copies/publishing-waits-for-a-left-out-full-disk.md)
+- [Copies were left on one machine or in one rack](bugs/copies/rack-label-puts-copies-on-one-machine.md)
+- [A job stayed stuck although a hung disk had recovered](bugs/copies/recovered-disk-does-not-unblock-service.md)
+- [Resets of the leader's connections made a repair leave two copies](bugs/copies/resets-make-repair-drop-a-copy.md)
+- [A restore never gave up while one disk hung](bugs/copies/restore-never-gives-up-on-hung-disk.md)
+- [Checkpoints were saved on top of a file that was gone](bugs/copies/saves-on-top-of-lost-file.md)
+- [Over a slow link, a large new file was copied again and again](bugs/copies/slow-copy-is-begun-again-for-ever.md)
+- [A slow link passed for a cut, and a table was published with one copy](bugs/copies/slow-link-leaves-one-copy.md)
+- [A worker that was crowded out of a slow link passed for cut off](bugs/copies/slower-link-leaves-two-copies.md)
+- [One machine's fault ended a job](bugs/copies/two-full-disks-fail-job.md)
+- [Two hung disks stopped a serving job](bugs/copies/two-hung-disks-stop-service.md)
+- [Updates were acknowledged on top of a file that had just been deleted](bugs/copies/update-on-top-of-just-deleted-file-is-lost.md)
+
+## Bugs: [Credentials](bugs/credentials/README.md)
+
+- [A backup waited for missing credentials](bugs/credentials/backup-waits-for-missing-credentials.md)
+- [A certificate was dated before the slow part of making it](bugs/credentials/certificate-is-dated-too-early.md)
+- [Cluster directories were readable by every user](bugs/credentials/cluster-directory-is-readable-by-everyone.md)
+- [`cluster init` and `cluster up` overwrote keys](bugs/credentials/cluster-init-overwrites-keys.md)
+- [A folder beside `--state` opened a debugger port](bugs/credentials/debug-folder-beside-state-opens-debugger.md)
+- [A reader could fail a serving job with long names](bugs/credentials/read-role-fails-serving-job-with-long-service-names.md)
+- [Revoking a directory left its earlier credentials valid](bugs/credentials/revoke-by-directory-misses-replaced-credentials.md)
+- [Revoking left HTTP connections open](bugs/credentials/revoke-leaves-http-connections-open.md)
+- [Revoking a directory missed credentials that lay between two copies](bugs/credentials/revoke-misses-credentials-between-two-copies.md)
+- [Revoking a directory missed credentials that a copy had replaced](bugs/credentials/revoke-misses-credentials-replaced-by-copy.md)
+- [A revoked controller could lead on an outside ensemble](bugs/credentials/revoked-controller-takes-the-seat.md)
+- [One slow connection without credentials kept a controller out of the ensemble](bugs/credentials/stranger-blocks-election-port.md)
+- [A stranger could exhaust an executor's memory](bugs/credentials/stranger-exhausts-executor-memory.md)
+- [`status --token` exited with 2 for a client's role](bugs/credentials/token-without-role-exits-with-2.md)
+- [Two `yarn up` commands in one directory could delete each other's keys](bugs/credentials/two-yarn-ups-delete-keys.md)
+- [`yarn down` deleted the keys of a running cluster](bugs/credentials/yarn-down-with-other-hadoop-deletes-keys.md)
+- [A client of the ensemble with the controllers' subject could touch the metadata](bugs/credentials/zookeeper-admits-same-certificate-subject.md)
+- [Another user of a shared ZooKeeper could take over the metadata](bugs/credentials/zookeeper-neighbour-takes-over-metadata.md)
+
+## Bugs: [The frontier](bugs/frontier/README.md)
+
+- [A gateway that was cut off deleted later URLs](bugs/frontier/cut-off-gateway-deletes-later-urls.md)
+- [Many filtered counts held up another client's listing](bugs/frontier/filtered-counts-hold-up-listings.md)
+- [One answer had more than `max_urls_per_queue`](bugs/frontier/frontier-answer-exceeds-max-urls-per-queue.md)
+- [One bad URL ended a stream](bugs/frontier/frontier-bad-url-ends-the-stream.md)
+- [A late checkpoint broke a queue's delay](bugs/frontier/frontier-delay-broken-by-late-checkpoint.md)
+- [One crawler's filters stopped the frontier for all others](bugs/frontier/frontier-filter-stalls-all-crawlers.md)
+- [A lease could end while its extension waited](bugs/frontier/frontier-lease-ends-while-extension-waits.md)
+- [A lease ran out while its URL waited in the gateway](bugs/frontier/frontier-lease-runs-out-inside-gateway.md)
+- [A repeated completion undid a later one](bugs/frontier/frontier-repeat-undoes-later-completion.md)
+- [A repeat with its metadata in another order was taken as new](bugs/frontier/frontier-repeat-with-reordered-metadata.md)
+- [Two frontiers with one submission number had one gateway](bugs/frontier/frontiers-with-one-submission-share-a-gateway.md)
+- [A gateway that was cut off did not learn that its crawler had left](bugs/frontier/gateway-misses-that-crawler-left.md)
+- [A frontier setting that was given up could displace a later one](bugs/frontier/given-up-setting-displaces-a-later-one.md)
+- [A short stall cancelled the call of a crawler that was still reading](bugs/frontier/recovery-cancels-slow-crawlers-call.md)
+- [A second frontier took the first one's port](bugs/frontier/second-frontier-takes-the-port.md)
+- [On a slow cluster, every `GetURLs` took three round trips](bugs/frontier/slow-cluster-starves-hasty-crawler.md)
+- [A crawler that was always slow never got a large URL](bugs/frontier/slow-crawler-never-gets-large-url.md)
+- [A slow disk cancelled a slow crawler's call, and an ended call kept its extension](bugs/frontier/slow-disk-cancels-slow-crawlers-call.md)
+- [A crawler that answered no ping ran its gateway out of heap](bugs/frontier/unanswered-pings-exhaust-gateway.md)
+- [One unread answer kept other crawlers from its queues](bugs/frontier/unread-answer-stalls-other-crawlers.md)
+
+## Bugs: [Input](bugs/input/README.md)
+
+- [Almost sorted input loaded for ever](bugs/input/almost-sorted-input-loads-forever.md)
+- [`--attach` guessed which arguments are relative paths](bugs/input/attach-depends-on-files-in-working-directory.md)
+- [A bad record was taken for a missing file, and a wrong path for an outage](bugs/input/bad-record-is-taken-for-a-missing-file.md)
+- [A bracket in an input's path made the check for mounts quadratic](bugs/input/brackets-and-empty-directories-stall-load.md)
+- [`--by host` gave other hosts and counts on a saved graph](bugs/input/by-host-bad-records-differ.md)
+- [`--by host` on a saved graph counted tables for every page](bugs/input/by-host-of-saved-graph-is-refused.md)
+- [Files that only seemed empty were taken for no data](bugs/input/changes-cut-to-no-bytes-are-ignored.md)
+- [What is not text was read as text if it was compressed](bugs/input/compressed-utf16-is-read-as-garbage.md)
+- [Damaged zstd and Parquet were read, although Hadoop's checksums showed the damage](bugs/input/crc-file-is-ignored-for-zstd.md)
+- [`--removed` and `--seeds` were read without the options for CSV](bugs/input/csv-options-skip-removed-and-seeds.md)
+- [`link/../x` named another file than it does to the system](bugs/input/dot-dot-after-symlink-names-another-directory.md)
+- [A file with a glob's own name hid all that the glob matched](bugs/input/file-named-like-the-glob-hides-matches.md)
+- [`file://localhost/dir` was taken for a relative path](bugs/input/file-uri-with-host-names-another-directory.md)
+- [A file whose name is not UTF-8 was skipped](bugs/input/file-with-non-utf8-name-is-skipped.md)
+- [`*/logs/` also read files named `logs`](bugs/input/final-slash-after-glob-reads-files.md)
+- [Globs read other files than they named](bugs/input/glob-matches-other-files.md)
+- [A glob with a final slash also read plain files](bugs/input/glob-with-final-slash-reads-files.md)
+- [Files named `*.tsv.gzip` were split at spaces](bugs/input/gzip-suffix-is-not-understood.md)
+- [A hidden file made a list of vertices pass for edges](bugs/input/hidden-file-spoils-common-crawl-layout.md)
+- [Import dropped links for weights that no job used](bugs/input/import-drops-links-for-unused-weights.md)
+- [The event `loaded` counted no bad records if ids were numbers](bugs/input/loaded-event-counts-no-bad-records.md)
+- [The look for Hadoop's checksums failed jobs whose input had none](bugs/input/long-file-name-fails-on-crc.md)
+- [A mistyped glob over many empty directories timed out](bugs/input/mistyped-glob-over-empty-directories-times-out.md)
+- [The nightly example failed on one `mailto:` link](bugs/input/nightly-example-fails-on-mailto.md)
+- [A .npy file of no bytes was skipped](bugs/input/npy-cut-to-no-bytes-is-skipped.md)
+- [One damaged bit in a Parquet schema, or in Hadoop's snappy, gave another graph](bugs/input/one-damaged-bit-gives-another-graph.md)
+- [An outage of the job's store failed a restore that had copied everything](bugs/input/outage-of-input-store-fails-restore.md)
+- [A `--start` file with spaces beside its tabs was ignored](bugs/input/padded-start-file-is-ignored.md)
+- [A Parquet file that was cut to `PAR1` was read as text](bugs/input/parquet-cut-to-its-magic-is-read-as-text.md)
+- [Parquet decimals lost digits when read as text](bugs/input/parquet-decimals-lose-digits-as-text.md)
+- [Damage to a Parquet footer dropped rows](bugs/input/parquet-footer-damage-drops-rows.md)
+- [Sound Parquet with the codec LZ4 was refused as damaged](bugs/input/parquet-lz4-large-page-is-called-damaged.md)
+- [Lines with more fields than the header were read in the wrong columns](bugs/input/record-wider-than-header-shifts-columns.md)
+- [A long list of repeated absent seeds took quadratic time](bugs/input/repeated-absent-seeds-take-quadratic-time.md)
+- [A Slurm job that was requeued failed as bad input](bugs/input/requeued-slurm-job-fails-as-bad-input.md)
+- [A load gave one saved graph's names another's links](bugs/input/saved-graph-replaced-during-load-mixes-graphs.md)
+- [A recovery mixed a saved graph with its replacement](bugs/input/saved-graph-replaced-under-a-job.md)
+- [Small temporary blocks came back with zeroed words](bugs/input/small-blocks-are-read-with-zeroed-words.md)
+- [A store's failure at submission was reported as bad input](bugs/input/store-outage-at-submit-is-bad-input.md)
+- [Tab-separated files were split at spaces](bugs/input/tsv-empty-field-shifts-columns.md)
+- [An unfinished directory of vertices and edges was read](bugs/input/uncommitted-vertices-and-edges-are-read.md)
+- [`S3://bucket/x` named a local directory](bugs/input/upper-case-scheme-names-a-directory.md)
+- [UTF-16 that began beyond Latin-1 was read as garbage](bugs/input/utf16-beyond-latin1-is-read-as-garbage.md)
+- [A list of vertices was misread](bugs/input/vertex-list-is-misread.md)
+- [Weights that --columns left out got no note](bugs/input/weighted-run-ignores-weight-column-silently.md)
+- [A zeroed compressed file was taken for empty, or for one bad record](bugs/input/zeroed-compressed-file-is-skipped.md)
+
+## Bugs: [Whether a job goes on](bugs/job-fate/README.md)
+
+- [A batch job failed when its checkpoint could not be read from its store](bugs/job-fate/batch-job-fails-without-its-checkpoint-store.md)
+- [A serving job on two workers never failed of its own bug](bugs/job-fate/crashing-service-on-two-workers-never-fails.md)
+- [A deleted checkpoint directory made a batch job leave out healthy workers](bugs/job-fate/deleted-checkpoint-directory-evicts-healthy-workers.md)
+- [A deleted checkpoint directory stopped a batch job's checkpoints, and a drain](bugs/job-fate/deleted-checkpoint-directory-stops-checkpoints-and-drain.md)
+- [A job without checkpoints waited for a slow machine to its end](bugs/job-fate/job-without-checkpoints-keeps-slow-machine.md)
+- [A job without checkpoints could start again without end](bugs/job-fate/job-without-checkpoints-starts-again-without-end.md)
+- [A worker that lagged by less than the margin was never left out](bugs/job-fate/lagging-worker-is-never-left-out.md)
+- [A recovery needed more room than the run](bugs/job-fate/long-history-fails-job-after-recovery.md)
+- [A move waited for a checkpoint that needed the move](bugs/job-fate/move-waits-for-stuck-checkpoint.md)
+- [A process could die at its start, while two threads set up logging](bugs/job-fate/process-dies-at-start-in-logger-race.md)
+- [On over 20 workers, one that returned stayed idle](bugs/job-fate/returning-worker-is-never-taken-in.md)
+- [A short network outage suspended most workers](bugs/job-fate/short-network-outage-suspends-most-workers.md)
+- [A very slow worker delays each of a series of short jobs](bugs/job-fate/slow-worker-delays-each-short-job.md)
+- [A slow worker with more threads than the others was never left out](bugs/job-fate/slow-worker-with-more-threads-is-never-left-out.md)
+- [Workers that kept restarting or pausing starved a job](bugs/job-fate/two-flapping-workers-starve-job.md)
+
+## Bugs: [Memory](bugs/memory/README.md)
+
+- [Among three jobs, loans of memory formed a circle, and a lender failed](bugs/memory/circle-of-loans-fails-a-lender.md)
+- [A job was killed for its garbage](bugs/memory/garbage-counts-as-memory-in-use.md)
+- [A job was killed for garbage that outran a collection](bugs/memory/garbage-of-two-threads-kills-job.md)
+- [A huge vertex failed `cdlp` and `lcc` with "integer overflow"](bugs/memory/huge-vertex-overflows-an-integer.md)
+- [A job that kept more than an equal share failed for another's garbage](bugs/memory/job-that-fits-fails-for-a-neighbours-garbage.md)
+- [A large cluster refused a graph that `plan` accepted](bugs/memory/large-cluster-refuses-what-plan-accepts.md)
+- [A large input had too many splits for one message](bugs/memory/large-input-has-too-many-splits.md)
+- [A layout that seemed to fit filled the heap](bugs/memory/layout-that-seems-to-fit-fills-heap.md)
+- [A leak in one job fails a steady job that has borrowed from it](bugs/memory/leak-in-lender-fails-steady-borrower.md)
+- [Records of small blocks filled the heap](bugs/memory/many-edges-fill-heap-with-block-records.md)
+- [Many partitions filled the heap while loading](bugs/memory/many-partitions-fill-heap-while-loading.md)
+- [Millions of seeds filled the heap](bugs/memory/many-seeds-fill-heap.md)
+- [The first check of memory refused graphs that fit](bugs/memory/memory-check-refuses-graphs-that-fit.md)
+- [One lost worker of ten failed a growing job for memory](bugs/memory/one-lost-worker-of-ten-fails-growing-job.md)
+- [More than 2^31 edges of one vertex or partition overflowed](bugs/memory/over-two-billion-edges-overflow.md)
+- [After a drain, a job's own lack of memory was waited for](bugs/memory/own-memory-bug-waits-after-a-drain.md)
+- [`pagerank --start` filled the heap](bugs/memory/pagerank-start-fills-heap.md)
+- [Renumbering a saved graph read the disk for each link](bugs/memory/renumbering-reads-disk-for-each-link.md)
+- [The reports of a load's splits outgrew a message](bugs/memory/reports-of-splits-outgrow-a-message.md)
+- [A reused executor kept the last job's memory](bugs/memory/reused-executor-keeps-last-jobs-memory.md)
+- [Changes to a saved graph with names filled every heap](bugs/memory/saved-graph-changes-fill-every-heap.md)
+- [A job that had fitted failed for memory when workers were away](bugs/memory/short-pause-fails-job-that-fills-memory.md)
+- [A job with a reduced heap failed, though it could have had the whole heap](bugs/memory/smaller-heap-fails-serving-job-in-first-load.md)
+- [More memory made a graph with uneven vertices fail](bugs/memory/uneven-vertices-refused-with-more-memory.md)
+
+## Bugs: [The programming model and the bundled jobs](bugs/model/README.md)
+
+- [A job that caught an error went on to a wrong answer](bugs/model/caught-exact-sum-overflow-gives-wrong-sum.md)
+- [A checkpoint of PageRank takes longer than a round](bugs/model/checkpoint-takes-longer-than-a-round.md)
+- [Declarations that differed between nodes went unnoticed](bugs/model/declarations-differ-between-nodes-unnoticed.md)
+- [`forEachChanged` visited the unchanged entries of a kept table](bugs/model/kept-table-shows-unchanged-entries.md)
+- [A kernel's argument leaked between partitions](bugs/model/kernel-argument-leaks-between-partitions.md)
+- [The cost that k-means reports varied in its last digit](bugs/model/kmeans-cost-varies-in-last-digit.md)
+- [k-means crashed on vectors in a struct](bugs/model/kmeans-crashes-on-vector-in-struct.md)
+- [The sums of k-means outgrew a message](bugs/model/kmeans-fails-on-widely-spread-values.md)
+- [A long vector could not be read from another worker](bugs/model/long-vector-cannot-be-read-remotely.md)
+- [A loop's state differed after a recovery](bugs/model/loop-state-differs-after-recovery.md)
+- [`--start` took a tiny rank for a missing one](bugs/model/pagerank-start-revives-untrusted-pages.md)
+- [Updates were refused, and yet were in the output](bugs/model/refused-update-counts-when-serving-job-ends.md)
+- [Every update waited for all shared values to be saved again](bugs/model/shared-values-are-saved-for-every-update.md)
+- [Codecs merged different keys](bugs/model/string-codec-merges-different-keys.md)
+- [An aggregate failed on `Map.of`](bugs/model/sum-by-key-aggregate-fails-on-map-of.md)
+- [An update of vertex 0 from an empty partition failed the job](bugs/model/update-of-vertex-zero-from-empty-partition.md)
+
+## Bugs: [Missing mounts](bugs/mounts/README.md)
+
+- [A backup of a cancelled job waited for a mount](bugs/mounts/backup-of-cancelled-job-waits-for-a-mount.md)
+- [On one machine, a brief loss of the mount can cost a batch job its checkpoint](bugs/mounts/brief-loss-of-mount-costs-batch-checkpoint.md)
+- [A restore failed while the workers lacked the backup's mount](bugs/mounts/brief-loss-of-mount-fails-restore.md)
+- [`cancel` accepts a failed commit while no machine has its mount](bugs/mounts/cancel-gives-up-a-commit-that-nobody-has-mounted.md)
+- [An ended job's checkpoints stayed if the leader and one worker lacked the mount](bugs/mounts/cancel-leaves-checkpoints-if-worker-lacks-mount.md)
+- [A leader without the mount made the job's checkpoint directory on its own disk](bugs/mounts/checkpoint-directory-under-empty-mount-point.md)
+- [An emptied S3 prefix passed for a missing mount](bugs/mounts/emptied-s3-prefix-passes-for-missing-mount.md)
+- [An executor that had lost its mount took the checkpoint for lost](bugs/mounts/executor-without-mount-takes-checkpoint-for-lost.md)
+- [A `file:` URI from the Java client skipped the checks for a missing mount](bugs/mounts/java-file-uri-skips-mount-checks.md)
+- [An input that was mounted late on every machine failed its job](bugs/mounts/late-mount-everywhere-fails-job.md)
+- [A mount that was late on every machine failed a job that had not loaded](bugs/mounts/late-mount-fails-job-that-has-not-loaded.md)
+- [A leader without the mount of `--checkpoints` stopped a serving job](bugs/mounts/leader-without-checkpoint-mount-floods-store.md)
+- [A leader without the mount of `--checkpoints` missed lost files](bugs/mounts/leader-without-checkpoint-mount-misses-lost-files.md)
+- [A new leader without the mount of an output failed its commit](bugs/mounts/leader-without-mount-fails-inherited-commit.md)
+- [A leader without the mount of a new job's files refused the job](bugs/mounts/leader-without-mount-refuses-new-job.md)
+- [What was left under a mount point hid that the leader lacked the mount](bugs/mounts/leftovers-hide-a-missing-mount.md)
+- [A glob left out a link into a mount that the leader lacked](bugs/mounts/link-into-missing-mount-is-left-out.md)
+- [An unreadable `lost+found` hid a missing mount within an input](bugs/mounts/lost-and-found-hides-missing-mount.md)
+- [A marker under a mount point hid that a part of the input was not mounted](bugs/mounts/marker-hides-missing-mount-within-input.md)
+- [A missing mount failed a job](bugs/mounts/missing-mount-is-bad-input.md)
+- [A leader without the output's mount cancelled a commit that could be finished](bugs/mounts/missing-mount-lets-cancel-give-up-a-commit.md)
+- [A mistyped glob passed for a missing mount](bugs/mounts/mistyped-glob-passes-for-missing-mount.md)
+- [Asking workers about a mount took a large cluster over its bound on connections](bugs/mounts/mount-poll-opens-too-many-connections.md)
+- [A leader that lacked a mount within an input left those files out](bugs/mounts/mount-within-input-is-left-out.md)
+- [A pause of the other workers let a restore pass under a mount point](bugs/mounts/paused-workers-let-restore-pass-under-mount-point.md)
+- [A restore succeeded with its only copy under an empty mount point](bugs/mounts/restore-leaves-only-copy-under-mount-point.md)
+- [A restore from a machine without the mount of `--checkpoints` fails late](bugs/mounts/restore-without-checkpoints-mount-fails-late.md)
+- [`resume` took a directory under a mount point for the shared one](bugs/mounts/resume-takes-leftover-for-shared-directory.md)
+- [`run` gave up while the leader waited for a mount, and the job ran all the same](bugs/mounts/run-gives-up-while-leader-waits-for-mount.md)
+- [One worker without the mount of a saved graph, or of vectors, failed the job](bugs/mounts/worker-without-mount-fails-job-on-saved-graph.md)
+
+## Bugs: [State of earlier builds](bugs/old-builds/README.md)
+
+- [A copied CSV with timestamps stopped an upgraded job](bugs/old-builds/copied-csv-with-timestamps-stops-upgraded-job.md)
+- [Going back a release failed every job with a jar](bugs/old-builds/going-back-a-release-fails-jar-jobs.md)
+- [Going back to 33b22c0c stranded a serving job whose input had a new time](bugs/old-builds/going-back-strands-serving-job-on-touched-input.md)
+- [A file of vectors that was added before a recovery went unnoticed](bugs/old-builds/kmeans-misses-file-added-before-recovery.md)
+- [The Python client could not scan, cancel or resume on a cluster of an earlier release](bugs/old-builds/new-python-client-fails-on-earlier-release.md)
+- [New times on its input stranded a serving job that had no digests](bugs/old-builds/new-times-strand-serving-job-without-digests.md)
+- [A backup of format 5 was not checked against a new jar](bugs/old-builds/old-backup-is-not-checked-against-a-new-jar.md)
+- [An old jar that exited late let tables swap their data](bugs/old-builds/old-jar-that-exits-late-lets-tables-swap.md)
+- [An old jar that threw an Error stranded its backup of format 5](bugs/old-builds/old-jar-that-throws-an-error-strands-backup.md)
+- [An old Python `Job` read and updated a later job of its name](bugs/old-builds/old-python-job-stands-for-a-later-one.md)
+- [A rename changed how a serving job's input was parsed](bugs/old-builds/rename-changes-how-a-serving-jobs-input-is-parsed.md)
+- [A rename changed what a serving job's parser read from the name](bugs/old-builds/rename-changes-what-a-parser-reads-from-the-name.md)
+- [A job read a later version of a required table](bugs/old-builds/required-version-changes-during-first-load.md)
+- [`restore --jar` accepted a jar that did not fit the backup](bugs/old-builds/restore-accepts-jar-that-does-not-fit.md)
+- [A restored jar with another partitioner hid saved keys](bugs/old-builds/restore-jar-with-other-partitioner-hides-keys.md)
+- [A serving job over many files failed as it digested them](bugs/old-builds/serving-job-on-many-files-fails-to-digest.md)
+- [A serving job on vectors ignored an added file](bugs/old-builds/serving-job-on-vectors-misses-added-file.md)
+- [A new time on one of very many input files stranded a serving job](bugs/old-builds/touched-file-among-many-strands-serving-job.md)
+- [A new time on an input file stranded a serving job's updates](bugs/old-builds/touched-input-strands-serving-job.md)
+- [After an upgrade, a forgotten job's commit is left half done](bugs/old-builds/upgrade-drops-forgotten-commit.md)
+- [New rules for paths stranded the serving jobs of an earlier release](bugs/old-builds/upgrade-strands-serving-job-on-path.md)
+- [Stricter readers stranded the serving jobs of an earlier release](bugs/old-builds/upgrade-strands-serving-job-on-stricter-input.md)
+- [An upgrade stranded a serving job on text ids](bugs/old-builds/upgrade-strands-serving-job-on-text-ids.md)
+- [A jar that no longer linked stranded a serving job](bugs/old-builds/upgrade-strands-serving-job.md)
+- [A serving job without digests could recover with changed input](bugs/old-builds/upgraded-job-reads-changed-broadcast.md)
+
+## Bugs: [Output](bugs/output/README.md)
+
+- [A job could not be cancelled while its output store hung](bugs/output/cancel-hangs-on-hung-output-store.md)
+- [A commit was finished over old parts that had been copied back](bugs/output/commit-mixes-parts-copied-back-without-marker.md)
+- [An export lost the names of columns](bugs/output/export-loses-column-names.md)
+- [An export wrote line breaks in ids as they were](bugs/output/export-writes-line-breaks-of-ids.md)
+- [A commit that stopped half way left neither output](bugs/output/failed-commit-destroys-old-output.md)
+- [`generate --part` deleted other programs' files](bugs/output/generate-part-deletes-spark-file.md)
+- [A glob was refused because of the job's own output](bugs/output/glob-is-refused-for-the-jobs-own-output.md)
+- [A glob left out an unfinished output, or was refused for the job's own](bugs/output/glob-leaves-out-uncommitted-named-output.md)
+- [An interrupted `generate --overwrite` left neither output](bugs/output/interrupted-generate-leaves-neither-output.md)
+- [A kept part no longer matched the kernel's other output](bugs/output/kept-part-misaligns-two-outputs.md)
+- [A file name that was too long was waited for as an outage](bugs/output/long-output-name-is-waited-for.md)
+- [A user's directory named `_staging-20270105` was deleted](bugs/output/output-deletes-users-staging-directory.md)
+- [`--overwrite` replaced an input that was named through another connector](bugs/output/overwrite-replaces-input-through-viewfs-fallback.md)
+- [`--overwrite` replaced files that the job had read](bugs/output/overwrite-replaces-subdirectory-of-input.md)
+- [`./tessera package DIR` deleted what any `lib/files.txt` listed](bugs/output/package-deletes-listed-files.md)
+- [Parquet output held strings that are not UTF-8](bugs/output/parquet-output-with-invalid-utf8.md)
+- [Some commits knew their moved parts only by name and length](bugs/output/parts-known-only-by-name-and-length.md)
+- [`resume` replaced a later job's output](bugs/output/resume-replaces-later-jobs-output.md)
+- [An export failed over a slow link](bugs/output/slow-link-fails-export.md)
+- [A stray file failed a job at its end](bugs/output/stray-file-fails-finished-job.md)
+- [Another job's unfinished output beside the input failed a recovery](bugs/output/uncommitted-output-fails-recovery.md)
+
+## Bugs: [HDFS and S3](bugs/stores/README.md)
+
+- [A checkpoint on HDFS was saved with one copy](bugs/stores/hdfs-checkpoint-is-saved-with-one-copy.md)
+- [One file under two names counted twice](bugs/stores/hdfs-file-under-two-names-counts-twice.md)
+- [HDFS could keep too few copies of updates and backups](bugs/stores/hdfs-keeps-too-few-copies-of-updates.md)
+- [A lagging Observer NameNode failed commits](bugs/stores/hdfs-observer-namenode-fails-commit.md)
+- [A silent DataNode stalled erasure-coded input again and again](bugs/stores/hdfs-silent-datanode-stalls-erasure-coded-input.md)
+- [An HDFS file that was never closed was read in part](bugs/stores/hdfs-unclosed-file-is-read-in-part.md)
+- [A short outage used up a job's attempts](bugs/stores/late-hdfs-after-power-loss-fails-job.md)
+- [`plan` exited with 1 for a mistyped bucket](bugs/stores/plan-exits-with-1-for-mistyped-bucket.md)
+- [`restore` waited for a mistyped bucket in `--checkpoints`](bugs/stores/restore-waits-for-mistyped-checkpoints-bucket.md)
+- [On S3, a repeated request could have a job refused](bugs/stores/s3-bin-is-missed-before-it-is-visible.md)
+- [One "NoSuchBucket" to a HEAD left old parts in an output](bugs/stores/s3-denied-head-leaves-old-parts.md)
+- [An empty or cut answer from S3 counted as success](bugs/stores/s3-empty-answer-is-taken-for-success.md)
+- [A directory on S3 was missed](bugs/stores/s3-empty-object-hides-directory.md)
+- [On S3, `logs/` read an object `logs` in place of the directory](bugs/stores/s3-final-slash-reads-object-beside-directory.md)
+- ["NoSuchBucket" still passed for an empty directory in a new process](bugs/stores/s3-first-no-such-bucket-passes-for-empty.md)
+- [The start of an S3 object was taken for any range of it](bugs/stores/s3-ignored-range-gives-wrong-bytes.md)
+- [On S3, a late request left a tombstone among the parts](bugs/stores/s3-late-copy-leaves-tombstone-in-output.md)
+- [A late delete could remove a saved checkpoint file](bugs/stores/s3-late-delete-removes-saved-checkpoint.md)
+- [On S3, a very late request could have a commit given up](bugs/stores/s3-late-put-gives-up-a-commit.md)
+- [One "NoSuchBucket" in a listing left out input](bugs/stores/s3-no-such-bucket-drops-input.md)
+- [One stray 404 from S3 left out input, or left old parts in an output](bugs/stores/s3-stray-404-drops-input.md)
+- [`backup --verify` exited with 1 for a mistyped bucket](bugs/stores/verify-exits-with-1-for-mistyped-bucket.md)
+- [`webhdfs://` failed for want of a class](bugs/stores/webhdfs-lacks-a-class.md)
+- [Through WebHDFS, a file that was never closed was read in part](bugs/stores/webhdfs-unclosed-file-is-read-in-part.md)
