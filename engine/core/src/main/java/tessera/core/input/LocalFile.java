@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import tessera.core.spi.LocalDisk;
+import tessera.protocol.Fault;
 
 /**
  * An append-only temporary file of checksummed blocks. A block is a run of elements from an array
@@ -44,6 +45,7 @@ public final class LocalFile implements AutoCloseable {
           "cannot %s a temporary file in %s: %s"
               .formatted(action, disk.location(), cause.getMessage()),
           cause);
+      new Fault.OfDisk(action.equals("write")).tag(this);
     }
 
     /** Whether a failure's message, which is all that reaches the leader, tells of one of these. */

@@ -13,6 +13,7 @@ import tessera.api.BadInputException;
 import tessera.api.Codec;
 import tessera.api.Partitioner;
 import tessera.core.step.Steps;
+import tessera.protocol.Fault;
 import tessera.protocol.Placement;
 import tessera.protocol.Wire;
 
@@ -210,7 +211,7 @@ public final class Scan {
    * its words, and allows that the machine may lack a mount.
    */
   public static BadInputException missing(String location) {
-    return new BadInputException(location + MISSING);
+    return new Fault.MissingFile().tag(new BadInputException(location + MISSING));
   }
 
   /** Depends neither on how the files were split, nor on where the store keeps their replicas. */

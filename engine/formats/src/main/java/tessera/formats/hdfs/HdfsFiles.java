@@ -26,6 +26,7 @@ import tessera.core.spi.PeerHosts;
 import tessera.formats.remote.InterruptibleCall;
 import tessera.formats.remote.Parallel;
 import tessera.formats.remote.StoreUri;
+import tessera.protocol.Fault;
 
 /**
  * Files at {@code hdfs://} locations. The NameNode logs each change of a name before it answers.
@@ -220,13 +221,16 @@ public final class HdfsFiles implements FileStore {
   private HdfsConnection connect(String authority, Configuration settings) throws IOException {
     String name = authority.isEmpty() ? settings.get("fs.defaultFS", "") : "hdfs://" + authority;
     if (!name.startsWith("hdfs://")) {
-      throw new BadInputException(
-          "hdfs:///: name the NameNode, as in hdfs://host:8020/, or set HADOOP_CONF_DIR");
+      throw new Fault.UnknownStore("hdfs:///")
+          .tag(
+              new BadInputException(
+                  "hdfs:///: name the NameNode, as in hdfs://host:8020/, or set HADOOP_CONF_DIR"));
     }
     try {
       return new HdfsConnection(URI.create(name), settings, () -> slowHosts);
     } catch (IllegalArgumentException e) {
-      throw new BadInputException(name + ": not a known NameNode: " + e.getMessage());
+      throw new Fault.UnknownStore(name)
+          .tag(new BadInputException(name + ": not a known NameNode: " + e.getMessage()));
     }
   }
 

@@ -18,6 +18,7 @@ import tessera.core.spi.Environment;
 import tessera.core.spi.FileStore;
 import tessera.core.store.DatasetDirectory;
 import tessera.protocol.EpochPlan;
+import tessera.protocol.Fault;
 
 /**
  * What a worker keeps of a job from one epoch to the next: its code, the parts that it has written,
@@ -89,9 +90,11 @@ public record CachedInputs(
     for (String location : made) {
       if (location.startsWith("/") && files.describe(location).isEmpty()) {
         String parent = location.substring(0, location.lastIndexOf('/'));
-        throw new BadInputException(
-            "%s is not the same directory on %s as on the controller; use shared storage, hdfs:// or s3://"
-                .formatted(parent, environment.network().address()));
+        throw new Fault.UnknownStore(parent)
+            .tag(
+                new BadInputException(
+                    "%s is not the same directory on %s as on the controller; use shared storage, hdfs:// or s3://"
+                        .formatted(parent, environment.network().address())));
       }
     }
   }
