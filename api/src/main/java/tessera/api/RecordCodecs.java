@@ -5,6 +5,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.Optional;
 import tessera.internal.RecordSerializer;
 import tessera.internal.RecordSerializer.Format;
 import tessera.internal.RecordSerializer.Primitives;
@@ -47,7 +48,8 @@ final class RecordCodecs {
     try {
       var primitives =
           new Primitives<>(BASIC, COUNTS, COUNTS, Comparator.comparing(Class::getName));
-      var format = new RecordSerializer<>(primitives, /* lazy= */ false).formatOf(type);
+      var format =
+          new RecordSerializer<>(primitives, /* lazy= */ false, Optional.empty()).formatOf(type);
       return Codec.of(format.writer()::write, in -> (T) format.reader().read(in));
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(e.getMessage() + "; write its codec with Codec.of", e);

@@ -62,6 +62,23 @@ public final class RecordSerializer<O, I> {
       Format<O, I> indexes,
       Comparator<Class<?>> subtypeOrder) {}
 
+  /** How records gain fields. Each field dates from a version; those of version 0 always exist. */
+  public interface Versions<O, I> {
+    int of(RecordComponent field);
+
+    /** Precedes a record that has gained fields, and gives the version of its latest. */
+    void write(int version, O out);
+
+    /**
+     * Reads what {@link #write} wrote for a record whose fields were gained in the given versions,
+     * or returns 0 if the record is older than those.
+     */
+    int read(I in, int earliest, int latest);
+
+    /** An input from which every type reads as its default. */
+    I defaults();
+  }
+
   /** A record's accessor, which takes the record, or its constructor, which takes an array. */
   private interface Member {
     Object call(Object argument) throws Throwable;
@@ -70,13 +87,16 @@ public final class RecordSerializer<O, I> {
   private final Map<Type, Format<O, I>> formats = new ConcurrentHashMap<>();
   private final Primitives<O, I> primitives;
   private final boolean lazy;
+  private final Optional<Versions<O, I>> versions;
 
   /**
    * If {@code lazy}, each subtype of a sealed interface is inspected only when a value of it is
    * first met, and records are accessed by reflection: method handles are faster, but the JVM
    * generates classes for each. That shortens start-up, but reports an unsupported field late.
    */
-  public RecordSerializer(Primitives<O, I> primitives, boolean lazy) {
+  public RecordSerializer(
+      Primitives<O, I> primitives, boolean lazy, Optional<Versions<O, I>> versions) {
+    this.versions = versions;
     this.primitives = primitives;
     this.lazy = lazy;
   }
@@ -231,12 +251,42 @@ public final class RecordSerializer<O, I> {
         getters.add(getterOf(component.getAccessor()));
       }
       Member factory = factoryOf(type.getDeclaredConstructor(types));
-      return new Format<>(
-          (value, out) -> writeFields(fields, getters, value, out),
-          in -> readFields(fields, factory, in));
+      Format<O, I> whole =
+          new Format<>(
+              (value, out) -> writeFields(fields, getters, value, out),
+              in -> readFields(fields, factory, in));
+      return versions.map(each -> growing(each, components, fields, factory, whole)).orElse(whole);
     } catch (ReflectiveOperationException | InaccessibleObjectException e) {
       throw new IllegalArgumentException("cannot reach the fields of " + type, e);
     }
+  }
+
+  private Format<O, I> growing(
+      Versions<O, I> scheme,
+      RecordComponent[] components,
+      List<Format<O, I>> fields,
+      Member factory,
+      Format<O, I> whole) {
+    int[] since = Arrays.stream(components).mapToInt(scheme::of).toArray();
+    int[] gained = Arrays.stream(since).filter(version -> version > 0).sorted().toArray();
+    if (gained.length == 0) {
+      return whole;
+    }
+    int latest = gained[gained.length - 1];
+    return new Format<>(
+        (value, out) -> {
+          scheme.write(latest, out);
+          whole.writer.write(value, out);
+        },
+        in -> {
+          int version = scheme.read(in, gained[0], latest);
+          Object[] values = new Object[since.length];
+          for (int field = 0; field < values.length; field++) {
+            values[field] =
+                fields.get(field).reader.read(since[field] <= version ? in : scheme.defaults());
+          }
+          return construct(factory, values);
+        });
   }
 
   private Member getterOf(Method accessor) throws IllegalAccessException {
@@ -287,6 +337,10 @@ public final class RecordSerializer<O, I> {
     for (int field = 0; field < values.length; field++) {
       values[field] = fields.get(field).reader.read(in);
     }
+    return construct(factory, values);
+  }
+
+  private static Object construct(Member factory, Object[] values) throws IOException {
     try {
       return factory.call(values);
     } catch (Error e) {

@@ -2,11 +2,13 @@ package tessera.protocol;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.RecordComponent;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BinaryOperator;
 import tessera.internal.ByteSink;
 import tessera.internal.RecordSerializer;
@@ -20,8 +22,8 @@ import tessera.internal.Varints;
  * RecordSerializer} describes, with every number a zigzag varint. Decoding trusts no input. A
  * length is believed only if that many bytes follow.
  *
- * <p>Components, enum constants and permitted types go by position, so changing any of them changes
- * the format. If the type is stored, {@code StoredFormatsTest} then asks for a new format number.
+ * <p>Components, enum constants and permitted types go by position. A type that is stored may gain
+ * them as {@link Since} describes, and {@code StoredFormatsTest} refuses any other change to it.
  */
 public final class Wire {
   private static final Writer<ByteSink> INTS = (value, out) -> writeNumber((Integer) value, out);
@@ -56,7 +58,7 @@ public final class Wire {
           new Format<>(INTS, in -> in.below(Integer.MAX_VALUE)),
           /* subtypeOrder= */ (one, other) -> 0);
   private static final RecordSerializer<ByteSink, Input> SERIALIZER =
-      new RecordSerializer<>(PRIMITIVES, /* lazy= */ true);
+      new RecordSerializer<>(PRIMITIVES, /* lazy= */ true, Optional.of(new FormatMarks()));
 
   private Wire() {}
 
@@ -120,6 +122,50 @@ public final class Wire {
   private static void writeBytes(byte[] value, ByteSink out) {
     writeNumber(value.length, out);
     out.write(value, 0, value.length);
+  }
+
+  /**
+   * A record that has gained fields begins with a <em>mark</em>: a zero spelt with two bytes, with
+   * which no value begins, and then the format of its latest field. So bytes of any format are read
+   * without being told their format, however deep they lie in other bytes.
+   */
+  private static final class FormatMarks implements RecordSerializer.Versions<ByteSink, Input> {
+    private static final byte[] MARK = {(byte) 0x80, 0};
+
+    /** Zeros read as 0, false, the empty value or the first choice. No record has more fields. */
+    private static final byte[] ZEROS = new byte[1 << 10];
+
+    @Override
+    public int of(RecordComponent field) {
+      Since since = field.getAnnotation(Since.class);
+      return since == null ? 0 : since.value();
+    }
+
+    @Override
+    public void write(int format, ByteSink out) {
+      out.write(MARK, 0, MARK.length);
+      writeNumber(format, out);
+    }
+
+    @Override
+    public int read(Input input, int earliest, int latest) {
+      ByteBuffer in = input.in;
+      int start = in.position();
+      if (in.remaining() > MARK.length && in.get() == MARK[0] && in.get() == MARK[1]) {
+        int format = input.below(latest + 1);
+        if (format >= earliest) {
+          return format;
+        }
+        // This record had no mark yet, so the mark is that of its first field.
+      }
+      in.position(start);
+      return 0;
+    }
+
+    @Override
+    public Input defaults() {
+      return new Input(ByteBuffer.wrap(ZEROS), 0);
+    }
   }
 
   /** The bytes being decoded, and how many more elements they may hold. */

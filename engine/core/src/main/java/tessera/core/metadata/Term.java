@@ -21,10 +21,10 @@ import tessera.protocol.Wire;
  */
 public final class Term {
   /** Of the metadata store, and of the checkpoints that it points at. */
-  public static final int FORMAT = 8;
+  public static final int FORMAT = 9;
 
   /** The present format only adds to these, so entries of all can lie side by side. */
-  private static final List<Integer> EARLIER_FORMATS = List.of(5, 6, 7);
+  private static final List<Integer> EARLIER_FORMATS = List.of(5, 8);
 
   private static final int COUNTER_BITS = 38;
   static final String HEAD = "head";

@@ -1,6 +1,9 @@
 package tessera.simulation.formats;
 
+import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -10,30 +13,82 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import tessera.protocol.Since;
 
 /** Makes up a value of a stored type, in which every component is present and differs. */
 final class Specimens {
   private int count;
 
-  /** All that the bytes go by the position of, and the names that tell it apart. */
-  static String shapeOf(Type type) {
+  /** Of the values that are made: what a later format added is left out of the count. */
+  private final int format;
+
+  Specimens(int format) {
+    this.format = format;
+  }
+
+  /** All that the bytes of the format go by the position of, and the names that tell it apart. */
+  String shapeOf(Type type) {
     if (type instanceof ParameterizedType generic) {
       return shapeOf(generic.getRawType())
-          + join(Stream.of(generic.getActualTypeArguments()).map(Specimens::shapeOf), "<", ">");
+          + join(Stream.of(generic.getActualTypeArguments()).map(this::shapeOf), "<", ">");
     }
     Class<?> plain = (Class<?>) type;
     if (plain.isRecord()) {
       return join(
-          Stream.of(plain.getRecordComponents())
-              .map(each -> each.getName() + ": " + shapeOf(each.getGenericType())),
+          fieldsOf(plain).map(each -> each.getName() + ": " + shapeOf(each.getGenericType())),
           "(",
           ")");
     } else if (plain.isEnum()) {
-      return Arrays.toString(plain.getEnumConstants());
+      return constantsOf(plain).toString();
     } else if (plain.isSealed() && !plain.isArray()) {
-      return join(Stream.of(plain.getPermittedSubclasses()).map(Specimens::shapeOf), "{", "}");
+      return join(subtypesOf(plain).stream().map(this::shapeOf), "{", "}");
     }
     return plain.getSimpleName();
+  }
+
+  /** What the format holds of a value, in a form that {@code equals} compares. */
+  Object contentOf(Object value) {
+    return switch (value) {
+      case Record record -> fieldsOf(record.getClass()).map(at -> valueOf(at, record)).toList();
+      case List<?> list -> list.stream().map(this::contentOf).toList();
+      case Optional<?> optional -> optional.map(this::contentOf);
+      case Map<?, ?> map ->
+          List.of(contentOf(List.copyOf(map.keySet())), contentOf(List.copyOf(map.values())));
+      default -> Arrays.deepToString(new Object[] {value});
+    };
+  }
+
+  private Object valueOf(RecordComponent field, Record record) {
+    try {
+      Method accessor = field.getAccessor();
+      accessor.setAccessible(true);
+      return contentOf(accessor.invoke(record));
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalArgumentException("cannot read " + field, e);
+    }
+  }
+
+  private boolean exists(AnnotatedElement element) {
+    Since since = element.getAnnotation(Since.class);
+    return since == null || since.value() <= format;
+  }
+
+  private Stream<RecordComponent> fieldsOf(Class<?> type) {
+    return Stream.of(type.getRecordComponents()).filter(this::exists);
+  }
+
+  /** One that was added anywhere but at the end hides those after it, and so changes the shape. */
+  private List<?> constantsOf(Class<?> type) {
+    long count =
+        Stream.of(type.getDeclaredFields())
+            .filter(Field::isEnumConstant)
+            .takeWhile(this::exists)
+            .count();
+    return List.of(type.getEnumConstants()).subList(0, (int) count);
+  }
+
+  private List<Class<?>> subtypesOf(Class<?> type) {
+    return Stream.of(type.getPermittedSubclasses()).takeWhile(this::exists).toList();
   }
 
   Object make(Type type) {
@@ -63,7 +118,7 @@ final class Specimens {
 
   private Object makeComposite(Class<?> type) {
     if (type.isEnum()) {
-      return List.of(type.getEnumConstants()).getLast();
+      return constantsOf(type).getLast();
     } else if (!type.isRecord()) {
       return make(type.getPermittedSubclasses()[0]);
     }
@@ -74,15 +129,18 @@ final class Specimens {
               components.stream().map(RecordComponent::getType).toArray(Class<?>[]::new));
       constructor.setAccessible(true);
       return constructor.newInstance(
-          components.stream().map(each -> make(each.getGenericType())).toArray());
+          components.stream()
+              .map(
+                  each -> (exists(each) ? this : new Specimens(format)).make(each.getGenericType()))
+              .toArray());
     } catch (ReflectiveOperationException e) {
       throw new IllegalArgumentException("no specimen of " + type, e);
     }
   }
 
-  private static List<Type> choices(Type type) {
+  private List<? extends Type> choices(Type type) {
     return type instanceof Class<?> plain && plain.isInterface() && plain.isSealed()
-        ? List.of(plain.getPermittedSubclasses())
+        ? subtypesOf(plain)
         : List.of(type);
   }
 

@@ -11,14 +11,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import tessera.api.Codec;
 import tessera.api.ObjectTable;
 import tessera.api.Partitioner;
-import tessera.core.backup.BackupDirectory;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.MetadataEntry;
 import tessera.core.metadata.Term;
@@ -32,103 +32,89 @@ import tessera.protocol.SavedFileName;
 import tessera.protocol.Wire;
 
 /**
- * What the metadata store and checkpoints hold, against the file that was made when {@link
- * Term#FORMAT} got its number. Other tests show that a release reads what it writes, so it reads
- * those bytes too.
+ * What releases have stored can still be read. {@code src/test/formats/N} has a file for each type
+ * that format N added or changed, with its shape and a specimen's bytes. A file is named after its
+ * class, so it is renamed with the class, and is deleted once nothing reads that type. The files of
+ * a format that is not yet released are empty. To release it, copy {@code target/formats/N} there.
  */
 class StoredFormatsTest {
+  private static final Path FORMATS = Path.of("src/test/formats");
   private static final int PAGES = 70;
-
-  /** Besides a job's slots. Some of these lie in a slot as bytes. */
-  private static final List<String> RECORDED =
-      List.of(
-          "core.metadata.Term$Head",
-          "core.metadata.EventLog$Page",
-          "core.metadata.Lineage",
-          "core.metadata.Roster",
-          "core.metadata.WitnessDisks",
-          "core.metadata.CopyPart",
-          "core.coordinator.job.StorageCleanup$Listed",
-          "core.coordinator.Drains$Listed",
-          "core.coordinator.Submissions$ErasedJobs",
-          "core.coordinator.catalog.Catalog$Names",
-          "core.coordinator.catalog.TableVersion$Contents",
-          "core.driver.program.History$Entries",
-          "core.driver.Origin",
-          "graph.load.LoadLayout",
-          "formats.vectors.PointTable$OldLayout",
-          "formats.parsed.RecordTable$OldLayout",
-          "core.input.OwnedSplits$Layout",
-          "core.worker.HighWaterMark$Stored");
-
-  /** The frontier cannot be computed again, so its tables must outlast an upgrade. */
-  private static final List<String> FRONTIER =
-      List.of(
-          "StoredUrl",
-          "Leases$Saved",
-          "Queue$Saved",
-          "FrontierTables$Settings",
-          "DeduplicationLog$Saved");
 
   private final List<String> lines = new ArrayList<>();
 
-  @Test
-  void nothingStoredChangesWithoutANewFormatNumber() throws Exception {
-    describeRecord();
-    describeFrontier();
-    describeSegments();
-    lines.add(
-        "a checkpoint file's name: "
-            + ((SavedFileName) new Specimens().make(SavedFileName.class)).fileName());
-    lines.add("a key's partition: " + Partitioner.hash().partitionOf(7, 1 << 16));
-    describeOnWire(BackupDirectory.Stored.class);
+  static List<Path> storedTypes() throws IOException {
+    try (Stream<Path> files = Files.walk(FORMATS)) {
+      return files.filter(file -> FORMATS.relativize(file).getNameCount() == 2).sorted().toList();
+    }
+  }
 
-    Path golden = Path.of("src/test/formats", Term.FORMAT + ".txt");
-    Path found = Files.write(Path.of("target/stored-formats.txt"), lines);
-    assertThat(found)
+  @ParameterizedTest
+  @MethodSource("storedTypes")
+  void typeReadsWhatItsFormatWrote(Path file) throws Exception {
+    int format = Integer.parseInt(file.getParent().getFileName().toString());
+    String name = file.getFileName().toString().replace(".txt", "").replace('-', '$');
+    Class<? extends Record> type = Class.forName("tessera." + name).asSubclass(Record.class);
+    List<String> present = describe(type);
+    Path drafts = Files.createDirectories(Path.of("target/formats/" + Term.FORMAT));
+    Files.write(drafts.resolve(file.getFileName()), present);
+
+    List<String> released = Files.readAllLines(file);
+    if (released.isEmpty()) {
+      assertThat(format).as("only the present format may be a draft").isEqualTo(Term.FORMAT);
+    }
+    List<String> stored = released.isEmpty() ? present : released;
+    Specimens specimens = new Specimens(format);
+    assertThat(specimens.shapeOf(type))
         .as(
-            "Unless only a name has changed, raise Term.FORMAT, and move %s to %s under that number",
-            found.toAbsolutePath(), golden.toAbsolutePath().getParent())
-        .hasSameTextualContentAs(golden);
+            "Mark what is new with @Since(%d). If only a name has changed, edit %s",
+            Term.FORMAT, file)
+        .isEqualTo(stored.get(0));
+    Object read = decode(type, HexFormat.of().parseHex(stored.get(1).strip()));
+    assertThat(specimens.contentOf(read)).isEqualTo(specimens.contentOf(specimens.make(type)));
   }
 
-  /** Their type is that of the full ones in format 6, so the test above cannot tell them apart. */
   @Test
-  void formatIsNotThatOfBuildsWhichMisreadShortDigests() {
-    assertThat(Term.FORMAT).isGreaterThan(6);
-    assertThat(List.of(5, 6, 7, Term.FORMAT)).allMatch(Term::canRead);
-    assertThat(List.of(4, Term.FORMAT + 1)).noneMatch(Term::canRead);
-  }
-
-  private void describeRecord() throws ClassNotFoundException {
-    List<Class<?>> types = new ArrayList<>();
-    Stream.of(JobMetadata.class.getDeclaredFields())
-        .filter(field -> field.getType() == MetadataEntry.class)
+  void everyEntryOfAJobIsGuarded() throws IOException {
+    List<String> guarded = storedTypes().stream().map(at -> at.getFileName().toString()).toList();
+    assertThat(List.of(JobMetadata.class.getDeclaredFields()))
+        .filteredOn(field -> field.getType() == MetadataEntry.class)
         .map(field -> ((ParameterizedType) field.getGenericType()).getActualTypeArguments()[0])
-        .forEach(type -> types.add((Class<?>) type));
-    for (String name : RECORDED) {
-      types.add(Class.forName("tessera." + name));
-    }
-    types.forEach(this::describeOnWire);
+        .map(type -> type.getTypeName().replace("tessera.", "").replace('$', '-') + ".txt")
+        .as("A new stored type needs an empty file in %s/%d", FORMATS, Term.FORMAT)
+        .isSubsetOf(guarded);
   }
 
-  private <T> void describeOnWire(Class<T> type) {
-    describe(type, value -> Wire.encode(type, value));
+  @Test
+  void checkpointFilesAreThoseOfEveryRelease() throws IOException {
+    describeSegments();
+    SavedFileName name = (SavedFileName) new Specimens(Term.FORMAT).make(SavedFileName.class);
+    lines.add("a checkpoint file's name: " + name.fileName());
+    lines.add("a key's partition: " + Partitioner.hash().partitionOf(7, 1 << 16));
+    assertThat(lines).isEqualTo(Files.readAllLines(FORMATS.resolve("checkpoint-files.txt")));
   }
 
-  private void describeFrontier() throws ClassNotFoundException {
-    for (String name : FRONTIER) {
-      describeInTable(Class.forName("tessera.frontier." + name).asSubclass(Record.class));
-    }
+  @Test
+  void onlyReleasedFormatsAreRead() {
+    assertThat(List.of(5, 8, Term.FORMAT)).allMatch(Term::canRead);
+    assertThat(List.of(4, 6, 7, Term.FORMAT + 1)).noneMatch(Term::canRead);
   }
 
-  private <T extends Record> void describeInTable(Class<T> type) {
-    describe(type, Codec.ofRecord(type)::encode);
+  /** The frontier's records lie in its tables, and so are encoded as a job's are. */
+  private static boolean liesInATable(Class<?> type) {
+    return type.getName().startsWith("tessera.frontier.");
   }
 
-  private <T> void describe(Class<T> type, Function<T, byte[]> encode) {
-    lines.add(type.getName() + Specimens.shapeOf(type));
-    addBytes(encode.apply(type.cast(new Specimens().make(type))));
+  private static <T extends Record> List<String> describe(Class<T> type) {
+    Specimens specimens = new Specimens(Term.FORMAT);
+    T value = type.cast(specimens.make(type));
+    byte[] bytes =
+        liesInATable(type) ? Codec.ofRecord(type).encode(value) : Wire.encode(type, value);
+    return List.of(specimens.shapeOf(type), "  " + HexFormat.of().formatHex(bytes));
+  }
+
+  private static <T extends Record> T decode(Class<T> type, byte[] bytes) {
+    return liesInATable(type) ? Codec.ofRecord(type).decode(bytes) : Wire.decode(type, bytes);
   }
 
   /** Values that lie close together, then some with a heavy tail, then a removal. */
