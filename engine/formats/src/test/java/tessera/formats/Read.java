@@ -3,6 +3,9 @@ package tessera.formats;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +17,7 @@ import tessera.api.FileInput;
 import tessera.core.input.Split;
 import tessera.core.job.Arguments;
 import tessera.core.spi.FileStore;
+import tessera.core.spi.InputRules;
 import tessera.formats.edges.EdgeReader;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.edges.ReadSummary;
@@ -103,5 +107,19 @@ final class Read {
       case LINKS -> id + " " + Long.toUnsignedString(target);
       case WEIGHTED_LINKS -> id + " " + Long.toUnsignedString(target) + " " + weight;
     };
+  }
+
+  /** The store as a job sees it that reads its input by these rules. */
+  public static FileStore withRules(FileStore store, InputRules rules) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          try {
+            return method.getName().equals("rules") ? rules : method.invoke(store, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        };
+    Class<?>[] types = {FileStore.class};
+    return (FileStore) Proxy.newProxyInstance(FileStore.class.getClassLoader(), types, handler);
   }
 }

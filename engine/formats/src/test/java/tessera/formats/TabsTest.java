@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -19,6 +17,7 @@ import tessera.api.BadInputException;
 import tessera.api.FileInput;
 import tessera.core.input.Split;
 import tessera.core.spi.FileStore;
+import tessera.core.spi.InputRules;
 import tessera.formats.edges.EdgeFiles;
 import tessera.formats.edges.EdgeOptions;
 import tessera.formats.edges.EdgeReader;
@@ -180,11 +179,7 @@ class TabsTest {
   }
 
   private static FileStore keepingFirstRules(FileStore store) {
-    InvocationHandler handler =
-        (_, method, arguments) ->
-            method.getName().equals("keepsFirstRules") ? true : method.invoke(store, arguments);
-    Class<?>[] types = {FileStore.class};
-    return (FileStore) Proxy.newProxyInstance(FileStore.class.getClassLoader(), types, handler);
+    return Read.withRules(store, InputRules.FORMAT_5);
   }
 
   private static long badRecords(String text, EdgeOptions options) throws IOException {

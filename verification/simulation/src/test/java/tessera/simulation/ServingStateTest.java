@@ -57,9 +57,7 @@ import tessera.core.backup.BackupContents;
 import tessera.core.backup.BackupDirectory;
 import tessera.core.coordinator.checkpoint.SavedHistory;
 import tessera.core.driver.Origin;
-import tessera.core.job.InputVersions;
 import tessera.core.metadata.JobMetadata;
-import tessera.core.spi.FileStore;
 import tessera.core.step.InputTable.Loaded;
 import tessera.core.task.Scope;
 import tessera.graph.Graph;
@@ -73,7 +71,6 @@ import tessera.protocol.ProcessExit;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.protocol.Wire;
-import tessera.protocol.encoding.Bytes;
 import tessera.testkit.cluster.Cluster;
 import tessera.testkit.cluster.ClusterShape;
 import tessera.testkit.cluster.SimulatedClient;
@@ -1286,35 +1283,20 @@ class ServingStateTest {
     };
   }
 
-  /** The digest is what the second release recorded for the file. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void jobOfTheSecondReleaseKeepsItsDigestsAndItsRules(boolean hasDigests) {
-    byte[] vector = {1, 0, 0, 0, 0, 0, 0, 0};
-    world.shared().put(INPUT, vector);
-    serve(ServingStateTest::onVectors, List.of("--input", "input"));
-    String digest = Bytes.sha256(vector);
-    for (int level = 0; level < 2; level++) {
-      digest = Bytes.sha256(digest.getBytes(UTF_8));
-    }
-    String inFull = digest;
+  void jobOfADevelopmentBuildIsRefusedByName(boolean hasDigests) {
+    world.shared().put(INPUT, new byte[] {1, 0, 0, 0, 0, 0, 0, 0});
+    Submission job = serve(ServingStateTest::onVectors, List.of("--input", "input"));
     restartWithInputs(
         loaded -> {
           Origin now = Origin.in(loaded).orElseThrow();
-          String version = now.files().getFirst().file().version();
-          var file =
-              new InputVersions.Digested(new FileStore.Entry(INPUT, false, 8, version), inFull);
-          if (hasDigests) {
-            world.shared().put(INPUT, vector);
-          }
-          world.shared().put(INPUT + "-added", vector);
-          return new Origin(now.outline(), hasDigests ? List.of(file) : List.of(), false)
+          return new Origin(now.outline(), now.files().subList(0, hasDigests ? 1 : 0), false)
               .after(loaded.subList(0, 1));
         });
 
-    assertThat(get("job")).isEqualTo(100);
-    restart();
-    assertThat(get("job")).isEqualTo(100);
+    await(() -> job.state() == JobState.FAILED);
+    assertThat(job.failure().orElseThrow().message()).contains("development build");
   }
 
   /** Leaves the job as release 0.1.0 would have recorded it with these options. */

@@ -78,7 +78,7 @@ final class Submissions {
    * The saved state of a job from a backup, which is durable already.
    *
    * @param id a staged dataset, which the submitter releases once it is answered
-   * @param firstRules see {@link tessera.core.spi.FileStore#keepsFirstRules}
+   * @param firstRules see {@link tessera.core.spi.FileStore#rules}
    * @param state adds that state to the write that records the job
    */
   record Restored(

@@ -88,7 +88,7 @@ public final class DriverMessage {
   /**
    * What matters only for a job that began with release 0.1.0.
    *
-   * @param keepsRules see {@link tessera.core.spi.FileStore#keepsFirstRules}
+   * @param keepsRules see {@link tessera.core.spi.FileStore#rules}
    * @param earlierClaims those of the jobs that were submitted before it, if it is resumed and has
    *     no context to say which output it is to replace
    */

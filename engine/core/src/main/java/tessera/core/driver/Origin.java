@@ -18,7 +18,7 @@ import tessera.protocol.Wire;
  * input files. It is recorded after the layouts of the input tables, as one more of them, so that
  * it goes wherever they go. Earlier releases recorded none.
  *
- * @param firstRules see {@link tessera.core.spi.FileStore#keepsFirstRules}
+ * @param firstRules see {@link tessera.core.spi.FileStore#rules}
  */
 public record Origin(Outline outline, List<InputVersions.Digested> files, boolean firstRules) {
   /** No table's layout starts with this. */

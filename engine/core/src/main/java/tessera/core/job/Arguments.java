@@ -62,7 +62,7 @@ public final class Arguments implements Options {
 
   /**
    * @param firstRules whether paths are resolved as in release 0.1.0, for a job that {@linkplain
-   *     tessera.core.spi.FileStore#keepsFirstRules keeps its rules}
+   *     tessera.core.spi.FileStore#rules keeps its rules}
    */
   public Arguments(List<String> words, String directory, boolean firstRules) {
     this.firstRules = firstRules;

@@ -13,6 +13,7 @@ import java.util.regex.PatternSyntaxException;
 import tessera.api.BadInputException;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.FileStore.Entry;
+import tessera.core.spi.InputRules;
 
 /**
  * Expands {@code *}, {@code ?}, {@code [a-z]}, {@code [!a-z]} and <code>{one,two}</code>, each
@@ -58,7 +59,7 @@ public final class Glob {
       BiConsumer<Entry, String> passed,
       boolean skipsDenied)
       throws IOException {
-    if (files.keepsFirstRules() && matchesOnlyDirectories(location)) {
+    if (files.rules() == InputRules.FORMAT_5 && matchesOnlyDirectories(location)) {
       return expand(files, location.replaceFirst("/+$", ""), searched, passed, skipsDenied);
     }
     Entry literal = files.describe(location).orElse(null);
@@ -186,7 +187,7 @@ public final class Glob {
    * such files behind, and either reading would surprise somebody.
    */
   private static void refuseIfAmbiguous(FileStore files, String path) throws IOException {
-    if (files.keepsEarlierRules() || files.listsAgain()) {
+    if (files.rules() == InputRules.FORMAT_5 || files.listsAgain()) {
       return;
     }
     Matcher part = PART_WITH_ANY.matcher(path);
@@ -219,7 +220,7 @@ public final class Glob {
     for (int next = from; wildcard.find(next); ) {
       next = location.indexOf('/', wildcard.start());
       if (next < 0
-          || files.keepsFirstRules()
+          || files.rules() == InputRules.FORMAT_5
           || files.describe(location.substring(0, next)).filter(Entry::directory).isEmpty()) {
         return location.lastIndexOf('/', wildcard.start());
       }
@@ -240,7 +241,8 @@ public final class Glob {
     try {
       pattern =
           Pattern.compile(
-              files.keepsFirstRules() ? toFirstRegex(part) : toRegex(part), Pattern.DOTALL);
+              files.rules() == InputRules.FORMAT_5 ? toFirstRegex(part) : toRegex(part),
+              Pattern.DOTALL);
     } catch (PatternSyntaxException _) {
       throw new BadInputException(
           "%s: no such file or directory, and \"%s\" is not a valid glob"

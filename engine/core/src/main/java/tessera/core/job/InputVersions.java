@@ -28,6 +28,7 @@ import tessera.api.Partitioner;
 import tessera.core.spi.Environment;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.FileStore.Entry;
+import tessera.core.spi.InputRules;
 import tessera.core.step.Step;
 import tessera.core.step.Steps;
 import tessera.core.step.TaskThread;
@@ -73,8 +74,7 @@ public final class InputVersions {
 
   /**
    * One version of a file, and a digest of its content. So that very many fit in the record, short
-   * hashes stand for both the location and the digest. The first release that recorded digests
-   * wrote both in full.
+   * hashes stand for both the location and the digest.
    */
   public record Digested(Entry file, String digest) {
     private static Digested of(Entry file, String digest) {
@@ -85,12 +85,12 @@ public final class InputVersions {
     /**
      * Stands for no file. A record that has it is not empty, and shows which rules its job keeps.
      */
-    private static Digested placeholder(Rules rules) {
+    private static Digested placeholder(InputRules rules) {
       String mark =
           switch (rules) {
-            case FIRST, THIRD -> "";
-            case SECOND -> digestOf("");
-            case PRESENT -> "4";
+            case FORMAT_5 -> "";
+            case FORMAT_8 -> "4";
+            case CURRENT -> "9";
           };
       return new Digested(new Entry("", false, 0, ""), mark);
     }
@@ -103,33 +103,10 @@ public final class InputVersions {
       }
       return new Digested(new Entry(NAMES, false, 0, ""), Long.toHexString(hash));
     }
-
-    private Digested shortened() {
-      return isInFull() ? of(file, digest) : this;
-    }
-
-    private boolean isInFull() {
-      return digest.length() > 2 * HASH_BYTES;
-    }
-  }
-
-  /**
-   * Of which release; see {@link FileStore#keepsFirstRules}, {@link FileStore#keepsEarlierRules}
-   * and {@link FileStore#keepsThirdRules}.
-   */
-  private enum Rules {
-    FIRST,
-    SECOND,
-    THIRD,
-    PRESENT;
-
-    boolean areEarlier() {
-      return this == FIRST || this == SECOND;
-    }
   }
 
   /** The versions under which files were first read, by the {@link #keyOf} what they are now. */
-  private record Aliases(Map<String, String> versions, Rules rules, boolean sameNames) {}
+  private record Aliases(Map<String, String> versions, InputRules rules, boolean sameNames) {}
 
   private record Piece(int number, Entry file, long start) {}
 
@@ -141,7 +118,7 @@ public final class InputVersions {
   private final FileStore files;
   private final Map<String, String> aliases = new ConcurrentHashMap<>();
   private final boolean listsAgain;
-  private volatile Rules rules = Rules.PRESENT;
+  private volatile InputRules rules = InputRules.CURRENT;
 
   /** In the driver; see {@link FileStore#goesByChecksums}. */
   private volatile boolean byChecksums;
@@ -169,9 +146,7 @@ public final class InputVersions {
         (_, method, arguments) -> {
           try {
             return switch (method.getName()) {
-              case "keepsFirstRules" -> rules == Rules.FIRST;
-              case "keepsEarlierRules" -> rules.areEarlier();
-              case "keepsThirdRules" -> rules != Rules.PRESENT;
+              case "rules" -> rules;
               case "goesByChecksums" -> byChecksums;
               case "hasSameNames" -> sameNames;
               case "listsAgain" -> listsAgain;
@@ -272,22 +247,14 @@ public final class InputVersions {
   public void recognise(
       Declarations job, List<Digested> recorded, boolean keepsFirstRules, Steps steps)
       throws IOException {
-    // The second release recorded nothing if there were very many files.
-    boolean second =
-        recorded.stream().anyMatch(Digested::isInFull)
-            || (listsAgain && recorded.isEmpty() && servesFromFiles(job));
-    boolean third = !recorded.isEmpty() && !recorded.contains(Digested.placeholder(Rules.PRESENT));
-    rules =
-        keepsFirstRules ? Rules.FIRST : second ? Rules.SECOND : third ? Rules.THIRD : Rules.PRESENT;
+    rules = keepsFirstRules ? InputRules.FORMAT_5 : rulesOf(job, recorded);
     // An earlier release's job may have got its digests only after its files' versions had changed.
     byChecksums =
-        rules.areEarlier()
+        keepsFirstRules
             || recorded.equals(List.of(Digested.placeholder(rules)))
             || recorded.stream().anyMatch(each -> each.file.location().equals(NAMES));
     Map<String, Digested> byName = new TreeMap<>();
-    recorded.stream()
-        .map(Digested::shortened)
-        .forEach(each -> byName.put(each.file.location(), each));
+    recorded.forEach(each -> byName.put(each.file.location(), each));
     List<Entry> present = recorded.isEmpty() && !byChecksums ? List.of() : filesOf(job);
     sameNames = byChecksums && haveSameNames(job, present, byName);
     List<Entry> suspects = new ArrayList<>();
@@ -310,9 +277,21 @@ public final class InputVersions {
         found.clear();
       }
     }
-    if (!found.isEmpty() || byChecksums || rules != Rules.PRESENT) {
+    if (!found.isEmpty() || byChecksums || rules.isEarlier()) {
       announce(found, steps);
     }
+  }
+
+  private InputRules rulesOf(Declarations job, List<Digested> recorded) {
+    if (recorded.contains(Digested.placeholder(InputRules.FORMAT_8))) {
+      return InputRules.FORMAT_8;
+    } else if (recorded.contains(Digested.placeholder(InputRules.CURRENT))
+        || !listsAgain
+        || !servesFromFiles(job)) {
+      return InputRules.CURRENT;
+    }
+    throw new BadInputException(
+        "this job began under a development build (of format 6 or 7), whose rules for input this release lacks; its saved state is unchanged");
   }
 
   /** A file that the job's options name cannot have had another name. */

@@ -64,30 +64,9 @@ public interface FileStore {
     return location;
   }
 
-  /**
-   * Whether input from this store is to be listed and parsed by the rules of release 0.1.0. A
-   * serving job that began then must get the same input at every recovery, or its updates are out
-   * of reach.
-   */
-  default boolean keepsFirstRules() {
-    return false;
-  }
-
-  /**
-   * The same for a serving job that began with 0.1.0 or the release after it. Those knew fewer
-   * suffixes for compression, noticed less damage, and did not look for added files of vectors.
-   */
-  default boolean keepsEarlierRules() {
-    return keepsFirstRules();
-  }
-
-  /**
-   * The same for a serving job that began with any of the first three releases. Those read more
-   * files as text, took hidden files and checksums for parts of a graph with named vertices, and
-   * read lists of text ids without the edges' options for CSV.
-   */
-  default boolean keepsThirdRules() {
-    return keepsEarlierRules();
+  /** The rules by which input from this store is to be listed and parsed. */
+  default InputRules rules() {
+    return InputRules.CURRENT;
   }
 
   /**

@@ -11,6 +11,7 @@ import tessera.api.BadRecordException;
 import tessera.api.FileInput;
 import tessera.api.Row;
 import tessera.core.input.Split;
+import tessera.core.spi.InputRules;
 import tessera.formats.edges.EdgeOptions.Filter;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.records.BadRecordLog;
@@ -36,7 +37,7 @@ abstract sealed class EdgeRecords implements RecordSink {
 
   private List<String> names = List.of();
   boolean hasNumber;
-  boolean firstRules;
+  InputRules rules = InputRules.CURRENT;
 
   /** Whether the weight is only saved, and a job that uses none would not even read its column. */
   private boolean weightMayBeAnything;
@@ -114,8 +115,8 @@ abstract sealed class EdgeRecords implements RecordSink {
   }
 
   @Override
-  public final void keepFirstRules() {
-    firstRules = true;
+  public final void useRules(InputRules rules) {
+    this.rules = rules;
   }
 
   @Override
@@ -127,7 +128,7 @@ abstract sealed class EdgeRecords implements RecordSink {
   @Override
   public final boolean mayLackHeader() {
     return !kind.areEdges()
-        && !firstRules
+        && rules != InputRules.FORMAT_5
         && split.settings().columns().stream().allMatch(name -> name.matches("[0-9]+"));
   }
 
@@ -161,7 +162,9 @@ abstract sealed class EdgeRecords implements RecordSink {
         batch.reject(record, column, String.valueOf(e.getMessage()));
         // A bad link in a row costs only itself. So does any link to a page without a group,
         // because a saved graph, which is grouped later, does not know how its input was laid out.
-        listed |= (!takeRejectedTarget() || firstRules) && (badSource || !batch.exploded);
+        listed |=
+            (!takeRejectedTarget() || rules == InputRules.FORMAT_5)
+                && (badSource || !batch.exploded);
       }
       if (!listed) {
         addVertex();
@@ -284,7 +287,7 @@ abstract sealed class EdgeRecords implements RecordSink {
               new NumericLines(
                   kind,
                   emptyFields(separators),
-                  hasNumber || firstRules,
+                  hasNumber || rules == InputRules.FORMAT_5,
                   sink,
                   split.bytes(),
                   fields,
@@ -311,7 +314,7 @@ abstract sealed class EdgeRecords implements RecordSink {
     }
 
     private NumericLines.EmptyFields emptyFields(Separators separators) {
-      if (separators == Separators.BLANKS || firstRules) {
+      if (separators == Separators.BLANKS || rules == InputRules.FORMAT_5) {
         return NumericLines.EmptyFields.NONE;
       }
       return options.relativeWeights() && hasNumber && kind.areEdges()
@@ -431,7 +434,7 @@ abstract sealed class EdgeRecords implements RecordSink {
 
     @Override
     public boolean keepsSpaces() {
-      return kind == Columns.VALUES && !firstRules;
+      return kind == Columns.VALUES && rules != InputRules.FORMAT_5;
     }
 
     /** An id that is only looked up does no harm if the line was meant as a comment. */

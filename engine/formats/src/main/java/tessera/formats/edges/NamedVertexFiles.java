@@ -12,6 +12,7 @@ import tessera.core.input.Split;
 import tessera.core.job.Glob;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.FileStore.Entry;
+import tessera.core.spi.InputRules;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.generate.Recipes;
 import tessera.formats.records.RecordBatch;
@@ -62,7 +63,7 @@ public record NamedVertexFiles(FileStore files) {
    */
   public Optional<Layout> detect(FileInput input, Optional<FileInput> vertices) throws IOException {
     if (vertices.isPresent()) {
-      return vertices.get().columns().isEmpty() || files.keepsFirstRules()
+      return vertices.get().columns().isEmpty() || files.rules() == InputRules.FORMAT_5
           ? ifNamed(input, vertices.get().name())
           : Optional.empty();
     }
@@ -81,7 +82,7 @@ public record NamedVertexFiles(FileStore files) {
     new RecordFiles(files).refuseIfUncommitted(location, children);
     Optional<Layout> layout = Optional.empty();
     // A stray file that sorts first must not make the true list pass for edges.
-    int candidates = files.keepsThirdRules() ? 1 : vertexParts.size();
+    int candidates = files.rules() == InputRules.FORMAT_5 ? 1 : vertexParts.size();
     for (int i = 0; i < candidates && layout.isEmpty(); i++) {
       layout = ifNamed(input.withLocations(edgeParts), vertexParts.get(i));
     }
@@ -123,7 +124,7 @@ public record NamedVertexFiles(FileStore files) {
   private List<String> matching(List<Entry> children, Pattern name) {
     return children.stream()
         .filter(child -> name.matcher(child.name()).matches())
-        .filter(child -> files.keepsThirdRules() || isData(child.name()))
+        .filter(child -> files.rules() == InputRules.FORMAT_5 || isData(child.name()))
         .map(Entry::location)
         .toList();
   }

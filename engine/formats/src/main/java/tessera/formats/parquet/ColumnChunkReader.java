@@ -22,6 +22,7 @@ import org.apache.parquet.schema.LogicalTypeAnnotation.StringLogicalTypeAnnotati
 import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.jspecify.annotations.Nullable;
+import tessera.core.spi.InputRules;
 import tessera.formats.records.OpenSplit;
 import tessera.formats.records.RecordBatch;
 import tessera.formats.records.ValueType;
@@ -62,12 +63,11 @@ final class ColumnChunkReader {
     }
   }
 
-  /** Release 0.1.0 read a decimal as a double, even for its text. */
-  private final boolean firstRules;
+  private final InputRules rules;
 
   ColumnChunkReader(
       ColumnDescriptor column, int elementLevel, PageReadStore rowGroup, OpenSplit input) {
-    firstRules = input.firstRules;
+    rules = input.rules;
     this.elementLevel = elementLevel;
     // A file need not give its writer's version. Without it, the library reads as safely as it can.
     reader =
@@ -75,7 +75,8 @@ final class ColumnChunkReader {
             column,
             new NonEmptyPages(
                 rowGroup.getPageReader(column),
-                page -> input.earlierRules ? page : FooterCheck.checkRequired(page, column)),
+                page ->
+                    rules == InputRules.FORMAT_5 ? page : FooterCheck.checkRequired(page, column)),
             new PrimitiveConverter() {},
             /* writerVersion= */ null);
     PrimitiveType field = column.getPrimitiveType();
@@ -159,7 +160,8 @@ final class ColumnChunkReader {
         case REAL -> {
           if (scale < 0) {
             into.reals[index] = real();
-          } else if (firstRules) {
+          } else if (rules == InputRules.FORMAT_5) {
+            // By those rules a decimal is a double, even for its text.
             into.reals[index] = decimal().doubleValue();
           } else {
             into.setDecimal(index, decimal());

@@ -17,6 +17,7 @@ import org.apache.parquet.hadoop.metadata.BlockMetaData;
 import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import tessera.api.BadInputException;
+import tessera.core.spi.InputRules;
 import tessera.formats.codecs.Codecs;
 import tessera.formats.records.BadRecordLog;
 import tessera.formats.records.Footer;
@@ -37,7 +38,7 @@ public final class ParquetRecords implements RecordFormat {
         open(input, options().withRange(input.split.start(), input.split.end()))) {
       ParquetColumns columns = columnsOf(input, reader);
       // Once for each file is enough, since a job reads all its splits.
-      if (input.split.start() == 0 && !input.firstRules) {
+      if (input.split.start() == 0 && input.rules != InputRules.FORMAT_5) {
         checkedRows(input, reader);
       }
       Selection selection = sink.select(columns.schema());
@@ -89,7 +90,9 @@ public final class ParquetRecords implements RecordFormat {
       return Optional.of(
           new Footer(
               schema,
-              input.firstRules ? reader.getRecordCount() : checkedRows(input, reader),
+              input.rules == InputRules.FORMAT_5
+                  ? reader.getRecordCount()
+                  : checkedRows(input, reader),
               valuesPerRow));
     }
   }

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tessera.api.BadInputException;
+import tessera.core.spi.InputRules;
 import tessera.formats.compression.Compression;
 import tessera.formats.optional.OptionalLibraries;
 
@@ -76,8 +77,8 @@ final class FormatDetection {
       return OptionalLibraries.instance(
           RecordFormat.class, "tessera.formats.parquet.ParquetRecords");
     }
-    String name = usualSpelling(location, input.earlierRules);
-    if (!input.thirdRules && isParquetCutToItsMagic(name, magic)) {
+    String name = usualSpelling(location, input.rules);
+    if (input.rules != InputRules.FORMAT_5 && isParquetCutToItsMagic(name, magic)) {
       throw new BadInputException(location + ": damaged Parquet file: it is cut short");
     }
     boolean namedPlain = Compression.ofName(name) == Compression.NONE;
@@ -93,18 +94,18 @@ final class FormatDetection {
     if (compression != Compression.NONE && innerName.endsWith(".parquet")) {
       throw unsupported(location, "Parquet inside " + compression);
     }
-    if (compression != Compression.NONE && !input.firstRules) {
+    if (compression != Compression.NONE && input.rules != InputRules.FORMAT_5) {
       refuseBinaryContent(input, compression);
     }
     Optional<String> named = binaryFormatNamedBy(name);
     if (compression == Compression.NONE
         && named.isPresent()
-        && !input.firstRules
+        && input.rules != InputRules.FORMAT_5
         && !startsAsText(input)) {
       throw new BadInputException(
           "%s: damaged %s file: it does not begin as one".formatted(location, named.get()));
     }
-    if (compression != Compression.NONE && namedPlain && !input.earlierRules) {
+    if (compression != Compression.NONE && namedPlain && input.rules != InputRules.FORMAT_5) {
       // An unknown suffix for compression may follow that of the format.
       innerName = name.replaceFirst("(?<=\\.[ct]sv)\\.(?![ct]sv$)[^./]+$", "");
     }
@@ -114,7 +115,7 @@ final class FormatDetection {
   }
 
   private static List<Unsupported> unsupportedIn(OpenSplit input) {
-    return input.thirdRules ? ALWAYS_UNSUPPORTED : UNSUPPORTED;
+    return input.rules == InputRules.FORMAT_5 ? ALWAYS_UNSUPPORTED : UNSUPPORTED;
   }
 
   /** A writer that dies before its first row group leaves this. Hive's files have no suffix. */
@@ -163,9 +164,9 @@ final class FormatDetection {
   }
 
   /** A file's name in lower case, and with the usual suffix for its compression. */
-  static String usualSpelling(String file, boolean earlierRules) {
+  static String usualSpelling(String file, InputRules rules) {
     String name = file.toLowerCase(Locale.ROOT);
-    return earlierRules
+    return rules == InputRules.FORMAT_5
         ? name
         : name.replaceFirst("\\.(gzip|bgz)$", ".gz").replaceFirst("\\.bzip2$", ".bz2");
   }

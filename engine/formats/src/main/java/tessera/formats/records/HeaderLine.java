@@ -6,6 +6,7 @@ import java.util.stream.IntStream;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
 import tessera.core.input.Split;
+import tessera.core.spi.InputRules;
 
 /**
  * The names of a text or CSV file's columns.
@@ -21,7 +22,7 @@ record HeaderLine(List<String> names, boolean tabSeparated) {
       TextWindow window, boolean csv, boolean tsvByName, OpenSplit input, RecordSink sink)
       throws IOException {
     Split split = input.split;
-    boolean namedTsv = tsvByName && !input.firstRules;
+    boolean namedTsv = tsvByName && input.rules != InputRules.FORMAT_5;
     if (sink.textLayout() != RecordSink.TextLayout.LINES && window.lineHasCarriageReturn()) {
       throw new BadInputException(
           split.location() + ": its lines end in CR alone; convert them to LF or CRLF");
@@ -44,12 +45,12 @@ record HeaderLine(List<String> names, boolean tabSeparated) {
         HeaderLine line =
             csv
                 ? new HeaderLine(new CsvReader(window, split).peekNames(), false)
-                : ofText(window.buffer, window.cursor, namedTsv, onlyTabs, input.firstRules);
+                : ofText(window.buffer, window.cursor, namedTsv, onlyTabs, input.rules);
         return chooseHeader(window, csv, split, line, lastComment, sink);
       }
       lastComment =
           comment
-              ? ofText(window.buffer, window.cursor + 1, namedTsv, onlyTabs, input.firstRules)
+              ? ofText(window.buffer, window.cursor + 1, namedTsv, onlyTabs, input.rules)
               : lastComment;
       window.skipLine(Long.MAX_VALUE);
     }
@@ -95,10 +96,10 @@ record HeaderLine(List<String> names, boolean tabSeparated) {
   }
 
   private static HeaderLine ofText(
-      byte[] text, int start, boolean namedTsv, boolean onlyTabs, boolean firstRules) {
+      byte[] text, int start, boolean namedTsv, boolean onlyTabs, InputRules rules) {
     FieldRanges fields = new FieldRanges();
     fields.splitAtTabs(text, start, /* trim= */ true);
-    fields.dropEmptyBeyond(firstRules ? Integer.MAX_VALUE : 0);
+    fields.dropEmptyBeyond(rules == InputRules.FORMAT_5 ? Integer.MAX_VALUE : 0);
     List<String> names = fields.toStrings(text);
     if (onlyTabs
         || (names.size() > 1 && (namedTsv || !names.subList(1, names.size()).contains("")))) {

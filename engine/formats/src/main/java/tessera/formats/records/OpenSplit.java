@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
 import tessera.core.input.Split;
 import tessera.core.spi.FileStore;
+import tessera.core.spi.InputRules;
 import tessera.formats.compression.BulkInput;
 
 /**
@@ -17,14 +18,7 @@ public final class OpenSplit implements Closeable {
   public final Split split;
   public final long fileBytes;
 
-  /** See {@link FileStore#keepsFirstRules}. */
-  public final boolean firstRules;
-
-  /** See {@link FileStore#keepsEarlierRules}. */
-  public final boolean earlierRules;
-
-  /** See {@link FileStore#keepsThirdRules}. */
-  final boolean thirdRules;
+  public final InputRules rules;
 
   final FileStore store;
 
@@ -34,9 +28,7 @@ public final class OpenSplit implements Closeable {
   private @Nullable IOException storeFailure;
 
   OpenSplit(Split split, FileStore.Reader reader, long fileBytes, FileStore store) {
-    firstRules = store.keepsFirstRules();
-    earlierRules = store.keepsEarlierRules();
-    thirdRules = store.keepsThirdRules();
+    rules = store.rules();
     this.store = store;
     this.split = split;
     this.reader = reader;
@@ -54,7 +46,7 @@ public final class OpenSplit implements Closeable {
    * check their own.
    */
   public void verify(long start, long end) throws IOException {
-    if (summed && !earlierRules) {
+    if (summed && rules != InputRules.FORMAT_5) {
       HadoopChecksums.verify(this, start, end);
     }
   }

@@ -60,9 +60,7 @@ public record RecordFiles(FileStore files) {
    * bad records of all splits, and checks the total.
    */
   public Result read(Split split, RecordSink sink) throws IOException {
-    if (files.keepsFirstRules()) {
-      sink.keepFirstRules();
-    }
+    sink.useRules(files.rules());
     BadRecordLog log = new BadRecordLog(split);
     int checksum;
     try (OpenSplit input = open(split)) {

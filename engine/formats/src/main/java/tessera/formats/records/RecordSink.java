@@ -2,6 +2,7 @@ package tessera.formats.records;
 
 import java.util.List;
 import java.util.Optional;
+import tessera.core.spi.InputRules;
 
 /** Takes the records of one split. An exception that it throws ends the read, and is passed on. */
 public interface RecordSink {
@@ -46,8 +47,8 @@ public interface RecordSink {
     return false;
   }
 
-  /** Called first, if the store {@linkplain tessera.core.spi.FileStore#keepsFirstRules says so}. */
-  default void keepFirstRules() {}
+  /** Called first. */
+  default void useRules(InputRules rules) {}
 
   /** Whether {@code --header} applies to such a file, and is therefore worth advising. */
   default boolean takesHeaderOption() {

@@ -12,6 +12,7 @@ import tessera.core.job.Glob;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.FileStore.Block;
 import tessera.core.spi.FileStore.Entry;
+import tessera.core.spi.InputRules;
 import tessera.formats.compression.Compression;
 
 /**
@@ -46,7 +47,7 @@ final class Splitter {
     boolean hasDirectory = false;
     for (String location : input.locations()) {
       List<Entry> matches =
-          files.keepsFirstRules()
+          files.rules() == InputRules.FORMAT_5
               ? Glob.expand(files, location)
               : Glob.expand(files, location, tables::refuseIfUncommitted);
       // A glob may match thousands of files, so their blocks are asked for by directory.
@@ -107,18 +108,20 @@ final class Splitter {
     try {
       entry.requireReadable();
     } catch (BadInputException e) {
-      if (files.keepsFirstRules()) {
+      if (files.rules() == InputRules.FORMAT_5) {
         return true;
       }
       throw e;
     }
-    return files.keepsFirstRules() && !entry.directory() && entry.bytes() == 0;
+    return files.rules() == InputRules.FORMAT_5 && !entry.directory() && entry.bytes() == 0;
   }
 
   private void addFile(Entry file, Map<String, List<Block>> blocksByFile) throws IOException {
     String resolved = files.resolveLinks(file.location());
     String earlier =
-        added.put(files.keepsFirstRules() ? resolved : files.identityOf(file), file.location());
+        added.put(
+            files.rules() == InputRules.FORMAT_5 ? resolved : files.identityOf(file),
+            file.location());
     if (earlier != null) {
       throw new BadInputException(
           earlier.equals(file.location())
@@ -130,7 +133,7 @@ final class Splitter {
       tables.refuseIfInside(resolved);
     }
     List<Block> blocks = blocksByFile.getOrDefault(file.location(), List.of());
-    if (blocks.contains(Block.UNCLOSED) && readsUnclosed(resolved)) {
+    if (blocks.contains(Block.UNCLOSED) && files.rules() == InputRules.FORMAT_5) {
       blocks = blocks.stream().filter(block -> !block.equals(Block.UNCLOSED)).toList();
     } else if (blocks.contains(Block.UNCLOSED)) {
       throw new BadInputException(
@@ -141,7 +144,7 @@ final class Splitter {
     boolean compressed = Compression.ofName(file.name()) != Compression.NONE;
     if (file.bytes() == 0
         && FormatDetection.binaryFormatNamedBy(
-                FormatDetection.usualSpelling(file.name(), files.keepsEarlierRules()))
+                FormatDetection.usualSpelling(file.name(), files.rules()))
             .isPresent()) {
       throw new BadInputException(
           file.location()
@@ -160,12 +163,6 @@ final class Splitter {
       start = end;
     }
     cut(file, start, file.bytes(), expansion, List.of());
-  }
-
-  /** The first release never noticed such a file, and the next two did not through WebHDFS. */
-  private boolean readsUnclosed(String resolved) {
-    return files.keepsFirstRules()
-        || (files.keepsThirdRules() && resolved.matches("(?s)s?webhdfs:.*"));
   }
 
   private void cut(Entry file, long start, long end, int expansion, List<String> hosts) {

@@ -9,6 +9,7 @@ import java.util.Optional;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
 import tessera.core.input.Split;
+import tessera.core.spi.InputRules;
 import tessera.formats.compression.Compression;
 import tessera.formats.records.RecordSink.Separators;
 import tessera.formats.records.RecordSink.TextLayout;
@@ -72,7 +73,7 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
 
   private void readCompressed(OpenSplit input, RecordSink sink, BadRecordLog log)
       throws IOException {
-    if (!input.earlierRules
+    if (input.rules != InputRules.FORMAT_5
         && (compression == Compression.HADOOP_SNAPPY || compression == Compression.HADOOP_LZ4)) {
       HadoopChecksums.verify(input, 0, input.fileBytes);
     } else if (compression == Compression.ZSTD || compression == Compression.LZ4) {
@@ -106,10 +107,10 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
     } else if (sink.textLayout() == TextLayout.LINES) {
       window.parseLines(end, wholeLines(sink, log), log);
     } else if (sink.textLayout() == TextLayout.ROWS) {
-      new TextRows(window, tabs && !input.firstRules, sink, log).read(end);
+      new TextRows(window, tabs && input.rules != InputRules.FORMAT_5, sink, log).read(end);
     } else {
       Separators separators =
-          input.firstRules
+          input.rules == InputRules.FORMAT_5
               ? firstSeparators(header, selection, sink)
               : tabs ? separatorsWithTabs(input, selection, sink) : Separators.BLANKS;
       LineParser parser =

@@ -20,6 +20,7 @@ import tessera.core.input.Split;
 import tessera.core.kernel.InputEstimate;
 import tessera.core.kernel.KernelInput;
 import tessera.core.spi.FileStore;
+import tessera.core.spi.InputRules;
 import tessera.core.step.Step;
 import tessera.core.step.Steps;
 import tessera.core.step.TaskThread;
@@ -94,7 +95,7 @@ public final class PointTable implements KernelInput {
         byte[] description = Wire.encode(PointFiles.class, input);
         layout = new Layout(layout.fingerprint(), layout.partitions(), description);
       }
-      if (!store.keepsEarlierRules()) {
+      if (store.rules() != InputRules.FORMAT_5) {
         input.requireSameFiles(store, points);
       }
       List<Split> all = input.runs(points.location(), count, List.of());

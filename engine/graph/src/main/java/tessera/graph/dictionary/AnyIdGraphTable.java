@@ -22,6 +22,7 @@ import tessera.core.input.Split;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.view.KernelRun;
 import tessera.core.spi.FileStore;
+import tessera.core.spi.InputRules;
 import tessera.core.step.Step;
 import tessera.core.step.Steps;
 import tessera.core.step.TaskThread;
@@ -278,7 +279,7 @@ public final class AnyIdGraphTable implements KernelInput {
 
   /** The same bytes must be the same text id among the edges, the removed pages and the seeds. */
   private Split asListOfIds(Split split) {
-    return store.keepsThirdRules() ? split : split.withCsvOptionsOf(input.files());
+    return store.rules() == InputRules.FORMAT_5 ? split : split.withCsvOptionsOf(input.files());
   }
 
   /** The driver's work in one epoch. */

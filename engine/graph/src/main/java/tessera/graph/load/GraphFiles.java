@@ -9,6 +9,7 @@ import tessera.core.input.Scan;
 import tessera.core.input.Split;
 import tessera.core.job.Glob;
 import tessera.core.spi.FileStore;
+import tessera.core.spi.InputRules;
 import tessera.formats.edges.EdgeReader;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.generate.Recipes;
@@ -116,7 +117,7 @@ public record GraphFiles(
       return split(input, splitBytes);
     }
     // A file may also have no bytes because it was cut, or is a pipe, or is still being written.
-    if (!store.keepsFirstRules()) {
+    if (store.rules() != InputRules.FORMAT_5) {
       new RecordFiles(store).checkFiles(input);
     }
     return List.of();
