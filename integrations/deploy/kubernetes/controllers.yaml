@@ -45,7 +45,7 @@ spec:
                 matchLabels: { app: tessera-controller }
       containers:
         - name: controller
-          image: tessera:0.1.0
+          image: tessera:0.2.0
           args: [controller, --cluster=/etc/tessera, --state=/var/lib/tessera/controller, --id=$(ID)]
           env:
             - name: ID

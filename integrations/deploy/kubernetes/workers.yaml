@@ -33,7 +33,7 @@ spec:
     spec:
       containers:
         - name: worker
-          image: tessera:0.1.0
+          image: tessera:0.2.0
           args:
             - worker
             - --cluster=/etc/tessera

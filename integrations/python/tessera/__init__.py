@@ -21,7 +21,7 @@ from .errors import (
 from .job import Job
 from .tables import PublishedTable, ServedTable
 
-__version__ = "0.1.0"
+__version__ = "0.2.0"
 
 __all__ = [
     "BadRequest",

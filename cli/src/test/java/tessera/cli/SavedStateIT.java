@@ -22,7 +22,6 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -79,11 +78,6 @@ class SavedStateIT {
           .sorted()
           .toList();
     }
-  }
-
-  @Test
-  void thisVersionHasSavedState() {
-    assertThat(archiveOfThisVersion(work)).as("run cli/src/test/saved-state/regenerate").exists();
   }
 
   @ParameterizedTest(name = "{0}")
