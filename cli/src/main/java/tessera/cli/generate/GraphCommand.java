@@ -33,9 +33,10 @@ final class GraphCommand implements Action {
   @Option(
       names = "--shape",
       required = true,
-      paramLabel = "rmat|web|crawl",
+      paramLabel = "rmat|web|crawl|sites",
       description =
-          "rmat has no locality; web has sites, with ids in URL order; crawl also has very large sites, and traits that vary with the seed.")
+          "rmat has no locality; web has sites, with ids in URL order; crawl also has very large sites, and traits that vary with the seed;"
+              + " sites is fitted to real crawls, with shared menus, and pages in the order of fetching.")
   String shape;
 
   @Option(
@@ -102,6 +103,13 @@ final class GraphCommand implements Action {
       paramLabel = "SHARE",
       description = "For crawl: the share of links that go to those pages.")
   String danglingLinks;
+
+  @Option(
+      names = "--visit-pages",
+      paramLabel = "N",
+      description =
+          "For sites: how many pages are fetched from a site in one visit. Default: 10. With 1, rows are fully shuffled.")
+  String visitPages;
 
   @Option(
       names = "--refetched",

@@ -11,7 +11,7 @@ import tessera.protocol.encoding.Decimal;
  * consecutive links of one source share a line.
  */
 final class EdgeText {
-  static final int MOST_LINKS = 1 << 16;
+  static final int MOST_LINKS = 1 << 15;
 
   private static final int LONGEST_LINE_BYTES = 42;
 

@@ -32,6 +32,7 @@ final class GeneratedGraph {
         switch (recipe.shape()) {
           case "web" -> new Web(recipe.links(), recipe.traits().nonLocal(), random.fork(0));
           case "crawl" -> new Crawl(recipe.links(), recipe.traits(), random.fork(6));
+          case "sites" -> new FetchLog(recipe.links(), recipe.visitPages(), random.fork(8));
           default -> new Rmat(recipe.links(), random.fork(1));
         };
     refetches = random.fork(7);
@@ -44,7 +45,8 @@ final class GeneratedGraph {
 
   /** The URLs of this graph's vertices, by their dense numbers. */
   Urls urls() {
-    return new Urls(shape.sites(), new CounterRandom(recipe.seed()).fork(4));
+    CounterRandom random = new CounterRandom(recipe.seed()).fork(4);
+    return new Urls(shape.sites(), shape instanceof FetchLog, random);
   }
 
   /**

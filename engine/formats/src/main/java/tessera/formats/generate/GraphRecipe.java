@@ -13,12 +13,13 @@ import java.util.Optional;
  * All that decides a generated graph.
  *
  * @param shape {@code rmat}, whose links come in random order, or {@code web} or {@code crawl},
- *     sorted by source
+ *     sorted by source, or {@code sites}, whose pages come in the order of fetching
  * @param hubs how many pages are each the target of a fifth of all links
  * @param fanOut how many of the links, the first ones, leave one single page
  * @param ids how the vertices are named; the graph is the same with each choice
  * @param shuffle whether the same edges come in random order
  * @param refetched if below 1, only this share of the pages, with some of their links changed
+ * @param visitPages for {@code sites}, how many pages the crawler fetches from a site in one visit
  */
 public record GraphRecipe(
     String shape,
@@ -29,7 +30,8 @@ public record GraphRecipe(
     Ids ids,
     boolean shuffle,
     Traits traits,
-    double refetched) {
+    double refetched,
+    int visitPages) {
 
   static final int LINKS_A_HUB_LINK = 5;
   private static final long MOST_LINKS = 1_000_000_000_000_000L;
@@ -80,7 +82,7 @@ public record GraphRecipe(
     SPARSE,
     /** Scattered over all 64 bits, as hashes are, but with no collisions. */
     HASHED,
-    /** URLs of about 70 bytes, whose last run of digits is the dense id. */
+    /** URLs of 70 to 80 bytes, whose last run of digits is the dense id. */
     URLS;
 
     static Ids parse(String name) {
@@ -107,7 +109,8 @@ public record GraphRecipe(
 
   private static GraphRecipe from(Query query) {
     String shape = query.kind();
-    require(List.of("rmat", "web", "crawl").contains(shape), "shape", "rmat, web or crawl", shape);
+    boolean known = List.of("rmat", "web", "crawl", "sites").contains(shape);
+    require(known, "shape", "rmat, web, crawl or sites", shape);
     require(query.optionalText("links").isPresent(), "links", "a size such as links=500M", "");
     long links = query.integer("links", 1, MOST_LINKS);
     long seed = query.integer("seed", Long.MIN_VALUE, Long.MAX_VALUE, 1);
@@ -124,9 +127,13 @@ public record GraphRecipe(
           "the shape crawl",
           shape);
     }
-    boolean fits = query.optionalText("non-local").isEmpty() || !shape.equals("rmat");
-    require(fits, "non-local", "the shape web or crawl, as only they have sites", shape);
+    boolean fits = query.optionalText("non-local").isEmpty() || shape.matches("web|crawl");
+    require(fits, "non-local", "the shape web or crawl", shape);
+    boolean visited = query.optionalText("visit-pages").isEmpty() || shape.equals("sites");
+    require(visited, "visit-pages", "the shape sites", shape);
+    int visitPages = (int) query.integer("visit-pages", 1, 1 << 20, 10);
     Traits traits = Traits.from(query, links, seed);
-    return new GraphRecipe(shape, links, seed, hubs, fanOut, ids, shuffle, traits, refetched);
+    return new GraphRecipe(
+        shape, links, seed, hubs, fanOut, ids, shuffle, traits, refetched, visitPages);
   }
 }

@@ -3,7 +3,7 @@ package tessera.formats.generate;
 import java.util.function.LongFunction;
 
 /** A kind of graph, as a function from a link's number to its ends. For one thread at a time. */
-sealed interface GraphShape permits Crawl, Rmat, Web {
+sealed interface GraphShape permits Crawl, FetchLog, Rmat, Web {
   /** Pages that share a host when they are written as URLs. The end is exclusive. */
   record Site(long start, long end) {
     boolean holds(long page) {

@@ -14,6 +14,7 @@ final class PageBlock {
   private final long[] ends;
 
   private long firstPage;
+  private long firstLink;
   private int cursor;
 
   PageBlock(int mostPages, LongToDoubleFunction weightOf) {
@@ -24,6 +25,7 @@ final class PageBlock {
 
   void deal(long firstPage, int pages, long firstLink, long links) {
     this.firstPage = firstPage;
+    this.firstLink = firstLink;
     cursor = 0;
     double total = 0;
     for (int i = 0; i < pages; i++) {
@@ -43,6 +45,11 @@ final class PageBlock {
       cursor++;
     }
     return firstPage + cursor;
+  }
+
+  /** The number of the first link of the cursor's page. */
+  long firstLink() {
+    return cursor == 0 ? firstLink : ends[cursor - 1];
   }
 
   /** The number of the link after the last of the cursor's page. */

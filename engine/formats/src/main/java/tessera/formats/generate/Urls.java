@@ -15,8 +15,10 @@ import tessera.protocol.encoding.Decimal;
  * the vertex's number, so no two are equal, and results can be compared with the numbered graph's.
  */
 final class Urls {
+  private static final int MOST_EXTRA_WORDS = 15;
+
   /** The room that {@link #append} needs. */
-  static final int MAX_BYTES = 136 + Decimal.ROOM_BYTES;
+  static final int MAX_BYTES = 136 + 10 * MOST_EXTRA_WORDS + Decimal.ROOM_BYTES;
 
   private static final byte[][] SCHEMES = choices("https://,https://,https://,http://");
   private static final byte[][] SUBDOMAINS = choices("www.,www.,www.,www.,,,blog.,shop.");
@@ -31,6 +33,7 @@ final class Urls {
   private static final int VERTICES_PER_DIRECTORY = 40;
 
   private final LongFunction<Site> sites;
+  private final boolean longTail;
   private final CounterRandom hosts;
   private final CounterRandom paths;
   private final byte[][] words = new byte[VOCABULARY][];
@@ -40,8 +43,10 @@ final class Urls {
 
   private Site previous = site;
 
-  Urls(LongFunction<Site> sites, CounterRandom random) {
+  /** With {@code longTail}, some URLs are several times as long, and the mean is 80 bytes. */
+  Urls(LongFunction<Site> sites, boolean longTail, CounterRandom random) {
     this.sites = sites;
+    this.longTail = longTail;
     hosts = random.fork(0);
     paths = random.fork(1);
     CounterRandom spelling = random.fork(2);
@@ -84,6 +89,12 @@ final class Urls {
     for (int word = 0; word < 2 + (path >>> 36 & 1); word++) {
       end = pick(words, path >>> 12 * word, text, end);
       text[end++] = '-';
+    }
+    if (longTail && (path >>> 37 & 7) == 0) {
+      for (long word = paths.roll(path) & MOST_EXTRA_WORDS; word > 0; word--) {
+        end = pick(words, paths.roll(path + word), text, end);
+        text[end++] = '-';
+      }
     }
     return pick(ENDINGS, host >>> 47, text, Decimal.writeUnsigned(text, end, vertex));
   }
