@@ -387,6 +387,9 @@
       <properties>
         <!-- Apart from the plain build, whose classes would count as up to date and go unchecked. -->
         <build.folder>target/lint</build.folder>
+        <!-- The names of the test files that Error Prone leaves out, as a pattern. ".ci/lint" gives it the older ones. -->
+        <lint.skipped.tests>.*</lint.skipped.tests>
+        <lint.plugin>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:ByteBufferBackingArray:OFF -Xep:SystemConsoleNull:OFF -XepOpt:NullAway:AnnotatedPackages=tessera</lint.plugin>
       </properties>
       <build>
         <plugins>
@@ -394,9 +397,10 @@
             <artifactId>maven-compiler-plugin</artifactId>
             <configuration>
               <compilerArgs combine.children="append">
+                <arg>-Xmaxwarns</arg>
+                <arg>1000</arg>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
-                <arg>-Xplugin:ErrorProne -Xep:NullAway:ERROR -Xep:ArrayRecordComponent:OFF -Xep:ByteBufferBackingArray:OFF -Xep:SystemConsoleNull:OFF -XepOpt:NullAway:AnnotatedPackages=tessera -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters -XepExcludedPaths:.*/(src/test|generated-sources)/.*</arg>
               </compilerArgs>
               <annotationProcessorPaths combine.children="append">
                 <path>
@@ -411,6 +415,24 @@
                 </path>
               </annotationProcessorPaths>
             </configuration>
+            <executions>
+              <execution>
+                <id>default-compile</id>
+                <configuration>
+                  <compilerArgs combine.children="append">
+                    <arg>${lint.plugin} -Xep:NullAway:ERROR -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters -XepExcludedPaths:.*/generated-sources/.*</arg>
+                  </compilerArgs>
+                </configuration>
+              </execution>
+              <execution>
+                <id>default-testCompile</id>
+                <configuration>
+                  <compilerArgs combine.children="append">
+                    <arg>${lint.plugin} -Xep:NullAway:OFF -XepExcludedPaths:.*/(${lint.skipped.tests})[.]java</arg>
+                  </compilerArgs>
+                </configuration>
+              </execution>
+            </executions>
           </plugin>
           <plugin>
             <groupId>com.diffplug.spotless</groupId>
