@@ -64,7 +64,7 @@ class VersionsIT {
 
       Command.startFrom(other, work, "cluster", "up", "cluster").succeeds();
       assertThat(cluster.start("table", "get", "counters", "counts", 7).exitsWith(1).err())
-          .contains("this release reads " + OTHER, "the release that started them");
+          .contains("this release reads " + OTHER, "the build that started them");
       assertThat(cluster.start("run", "counters", "--name", "new", "--detach").exitsWith(1).err())
           .contains("this release reads " + OTHER);
       Command.start(work, "cluster", "down", "cluster").succeeds();

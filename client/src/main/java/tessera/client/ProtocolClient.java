@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -176,11 +175,6 @@ public final class ProtocolClient extends Client {
   /** The latest version of every published table, in the order of their names. */
   public List<TableInfo> publishedTables() {
     return ((Reply.Tables) ask(new Request.ListTables())).tables();
-  }
-
-  /** A version's files, with its {@link tessera.protocol.TableColumns}. */
-  public static Map<String, byte[]> storedFilesOf(TableSnapshot version) {
-    return version.storedFiles();
   }
 
   /** All that the leader said of a version. */

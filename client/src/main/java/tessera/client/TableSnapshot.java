@@ -17,7 +17,6 @@ import tessera.client.RequestException.Reason;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.protocol.Request.ReadSegment;
-import tessera.protocol.TableColumns;
 import tessera.protocol.TableInfo;
 import tessera.protocol.rows.EncodedRow;
 import tessera.protocol.rows.KeyList;
@@ -61,10 +60,6 @@ public final class TableSnapshot extends TableLookups {
 
   /** The files that the job's program added to its output, such as k-means' centroids, by name. */
   public Map<String, byte[]> files() {
-    return TableColumns.removeFrom(storedFiles());
-  }
-
-  Map<String, byte[]> storedFiles() {
     Request read = new Request.ReadTableFiles(info.version(), info.fingerprint());
     return ((Reply.Files) Client.await(ask(read))).files();
   }

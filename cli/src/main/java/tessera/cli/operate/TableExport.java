@@ -23,7 +23,6 @@ import tessera.core.output.Publication;
 import tessera.core.spi.FileStore;
 import tessera.formats.Storage;
 import tessera.net.LoopScheduler;
-import tessera.protocol.TableColumns;
 
 /**
  * Writes one version of a published table to a directory, by the protocol that a job's output
@@ -109,7 +108,7 @@ final class TableExport {
     String extension = output.format().extension() + output.compression().extension();
     Map<String, String> winners = new TreeMap<>();
     Map<String, Integer> checksums = new TreeMap<>();
-    Map<String, byte[]> stored = ProtocolClient.storedFilesOf(version);
+
     Output declared =
         new Output(
             output.location(),
@@ -118,9 +117,9 @@ final class TableExport {
             output.compression(),
             0,
             "",
-            TableColumns.among(stored));
+            ProtocolClient.infoOf(version).declaredColumns());
     try {
-      for (Map.Entry<String, byte[]> file : TableColumns.removeFrom(stored).entrySet()) {
+      for (Map.Entry<String, byte[]> file : version.files().entrySet()) {
         winners.put(file.getKey(), directory.stage(file.getKey(), file.getValue(), attempts));
       }
       for (int shard = 0; shard < version.shards(); shard++) {

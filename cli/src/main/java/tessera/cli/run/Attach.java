@@ -1,7 +1,5 @@
 package tessera.cli.run;
 
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Optional;
@@ -116,12 +114,11 @@ public final class Attach {
   /**
    * The first is the job that the cluster has.
    *
-   * @param hasRelativePaths what its admission found, unless an earlier release admitted it
+   * @param hasRelativePaths what its admission found
    */
-  static boolean isSameJob(JobSpec one, Optional<Boolean> hasRelativePaths, JobSpec other) {
+  static boolean isSameJob(JobSpec one, boolean hasRelativePaths, JobSpec other) {
     return one.code().equals(other.code())
-        // Earlier releases kept nothing of the jar of a job that had ended.
-        && (one.jar().length == 0 || Arrays.equals(one.jar(), other.withJarDigest().jar()))
+        && Arrays.equals(one.jar(), other.withJarDigest().jar())
         && one.arguments().equals(other.arguments())
         && one.minWorkers() == other.minWorkers()
         && one.checkpointEvery() == other.checkpointEvery()
@@ -129,18 +126,6 @@ public final class Attach {
         && one.partitions() == other.partitions()
         && one.memoryBytes() == other.memoryBytes()
         // Schedulers often start each attempt in a new working directory.
-        && (one.directory().equals(other.directory())
-            || !hasRelativePaths.orElseGet(() -> hasRelativePath(one)));
-  }
-
-  /** Only the job knows which arguments are paths, so this goes by what exists. */
-  private static boolean hasRelativePath(JobSpec job) {
-    return job.arguments().stream()
-        .map(word -> word.replaceFirst("^--[^=]*=?", ""))
-        .filter(value -> !value.matches("(?s)(/|[a-z][a-z0-9]*:/|generated:).*|"))
-        .anyMatch(
-            value ->
-                value.matches("(?s).*[/*?\\[{\\x00].*")
-                    || Files.exists(Path.of(job.directory(), value)));
+        && (one.directory().equals(other.directory()) || !hasRelativePaths);
   }
 }

@@ -2,39 +2,22 @@ package tessera.cli.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import tessera.protocol.JobSpec;
 
 class AttachTest {
   @TempDir Path first;
   @TempDir Path second;
 
-  @ParameterizedTest
-  @CsvSource({
-    "--input /data/links --iterations 30 --publish ranks, true",
-    "--input=hdfs://nn/day=*/ --undirected, true",
-    "--input generated:web?links=1M, true",
-    "--input links, false",
-    "--input=links, false",
-    "--input day-*, false",
-    "--input /data/links --output results/today, false",
-  })
-  void workingDirectoryMattersOnlyToRelativePaths(String arguments, boolean same)
-      throws IOException {
-    Files.createFile(first.resolve("links"));
-
-    assertThat(Attach.isSameJob(job(arguments, first), Optional.empty(), job(arguments, second)))
-        .isEqualTo(same);
-    assertThat(Attach.isSameJob(job(arguments, first), Optional.empty(), job(arguments, first)))
-        .isTrue();
+  @Test
+  void workingDirectoryMattersOnlyToRelativePaths() {
+    JobSpec job = job("--input links", first);
+    assertThat(Attach.isSameJob(job, true, job("--input links", first))).isTrue();
+    assertThat(Attach.isSameJob(job, true, job("--input links", second))).isFalse();
+    assertThat(Attach.isSameJob(job, false, job("--input links", second))).isTrue();
   }
 
   @Test

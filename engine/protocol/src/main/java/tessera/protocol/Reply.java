@@ -31,7 +31,7 @@ public sealed interface Reply {
   record Described(Status status) implements Reply {}
 
   /** What was submitted. */
-  record Specified(JobSpec spec, Optional<Boolean> hasRelativePaths) implements Reply {}
+  record Specified(JobSpec spec, boolean hasRelativePaths) implements Reply {}
 
   /** The {@link JobSpec#submission} of the job with a name, and then of one that is to take it. */
   record Identified(List<Long> submissions) implements Reply {}

@@ -2,6 +2,7 @@ package tessera.protocol;
 
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import tessera.api.Column;
 import tessera.api.KeyHash;
 import tessera.api.Row;
 
@@ -12,6 +13,7 @@ import tessera.api.Row;
  *     one
  * @param job the name of the job that published it
  * @param columns the key's type, and then the others'; empty if there are no rows
+ * @param declaredColumns as the job named them, for an export; empty if it did not
  * @param bytes of one copy
  * @param maxValueBytes the most that a row takes without its key, which bounds a lookup's reply
  * @param copies the fewest good copies that any part had when this was asked for; 0 if it cannot be
@@ -22,6 +24,7 @@ public record TableInfo(
     long version,
     String job,
     List<Row.Type> columns,
+    @Since(9) List<Column> declaredColumns,
     long bytes,
     int maxValueBytes,
     List<Shard> shards,
@@ -54,11 +57,18 @@ public record TableInfo(
   }
 
   public TableInfo restoredAs(String newName, long newVersion, String origin) {
-    return new TableInfo(newName, newVersion, origin, columns, bytes, maxValueBytes, shards, 0);
+    return new TableInfo(
+        newName, newVersion, origin, columns, declaredColumns, bytes, maxValueBytes, shards, 0);
   }
 
   public TableInfo withCopies(int count) {
-    return new TableInfo(name, version, job, columns, bytes, maxValueBytes, shards, count);
+    return new TableInfo(
+        name, version, job, columns, declaredColumns, bytes, maxValueBytes, shards, count);
+  }
+
+  public TableInfo withDeclaredColumns(List<Column> declared) {
+    return new TableInfo(
+        name, version, job, columns, declared, bytes, maxValueBytes, shards, copies);
   }
 
   /** The error for a name that no table has. */

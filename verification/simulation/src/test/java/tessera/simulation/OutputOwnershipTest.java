@@ -246,15 +246,13 @@ class OutputOwnershipTest {
     assertThat(awaitStop(submit("next", 3, "--input", glob))).isEqualTo(JobState.DONE);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"sunday", "monday"})
-  void aFailedJobOfTheFirstReleaseIsResumedOnlyOverAnEarlierJobsOutput(String predecessor) {
-    assertThat(awaitStop(submit(predecessor, 7, 3, List.of("--output", OUTPUT))))
-        .isEqualTo(JobState.DONE);
+  @Test
+  void aFailedJobOfFormat5IsResumedOverNoOutput() {
     Submission monday = submit("monday", 3, "--overwrite", "--fail");
     assertThat(awaitStop(monday)).isEqualTo(JobState.FAILED);
     cluster.machines().forEach(Machine::kill);
     cluster.ensemble().metadata().keySet().removeIf(key -> key.startsWith("context-"));
+    OldStore.setFormat(cluster, 5);
     cluster.machines().forEach(cluster::start);
     monday.resume();
     assertThat(awaitStop(monday)).isEqualTo(JobState.FAILED);
@@ -265,6 +263,19 @@ class OutputOwnershipTest {
 
     assertThat(awaitStop(monday)).isEqualTo(JobState.FAILED);
     assertThat(monday.failure().orElseThrow().message()).contains("after monday was submitted");
+  }
+
+  @Test
+  void aCommitThatFailedHalfDoneIsFinishedAfterAnUpgrade() {
+    Submission job = failAfterTheFirstPart();
+    cluster.machines().forEach(Machine::kill);
+    OldStore.setFormat(cluster, 8);
+    cluster.machines().forEach(cluster::start);
+
+    job.resume();
+
+    assertThat(awaitStop(job)).isEqualTo(JobState.DONE);
+    assertThat(marker()).contains("\"second\"");
   }
 
   @Test

@@ -219,6 +219,7 @@ public class PublishedTablesTest {
             own.version(),
             own.job(),
             own.columns(),
+            own.declaredColumns(),
             own.bytes(),
             own.maxValueBytes(),
             own.shards(),

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -56,9 +57,8 @@ import tessera.core.backup.BackupClient;
 import tessera.core.backup.BackupContents;
 import tessera.core.backup.BackupDirectory;
 import tessera.core.coordinator.checkpoint.SavedHistory;
-import tessera.core.driver.Origin;
+import tessera.core.job.Origin;
 import tessera.core.metadata.JobMetadata;
-import tessera.core.step.InputTable.Loaded;
 import tessera.core.task.Scope;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
@@ -827,8 +827,7 @@ class ServingStateTest {
   private static BackupContents withoutOrigin(BackupContents backup) {
     BackupContents.Job job = (BackupContents.Job) backup.subject();
     JobMetadata.Inputs now = job.inputs().orElseThrow();
-    var then =
-        new JobMetadata.Inputs(now.epoch(), now.loaded().subList(0, now.loaded().size() - 1));
+    var then = new JobMetadata.Inputs(now.epoch(), now.loaded(), Optional.empty());
     return new BackupContents(
         new BackupContents.Job(job.spec(), Optional.of(then), job.fixedTables()), backup.data());
   }
@@ -1226,12 +1225,8 @@ class ServingStateTest {
     Submission job = serve(onColumns("name"), DIRECTORY);
     assertThat(job.events().toString()).contains("too many files");
     if (ofAnEarlierRelease) {
-      restartWithInputs(
-          loaded -> {
-            Origin now = Origin.in(loaded).orElseThrow();
-            return new Origin(now.outline(), List.of(now.files().getLast()), false)
-                .after(loaded.subList(0, loaded.size() - 1));
-          });
+      restartWithOrigin(
+          now -> Optional.of(new Origin(now.outline(), List.of(now.files().getLast()), false)));
     }
 
     requireCopyPassesAndRenameFails(job);
@@ -1288,12 +1283,10 @@ class ServingStateTest {
   void jobOfADevelopmentBuildIsRefusedByName(boolean hasDigests) {
     world.shared().put(INPUT, new byte[] {1, 0, 0, 0, 0, 0, 0, 0});
     Submission job = serve(ServingStateTest::onVectors, List.of("--input", "input"));
-    restartWithInputs(
-        loaded -> {
-          Origin now = Origin.in(loaded).orElseThrow();
-          return new Origin(now.outline(), now.files().subList(0, hasDigests ? 1 : 0), false)
-              .after(loaded.subList(0, 1));
-        });
+    restartWithOrigin(
+        now ->
+            Optional.of(
+                new Origin(now.outline(), now.files().subList(0, hasDigests ? 1 : 0), false)));
 
     await(() -> job.state() == JobState.FAILED);
     assertThat(job.failure().orElseThrow().message()).contains("development build");
@@ -1302,17 +1295,17 @@ class ServingStateTest {
   /** Leaves the job as release 0.1.0 would have recorded it with these options. */
   private void restartAsOfTheFirstRelease(List<String> options) {
     Map<String, byte[]> metadata = cluster.ensemble().metadata();
-    restartWithInputs(loaded -> loaded.subList(0, loaded.size() - 1));
-    metadata.keySet().removeIf(key -> key.startsWith("context-"));
+    restartWithOrigin(_ -> Optional.empty());
+
     metadata.replaceAll((key, value) -> JobMetadata.mapSpec(key, value, _ -> spec(options)));
   }
 
-  private void restartWithInputs(UnaryOperator<List<Loaded>> change) {
+  private void restartWithOrigin(Function<Origin, Optional<Origin>> change) {
     restart();
     for (Map.Entry<String, byte[]> entry : cluster.ensemble().metadata().entrySet()) {
       if (entry.getKey().startsWith("inputs-")) {
         JobMetadata.Inputs now = Wire.decode(JobMetadata.Inputs.class, entry.getValue());
-        var then = new JobMetadata.Inputs(now.epoch(), change.apply(now.loaded()));
+        var then = new JobMetadata.Inputs(now.epoch(), now.loaded(), now.origin().flatMap(change));
         entry.setValue(Wire.encode(JobMetadata.Inputs.class, then));
       }
     }

@@ -2,10 +2,11 @@ package tessera.core.backup;
 
 import java.util.Map;
 import java.util.Optional;
-import tessera.core.driver.Origin;
+import tessera.core.job.Origin;
 import tessera.core.job.Outline;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.store.Manifest;
+import tessera.core.upgrade.Format8;
 import tessera.protocol.JobSpec;
 import tessera.protocol.TableInfo;
 
@@ -42,11 +43,24 @@ public record BackupContents(Subject subject, Optional<Manifest> data) {
     return data.orElse(Manifest.EMPTY);
   }
 
-  /** What the job had declared, if it has saved anything. Stored format 5 does not say. */
+  /** What the job had declared, if it has saved anything and that was recorded. */
   public Optional<Outline> outline() {
     return subject instanceof Job job && data.isPresent()
-        ? job.inputs.flatMap(inputs -> Origin.in(inputs.loaded())).map(Origin::outline)
+        ? job.inputs.flatMap(JobMetadata.Inputs::origin).map(Origin::outline)
         : Optional.empty();
+  }
+
+  /** What this is in the present format, if it was read from an earlier one. */
+  BackupContents converted() {
+    Subject now =
+        switch (subject) {
+          case Job job -> new Job(job.spec, job.inputs.map(Format8::withOrigin), job.fixedTables);
+          case Table table ->
+              new Table(
+                  Format8.withColumnsAmong(table.files, table.info),
+                  Format8.withoutColumns(table.files));
+        };
+    return new BackupContents(now, data);
   }
 
   /** For messages: "the job counters at round 12". */

@@ -90,13 +90,15 @@ public record BackupDirectory(FileStore files, String location) {
             .orElseThrow(() -> damaged(MANIFEST + " fails its checksum"));
     if (!Term.canRead(manifest.format())) {
       throw new BadInputException(
-          "the backup in %s is in format %d, and this release reads %d; restore it with the release that made it"
-              .formatted(location, manifest.format(), Term.FORMAT));
+          "the backup in %s is %s; restore it with the build that made it"
+              .formatted(location, Term.whyNotReading(manifest.format())));
     }
     try {
       Stored stored = Wire.decode(Stored.class, manifest.body());
       checkSizes(stored);
-      return stored;
+      return manifest.format() == Term.FORMAT
+          ? stored
+          : new Stored(stored.id, stored.backup.converted());
     } catch (WireException e) {
       throw damaged(MANIFEST + " cannot be decoded: " + e.getMessage());
     }

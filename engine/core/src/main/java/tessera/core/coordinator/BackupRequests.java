@@ -21,7 +21,6 @@ import tessera.core.coordinator.job.JobRun;
 import tessera.core.coordinator.job.Jobs;
 import tessera.core.driver.Admission;
 import tessera.core.driver.DriverMessage;
-import tessera.core.driver.Origin;
 import tessera.core.driver.program.History;
 import tessera.core.health.HealthLedger;
 import tessera.core.metadata.JobMetadata;
@@ -509,8 +508,7 @@ final class BackupRequests {
               restoreInputs(job, metadata, changes);
             }
           };
-      boolean firstRules =
-          job.inputs().filter(old -> Origin.keepsFirstRules(old.loaded())).isPresent();
+      boolean firstRules = job.inputs().filter(JobMetadata.Inputs::keepsFirstRules).isPresent();
       var declared = new DriverMessage.Restoring(backup.outline(), request.formerJar());
       submissions.submit(
           job.spec(),
@@ -530,9 +528,7 @@ final class BackupRequests {
 
     private void restoreInputs(BackupContents.Job job, JobMetadata metadata, Term.Changes changes) {
       long epoch = term.nextStamp();
-      job.inputs()
-          .ifPresent(
-              old -> metadata.inputs.set(new JobMetadata.Inputs(epoch, old.loaded()), changes));
+      job.inputs().ifPresent(old -> metadata.inputs.set(old.inEpoch(epoch), changes));
       Map<String, Long> versions = new TreeMap<>();
       job.fixedTables()
           .forEach((table, old) -> versions.put(table, old > 0 ? latestVersion(table) : 0));

@@ -27,6 +27,7 @@ import tessera.core.spi.Environment;
 import tessera.core.store.Store;
 import tessera.core.task.TickClock;
 import tessera.core.task.Ticks;
+import tessera.core.upgrade.StoreUpgrade;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
 import tessera.protocol.Member;
@@ -131,6 +132,7 @@ final class Leader {
     relaySelection.review(Optional.empty());
     failureDetector.heartbeats().forEach(this::checkForRollback);
     if (rollbackCheck.halt().isEmpty()) {
+      StoreUpgrade.run(term, environment.scheduler());
       jars.inherit();
       drains.inherit();
       catalog.inherit();

@@ -21,7 +21,6 @@ import tessera.core.coordinator.job.JobRun;
 import tessera.core.coordinator.job.Jobs;
 import tessera.core.driver.Admission;
 import tessera.core.driver.DriverMessage;
-import tessera.core.driver.Origin;
 import tessera.core.job.Arguments;
 import tessera.core.job.MountCheck;
 import tessera.core.metadata.JobMetadata;
@@ -265,16 +264,13 @@ final class Submissions {
           reply -> Objects.requireNonNull(submitters.remove(spec.name())).client.accept(reply);
       BiConsumer<DriverMessage.Admitted, Term.Changes> record =
           (job, changes) -> recordNew(job, changes, restored, latest);
-      var past =
-          new DriverMessage.FirstRelease(
-              restored.filter(Restored::firstRules).isPresent(), Optional.empty());
       admit(
           spec,
           restored.isPresent(),
           restored.map(Restored::declared),
           Optional.empty(),
           Optional.empty(),
-          past,
+          restored.filter(Restored::firstRules).isPresent(),
           latest,
           record);
     }
@@ -348,7 +344,7 @@ final class Submissions {
           Optional.empty(),
           resumed,
           metadata.context.get(),
-          pastOf(metadata),
+          metadata.keepsFirstRules(),
           refuse,
           record);
     }
@@ -372,18 +368,6 @@ final class Submissions {
         .flatMap(name -> catalog.latestWrittenAfter(name, job.id))
         .filter(
             version -> jobs.named(version.job()).filter(by -> by.metadata().id < job.id).isEmpty());
-  }
-
-  private DriverMessage.FirstRelease pastOf(JobMetadata job) {
-    List<Long> earlierClaims =
-        jobs.all().stream()
-            .map(JobRun::metadata)
-            .filter(other -> other.id < job.id)
-            .map(other -> other.job().staging())
-            .toList();
-    return new DriverMessage.FirstRelease(
-        Origin.keepsFirstRules(job),
-        Optional.of(earlierClaims).filter(_ -> job.context.get().isEmpty()));
   }
 
   /**
@@ -437,7 +421,7 @@ final class Submissions {
       Optional<DriverMessage.Restoring> restored,
       Optional<DriverMessage.Resumed> resumed,
       Optional<JobMetadata.Context> context,
-      DriverMessage.FirstRelease firstRelease,
+      boolean firstRules,
       Consumer<Reply> client,
       BiConsumer<DriverMessage.Admitted, Term.Changes> then) {
     reserved.add(spec.name());
@@ -452,7 +436,7 @@ final class Submissions {
                 restored,
                 resumed,
                 context,
-                firstRelease);
+                firstRules);
     Consumer<Failure> refuse = why -> answer(spec, new Reply.Refused(why), client);
     BiConsumer<DriverMessage.Admitted, Term.Changes> record =
         (admitted, changes) -> {

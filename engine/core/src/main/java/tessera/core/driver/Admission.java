@@ -121,14 +121,6 @@ public record Admission(Environment environment) {
     String atFirst = request.context().map(JobMetadata.Context::replacedOutput).orElse(replaced);
     if (!replaced.isEmpty() && !replaced.equals(atFirst)) {
       throw new Failure.Expected(
-          "%s holds an output that was written after %s was submitted; run the job anew to replace it"
-              .formatted(location, spec.name()));
-    }
-    Optional<List<Long>> earlier = request.firstRelease().earlierClaims();
-    if (!replaced.isEmpty()
-        && earlier.isPresent()
-        && !OutputFiles.isOutputOf(environment.files(), location, spec.name(), earlier.get())) {
-      throw new Failure.Expected(
           "%s holds an output that may have been written after %s was submitted; move it away and resume the job, or run the job anew"
               .formatted(location, spec.name()));
     }
@@ -179,7 +171,7 @@ public record Admission(Environment environment) {
 
   private static Arguments argumentsOf(DriverMessage.Admit request) {
     JobSpec spec = request.spec();
-    return new Arguments(spec.arguments(), spec.directory(), request.firstRelease().keepsRules());
+    return new Arguments(spec.arguments(), spec.directory(), request.firstRules());
   }
 
   /** Checks that a failed job can go on with the files that it has staged, or has published. */

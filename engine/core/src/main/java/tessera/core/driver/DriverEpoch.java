@@ -19,6 +19,7 @@ import tessera.core.input.LocalFiles;
 import tessera.core.job.Declarations;
 import tessera.core.job.InputVersions;
 import tessera.core.job.MountCheck;
+import tessera.core.job.Origin;
 import tessera.core.job.Outline;
 import tessera.core.job.RoundCommand;
 import tessera.core.job.RoundReport;
@@ -43,7 +44,6 @@ import tessera.protocol.Frames;
 import tessera.protocol.Placement;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
-import tessera.protocol.TableColumns;
 import tessera.protocol.TableInfo;
 import tessera.protocol.Wire;
 
@@ -97,7 +97,7 @@ public final class DriverEpoch {
   }
 
   void run(Start start) throws IOException {
-    // An earlier release may have made the directory.
+    // Somebody else may have made the directory.
     DatasetDirectory.sharedLocation(plan.spec()).ifPresent(environment.files()::tryMakePrivate);
     var joined = (DriverMessage.StepDone) leader.ask(new DriverMessage.Begin());
     Outline.of(job).requireSameOnWorkers(joined.report().report());
@@ -109,7 +109,7 @@ public final class DriverEpoch {
       requireMountedWithin(locations);
     }
     try {
-      leader.tell(new DriverMessage.Loaded(load(start.inputs.map(JobMetadata.Inputs::loaded))));
+      leader.tell(load(start.inputs));
     } catch (BadInputException e) {
       // A leader that took the job in has seen its input, so its mounts are not merely late.
       if (Term.of(plan.job()) < Term.of(number)) {
@@ -150,10 +150,9 @@ public final class DriverEpoch {
   }
 
   /** Has workers read the input that they lack, and returns what is to be recorded. */
-  private List<InputTable.Loaded> load(Optional<List<InputTable.Loaded>> recorded)
-      throws IOException {
+  private DriverMessage.Loaded load(Optional<JobMetadata.Inputs> recorded) throws IOException {
     Outline outline = Outline.of(job);
-    Optional<Origin> origin = recorded.flatMap(Origin::in);
+    Optional<Origin> origin = recorded.flatMap(JobMetadata.Inputs::origin);
     origin.ifPresent(earlier -> outline.requireFits(earlier.outline()));
 
     InputVersions versions = new InputVersions(environment.files(), recorded.isPresent());
@@ -170,10 +169,10 @@ public final class DriverEpoch {
             localFiles));
     for (InputTable table : tables) {
       int index = inputs.size();
-      inputs.add(table.load(stepsOf(index), recorded.map(all -> all.get(index))));
+      inputs.add(table.load(stepsOf(index), recorded.map(all -> all.loaded().get(index))));
     }
-    return new Origin(outline, versions.digestInputs(job, known, checking), firstRules)
-        .after(inputs);
+    return new DriverMessage.Loaded(
+        inputs, new Origin(outline, versions.digestInputs(job, known, checking), firstRules));
   }
 
   /** Runs a round, with waiting outside requests if it is one of serving. */
@@ -292,8 +291,8 @@ public final class DriverEpoch {
     Report step =
         leader.run(new Step("publishing", StepKind.FIND_SCHEMA, 0, new byte[0], Map.of()));
     RowCollector.Schema schema = Wire.decode(RowCollector.Schema.class, step.report());
-    var files = TableColumns.addTo(products.files(), job.allOutputs().getFirst().columns());
-    leader.ask(new DriverMessage.WriteTable(name, schema.columns(), files));
+    var declared = job.allOutputs().getFirst().columns();
+    leader.ask(new DriverMessage.WriteTable(name, schema.columns(), declared, products.files()));
   }
 
   private Steps stepsOf(int input) {

@@ -3,9 +3,11 @@ package tessera.core.driver;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import tessera.api.Column;
 import tessera.api.Row;
 import tessera.core.checkpoint.RestorePlan;
 import tessera.core.driver.program.History;
+import tessera.core.job.Origin;
 import tessera.core.job.Outline;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.output.Claims;
@@ -64,7 +66,8 @@ public final class DriverMessage {
    * @param hasSaved whether it is restored or has a checkpoint, and so must have its directory
    * @param restored present if it comes from a backup
    * @param resumed present if it has failed, and goes on with the files that it has staged
-   * @param context present if it has failed, unless an earlier release admitted it
+   * @param context present if it has failed
+   * @param firstRules see {@link tessera.core.spi.FileStore#rules}
    */
   public record Admit(
       JobSpec spec,
@@ -75,7 +78,7 @@ public final class DriverMessage {
       Optional<Restoring> restored,
       Optional<Resumed> resumed,
       Optional<JobMetadata.Context> context,
-      FirstRelease firstRelease)
+      boolean firstRules)
       implements ToDriver {}
 
   /**
@@ -84,15 +87,6 @@ public final class DriverMessage {
    * not say.
    */
   public record Restoring(Optional<Outline> outline, Optional<byte[]> formerJar) {}
-
-  /**
-   * What matters only for a job that began with release 0.1.0.
-   *
-   * @param keepsRules see {@link tessera.core.spi.FileStore#rules}
-   * @param earlierClaims those of the jobs that were submitted before it, if it is resumed and has
-   *     no context to say which output it is to replace
-   */
-  public record FirstRelease(boolean keepsRules, Optional<List<Long>> earlierClaims) {}
 
   /** What the metadata store has of a failed job. */
   public record Resumed(JobMetadata.Submitted job, Optional<Publication> publication) {}
@@ -159,8 +153,8 @@ public final class DriverMessage {
       String place, EpochMessage.StepKind kind, int input, byte[] common, Map<Integer, byte[]> own)
       implements ToLeader {}
 
-  /** What is to be recorded: an entry for each input table, and then the job's {@link Origin}. */
-  public record Loaded(List<InputTable.Loaded> inputs) implements ToLeader {}
+  /** What is to be recorded. */
+  public record Loaded(List<InputTable.Loaded> inputs, Origin origin) implements ToLeader {}
 
   /** Fill the tables from the checkpoint. Its manifest may be large, and stays with the leader. */
   public record Restore() implements ToLeader {}
@@ -170,7 +164,8 @@ public final class DriverMessage {
   public record OpenTable(String name, boolean latest) implements ToLeader {}
 
   /** Have the executors write the rows that are to be published when the job has finished. */
-  public record WriteTable(String name, List<Row.Type> columns, Map<String, byte[]> files)
+  public record WriteTable(
+      String name, List<Row.Type> columns, List<Column> declaredColumns, Map<String, byte[]> files)
       implements ToLeader {}
 
   public record ReadHistory() implements ToLeader {}

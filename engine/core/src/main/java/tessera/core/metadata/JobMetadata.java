@@ -9,6 +9,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.core.job.Origin;
 import tessera.core.output.Publication;
 import tessera.core.spi.JobLoader;
 import tessera.core.step.InputTable;
@@ -19,6 +20,7 @@ import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
 import tessera.protocol.Member;
 import tessera.protocol.Reply;
+import tessera.protocol.Since;
 import tessera.protocol.Wire;
 import tessera.protocol.WireException;
 import tessera.protocol.spi.Scheduler;
@@ -31,8 +33,6 @@ public final class JobMetadata {
 
   /** Has no content: see {@link #hadAllCopies}. */
   private static final String ALL_COPIES = "all-copies-";
-
-  private static final String MOST_ROOM = "most-room-";
 
   /**
    * A job that was accepted.
@@ -49,7 +49,7 @@ public final class JobMetadata {
   }
 
   /**
-   * What a job's first admission found. Formats before 6 have none.
+   * What a job's first admission found.
    *
    * @param hasRelativePaths whether the job takes any of its arguments for a relative path
    * @param replacedOutput identifies the output that the job is to overwrite, or is empty
@@ -63,8 +63,24 @@ public final class JobMetadata {
    */
   public record Owners(List<Member> members, int[] owners, int mostWorkers) {}
 
+  /**
+   * The workers with which the job had the most memory, and the most that it has had. It is
+   * recorded only once one of them has been drained: see {@link tessera.core.health.Room}.
+   */
+  public record MostRoom(List<Member> members, int mostWorkers) {}
+
   /** How the inputs were cut, and in which epoch. */
-  public record Inputs(long epoch, List<InputTable.Loaded> loaded) {}
+  public record Inputs(
+      long epoch, List<InputTable.Loaded> loaded, @Since(9) Optional<Origin> origin) {
+    /** For a serving job: see {@link tessera.core.spi.FileStore#rules}. */
+    public boolean keepsFirstRules() {
+      return origin.map(Origin::firstRules).orElse(!loaded.isEmpty());
+    }
+
+    public Inputs inEpoch(long other) {
+      return new Inputs(other, loaded, origin);
+    }
+  }
 
   /** The versions of published tables that are kept for the job; 0 for one that did not exist. */
   public record Pins(Map<String, Long> versions) {
@@ -94,6 +110,7 @@ public final class JobMetadata {
   public final MetadataEntry<Submitted> submitted;
   public final MetadataEntry<Context> context;
   public final MetadataEntry<Owners> owners;
+  public final MetadataEntry<MostRoom> mostRoom;
   public final MetadataEntry<Inputs> inputs;
   public final MetadataEntry<Manifest> checkpoint;
   public final MetadataEntry<Publication> publication;
@@ -103,7 +120,6 @@ public final class JobMetadata {
   public final HistoryPages historyPages;
 
   private boolean hadAllCopies;
-  private Optional<Owners> mostRoom;
 
   /** Reads what the term inherited of a job, which is nothing if the job is new. */
   public JobMetadata(Term term, Scheduler scheduler, long id) {
@@ -119,7 +135,7 @@ public final class JobMetadata {
     ending = new MetadataEntry<>(term, "ending-" + id, Ending.class);
     pins = new MetadataEntry<>(term, "pins-" + id, Pins.class);
     hadAllCopies = term.inherited(ALL_COPIES + id, byte[].class).isPresent();
-    mostRoom = term.inherited(MOST_ROOM + id, Owners.class);
+    mostRoom = new MetadataEntry<>(term, "room-" + id, MostRoom.class);
     historyPages = new HistoryPages(term, "history-" + id + "-");
     events = new EventLog(term, scheduler, "events-" + id + "-", this::log);
   }
@@ -162,7 +178,7 @@ public final class JobMetadata {
 
   /** What a client needs to tell whether this is the job that it means. */
   public Reply.Specified specified() {
-    return new Reply.Specified(spec(), context.get().map(Context::hasRelativePaths));
+    return new Reply.Specified(spec(), context.get().orElseThrow().hasRelativePaths());
   }
 
   /** Whether a checkpoint of this serving job is known to have had three copies. */
@@ -177,20 +193,17 @@ public final class JobMetadata {
     }
   }
 
-  /**
-   * The workers with which the job had the most memory, and their number, without partitions. It is
-   * recorded only once one of them has been drained: see {@link tessera.core.health.Room}.
-   */
-  public Optional<Owners> mostRoom() {
-    return mostRoom;
+  /** Writes {@link #mostRoom}, if it has changed. */
+  public void noteMostRoom(List<Member> workers, int count) {
+    MostRoom most = new MostRoom(workers, count);
+    if (!mostRoom.get().equals(Optional.of(most))) {
+      term.write(mostRoom.changeTo(most));
+    }
   }
 
-  /** Writes that, if it has changed. */
-  public void noteMostRoom(List<Member> workers, int count) {
-    if (mostRoom.filter(old -> old.members.equals(workers) && old.mostWorkers == count).isEmpty()) {
-      mostRoom = Optional.of(new Owners(workers, new int[0], count));
-      term.write(new Term.Changes().put(MOST_ROOM + id, Owners.class, mostRoom.get()));
-    }
+  /** See {@link tessera.core.spi.FileStore#rules}. */
+  public boolean keepsFirstRules() {
+    return job().serves() && inputs.get().filter(Inputs::keepsFirstRules).isPresent();
   }
 
   public boolean hasPinned(long version) {
@@ -208,15 +221,12 @@ public final class JobMetadata {
 
   /** Drops what only running the job again would need. */
   public void strip(Term.Changes changes) {
-    Stream.of(owners, inputs, pins, checkpoint, publication).forEach(entry -> entry.clear(changes));
+    Stream.of(owners, mostRoom, inputs, pins, checkpoint, publication)
+        .forEach(entry -> entry.clear(changes));
     historyPages.retain(List.of(), changes);
     if (hadAllCopies) {
       hadAllCopies = false;
       changes.delete(ALL_COPIES + id);
-    }
-    if (mostRoom.isPresent()) {
-      mostRoom = Optional.empty();
-      changes.delete(MOST_ROOM + id);
     }
     submitted.set(job().mapSpec(JobSpec::withJarDigest), changes);
   }

@@ -23,7 +23,7 @@ public final class Term {
   /** Of the metadata store, and of the checkpoints that it points at. */
   public static final int FORMAT = 9;
 
-  /** The present format only adds to these, so entries of all can lie side by side. */
+  /** Those that were released. The package {@code upgrade} converts them. */
   private static final List<Integer> EARLIER_FORMATS = List.of(5, 8);
 
   private static final int COUNTER_BITS = 38;
@@ -32,8 +32,13 @@ public final class Term {
   /** Is in the store until that first holds anything but {@link #OWN_KEYS}. */
   private static final String BLANK = "blank";
 
+  /**
+   * Comes with the first write to a store of an earlier format, and stays until that is converted.
+   */
+  private static final String UNCONVERTED = "unconverted";
+
   private static final Set<String> OWN_KEYS =
-      Set.of(HEAD, BLANK, Lineage.KEY, Roster.KEY, WitnessDisks.KEY);
+      Set.of(HEAD, BLANK, UNCONVERTED, Lineage.KEY, Roster.KEY, WitnessDisks.KEY);
 
   /** Every release must be able to read this, so it never changes. */
   record Head(int format, long revision) {}
@@ -46,6 +51,11 @@ public final class Term {
   private final Lineage lineage;
   private final Map<String, Integer> sizes = new HashMap<>();
   private long stamp;
+
+  /** What this term inherited, as it is after any conversion. */
+  private final Map<String, byte[]> entries;
+
+  private boolean converted;
 
   /** Writes are numbered through all terms. This is the revision of the last to be begun. */
   private long issued;
@@ -64,8 +74,10 @@ public final class Term {
     this.metadata = metadata;
     afterWrites = new Confirmations(done -> metadata.write(Map.of(), Set.of(), done));
     ofLeadership = new Confirmations(metadata::checkFence);
-    metadata.initial().forEach((key, value) -> sizes.put(key, value.length));
+    entries = new TreeMap<>(metadata.initial());
+    entries.forEach((key, value) -> sizes.put(key, value.length));
     inherited = inherited(HEAD, Head.class).orElse(new Head(FORMAT, 0));
+    converted = inherited.format == FORMAT && !entries.containsKey(UNCONVERTED);
     issued = inherited.revision;
     written = issued;
     boolean blank = metadata.initial().isEmpty() || metadata.initial().containsKey(BLANK);
@@ -108,8 +120,19 @@ public final class Term {
     return canRead(inherited.format)
         ? Optional.empty()
         : Optional.of(
-            "the saved jobs and checkpoints are in format %d, and this release reads %d; finish them with the release that started them"
-                .formatted(inherited.format, FORMAT));
+            "the saved jobs and checkpoints are "
+                + whyNotReading(inherited.format)
+                + "; finish them with the build that started them");
+  }
+
+  /** For messages about data in a format that this release cannot read. */
+  public static String whyNotReading(int format) {
+    return "in stored format %d, which %s, and this release reads %d, as well as %s"
+        .formatted(
+            format,
+            format < FORMAT ? "only development builds wrote" : "is of a later release",
+            FORMAT,
+            EARLIER_FORMATS);
   }
 
   /** Whether a worker has seen a version that this store does not descend from. */
@@ -129,18 +152,35 @@ public final class Term {
 
   /** An entry that was recorded when this term began. */
   public <T> Optional<T> inherited(String key, Class<T> type) {
-    return Optional.ofNullable(metadata.initial().get(key)).map(bytes -> Wire.decode(type, bytes));
+    return Optional.ofNullable(entries.get(key)).map(bytes -> Wire.decode(type, bytes));
   }
 
   /** All such entries whose keys have a prefix, by key. */
   public <T> Map<String, T> inheritedUnder(String prefix, Class<T> type) {
-    Map<String, T> entries = new TreeMap<>();
-    for (String key : metadata.initial().keySet()) {
+    Map<String, T> found = new TreeMap<>();
+    for (String key : entries.keySet()) {
       if (key.startsWith(prefix)) {
-        entries.put(key, inherited(key, type).orElseThrow());
+        found.put(key, inherited(key, type).orElseThrow());
       }
     }
-    return entries;
+    return found;
+  }
+
+  /** Whether all that was inherited is in the present format. */
+  public boolean isConverted() {
+    return converted;
+  }
+
+  /** Writes the changes, and makes them to what was inherited too. */
+  public void convert(Changes changes) {
+    entries.putAll(changes.puts);
+    entries.keySet().removeAll(changes.deletes);
+    write(changes);
+  }
+
+  public void finishConversion() {
+    converted = true;
+    write(new Changes().delete(UNCONVERTED));
   }
 
   /** The size of all values, once the writes that have begun are done. */
@@ -163,6 +203,9 @@ public final class Term {
         changes.delete(BLANK);
         blankUntil = revision - 1;
       }
+    }
+    if (!converted) {
+      changes.put(UNCONVERTED, Boolean.class, true);
     }
     changes.put(HEAD, Head.class, new Head(FORMAT, revision));
     changes.puts.forEach((key, value) -> sizes.put(key, value.length));

@@ -37,7 +37,7 @@ final class Checksums {
     files.write(staging + "/" + name, content);
   }
 
-  /** By staged name. Files that an earlier release wrote have none. */
+  /** By staged name. A file need not have one. */
   static Map<String, Integer> recordedAmong(FileStore files, List<FileStore.Entry> staged)
       throws IOException {
     Map<String, Integer> checksums = new HashMap<>();

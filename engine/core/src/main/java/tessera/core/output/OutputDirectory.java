@@ -204,7 +204,7 @@ public record OutputDirectory(FileStore files, String location, long claim) {
     files.write(versionsFile(publication), lines.getBytes(UTF_8));
   }
 
-  /** By staged name. Empty for a publication that an earlier release prepared. */
+  /** By staged name. Empty if none were recorded. */
   private Map<String, String> recordedVersions(Publication publication) throws IOException {
     Map<String, String> versions = new TreeMap<>();
     OutputFiles.read(files, versionsFile(publication)).stream()
@@ -403,7 +403,7 @@ public record OutputDirectory(FileStore files, String location, long claim) {
       }
       if (progress == Progress.UNVERIFIED && isPending(publication)) {
         throw new Failure.Expected(
-            ("an earlier release recorded no checksums of the files that were moved into %s. If"
+            ("no checksums were recorded of the files that were moved into %s. If"
                     + " nothing has been copied there since, make the empty file %s and resume the"
                     + " job; otherwise remove %s and run the job again")
                 .formatted(location, staging() + "/" + UNCHANGED, staging()));
@@ -527,7 +527,7 @@ public record OutputDirectory(FileStore files, String location, long claim) {
     return old;
   }
 
-  /** Empty without {@code --overwrite}, and for a claim that an earlier release made. */
+  /** Empty if the claim has no such list, as without {@code --overwrite}. */
   private Optional<Set<String>> recordedAsReplaced() throws IOException {
     return OutputFiles.read(files, staging() + "/" + REPLACED)
         .map(names -> names.lines().collect(Collectors.toSet()));

@@ -43,7 +43,7 @@ public final class OutputFiles {
    * @param bytes the length of each file
    */
   record Marker(String job, long claim, List<String> files, List<Long> bytes) {
-    /** Earlier releases listed no files, or no lengths. */
+    /** A marker need not list its files, or their lengths. */
     private static final Pattern JSON =
         Pattern.compile(
             "\\{\"job\":\"([^\"]*)\",\"claim\":\"([0-9a-f]{1,16})\"(?:,\"files\":\\[([^]]*)])?"
@@ -139,15 +139,6 @@ public final class OutputFiles {
             .map(entry -> entry.name() + " " + entry.version())
             .toList();
     return versions.isEmpty() ? "" : versions.size() + " files with hash " + versions.hashCode();
-  }
-
-  /** Whether the directory's marker names this job, or one of these claims. */
-  public static boolean isOutputOf(FileStore files, String directory, String job, List<Long> claims)
-      throws IOException {
-    return read(files, directory + "/" + SUCCESS)
-        .flatMap(Marker::parse)
-        .filter(marker -> marker.job.equals(job) || claims.contains(marker.claim))
-        .isPresent();
   }
 
   /** Which entries of the directory are a job's output. */

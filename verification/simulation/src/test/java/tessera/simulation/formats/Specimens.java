@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import tessera.api.Column;
 import tessera.protocol.Since;
 
 /** Makes up a value of a stored type, in which every component is present and differs. */
@@ -109,6 +110,7 @@ final class Specimens {
       case "double", "Double" -> number / 8.0;
       case "boolean" -> true;
       case "String" -> "é" + count;
+      case "Column" -> Column.int64("c" + count);
       case "byte[]" -> new byte[] {(byte) number, -1};
       case "int[]" -> new int[] {number, -1};
       case "long[]" -> new long[] {number, -1};

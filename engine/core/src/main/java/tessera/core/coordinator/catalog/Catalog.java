@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
+import tessera.api.Column;
 import tessera.api.Row;
 import tessera.core.backup.BackupContents;
 import tessera.core.metadata.Term;
@@ -48,6 +49,7 @@ public final class Catalog {
       String job,
       Manifest manifest,
       List<Row.Type> columns,
+      List<Column> declaredColumns,
       Map<String, byte[]> files,
       WriteStep.Report written) {}
 
@@ -96,6 +98,7 @@ public final class Catalog {
             intended.lastVersion + 1,
             stagedVersion.job,
             stagedVersion.columns,
+            stagedVersion.declaredColumns,
             manifest.bytes(),
             shards.stream().mapToInt(WriteStep.Written::maxValueBytes).max().orElseThrow(),
             shards.stream().map(WriteStep.Written::shard).toList(),

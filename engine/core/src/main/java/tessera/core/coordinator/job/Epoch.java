@@ -2,7 +2,6 @@ package tessera.core.coordinator.job;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -185,7 +184,7 @@ final class Epoch {
       }
       case DriverMessage.OpenTable open ->
           send(new DriverMessage.TableOpened(tables.open(open.name(), open.latest())));
-      case DriverMessage.Loaded loaded -> loaded(loaded.inputs());
+      case DriverMessage.Loaded loaded -> loaded(loaded);
       case DriverMessage.Restore _ ->
           restore(
               new RestorePlan(
@@ -320,23 +319,22 @@ final class Epoch {
     driver.send(Wire.encode(DriverMessage.ToDriver.class, message));
   }
 
-  private void loaded(List<InputTable.Loaded> all) {
+  private void loaded(DriverMessage.Loaded loaded) {
+    List<InputTable.Loaded> inputs = loaded.inputs();
+    var next = new JobMetadata.Inputs(barrier.epoch, inputs, Optional.of(loaded.origin()));
     Optional<JobMetadata.Inputs> recorded = metadata.inputs.get();
     if (recorded.isPresent()) {
-      // An earlier release recorded no origin, and a later one may declare more tables.
-      List<InputTable.Loaded> before = recorded.get().loaded();
-      if (before.isEmpty() || !Arrays.equals(before.getLast().layout(), all.getLast().layout())) {
-        metadata.term.write(
-            metadata.inputs.changeTo(new JobMetadata.Inputs(recorded.get().epoch(), all)));
+      // Another jar may declare more tables.
+      if (!recorded.get().origin().equals(next.origin())) {
+        metadata.term.write(metadata.inputs.changeTo(next.inEpoch(recorded.get().epoch())));
       }
       return;
     }
-    List<InputTable.Loaded> inputs = all.subList(0, all.size() - 1);
     if (!inputs.isEmpty()) {
       List<Field> fields = EventFields.ofLoading(now() - begunNanos, inputs);
       metadata.events.add("loaded", EventFields.withSlowest(fields, barrier.takeSlowest()));
     }
-    Term.Changes changes = metadata.inputs.changeTo(new JobMetadata.Inputs(barrier.epoch, all));
+    Term.Changes changes = metadata.inputs.changeTo(next);
     metadata.term.write(metadata.events.flush(changes));
   }
 

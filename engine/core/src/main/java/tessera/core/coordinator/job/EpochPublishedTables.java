@@ -108,7 +108,13 @@ final class EpochPublishedTables {
                 stagedVersion =
                     Optional.of(
                         new Catalog.StagedVersion(
-                            table.name(), job, safe, table.columns(), table.files(), written));
+                            table.name(),
+                            job,
+                            safe,
+                            table.columns(),
+                            table.declaredColumns(),
+                            table.files(),
+                            written));
                 done.accept(report);
               };
           pin(dataset, manifest);

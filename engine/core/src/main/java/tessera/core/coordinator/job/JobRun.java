@@ -160,7 +160,7 @@ public final class JobRun implements Launcher.Listener {
   }
 
   private void inheritRoom(JobMetadata.Owners last) {
-    Optional<JobMetadata.Owners> most = metadata.mostRoom();
+    Optional<JobMetadata.MostRoom> most = metadata.mostRoom.get();
     if (most.isPresent()) {
       room.had(most.get().members(), most.get().mostWorkers());
     } else {
@@ -597,7 +597,7 @@ public final class JobRun implements Launcher.Listener {
 
   /** From the owners alone, a new leader could not tell a drained worker from a dead one. */
   private void recordRoom() {
-    if (metadata.mostRoom().isPresent()
+    if (metadata.mostRoom.get().isPresent()
         || room.mostWorkers().stream().anyMatch(health::isDrained)) {
       metadata.noteMostRoom(room.mostWorkers(), room.mostCount());
     }

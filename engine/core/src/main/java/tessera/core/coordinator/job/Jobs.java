@@ -10,7 +10,6 @@ import tessera.core.coordinator.assignment.MemberRanks;
 import tessera.core.coordinator.catalog.Catalog;
 import tessera.core.coordinator.checkpoint.SavedHistory;
 import tessera.core.driver.DriverMessage;
-import tessera.core.driver.Origin;
 import tessera.core.health.BrokenPaths;
 import tessera.core.health.FailureDetector;
 import tessera.core.health.HealthLedger;
@@ -160,7 +159,7 @@ public final class Jobs {
     return new EpochPlan(
         metadata.id,
         metadata.spec(),
-        Origin.keepsFirstRules(metadata),
+        metadata.keepsFirstRules(),
         metadata.job().staging(),
         environment.network().address(),
         owners.members(),

@@ -1,0 +1,57 @@
+package tessera.core.upgrade;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import tessera.api.Column;
+import tessera.core.job.Origin;
+import tessera.core.metadata.JobMetadata;
+import tessera.core.step.InputTable.Loaded;
+import tessera.protocol.TableInfo;
+import tessera.protocol.Wire;
+
+/**
+ * Records of format 8 could not grow, so two facts were kept inside other fields. These functions
+ * move them to their own, and change nothing that has no such fact inside it.
+ */
+public final class Format8 {
+  private static final byte[] ORIGIN = "Tessera origin\n".getBytes(US_ASCII);
+  private static final String COLUMNS = "_columns";
+
+  private Format8() {}
+
+  /** A job's origin was the layout of one more input table, after a signature. */
+  public static JobMetadata.Inputs withOrigin(JobMetadata.Inputs old) {
+    List<Loaded> all = old.loaded();
+    byte[] last = all.isEmpty() ? new byte[0] : all.getLast().layout();
+    if (!Arrays.equals(Arrays.copyOf(last, ORIGIN.length), ORIGIN)) {
+      return old;
+    }
+    Origin origin = Wire.decode(Origin.class, Arrays.copyOfRange(last, ORIGIN.length, last.length));
+    return new JobMetadata.Inputs(old.epoch(), all.subList(0, all.size() - 1), Optional.of(origin));
+  }
+
+  /** A published table's columns were one more of its files, with a line for each. */
+  public static TableInfo withColumnsAmong(Map<String, byte[]> files, TableInfo old) {
+    byte[] lines = files.get(COLUMNS);
+    return lines == null
+        ? old
+        : old.withDeclaredColumns(new String(lines, UTF_8).lines().map(Format8::column).toList());
+  }
+
+  public static Map<String, byte[]> withoutColumns(Map<String, byte[]> files) {
+    Map<String, byte[]> others = new TreeMap<>(files);
+    others.remove(COLUMNS);
+    return others;
+  }
+
+  private static Column column(String line) {
+    String[] words = line.split(" ", -1);
+    return new Column(words[0], Column.Type.valueOf(words[1]), Boolean.parseBoolean(words[2]));
+  }
+}
