@@ -99,4 +99,13 @@ public interface Controller {
 
   /** Tells whoever watches the job, as a {@code note} event. A recovery may repeat it. */
   void note(String message);
+
+  /**
+   * Says that the result falls short of what was asked for, as when an iteration has not converged.
+   * The job's {@code done} event repeats it, and so does the command's last line. Call it outside
+   * any {@link #loop}, whose finished steps a recovery skips.
+   */
+  default void warn(String message) {
+    note(message);
+  }
 }

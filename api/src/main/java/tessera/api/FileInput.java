@@ -11,6 +11,7 @@ import java.util.Optional;
  * @param csv whether text is CSV even in files that are not named {@code *.csv}
  * @param backslashEscapes whether a backslash escapes a quote in CSV, as Spark writes by default
  * @param maxBadRecords how many malformed records may be skipped before the job fails
+ * @param syntax that of text and CSV
  */
 public record FileInput(
     List<String> locations,
@@ -18,7 +19,20 @@ public record FileInput(
     Header header,
     boolean csv,
     boolean backslashEscapes,
-    long maxBadRecords) {
+    long maxBadRecords,
+    Syntax syntax) {
+
+  /**
+   * How text differs from the usual. Each part is empty if it does not.
+   *
+   * @param separator the character between fields
+   * @param comment the character that starts a comment
+   * @param headerLine the line of column names, if the files keep that in a file of its own
+   */
+  public record Syntax(String separator, String comment, String headerLine) {
+    public static final Syntax USUAL = new Syntax("", "", "");
+  }
+
   /** Whether a text or CSV file starts with a line of column names. */
   public enum Header {
     ABSENT,
@@ -46,6 +60,17 @@ public record FileInput(
   public FileInput {
     locations = List.copyOf(locations);
     columns = List.copyOf(columns);
+  }
+
+  /** With the usual syntax. */
+  public FileInput(
+      List<String> locations,
+      List<String> columns,
+      Header header,
+      boolean csv,
+      boolean backslashEscapes,
+      long maxBadRecords) {
+    this(locations, columns, header, csv, backslashEscapes, maxBadRecords, Syntax.USUAL);
   }
 
   /** One file, directory or glob, with the usual columns and no header. */
@@ -84,18 +109,31 @@ public record FileInput(
 
   /** Other files, to be read in the same way. */
   public FileInput withLocations(List<String> others) {
-    return new FileInput(others, columns, header, csv, backslashEscapes, maxBadRecords);
+    return new FileInput(others, columns, header, csv, backslashEscapes, maxBadRecords, syntax);
   }
 
   /** The same files, with other columns. */
   public FileInput withColumns(List<String> others) {
-    return new FileInput(locations, others, header, csv, backslashEscapes, maxBadRecords);
+    return new FileInput(locations, others, header, csv, backslashEscapes, maxBadRecords, syntax);
   }
 
   /** The same, but each file has a header. */
   public FileInput withHeader() {
     Header its = header == Header.ABSENT ? Header.PRESENT : header;
-    return new FileInput(locations, columns, its, csv, backslashEscapes, maxBadRecords);
+    return new FileInput(locations, columns, its, csv, backslashEscapes, maxBadRecords, syntax);
+  }
+
+  /** The same files, in another syntax. */
+  public FileInput withSyntax(Syntax other) {
+    return new FileInput(locations, columns, header, csv, backslashEscapes, maxBadRecords, other);
+  }
+
+  /**
+   * The same files and columns, with fields that are delimited and quoted as another input's are.
+   */
+  public FileInput withSyntaxOf(FileInput other) {
+    return new FileInput(
+        locations, columns, header, other.csv, other.backslashEscapes, maxBadRecords, other.syntax);
   }
 
   /** How to read a second input that goes with this one, such as a graph's list of vertices. */

@@ -38,7 +38,8 @@ public final class Hosts {
   }
 
   /**
-   * Points the slice at the URL's host, in lower case and without user or port.
+   * Points the slice at the URL's host as it is spelt there, in lower case and without user or
+   * port. A graph's {@code GraphInput.byHost} also merges the other spellings of a host.
    *
    * @throws BadRecordException if it has none
    */

@@ -54,6 +54,18 @@ class KMeansTest {
     assertThat(result.file("centroids.fvecs")).isEqualTo(onALine(3, 0, 90));
     assertThat(result.lines()).containsExactly("0 1", "1 0", "2 0");
     assertThat(result.notes()).containsExactly("converged in round 2");
+    assertThat(result.warning().orElseThrow()).startsWith("1 of the 3 clusters are empty");
+  }
+
+  @Test
+  void itWarnsOnlyIfItMissesAToleranceThatWasGiven(JobTester tester) {
+    tester.file("vectors", onALine(0, 2, 4)).file("start", onALine(3, 1)).crashRuns(0);
+    String input = "--input vectors --centroids start ";
+    assertThat(run(tester, input + "--iterations 1").warning()).isEmpty();
+    assertThat(run(tester, input + "--iterations 2 --tolerance 0.5").warning()).isEmpty();
+    assertThat(run(tester, input + "--iterations 1 --tolerance 0.5").warning().orElseThrow())
+        .startsWith("did not converge to --tolerance 0.5");
+    assertThatThrownBy(() -> run(tester, input + "--seed 2")).hasMessageContaining("leave one out");
   }
 
   @Test

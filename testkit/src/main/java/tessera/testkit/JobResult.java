@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -72,6 +73,11 @@ public final class JobResult {
   /** What the program told whoever watched it. */
   public List<String> notes() {
     return eventsOf("note").stream().flatMap(event -> event.get("message").stream()).toList();
+  }
+
+  /** What the job's {@code done} event says of a result that falls short. */
+  public Optional<String> warning() {
+    return eventsOf("done").stream().flatMap(event -> event.get("warning").stream()).findFirst();
   }
 
   private List<Event> eventsOf(String kind) {

@@ -65,7 +65,10 @@ final class Progress {
       case "bad_copy" -> say("Skipped a corrupt copy of a checkpoint on {holder}", event);
       case "published" ->
           say("Published {rows} rows as version {version} of the table {table}", event);
-      case "done" -> say("Done in {seconds}", event);
+      case "done" -> {
+        say("Done in {seconds}", event);
+        event.get("warning").ifPresent(warning -> lasting("Warning: " + warning));
+      }
       // A failure is the command's own last word, and a long wait is explained from the status.
       default -> {}
     }

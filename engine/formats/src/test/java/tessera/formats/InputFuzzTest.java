@@ -231,7 +231,12 @@ class InputFuzzTest {
 
   private static String link(List<String> fields, Columns columns) {
     int count = fields.size();
-    if (!columns.areEdges()) {
+    if (columns == Columns.WEIGHTED_IDS) {
+      require(count <= 2);
+      double weight = count == 1 ? 1 : number(fields.get(1)) + 0.0;
+      require(Double.isFinite(weight) && weight >= 0);
+      return Read.line(columns, signedId(fields.getFirst()), 0, weight);
+    } else if (!columns.areEdges()) {
       require(count == (columns == Columns.VALUES ? 2 : 1));
       return Read.line(
           columns, signedId(fields.getFirst()), 0, count == 1 ? 0 : number(fields.get(1)));

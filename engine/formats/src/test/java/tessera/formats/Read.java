@@ -103,7 +103,7 @@ final class Read {
     String id = Long.toUnsignedString(source);
     return switch (columns) {
       case VERTICES, IDS -> id;
-      case VALUES -> id + " " + weight;
+      case VALUES, WEIGHTED_IDS -> id + " " + weight;
       case LINKS -> id + " " + Long.toUnsignedString(target);
       case WEIGHTED_LINKS -> id + " " + Long.toUnsignedString(target) + " " + weight;
     };

@@ -9,7 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.apache.parquet.conf.PlainParquetConfiguration;
 import org.apache.parquet.example.data.Group;
@@ -33,7 +32,7 @@ import tessera.formats.generate.GraphWriter;
 
 /** Records that hold a page with its list of targets. */
 class RowsTest {
-  private static final EdgeOptions ROWS = new EdgeOptions(true, false, List.of(), Optional.empty());
+  private static final EdgeOptions ROWS = EdgeOptions.NONE.withRows(true);
 
   @TempDir Path directory;
 

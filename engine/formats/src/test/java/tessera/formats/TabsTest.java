@@ -76,7 +76,7 @@ class TabsTest {
 
   @Test
   void rowWithoutItsPageIsABadRecord() throws IOException {
-    EdgeOptions rows = new EdgeOptions(true, false, List.of(), Optional.empty());
+    EdgeOptions rows = EdgeOptions.NONE.withRows(true);
     assertThat(badRecords("1>2>>3~>4>5~>~6>7", rows)).isEqualTo(1);
   }
 

@@ -10,9 +10,11 @@ import tessera.api.BadRecordException;
 import tessera.api.ByteSlice;
 import tessera.api.Fields;
 import tessera.api.FileInput;
-import tessera.api.Hosts;
 import tessera.api.Options;
+import tessera.api.Output;
+import tessera.core.spi.InputRules;
 import tessera.formats.edges.EdgeOptions;
+import tessera.formats.edges.Grouping;
 
 /**
  * Where edges come from and how they will be used.
@@ -147,7 +149,7 @@ public record GraphInput(
             false,
             use,
             Ids.from(options),
-            new EdgeOptions(options.flag("--rows"), false, List.of(), Optional.empty()),
+            EdgeOptions.NONE.withRows(options.flag("--rows")),
             Changes.from(options));
     options.describe(
         "--columns", "SOURCE,TARGET[,WEIGHT], by name or position from 0. TARGET may be a list.");
@@ -161,7 +163,7 @@ public record GraphInput(
       input = input.filter(List.of(skipIf.get()), link -> link.isNull(2) || !link.getBoolean(2));
     }
     options.describe("--by", "Replaces each URL by its host, and leaves out edges within a host.");
-    return options.choice("--by", "host").isPresent() ? input.groupBy(Hosts::of) : input;
+    return options.choice("--by", "host").isPresent() ? input.byHost() : input;
   }
 
   /**
@@ -188,7 +190,29 @@ public record GraphInput(
    *     is
    */
   public GraphInput groupBy(UnaryOperator<ByteSlice> group) {
-    return with(undirected, weighted, use, edgeOptions.withGrouping(group));
+    return with(undirected, weighted, use, edgeOptions.withGrouping(new Grouping.Custom(group)));
+  }
+
+  /**
+   * The graph of hosts, as {@code --by host} gives it. All the spellings of a host are one vertex,
+   * which has the name that a browser would look up.
+   */
+  public GraphInput byHost() {
+    return with(undirected, weighted, use, edgeOptions.withGrouping(new Grouping.ByHost()));
+  }
+
+  /**
+   * For a job that writes the graph's ids to this output. A text id that its format cannot hold is
+   * then a bad record of the input, and does not fail the job after its last round.
+   */
+  public GraphInput writtenTo(Output output) {
+    Output.Format format = output.location().isEmpty() ? Output.Format.BINARY : output.format();
+    return with(undirected, weighted, use, edgeOptions.withOutputFormat(format));
+  }
+
+  /** For the engine: as the release that had these rules read it. */
+  public GraphInput under(InputRules rules) {
+    return with(undirected, weighted, use, edgeOptions.under(rules));
   }
 
   /** Where the edges are, for messages. */

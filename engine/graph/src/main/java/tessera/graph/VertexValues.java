@@ -39,7 +39,6 @@ public record VertexValues(int index, String name, String location, boolean idsO
   }
 
   /** One partition's share of the files, which has nothing to do with the ids that it owns. */
-  @FunctionalInterface
   public interface View {
     /**
      * Reads the share, with ids of the kind that a graph has. The shares of all partitions hold
@@ -48,5 +47,18 @@ public record VertexValues(int index, String name, String location, boolean idsO
      * from 2^63 if they are signed.
      */
     void forEach(VertexIds ids, DoubleTable.Visitor visitor);
+
+    /** The same for a list of ids, each of which may have a weight after it. */
+    void forEachWeighted(VertexIds ids, WeightedVisitor visitor);
+  }
+
+  /** Takes one line of a list. */
+  @FunctionalInterface
+  public interface WeightedVisitor {
+    /**
+     * The hash is as {@link VertexValues#declareIds} describes it. The weight is finite and not
+     * negative, and 1 where the line has none.
+     */
+    void visit(long id, long hash, double weight);
   }
 }

@@ -22,7 +22,7 @@ import tessera.jobs.output.VertexOutput;
 public final class BreadthFirstSearch implements Job {
   @Override
   public Program declare(Tables tables, Options options) {
-    GraphInput input = GraphInput.from(options, GraphInput.Use.FOLLOW);
+    GraphInput input = GraphInput.from(options, GraphInput.Use.FOLLOW).writtenTo(tables.output());
     Graph graph = Graph.declare(tables, "links", input);
     options.describe("--source", "The id of the vertex to start from.");
     String source = options.text("--source");

@@ -31,7 +31,10 @@ public final class LabelPropagation implements Job {
   public Program declare(Tables tables, Options options) {
     Graph graph =
         Graph.declare(
-            tables, "links", GraphInput.from(options, GraphInput.Use.FOLLOW).bothWays(), MEMORY);
+            tables,
+            "links",
+            GraphInput.from(options, GraphInput.Use.FOLLOW).writtenTo(tables.output()).bothWays(),
+            MEMORY);
     options.describe("--iterations", "How many rounds.");
     long iterations = options.integer("--iterations", 0, 1_000_000, 10);
     Neighbours neighbours = Neighbours.declare(tables, graph);

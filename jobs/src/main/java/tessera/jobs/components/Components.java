@@ -74,7 +74,7 @@ public final class Components implements Job {
         Graph.declare(
             tables,
             "links",
-            GraphInput.from(options, GraphInput.Use.FOLLOW).bothWays(),
+            GraphInput.from(options, GraphInput.Use.FOLLOW).writtenTo(tables.output()).bothWays(),
             LocalComponents.MEMORY);
     LongTable labels = tables.longs("labels", links.vertices(), Merge.min());
     Derived<LocalComponents> localComponents =

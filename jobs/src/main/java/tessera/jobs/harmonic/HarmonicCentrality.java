@@ -43,7 +43,11 @@ public final class HarmonicCentrality implements Job {
 
   @Override
   public Program declare(Tables tables, Options options) {
-    Graph graph = Graph.declare(tables, "links", GraphInput.from(options, GraphInput.Use.BOTH));
+    Graph graph =
+        Graph.declare(
+            tables,
+            "links",
+            GraphInput.from(options, GraphInput.Use.BOTH).writtenTo(tables.output()));
     options.describe("--registers", "For each vertex; a power of two. More are more exact.");
     int registers = (int) options.integer("--registers", 16, 1024, 64);
     if (Integer.bitCount(registers) != 1) {

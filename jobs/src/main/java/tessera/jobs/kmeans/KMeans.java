@@ -1,6 +1,7 @@
 package tessera.jobs.kmeans;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Optional;
 import tessera.api.Aggregate;
 import tessera.api.BadInputException;
@@ -38,6 +39,7 @@ public final class KMeans implements Job {
     options.describe("--tolerance", "Stops once no centroid moves farther in a round.");
     long iterations = options.integer("--iterations", 0, Integer.MAX_VALUE, 10);
     double tolerance = options.number("--tolerance", 0, Double.MAX_VALUE, 0);
+    boolean hasTolerance = options.optionalText("--tolerance").isPresent();
     Output output = tables.output();
 
     Aggregate<Scale> range = tables.aggregate("range", Scale.CODEC, Scale::widen);
@@ -45,6 +47,7 @@ public final class KMeans implements Job {
     Shared<Centroids> centroids = tables.shared("centroids", Centroids.CODEC);
     Aggregate<long[]> sums = tables.aggregate("sums", Codec.LONGS, ClusterSums::merge);
     Aggregate<ExactTotal> cost = tables.aggregate("cost", ExactTotal.CODEC, ExactTotal::merge);
+    Aggregate<long[]> occupied = tables.aggregate("occupied", Codec.LONGS, KMeans::union);
     Derived<Assignments> assignments =
         tables.derived(
             "assignments",
@@ -71,9 +74,12 @@ public final class KMeans implements Job {
               Assignments clusters = partition.get(assignments);
               clusters.renew(own, partition.get(centroids));
               Output.Lines lines = partition.of(output);
+              BitSet used = new BitSet();
               for (int i = 0; i < own.size(); i++) {
                 own.writeId(lines, own.first() + i).add(clusters.clusterOf(i)).endLine();
+                used.set(clusters.clusterOf(i));
               }
+              partition.update(occupied, used.toLongArray());
             });
     Kernel<Integer> sendSums =
         tables.kernel(
@@ -112,11 +118,28 @@ public final class KMeans implements Job {
               });
       if (last.moved <= tolerance) {
         controller.note("converged in round " + last.rounds);
+      } else if (hasTolerance) {
+        controller.warn(
+            "did not converge to --tolerance %s in %d rounds (the last moved a centroid by %s; raise --iterations)"
+                .formatted(tolerance, last.rounds, (float) last.moved));
       }
       controller.set(centroids, last.centroids.roundedToFloats());
       controller.pass(write);
+      int k = last.centroids.count();
+      int empty = k - BitSet.valueOf(controller.get(occupied).orElseThrow()).cardinality();
+      if (empty > 0) {
+        controller.warn(
+            "%d of the %d clusters are empty (try fewer clusters, or other initial centroids)"
+                .formatted(empty, k));
+      }
       controller.write(output, "centroids.fvecs", last.centroids.toFvecs());
     };
+  }
+
+  private static long[] union(long[] bits, long[] others) {
+    BitSet both = BitSet.valueOf(bits);
+    both.or(BitSet.valueOf(others));
+    return both.toLongArray();
   }
 
   private static Start start(Tables tables, Options options, Points points) {
@@ -128,6 +151,9 @@ public final class KMeans implements Job {
     long seed = options.integer("--seed", Long.MIN_VALUE, Long.MAX_VALUE, 1);
     if (file.isPresent() == (k > 0)) {
       throw new BadInputException("kmeans needs either --k K or --centroids FILE, and not both");
+    } else if (file.isPresent() && options.optionalText("--seed").isPresent()) {
+      throw new BadInputException(
+          "--seed chooses initial centroids, and --centroids gives them; leave one out");
     }
     return file.isPresent()
         ? Start.given(tables, points, file.get())

@@ -30,7 +30,11 @@ public final class ClusteringCoefficient implements Job {
   @Override
   public Program declare(Tables tables, Options options) {
     Graph graph =
-        Graph.declare(tables, "links", GraphInput.from(options, GraphInput.Use.FOLLOW), MEMORY);
+        Graph.declare(
+            tables,
+            "links",
+            GraphInput.from(options, GraphInput.Use.FOLLOW).writtenTo(tables.output()),
+            MEMORY);
     Neighbours targets = Neighbours.declare(tables, graph);
     LongTable degrees = tables.longs("degrees", graph.vertices(), Merge.sum(), Lifetime.ROUND);
     ObjectTable<Long, long[]> higher =

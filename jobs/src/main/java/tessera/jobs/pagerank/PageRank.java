@@ -1,7 +1,7 @@
 package tessera.jobs.pagerank;
 
 import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import tessera.api.Codec;
 import tessera.api.DoubleAggregate;
 import tessera.api.DoubleTable;
@@ -33,7 +33,8 @@ public final class PageRank implements Job {
     options.describe("--weighted", "Divides a page's rank in proportion to its links' weights.");
     options.describe("--damping", "The probability of following a link.");
     boolean weighted = options.flag("--weighted");
-    GraphInput input = GraphInput.from(options, GraphInput.Use.SEND_ALONG);
+    GraphInput input =
+        GraphInput.from(options, GraphInput.Use.SEND_ALONG).writtenTo(tables.output());
     Graph links = Graph.declare(tables, "links", weighted ? input.withRelativeWeights() : input);
     DoubleTable received =
         tables.doubles("received", links.vertices(), Merge.exactSum(1), Lifetime.ROUND);
@@ -41,7 +42,8 @@ public final class PageRank implements Job {
     Output output = tables.output();
 
     double damping = options.number("--damping", 0, 1, 0.85);
-    options.describe("--seeds", "Ids, one a line, that all random jumps lead to.");
+    options.describe(
+        "--seeds", "Ids that all random jumps lead to, one a line, perhaps with a weight.");
     Optional<Seeds> seeds =
         options
             .optionalLocation("--seeds")
@@ -55,13 +57,13 @@ public final class PageRank implements Job {
             "spread",
             Codec.ofRecord(Round.class),
             (partition, round) -> {
-              Predicate<Graph.Vertex> inSet = Seeds.teleportSet(seeds, partition);
+              ToDoubleFunction<Graph.Vertex> teleport = Seeds.teleportWeights(seeds, partition);
               Graph.View own = partition.of(links);
               own.sendAlong(
                   received,
                   round.scope,
                   page -> {
-                    double rank = round.ranks.of(inSet.test(page), page.get(received));
+                    double rank = round.ranks.of(teleport.applyAsDouble(page), page.get(received));
                     stop.observe(partition, page, rank);
                     double outWeight = page.outWeight();
                     return outWeight > 0 ? rank / outWeight : 0;
@@ -74,18 +76,19 @@ public final class PageRank implements Job {
             Ranks.CODEC,
             (partition, ranks) -> {
               Output.Lines lines = partition.of(output);
-              Predicate<Graph.Vertex> inSet = Seeds.teleportSet(seeds, partition);
+              ToDoubleFunction<Graph.Vertex> teleport = Seeds.teleportWeights(seeds, partition);
               Graph.View own = partition.of(links);
               VertexIds ids = own.ids();
               own.forEachVertex(
                   page -> {
-                    double rank = ranks.of(inSet.test(page), page.get(received));
+                    double rank = ranks.of(teleport.applyAsDouble(page), page.get(received));
                     ids.write(lines, page.id()).add(rank).endLine();
                   });
             });
 
     return controller -> {
-      long pages = seeds.isPresent() ? seeds.get().load(controller) : links.vertexCount(controller);
+      double pages =
+          seeds.isPresent() ? seeds.get().load(controller) : (double) links.vertexCount(controller);
       Ranks ranks =
           earlier.flatMap(each -> each.load(controller)).orElse(new Ranks(1.0 / pages, 0));
       controller.expectRounds(stop.expectedRounds());

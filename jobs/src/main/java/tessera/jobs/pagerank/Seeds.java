@@ -1,10 +1,11 @@
 package tessera.jobs.pagerank;
 
 import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
-import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import tessera.api.Aggregate;
@@ -13,6 +14,7 @@ import tessera.api.Codec;
 import tessera.api.Controller;
 import tessera.api.Derived;
 import tessera.api.DoubleTable;
+import tessera.api.ExactTotal;
 import tessera.api.Kernel;
 import tessera.api.Lifetime;
 import tessera.api.LongAggregate;
@@ -27,7 +29,7 @@ import tessera.graph.VertexValues;
 /**
  * The pages of {@code --seeds}. As in TrustRank, they take the place of all pages as the teleport
  * set: the pages on which ranks start, and which share the random jump and the rank of pages
- * without links.
+ * without links, in proportion to their weights. A repeated seed has the greatest of its weights.
  *
  * <p>No list is too long for the heap. Seeds are collected in the array that will hold the ranks,
  * and kept as a bit for each page. Those that the graph lacks are counted a slice at a time.
@@ -52,6 +54,12 @@ final class Seeds {
     }
   }
 
+  record WeightRange(double least, double most) {
+    WeightRange with(WeightRange other) {
+      return new WeightRange(Math.min(least, other.least), Math.max(most, other.most));
+    }
+  }
+
   private final String location;
   private final Graph links;
   private final DoubleTable marks;
@@ -60,6 +68,13 @@ final class Seeds {
   /** A bit for each of 64 consecutive pages of a partition, under the id of the first. */
   private final LongTable words;
 
+  /** Empty if all the seeds weigh the same. Otherwise the heaviest has 1. */
+  private final DoubleTable weights;
+
+  private final Aggregate<WeightRange> weightRange;
+  private final Aggregate<ExactTotal> totalWeight;
+  private final Kernel<Double> readWeights;
+  private final Kernel<Codec.Nothing> addWeights;
   private final LongAggregate absentLines;
   private final LongAggregate absent;
   private final LongAggregate found;
@@ -101,30 +116,59 @@ final class Seeds {
             Codec.ofRecord(Slice.class),
             (partition, slice) -> {
               LongTable.View listed = partition.of(hashes);
-              read(partition, slice::contains, _ -> {}, hash -> listed.update(hash, 1));
+              read(partition, slice::contains, (_, _) -> {}, hash -> listed.update(hash, 1));
             });
     countAbsent =
         tables.kernel(
             "count-absent-seeds",
             partition -> partition.of(hashes).forEach((_, _) -> partition.update(absent, 1)));
+    weights = tables.doubles("seed-weights", links.ranges(), Merge.max());
+    weightRange =
+        tables.aggregate("seed-weight-range", Codec.ofRecord(WeightRange.class), WeightRange::with);
+    totalWeight = tables.aggregate("seed-weight", ExactTotal.CODEC, ExactTotal::merge);
+    readWeights =
+        tables.kernel(
+            "read-seed-weights",
+            Codec.DOUBLE,
+            (partition, most) -> {
+              DoubleTable.View kept = partition.of(weights);
+              read(partition, _ -> true, (id, weight) -> kept.update(id, weight / most), _ -> {});
+            });
+    addWeights =
+        tables.kernel(
+            "add-seed-weights",
+            partition -> {
+              ExactTotal total = new ExactTotal();
+              partition.of(weights).forEach((_, weight) -> total.add(weight));
+              partition.update(totalWeight, total);
+            });
   }
 
-  /** Tells which of a partition's pages are in the teleport set. */
-  static Predicate<Graph.Vertex> teleportSet(Optional<Seeds> seeds, Partition partition) {
+  /** The weights of a partition's pages in the teleport set, which are 0 outside it. */
+  static ToDoubleFunction<Graph.Vertex> teleportWeights(
+      Optional<Seeds> seeds, Partition partition) {
     if (seeds.isEmpty()) {
-      return _ -> true;
+      return _ -> 1;
     }
     OwnSeeds own = partition.get(seeds.get().own);
     Graph.View pages = partition.of(seeds.get().links);
-    return page -> own.contains(page.id(), pages);
+    DoubleTable.View weights = partition.of(seeds.get().weights);
+    return page -> {
+      if (!own.contains(page.id(), pages)) {
+        return 0;
+      }
+      double weight = weights.get(page.id());
+      return weight == Double.NEGATIVE_INFINITY ? 1 : weight;
+    };
   }
 
-  /** Returns how many are in the graph. Call it before any other pass. */
-  long load(Controller controller) {
+  /** Returns the total weight of those in the graph. Call it before any other pass. */
+  double load(Controller controller) {
     controller.pass(markPages);
     controller.pass(markSeeds);
     long sliceLines = controller.get(leastHeapBytes).orElseThrow() / HEAP_BYTES_PER_ABSENT_SEED;
     long lines = controller.get(absentLines);
+    Optional<WeightRange> range = controller.get(weightRange);
     controller.pass(keep);
     long seeds = controller.get(found);
     long leftOut = countInSlices(lines, sliceLines, slice -> countAbsent(controller, slice));
@@ -136,7 +180,16 @@ final class Seeds {
           "%d of %d seeds are not in the graph, and are left out"
               .formatted(leftOut, leftOut + seeds));
     }
-    return seeds;
+    if (range.orElseThrow().most == 0) {
+      throw new BadInputException(
+          location + ": all its seeds that are in the graph have the weight 0");
+    } else if (range.get().least == range.get().most) {
+      return (double) seeds;
+    }
+    controller.pass(markPages);
+    controller.pass(readWeights, range.get().most);
+    controller.pass(addWeights);
+    return controller.get(totalWeight).orElseThrow().value();
   }
 
   /**
@@ -167,7 +220,16 @@ final class Seeds {
 
   private void markSeeds(Partition partition) {
     DoubleTable.View seeds = partition.of(marks);
-    read(partition, _ -> true, id -> seeds.update(id, MARK), _ -> partition.update(absentLines, 1));
+    DoubleSummaryStatistics seen = new DoubleSummaryStatistics();
+    DoubleTable.Visitor mark =
+        (id, weight) -> {
+          seeds.update(id, MARK);
+          seen.accept(weight);
+        };
+    read(partition, _ -> true, mark, _ -> partition.update(absentLines, 1));
+    if (seen.getCount() > 0) {
+      partition.update(weightRange, new WeightRange(seen.getMin(), seen.getMax()));
+    }
     partition.update(leastHeapBytes, Runtime.getRuntime().maxMemory());
   }
 
@@ -187,37 +249,39 @@ final class Seeds {
 
   /**
    * Just after {@link #markPages}: reads a partition's share of the seeds that have wanted hashes,
-   * and passes on the ids of those that are pages, and the hashes of the others.
+   * and passes on the ids and weights of those that are pages, and the hashes of the others.
    */
   private void read(
-      Partition partition, LongPredicate wanted, LongConsumer pages, LongConsumer others) {
+      Partition partition, LongPredicate wanted, DoubleTable.Visitor pages, LongConsumer others) {
     Batch batch = new Batch(partition.of(marks), pages, others);
-    DoubleTable.Visitor take =
-        (id, hash) -> {
-          if (wanted.test((long) hash)) {
-            batch.add(id, (long) hash);
+    VertexValues.WeightedVisitor take =
+        (id, hash, weight) -> {
+          if (wanted.test(hash)) {
+            batch.add(id, hash, weight);
           }
         };
-    partition.of(file).forEach(partition.of(links).ids(), take);
+    partition.of(file).forEachWeighted(partition.of(links).ids(), take);
     batch.flush();
   }
 
   /** Asks which ids are pages, many at a time. */
   private static final class Batch {
     private final DoubleTable.View marks;
-    private final LongConsumer pages;
+    private final DoubleTable.Visitor pages;
     private final LongConsumer others;
     private final long[] ids = new long[BATCH];
     private final long[] hashes = new long[BATCH];
+    private final double[] weights = new double[BATCH];
     private int count;
 
-    Batch(DoubleTable.View marks, LongConsumer pages, LongConsumer others) {
+    Batch(DoubleTable.View marks, DoubleTable.Visitor pages, LongConsumer others) {
       this.marks = marks;
       this.pages = pages;
       this.others = others;
     }
 
-    void add(long id, long hash) {
+    void add(long id, long hash, double weight) {
+      weights[count] = weight;
       ids[count] = id;
       hashes[count++] = hash;
       if (count == BATCH) {
@@ -229,7 +293,7 @@ final class Seeds {
       double[] marked = marks.fetch(Arrays.copyOf(ids, count)).await();
       for (int at = 0; at < count; at++) {
         if (marked[at] > 0 && hashes[at] >= 0) {
-          pages.accept(ids[at]);
+          pages.visit(ids[at], weights[at]);
         } else {
           others.accept(hashes[at]);
         }

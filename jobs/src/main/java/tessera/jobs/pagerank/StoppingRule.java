@@ -55,9 +55,22 @@ final class StoppingRule {
     }
   }
 
+  /** Warns if the rounds have run out before the tolerance was reached. */
   boolean isMet(Controller controller, long roundsDone) {
-    return (change != null && roundsDone > 0 && controller.get(change.total) < tolerance)
-        || roundsDone == maxRounds;
+    boolean converged =
+        change != null && roundsDone > 0 && controller.get(change.total) < tolerance;
+    if (change != null && !converged && roundsDone == maxRounds) {
+      // A round measures what the one before it changed.
+      String last =
+          roundsDone < 2
+              ? ""
+              : "round %d changed the ranks by %s; "
+                  .formatted(roundsDone - 1, (float) controller.get(change.total));
+      controller.warn(
+          "did not converge to --tolerance %s in %d rounds (%sraise --iterations)"
+              .formatted(tolerance, roundsDone, last));
+    }
+    return converged || roundsDone == maxRounds;
   }
 
   /** The pages whose ranks the next round must compute. The change is that of all pages. */

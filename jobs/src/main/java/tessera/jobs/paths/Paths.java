@@ -24,7 +24,8 @@ import tessera.graph.VertexIds;
 public final class Paths implements Job {
   @Override
   public Program declare(Tables tables, Options options) {
-    GraphInput input = GraphInput.from(options, GraphInput.Use.FOLLOW).withWeights();
+    GraphInput input =
+        GraphInput.from(options, GraphInput.Use.FOLLOW).writtenTo(tables.output()).withWeights();
     Graph links = Graph.declare(tables, "links", input);
     options.describe("--source", "The id of the vertex to start from.");
     String source = options.text("--source");

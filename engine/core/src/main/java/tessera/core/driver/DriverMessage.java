@@ -181,5 +181,8 @@ public final class DriverMessage {
 
   public record Note(String message) implements ToLeader {}
 
+  /** All that the program has warned of, once it has returned. */
+  public record Warning(String message) implements ToLeader {}
+
   public record Finished(Optional<Publication> publication) implements ToLeader {}
 }

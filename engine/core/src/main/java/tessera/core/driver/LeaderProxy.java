@@ -50,6 +50,10 @@ final class LeaderProxy {
   }
 
   void note(String message) {
-    tell(new DriverMessage.Note(message.substring(0, Math.min(message.length(), MAX_NOTE_CHARS))));
+    tell(new DriverMessage.Note(shortened(message)));
+  }
+
+  static String shortened(String message) {
+    return message.substring(0, Math.min(message.length(), MAX_NOTE_CHARS));
   }
 }

@@ -1,9 +1,11 @@
 package tessera.core.driver;
 
+import java.util.LinkedHashSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -35,6 +37,7 @@ import tessera.protocol.encoding.Bytes;
  */
 final class ProgramRun implements Controller {
   private static final String PART = "part-";
+  private static final int MAX_WARNINGS = 16;
 
   private final Declarations job;
   private final DriverEpoch epoch;
@@ -49,6 +52,7 @@ final class ProgramRun implements Controller {
   private final long[] sharedChecksums;
   private final RoundReport.Outcome nothing;
   private final IllegalCall illegalCall = new IllegalCall();
+  private final Set<String> warnings = new LinkedHashSet<>();
   private @Nullable Thread thread;
   private Products products = Products.NONE;
   private RoundReport.Outcome last;
@@ -77,6 +81,9 @@ final class ProgramRun implements Controller {
     checkSound();
     if (history.isReplaying()) {
       throw diverged("ended");
+    }
+    if (!warnings.isEmpty()) {
+      epoch.leader.tell(new DriverMessage.Warning(String.join("; ", warnings)));
     }
     return products;
   }
@@ -172,6 +179,15 @@ final class ProgramRun implements Controller {
     checkThread();
     if (!history.isReplaying()) {
       epoch.leader.note(message);
+    }
+  }
+
+  /** Also in a replay, since the leader may not have heard of the first time. */
+  @Override
+  public void warn(String message) {
+    checkThread();
+    if (warnings.size() < MAX_WARNINGS) {
+      warnings.add(LeaderProxy.shortened(message));
     }
   }
 

@@ -34,14 +34,7 @@ public record Split(
 
   /** The same, to be read as CSV when and how another input is. */
   public Split withCsvOptionsOf(FileInput other) {
-    FileInput its =
-        new FileInput(
-            settings.locations(),
-            settings.columns(),
-            settings.header(),
-            other.csv(),
-            other.backslashEscapes(),
-            settings.maxBadRecords());
+    FileInput its = settings.withSyntaxOf(other);
     return new Split(location, start, end, bytes, version, hosts, its, unrecognised);
   }
 

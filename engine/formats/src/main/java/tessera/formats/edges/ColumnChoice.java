@@ -44,6 +44,7 @@ record ColumnChoice(
   static String layout(Columns kind) {
     return switch (kind) {
       case VERTICES, IDS -> "\"id\"";
+      case WEIGHTED_IDS -> "\"id [weight]\"";
       case VALUES -> "\"id value\"";
       case LINKS -> "\"source target\"";
       case WEIGHTED_LINKS -> "\"source target [weight]\"";
@@ -78,7 +79,10 @@ record ColumnChoice(
     }
     // A weight at the end of a line may be left out. CSV with a header leaves it empty instead.
     boolean fixedWidth = schema.hasNames() && schema.format() == Schema.Format.CSV;
-    if (chosen.size() == 3 && chosen.getLast() == fewest - 1 && !fixedWidth) {
+    if (kind.mayHaveWeight()
+        && chosen.size() > ids
+        && chosen.getLast() == fewest - 1
+        && !fixedWidth) {
       fewest--;
     }
     return new Selection(columns, textIds ? ids : 0, fewest, most, layout);
@@ -134,7 +138,9 @@ record ColumnChoice(
       boolean weight = kind.areEdges() && !filtered().contains(2);
       return weight ? List.of(0, 1, 2) : kind.areIds() ? List.of(0) : List.of(0, 1);
     }
-    if (!kind.areEdges()) {
+    if (kind == Columns.WEIGHTED_IDS) {
+      return idAndWeight();
+    } else if (!kind.areEdges()) {
       List<String> names = kind.areIds() ? List.of("id") : List.of("id", "value");
       if (names.stream().allMatch(name -> schema.find(name).isPresent())) {
         return schema.resolve(names);
@@ -148,6 +154,43 @@ record ColumnChoice(
       weight(columns).ifPresent(columns::add);
     }
     return columns;
+  }
+
+  /** No option names a list's columns, so any that might be its weights or its sets is refused. */
+  private List<Integer> idAndWeight() {
+    List<Integer> all =
+        IntStream.range(0, schema.fields().size())
+            .filter(each -> !schema.isPandasIndex(each))
+            .boxed()
+            .toList();
+    List<Integer> weights =
+        schema.find("weight").isPresent()
+            ? schema.resolve(List.of("weight"))
+            : all.stream()
+                .filter(
+                    each -> all.size() == 2 && WEIGHT_LIKE.matcher(schema.nameOf(each)).matches())
+                .toList();
+    List<Integer> others = all.stream().filter(each -> !weights.contains(each)).toList();
+    OptionalInt id = others.size() == 1 ? OptionalInt.of(others.getFirst()) : schema.find("id");
+    boolean doubtful =
+        id.isEmpty()
+            || weights.size() > 1
+            || schema.find("set").isPresent()
+            || (weights.isEmpty()
+                && others.stream().anyMatch(each -> each != id.getAsInt() && mayBeWeight(each)));
+    if (doubtful) {
+      throw refusal("expected the column id, or the columns id and weight, found " + schema);
+    }
+    return Stream.concat(Stream.of(id.getAsInt()), weights.stream()).toList();
+  }
+
+  private boolean mayBeWeight(int column) {
+    ValueType type = schema.typeOf(column);
+    boolean mayHoldNumber = type.isNumber() || type == ValueType.NESTED || type == ValueType.LIST;
+    return !schema.isPandasIndex(column)
+        && (schema.format() != Schema.Format.PARQUET
+            || mayHoldNumber
+            || WEIGHT_LIKE.matcher(schema.nameOf(column)).matches());
   }
 
   private List<Integer> sourceAndTarget() {
@@ -200,14 +243,7 @@ record ColumnChoice(
     }
     for (int column = 0; column < schema.fields().size(); column++) {
       String name = schema.nameOf(column);
-      ValueType type = schema.typeOf(column);
-      boolean mayHoldNumber = type.isNumber() || type == ValueType.NESTED || type == ValueType.LIST;
-      boolean possible = !parquet || mayHoldNumber || WEIGHT_LIKE.matcher(name).matches();
-      // pandas adds its row numbers under such a name.
-      if (possible
-          && !ids.contains(column)
-          && !filtered().contains(column)
-          && !name.startsWith("__index_level_")) {
+      if (mayBeWeight(column) && !ids.contains(column) && !filtered().contains(column)) {
         String ends = ids.stream().map(schema::nameOf).collect(Collectors.joining(","));
         throw refusal(
             ("no column is called weight, but \"%s\" may be the weight; add --columns %s,%s to use"

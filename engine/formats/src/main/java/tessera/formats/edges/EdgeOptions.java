@@ -3,12 +3,12 @@ package tessera.formats.edges;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.api.BadRecordException;
-import tessera.api.ByteSlice;
 import tessera.api.Fields;
+import tessera.api.Output;
+import tessera.core.spi.InputRules;
 
 /**
  * How records become edges.
@@ -20,51 +20,62 @@ import tessera.api.Fields;
  *     would be for a job that uses none, and a weight that no job could use is negative
  * @param filters an edge is kept if all of them accept it
  * @param grouping gives the id that replaces a text id. Edges within a group are left out
+ * @param outputFormat a text id that it cannot hold is a bad record. {@code BINARY} holds any
  */
 public record EdgeOptions(
     boolean rows,
     boolean relativeWeights,
     boolean savesWeights,
     List<Filter> filters,
-    Optional<UnaryOperator<ByteSlice>> grouping) {
-  public static final EdgeOptions NONE = new EdgeOptions(false, false, List.of(), Optional.empty());
+    Optional<Grouping> grouping,
+    Output.Format outputFormat) {
+  public static final EdgeOptions NONE =
+      new EdgeOptions(false, false, false, List.of(), Optional.empty(), Output.Format.BINARY);
 
   /** A test of an edge's fields: its source, its target and then these columns. */
   public record Filter(List<String> columns, Predicate<Fields> keeps) {}
 
-  public EdgeOptions(
-      boolean rows,
-      boolean relativeWeights,
-      List<Filter> filters,
-      Optional<UnaryOperator<ByteSlice>> grouping) {
-    this(rows, relativeWeights, false, filters, grouping);
+  public EdgeOptions withRows(boolean inRows) {
+    return new EdgeOptions(inRows, relativeWeights, savesWeights, filters, grouping, outputFormat);
   }
 
   public EdgeOptions savingWeights() {
-    return new EdgeOptions(rows, false, true, filters, grouping);
+    return new EdgeOptions(rows, false, true, filters, grouping, outputFormat);
   }
 
   public EdgeOptions withRelativeWeights() {
-    return new EdgeOptions(rows, true, false, filters, grouping);
+    return new EdgeOptions(rows, true, false, filters, grouping, outputFormat);
   }
 
   public EdgeOptions withFilter(Filter filter) {
     List<Filter> all = Stream.concat(filters.stream(), Stream.of(filter)).toList();
-    return new EdgeOptions(rows, relativeWeights, savesWeights, all, grouping);
+    return new EdgeOptions(rows, relativeWeights, savesWeights, all, grouping, outputFormat);
   }
 
   /** Groups what any earlier grouping gives. */
-  public EdgeOptions withGrouping(UnaryOperator<ByteSlice> group) {
-    UnaryOperator<ByteSlice> both =
-        grouping
-            .<UnaryOperator<ByteSlice>>map(first -> id -> group.apply(first.apply(id)))
-            .orElse(group);
-    return new EdgeOptions(rows, relativeWeights, savesWeights, filters, Optional.of(both));
+  public EdgeOptions withGrouping(Grouping group) {
+    Grouping both = grouping.isPresent() ? new Grouping.Nested(grouping.get(), group) : group;
+    return with(Optional.of(both), outputFormat);
+  }
+
+  public EdgeOptions withOutputFormat(Output.Format format) {
+    return with(grouping, format);
   }
 
   /** For a reader of edges that are to be grouped later, by {@link #group}. */
   public EdgeOptions ungrouped() {
-    return new EdgeOptions(rows, relativeWeights, savesWeights, filters, Optional.empty());
+    return with(Optional.empty(), Output.Format.BINARY);
+  }
+
+  /** As the release that had these rules read them. */
+  public EdgeOptions under(InputRules rules) {
+    return with(
+        grouping.map(each -> each.under(rules)),
+        rules.isEarlier() ? Output.Format.BINARY : outputFormat);
+  }
+
+  private EdgeOptions with(Optional<Grouping> groups, Output.Format format) {
+    return new EdgeOptions(rows, relativeWeights, savesWeights, filters, groups, format);
   }
 
   /** Groups edges on their way to a sink, for one thread. An id without a group fails the job. */
@@ -72,7 +83,7 @@ public record EdgeOptions(
     if (grouping.isEmpty()) {
       return sink;
     }
-    TextEdgeBuilder grouped = new TextEdgeBuilder(grouping, sink);
+    TextEdgeBuilder grouped = new TextEdgeBuilder(grouping, outputFormat, sink);
     return edges -> {
       byte[] text = edges.bytes();
       try {

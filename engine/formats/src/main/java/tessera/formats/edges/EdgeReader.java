@@ -40,6 +40,8 @@ public interface EdgeReader {
     VERTICES,
     /** The same, but it only refers to a vertex that the graph may have. */
     IDS,
+    /** The same, and a finite weight that is not negative, 1 where missing. */
+    WEIGHTED_IDS,
     /** Source and target. A weight is checked and ignored. */
     LINKS,
     /** Source, target and a finite weight that is not negative, 1 where missing. */
@@ -53,6 +55,11 @@ public interface EdgeReader {
 
     boolean areIds() {
       return this == VERTICES || this == IDS;
+    }
+
+    /** Whether a number after the ids is a weight, which may be left out. */
+    boolean mayHaveWeight() {
+      return areEdges() || this == WEIGHTED_IDS;
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import tessera.api.BadRecordException;
 import tessera.api.FileInput;
+import tessera.api.Output;
 import tessera.api.Row;
 import tessera.core.input.Split;
 import tessera.core.spi.InputRules;
@@ -236,8 +237,9 @@ abstract sealed class EdgeRecords implements RecordSink {
     column = kind.areEdges() ? 2 : 1;
     RecordBatch.Column values = batch.column(column);
     if (values.missing[record]) {
-      if (kind == Columns.VALUES || (options.relativeWeights() && batch.isNull(record, column))) {
-        throw new BadRecordException(kind.areEdges() ? "a weight" : "a value");
+      boolean relative = options.relativeWeights() || kind == Columns.WEIGHTED_IDS;
+      if (kind == Columns.VALUES || (relative && batch.isNull(record, column))) {
+        throw new BadRecordException(kind.mayHaveWeight() ? "a weight" : "a value");
       }
       return 1;
     }
@@ -248,14 +250,14 @@ abstract sealed class EdgeRecords implements RecordSink {
             ? fields.numberIn(batch.bytes(), values.starts[record], values.ends[record])
             : values.number(record);
     boolean parsed = values.type != ValueType.TEXT || fields.fault() == LineFields.Fault.NONE;
-    if (!parsed || (kind.areEdges() && !fields.isValidWeight(number))) {
+    if (!parsed || (kind.mayHaveWeight() && !fields.isValidWeight(number))) {
       if (weightMayBeAnything) {
         return UNUSABLE_WEIGHT;
       }
-      throw new BadRecordException(kind.areEdges() ? fields.validWeight() : "a number");
+      throw new BadRecordException(kind.mayHaveWeight() ? fields.validWeight() : "a number");
     }
     // Adding zero turns a weight of -0.0 into 0.0. A value is kept as it is.
-    return kind.areEdges() ? number + 0.0 : number;
+    return kind.mayHaveWeight() ? number + 0.0 : number;
   }
 
   /** For ids that are numbers. */
@@ -395,8 +397,12 @@ abstract sealed class EdgeRecords implements RecordSink {
 
     TextIds(Split split, Columns kind, EdgeOptions options, EdgeReader.TextSink sink) {
       super(split, kind, options);
+      boolean written = kind.areEdges() || kind == Columns.VERTICES;
       edges =
-          new TextEdgeBuilder(kind == Columns.VALUES ? Optional.empty() : options.grouping(), sink);
+          new TextEdgeBuilder(
+              kind == Columns.VALUES ? Optional.empty() : options.grouping(),
+              written ? options.outputFormat() : Output.Format.BINARY,
+              sink);
     }
 
     @Override
@@ -442,8 +448,11 @@ abstract sealed class EdgeRecords implements RecordSink {
     public boolean isComment(byte[] text, int start, int end) {
       String line = new String(text, start, end - start, StandardCharsets.ISO_8859_1);
       boolean isRecord =
-          (kind == Columns.IDS && ID.matcher(line).matches())
-              || (kind == Columns.VALUES && ID_AND_VALUE.matcher(line).matches());
+          ((kind == Columns.IDS || kind == Columns.WEIGHTED_IDS) && ID.matcher(line).matches())
+              || ((kind == Columns.VALUES
+                      || (kind == Columns.WEIGHTED_IDS
+                          && MAY_START_WITH_ID.matcher(line).lookingAt()))
+                  && ID_AND_VALUE.matcher(line).matches());
       seen.doubtfulComments |= !isRecord && MAY_START_WITH_ID.matcher(line).lookingAt();
       return !isRecord;
     }

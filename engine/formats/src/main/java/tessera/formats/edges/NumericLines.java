@@ -239,6 +239,7 @@ final class NumericLines implements LineParser {
     targets[count] = fields.isNegative() ? -1 : 0;
     switch (columns) {
       case VERTICES, IDS -> {}
+      case WEIGHTED_IDS -> weights[count] = fields.hasNext() ? fields.weight() : 1;
       case VALUES -> weights[count] = fields.number();
       case LINKS, WEIGHTED_LINKS -> {
         targets[count] = fields.id();
@@ -252,7 +253,9 @@ final class NumericLines implements LineParser {
   private String expected() {
     return switch (fields.fault()) {
       case ID_TOO_LARGE -> "ids of at most 18446744073709551615";
-      case BAD_WEIGHT -> "\"source target weight\" with " + fields.validWeight();
+      case BAD_WEIGHT ->
+          (columns.areEdges() ? "\"source target weight\" with " : "\"id weight\" with ")
+              + fields.validWeight();
       case NONE, SYNTAX ->
           columns.areEdges() && !mayHaveWeight
               ? "2 fields, as the header has"

@@ -6,6 +6,8 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadRecordException;
 import tessera.api.ByteSlice;
+import tessera.api.Output;
+import tessera.formats.records.OutputLimits;
 import tessera.formats.records.Printable;
 import tessera.formats.records.RecordBatch;
 
@@ -15,6 +17,7 @@ import tessera.formats.records.RecordBatch;
  */
 final class TextEdgeBuilder {
   private final @Nullable UnaryOperator<ByteSlice> grouping;
+  private final Output.Format outputFormat;
   private final EdgeReader.TextSink sink;
   private final TextEdges edges = new TextEdges();
   private final ByteSlice given = new ByteSlice();
@@ -29,7 +32,9 @@ final class TextEdgeBuilder {
   private int idStart;
   private int idEnd;
 
-  TextEdgeBuilder(Optional<UnaryOperator<ByteSlice>> grouping, EdgeReader.TextSink sink) {
+  TextEdgeBuilder(
+      Optional<Grouping> grouping, Output.Format outputFormat, EdgeReader.TextSink sink) {
+    this.outputFormat = outputFormat;
     this.grouping = grouping.orElse(null);
     this.sink = sink;
   }
@@ -97,6 +102,7 @@ final class TextEdgeBuilder {
   private void take(byte[] text, int start, int end) {
     checkLength(end - start);
     if (grouping == null) {
+      OutputLimits.require(outputFormat, text, start, end);
       idStart = start;
       idEnd = end;
       return;
@@ -109,6 +115,7 @@ final class TextEdgeBuilder {
       idEnd = sourceEnd;
       return;
     }
+    OutputLimits.require(outputFormat, group.array(), group.offset(), group.offset() + length);
     idStart = usedBytes;
     usedBytes += length;
     idEnd = usedBytes;

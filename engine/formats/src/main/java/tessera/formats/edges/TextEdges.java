@@ -1,6 +1,5 @@
 package tessera.formats.edges;
 
-import tessera.api.KeyHash;
 import tessera.formats.records.RecordBatch;
 import tessera.protocol.encoding.Decimal;
 
@@ -81,11 +80,6 @@ public final class TextEdges {
     return index > 0
         && sourceStarts[index] == sourceStarts[index - 1]
         && sourceEnds[index] == sourceEnds[index - 1];
-  }
-
-  /** A hash of an entry's source, of 53 bits so that a double holds it. It is FNV-1a. */
-  public long sourceHash(int index) {
-    return KeyHash.of(bytes, sourceStarts[index], sourceEnds[index] - sourceStarts[index]) >>> 11;
   }
 
   /** The sink must not change it. */

@@ -26,7 +26,8 @@ public final class OptionalLibraries {
   /** Names more jars for them to see, such as a connector's, in the form of a Java class path. */
   public static final String CLASS_PATH_VARIABLE = "TESSERA_HADOOP_CLASSPATH";
 
-  private static final String OWN_PACKAGES = "tessera\\.formats\\.(codecs|hdfs|s3|parquet)\\..*";
+  private static final String OWN_PACKAGES =
+      "tessera\\.formats\\.(codecs|domains|hdfs|json|s3|parquet)\\..*";
   private static final URL OWN_CODE =
       OptionalLibraries.class.getProtectionDomain().getCodeSource().getLocation();
   private static final Map<String, Object> INSTANCES = new ConcurrentHashMap<>();

@@ -88,6 +88,11 @@ public record Schema(String location, Format format, List<Field> fields, List<Fi
     return field(column).type();
   }
 
+  /** Whether the column holds the row numbers that pandas adds. */
+  public boolean isPandasIndex(int column) {
+    return field(column).name.startsWith("__index_level_");
+  }
+
   /** A column's name, safe to print. */
   public String nameOf(int column) {
     return Printable.of(field(column).name);

@@ -22,7 +22,6 @@ import tessera.core.input.Split;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.view.KernelRun;
 import tessera.core.spi.FileStore;
-import tessera.core.spi.InputRules;
 import tessera.core.step.Step;
 import tessera.core.step.Steps;
 import tessera.core.step.TaskThread;
@@ -44,6 +43,7 @@ import tessera.graph.load.LoadLayout;
 import tessera.graph.load.RowSource;
 import tessera.graph.rows.RowStore;
 import tessera.graph.saved.SavedGraph;
+import tessera.graph.values.ListedIds;
 import tessera.protocol.HotKey;
 import tessera.protocol.Placement;
 import tessera.protocol.Wire;
@@ -274,12 +274,7 @@ public final class AnyIdGraphTable implements KernelInput {
         dictionary.dictionary(run.thread(), envelope),
         edges.keysOf(run.partition()),
         run,
-        this::asListOfIds);
-  }
-
-  /** The same bytes must be the same text id among the edges, the removed pages and the seeds. */
-  private Split asListOfIds(Split split) {
-    return store.rules() == InputRules.FORMAT_5 ? split : split.withCsvOptionsOf(input.files());
+        new ListedIds(input, store));
   }
 
   /** The driver's work in one epoch. */
@@ -287,7 +282,7 @@ public final class AnyIdGraphTable implements KernelInput {
     private final Steps steps;
     private final Optional<Loaded> before;
     private final Optional<Recorded> recorded;
-    private final GraphFiles files = GraphFiles.of(input, reader, store);
+    private final GraphFiles files;
     private Optional<DictionaryLoader.Recorded> names = Optional.empty();
     private Optional<Loaded> pages = Optional.empty();
 
@@ -295,6 +290,8 @@ public final class AnyIdGraphTable implements KernelInput {
       this.steps = steps;
       this.before = before;
       recorded = before.map(Recorded::in);
+      GraphFiles listed = GraphFiles.of(input, reader, store);
+      files = before.isEmpty() ? listed.checkedAgainst(input, steps::note) : listed;
     }
 
     Loaded run() throws IOException {
@@ -302,9 +299,7 @@ public final class AnyIdGraphTable implements KernelInput {
         return loadEdges(Kind.NUMBERS, new FileRows(input, files));
       }
       Optional<SavedGraph> saved = files.saved();
-      if (saved.isPresent() && before.isEmpty() && !input.edgeOptions().filters().isEmpty()) {
-        steps.note("a saved graph has no columns, so --skip-if applies only to its --changes");
-      }
+
       SavedNames savedNames =
           saved.map(each -> SavedNames.of(each.manifest())).orElse(SavedNames.NONE);
       boolean hasNames = !savedNames.blocks().isEmpty();
@@ -338,10 +333,7 @@ public final class AnyIdGraphTable implements KernelInput {
                   loader,
                   bytes -> list.isPresent() ? List.of(reader.split(list.get(), bytes)) : List.of())
               .keys();
-      GraphFiles numbered =
-          parts.isPresent()
-              ? new GraphFiles(parts.get().edges(), list, input.changes(), reader, store)
-              : files;
+      GraphFiles numbered = parts.isPresent() ? files.with(parts.get().edges(), list) : files;
       Loaded loaded = loadEdges(Kind.NUMBERED_NAMES, new FileRows(input, numbered));
       // Changes may add as many vertices as they drop.
       loader.finish(
@@ -517,7 +509,9 @@ public final class AnyIdGraphTable implements KernelInput {
       Columns columns = GraphFiles.columnsOf(task.input(), ofEdges);
       ReadSummary summary =
           reader.readText(
-              columns == Columns.IDS ? asListOfIds(task.split()) : task.split(),
+              columns == Columns.IDS
+                  ? new ListedIds(input, store).withSyntax(task.split())
+                  : task.split(),
               columns,
               edges -> {
                 thread.checkAborted();

@@ -8,10 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import tessera.api.BadInputException;
 import tessera.api.DoubleTable;
+import tessera.api.KeyHash;
 import tessera.api.Output;
 import tessera.api.PublishedInput;
 import tessera.core.input.Split;
@@ -19,8 +19,10 @@ import tessera.core.kernel.view.KernelRun;
 import tessera.core.table.dense.DenseKeys;
 import tessera.formats.edges.EdgeReader;
 import tessera.graph.VertexIds;
+import tessera.graph.VertexValues;
 import tessera.graph.ids.Bits;
 import tessera.graph.saved.Import;
+import tessera.graph.values.ListedIds;
 import tessera.internal.Wtf8;
 
 /**
@@ -33,16 +35,16 @@ public final class TextIds implements VertexIds, Import.Names {
   private final Dictionary dictionary;
   private final DenseKeys own;
   private final KernelRun run;
-  private final UnaryOperator<Split> asListOfIds;
+  private final ListedIds listed;
   private final SortKeys sortKeys = new SortKeys();
   private long[] prefetchedIds = {};
   private List<ByteString> prefetched = List.of();
 
-  TextIds(Dictionary dictionary, DenseKeys own, KernelRun run, UnaryOperator<Split> asListOfIds) {
+  TextIds(Dictionary dictionary, DenseKeys own, KernelRun run, ListedIds listed) {
     this.dictionary = dictionary;
     this.own = own;
     this.run = run;
-    this.asListOfIds = asListOfIds;
+    this.listed = listed;
   }
 
   @Override
@@ -67,7 +69,8 @@ public final class TextIds implements VertexIds, Import.Names {
   public OptionalLong parse(String id) {
     run.checkRunning();
     if (!dictionary.isNumbered()) {
-      long vertex = dictionary.idsOf(List.of(keyOf(Wtf8.encode(id))))[0];
+      byte[] text = Wtf8.encode(id);
+      long vertex = dictionary.idsOf(List.of(keyOf(listed.name(text, 0, text.length))))[0];
       return vertex == Shard.ABSENT ? OptionalLong.empty() : OptionalLong.of(vertex);
     }
     // A list of vertices is in the order of their numbers, so a name is sought among this
@@ -90,13 +93,16 @@ public final class TextIds implements VertexIds, Import.Names {
 
   /** Visits the {@code id value} records of a split, with -1 for an id that the graph lacks. */
   public void readValues(
-      EdgeReader source, Split split, EdgeReader.Columns columns, DoubleTable.Visitor visitor)
+      EdgeReader source,
+      Split split,
+      EdgeReader.Columns columns,
+      VertexValues.WeightedVisitor visitor)
       throws IOException {
     ValueBatch batch = new ValueBatch(visitor);
     // Spaces beside a tab are part of an id that a job wrote, but no part of one among the edges.
     boolean mayBePadded = columns == EdgeReader.Columns.VALUES;
     source.readText(
-        columns == EdgeReader.Columns.IDS ? asListOfIds.apply(split) : split,
+        mayBePadded ? split : listed.withSyntax(split),
         columns,
         records -> {
           run.thread().checkAborted();
@@ -104,11 +110,9 @@ public final class TextIds implements VertexIds, Import.Names {
             if (mayBePadded) {
               batch.orElseTrimmed(records.bytes(), records.sourceStarts[i], records.sourceEnds[i]);
             }
-            ByteString key =
-                sortKeys.toKey(records.bytes(), records.sourceStarts[i], records.sourceEnds[i]);
-            batch.add(
-                key.toArray(),
-                columns == EdgeReader.Columns.IDS ? records.sourceHash(i) : records.weights[i]);
+            byte[] name =
+                listed.name(records.bytes(), records.sourceStarts[i], records.sourceEnds[i]);
+            batch.add(keyOf(name), KeyHash.of(name, 0, name.length) >>> 11, records.weights[i]);
           }
         });
     batch.flush();
@@ -116,8 +120,8 @@ public final class TextIds implements VertexIds, Import.Names {
 
   @Override
   public void forEachValue(PublishedInput.View table, DoubleTable.Visitor visitor) {
-    ValueBatch batch = new ValueBatch(visitor);
-    table.forEach(row -> batch.add(keyOf(row.getBytes(0)), row.getDouble(1)));
+    ValueBatch batch = new ValueBatch((id, _, value) -> visitor.visit(id, value));
+    table.forEach(row -> batch.add(keyOf(row.getBytes(0)), 0, row.getDouble(1)));
     batch.flush();
   }
 
@@ -154,15 +158,16 @@ public final class TextIds implements VertexIds, Import.Names {
 
   /** Records whose keys are looked up together. */
   private final class ValueBatch {
-    private final DoubleTable.Visitor visitor;
+    private final VertexValues.WeightedVisitor visitor;
     private final List<byte[]> keys = new ArrayList<>();
+    private final List<Long> hashes = new ArrayList<>();
     private final List<Double> values = new ArrayList<>();
     private int keyBytes;
 
     /** By the place of a key that has spaces around it, the key without them. */
     private final Map<Integer, byte[]> trimmed = new TreeMap<>();
 
-    ValueBatch(DoubleTable.Visitor visitor) {
+    ValueBatch(VertexValues.WeightedVisitor visitor) {
       if (dictionary.isNumbered()) {
         throw new BadInputException(
             "seeds and earlier results cannot be read when the list of vertices gives them names");
@@ -185,7 +190,8 @@ public final class TextIds implements VertexIds, Import.Names {
       }
     }
 
-    void add(byte[] key, double value) {
+    void add(byte[] key, long hash, double value) {
+      hashes.add(hash);
       keys.add(key);
       values.add(value);
       keyBytes += Math.max(key.length, Long.SIZE);
@@ -204,9 +210,10 @@ public final class TextIds implements VertexIds, Import.Names {
       }
       trimmed.clear();
       for (int i = 0; i < ids.length; i++) {
-        visitor.visit(ids[i], values.get(i));
+        visitor.visit(ids[i], hashes.get(i), values.get(i));
       }
       keys.clear();
+      hashes.clear();
       values.clear();
       keyBytes = 0;
     }

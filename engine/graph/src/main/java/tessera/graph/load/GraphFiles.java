@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import tessera.api.FileInput;
 import tessera.core.input.Scan;
 import tessera.core.input.Split;
@@ -15,6 +16,7 @@ import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.generate.Recipes;
 import tessera.formats.records.RecordFiles;
 import tessera.graph.GraphInput;
+import tessera.graph.input.OptionCheck;
 import tessera.graph.rows.StoredBlock;
 import tessera.graph.saved.SavedGraph;
 
@@ -32,9 +34,11 @@ public record GraphFiles(
     GraphInput.Changes changes,
     EdgeReader reader,
     FileStore store,
-    SavedGraph.Once manifest)
+    SavedGraph.Once manifest,
+    Optional<OptionCheck> check)
     implements Scan.Source {
   private static final int SAVED = 0;
+  private static final int EDGES = 1;
   private static final int VERTICES = 2;
   private static final int REMOVED = 3;
 
@@ -44,7 +48,14 @@ public record GraphFiles(
       GraphInput.Changes changes,
       EdgeReader reader,
       FileStore store) {
-    this(edges, vertices, changes, reader, store, new SavedGraph.Once(edges, store));
+    this(
+        edges,
+        vertices,
+        changes,
+        reader,
+        store,
+        new SavedGraph.Once(edges, store),
+        Optional.empty());
   }
 
   public static GraphFiles of(GraphInput input, EdgeReader reader, FileStore store) {
@@ -59,7 +70,28 @@ public record GraphFiles(
   /** The same edges, or the same saved graph, with no vertices or changes. */
   public GraphFiles edgesAlone() {
     return new GraphFiles(
-        edges, Optional.empty(), GraphInput.Changes.NONE, reader, store, manifest);
+        edges, Optional.empty(), GraphInput.Changes.NONE, reader, store, manifest, check);
+  }
+
+  /** Other edges and vertices, with the same changes. */
+  public GraphFiles with(FileInput otherEdges, Optional<FileInput> otherVertices) {
+    return new GraphFiles(
+        otherEdges,
+        otherVertices,
+        changes,
+        reader,
+        store,
+        new SavedGraph.Once(otherEdges, store),
+        check);
+  }
+
+  /**
+   * For a job's first load. The first listing then refuses options that apply to none of the files,
+   * and says which columns are read.
+   */
+  public GraphFiles checkedAgainst(GraphInput input, Consumer<String> notes) {
+    Optional<OptionCheck> first = Optional.of(new OptionCheck(input, store, notes));
+    return new GraphFiles(edges, vertices, changes, reader, store, manifest, first);
   }
 
   /** Whether an input of the scan is read by {@link SavedGraph#read}. */
@@ -95,6 +127,10 @@ public record GraphFiles(
             : List.of());
     for (String path : changes.paths()) {
       inputs.add(splitUnlessEmpty(edges.withLocations(List.of(path)), splitBytes));
+    }
+    if (check.isPresent()) {
+      List<Split> changed = inputs.stream().skip(REMOVED + 1).flatMap(List::stream).toList();
+      check.get().once(saved, inputs.get(EDGES), changed, inputs.get(VERTICES));
     }
     return inputs;
   }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import tessera.api.DoubleTable;
 import tessera.core.input.OwnedSplits;
 import tessera.core.input.OwnedSplits.Layout;
 import tessera.core.input.Scan;
@@ -14,7 +15,8 @@ import tessera.core.step.Steps;
 import tessera.core.step.TaskThread;
 import tessera.core.table.OwnedTables;
 import tessera.formats.edges.EdgeReader;
-import tessera.formats.edges.ReadSummary;
+import tessera.formats.edges.EdgeReader.Columns;
+import tessera.graph.VertexIds;
 import tessera.graph.VertexValues;
 import tessera.graph.dictionary.TextIds;
 import tessera.graph.ids.Bits;
@@ -38,36 +40,48 @@ public final class ValueTable implements KernelInput {
   }
 
   private VertexValues.View view(int partition, TaskThread thread) {
-    EdgeReader.Columns columns =
-        values.idsOnly() ? EdgeReader.Columns.IDS : EdgeReader.Columns.VALUES;
-    return (graphIds, visitor) -> {
-      for (OwnedSplits.Held<Split> held : splits.of(partition)) {
-        Split split = held.split();
-        try {
-          if (graphIds instanceof TextIds text) {
-            text.readValues(source, split, columns, visitor);
-            continue;
+    return new VertexValues.View() {
+      @Override
+      public void forEach(VertexIds ids, DoubleTable.Visitor visitor) {
+        if (values.idsOnly()) {
+          read(Columns.IDS, ids, (id, hash, _) -> visitor.visit(id, (double) hash));
+        } else {
+          read(Columns.VALUES, ids, (id, _, value) -> visitor.visit(id, value));
+        }
+      }
+
+      @Override
+      public void forEachWeighted(VertexIds ids, VertexValues.WeightedVisitor visitor) {
+        read(Columns.WEIGHTED_IDS, ids, visitor);
+      }
+
+      private void read(Columns columns, VertexIds ids, VertexValues.WeightedVisitor visitor) {
+        for (OwnedSplits.Held<Split> held : splits.of(partition)) {
+          try {
+            if (ids instanceof TextIds text) {
+              text.readValues(source, held.split(), columns, visitor);
+            } else {
+              EdgeReader.Sink sink = numbersTo(visitor, columns, ids.areSigned(), thread);
+              held.verify(source.read(held.split(), columns, sink).checksum());
+            }
+          } catch (IOException e) {
+            // Placed, so that it counts as a fault of storage and not as a bug in the kernel.
+            throw new Failure.At("reading " + held.split().location(), e);
           }
-          ReadSummary found =
-              source.read(
-                  split,
-                  columns,
-                  (ids, signs, numbers, count) -> {
-                    thread.checkAborted();
-                    for (int i = 0; i < count; i++) {
-                      boolean fits = ids[i] >= 0 || (signs[i] < 0) == graphIds.areSigned();
-                      if (values.idsOnly()) {
-                        long hash = Bits.fold(0, ids[i]) >>> 11;
-                        visitor.visit(ids[i], fits ? hash : ~hash);
-                      } else if (fits) {
-                        visitor.visit(ids[i], numbers[i]);
-                      }
-                    }
-                  });
-          held.verify(found.checksum());
-        } catch (IOException e) {
-          // Placed, so that it counts as a fault of storage and not as a bug in the kernel.
-          throw new Failure.At("reading " + split.location(), e);
+        }
+      }
+    };
+  }
+
+  private static EdgeReader.Sink numbersTo(
+      VertexValues.WeightedVisitor visitor, Columns columns, boolean signed, TaskThread thread) {
+    return (ids, signs, numbers, count) -> {
+      thread.checkAborted();
+      for (int i = 0; i < count; i++) {
+        boolean fits = ids[i] >= 0 || (signs[i] < 0) == signed;
+        if (fits || columns != Columns.VALUES) {
+          long hash = Bits.fold(0, ids[i]) >>> 11;
+          visitor.visit(ids[i], fits ? hash : ~hash, numbers[i]);
         }
       }
     };

@@ -53,7 +53,12 @@ public final class GraphProvider implements InputProvider {
                   ungrouped ? 0 : job.denseBytesPerKey(graph));
             };
         yield Optional.of(
-            new AnyIdGraphTable(graph, graph.input(), environment.files(), localFiles, numeric));
+            new AnyIdGraphTable(
+                graph,
+                graph.input().under(environment.files().rules()),
+                environment.files(),
+                localFiles,
+                numeric));
       }
       case VertexValues values -> Optional.of(new ValueTable(values, source));
       default -> Optional.empty();

@@ -213,6 +213,8 @@ final class Epoch {
       }
       case DriverMessage.Note note ->
           metadata.events.add("note", Field.of("message", note.message()));
+      case DriverMessage.Warning warning ->
+          metadata.events.add("warning", Field.of("message", warning.message()));
       case DriverMessage.WriteTable table -> tables.write(table, barrier, this::stepDone);
       case DriverMessage.Finished end -> {
         finished = true;

@@ -274,6 +274,12 @@ final class JobCompletion {
       }
       fields.add(message);
       fields.add(Field.of("stack", failure.get().stack()));
+    } else if (state == JobState.DONE) {
+      metadata
+          .events
+          .last(event -> event.kind().equals("warning"))
+          .flatMap(event -> event.get("message"))
+          .ifPresent(message -> fields.add(Field.of("warning", message)));
     }
     metadata.events.add(state.name().toLowerCase(Locale.ROOT), fields);
   }

@@ -1,0 +1,61 @@
+package tessera.formats.records;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import tessera.api.BadRecordException;
+import tessera.api.Output;
+import tessera.protocol.encoding.Bytes;
+
+/** The text that an output's format cannot hold, so that a load can refuse it before any round. */
+public final class OutputLimits {
+  private static final long HIGH_BITS = 0x8080808080808080L;
+
+  private OutputLimits() {}
+
+  /** Throws {@link BadRecordException} if the format cannot hold the id. */
+  public static void require(Output.Format format, byte[] text, int start, int end) {
+    if (format == Output.Format.BINARY || isPrintableAscii(text, start, end)) {
+      return;
+    }
+    if (format == Output.Format.PARQUET) {
+      try {
+        UTF_8.newDecoder().decode(ByteBuffer.wrap(text, start, end - start));
+        return;
+      } catch (CharacterCodingException _) {
+        throw new BadRecordException(
+            "ids in UTF-8, as Parquet output needs (--output-format tsv holds any bytes)");
+      }
+    }
+    for (int at = start; at < end; at++) {
+      if (text[at] == '\n'
+          || text[at] == '\r'
+          || (text[at] == '\t' && format == Output.Format.TSV)) {
+        throw new BadRecordException(
+            "ids without a %s, which the output cannot show (--output-format parquet can)"
+                .formatted(text[at] == '\t' ? "tab" : "line break"));
+      }
+    }
+  }
+
+  /** A word at a time. Subtracting a space borrows from the high bit of a control character. */
+  private static boolean isPrintableAscii(byte[] text, int start, int end) {
+    if (end - start < Long.BYTES) {
+      int odd = 0;
+      for (int at = start; at < end; at++) {
+        odd |= text[at] - ' ';
+      }
+      return odd >= 0;
+    }
+    long odd = oddBytes(Bytes.getLong(text, end - Long.BYTES));
+    for (int at = start; at < end - Long.BYTES; at += Long.BYTES) {
+      odd |= oddBytes(Bytes.getLong(text, at));
+    }
+    return (odd & HIGH_BITS) == 0;
+  }
+
+  private static long oddBytes(long word) {
+    return word | (word - 0x2020202020202020L);
+  }
+}

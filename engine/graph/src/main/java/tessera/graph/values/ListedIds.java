@@ -1,0 +1,27 @@
+package tessera.graph.values;
+
+import java.util.Arrays;
+import tessera.api.ByteSlice;
+import tessera.core.input.Split;
+import tessera.core.spi.FileStore;
+import tessera.core.spi.InputRules;
+import tessera.graph.GraphInput;
+
+/**
+ * How a graph with text ids reads the ids that a user lists or types. The same bytes must be the
+ * same id among the edges, the removed pages and the seeds.
+ */
+public record ListedIds(GraphInput graph, FileStore store) {
+
+  /** A split of a list, with the syntax of the edges. */
+  public Split withSyntax(Split split) {
+    return store.rules() == InputRules.FORMAT_5 ? split : split.withCsvOptionsOf(graph.files());
+  }
+
+  /** The name that the graph has for a vertex which a user spells so, such as a host. */
+  public byte[] name(byte[] text, int start, int end) {
+    ByteSlice spelt = new ByteSlice().set(text, start, end - start);
+    ByteSlice name = graph.edgeOptions().grouping().map(by -> by.named(spelt)).orElse(spelt);
+    return Arrays.copyOfRange(name.array(), name.offset(), name.offset() + name.length());
+  }
+}
