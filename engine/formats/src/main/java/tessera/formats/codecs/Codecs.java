@@ -10,6 +10,7 @@ import java.util.Arrays;
 import net.jpountz.lz4.LZ4Factory;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 import org.xerial.snappy.Snappy;
+import tessera.formats.compression.BlockCodec;
 import tessera.formats.compression.BulkInput;
 import tessera.formats.compression.CodecLibraries;
 import tessera.formats.compression.Compression;
@@ -57,6 +58,11 @@ public final class Codecs implements CodecLibraries {
   @Override
   public OutputStream compressZstd(OutputStream file, int level) throws IOException {
     return new ZstdOutputStreamNoFinalizer(file, level).setChecksum(true);
+  }
+
+  @Override
+  public BlockCodec blocks() {
+    return new ZstdBlocks();
   }
 
   @Override

@@ -10,6 +10,8 @@ public interface CodecLibraries {
 
   OutputStream compressZstd(OutputStream file, int level) throws IOException;
 
+  BlockCodec blocks();
+
   /** One small block at zstd's fastest usual level, without a checksum. */
   byte[] compressBlock(byte[] bytes, int length);
 
