@@ -1,6 +1,6 @@
 // The dashboard's scripts are modules that run in a browser.
 
-const browser = ['AbortSignal', 'URL', 'URLSearchParams', 'addEventListener', 'document', 'fetch', 'location', 'setTimeout'];
+const browser = ['AbortSignal', 'Text', 'URL', 'URLSearchParams', 'addEventListener', 'document', 'fetch', 'location', 'setTimeout'];
 const errors = ['eqeqeq', 'no-const-assign', 'no-dupe-keys', 'no-eval', 'no-fallthrough', 'no-undef', 'no-unreachable', 'no-unused-vars', 'no-var', 'prefer-const'];
 
 export default [{

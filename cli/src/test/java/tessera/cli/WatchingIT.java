@@ -102,6 +102,7 @@ class WatchingIT {
       run.succeeds();
       browser.awaitText("incidents", victim + " stopped answering", "Back at round", "Finished");
       browser.awaitText("workers", victim + " stopped answering");
+      browser.awaitText("figures", "lost", "repeated");
       assertThat(browser.errors()).isEmpty();
 
       TestCluster.kill(cluster.leader().pid());
@@ -110,6 +111,48 @@ class WatchingIT {
       browser.awaitText("incidents", victim + " stopped answering", "Back at round", "Finished");
       assertThat(browser.evaluate("document.querySelectorAll('#rounds .column').length").asInt())
           .isGreaterThanOrEqualTo(30);
+      cluster.up();
+    }
+  }
+
+  @Test
+  void aWorkerThatHeldUpARoundIsStillNamedAfterwards() throws Exception {
+    try (Browser browser = new Browser()) {
+      Path bait = Files.createFile(work.resolve("stalled.bait"));
+      String options = "--rounds 12 --senders 9 --updates 200 --keys 50";
+      Command run = trapped("stalled", bait, "send", "tessera.jobs.ledger.Ledger", options);
+      String worker = cluster.stateOf(run.awaitTrap(bait)).getFileName().toString();
+      eventually()
+          .until(
+              () -> {
+                List<Status.Waiting> awaited = cluster.job("stalled").orElseThrow().waitingFor();
+                return awaited.size() == 1 && awaited.getFirst().millis() > 10_000;
+              });
+      Files.delete(bait);
+      run.succeeds();
+
+      browser.open(cluster.leader().dashboard() + "/#stalled");
+      browser.awaitText("incidents", "for " + worker + ", in round 8", "Finished");
+    }
+  }
+
+  @Test
+  void aPageWarnsOfALostControllerAndLeadsToTheOthersWhenItsOwnDies() throws Exception {
+    try (Browser browser = new Browser()) {
+      Status.ControllerInfo leader = cluster.leader();
+      List<Status.ControllerInfo> standbys =
+          cluster.client().status().controllers().stream().filter(each -> !each.leader()).toList();
+      browser.open(leader.dashboard());
+      browser.awaitText("controllers", standbys.getFirst().id());
+
+      TestCluster.kill(standbys.getFirst().pid());
+      browser.awaitText("trouble", standbys.getFirst().id() + " is not answering");
+      TestCluster.kill(leader.pid());
+      browser.awaitText("trouble", "out of date", standbys.getLast().id());
+
+      assertThat(browser.evaluate("document.querySelector('#trouble a').href").asText())
+          .startsWith(standbys.getLast().dashboard());
+    } finally {
       cluster.up();
     }
   }

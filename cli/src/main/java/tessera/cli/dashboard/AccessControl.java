@@ -13,6 +13,11 @@ import tessera.cli.http.HttpReply;
 record AccessControl(Optional<String> token, int port) {
   private static final String BEARER = "Bearer ";
 
+  /** A job may print secrets, so its log is not for everyone who can log in to this machine. */
+  boolean showsLogs() {
+    return token.isPresent();
+  }
+
   /** The answer to a request that may not go on as it is. */
   Optional<HttpReply> stop(HttpHeaders request, String path, String tokenInQuery) {
     if (token.isEmpty()) {

@@ -9,9 +9,15 @@ import tessera.protocol.TableInfo;
 interface ClusterSource {
   Status status();
 
+  /** The names of all controllers, whether they answer or not. */
+  List<String> controllers();
+
   List<TableInfo> publishedTables();
 
   Reply.Progress events(String job, long afterSerial);
+
+  /** The last entries of a job's or a node's log. */
+  List<String> log(String name);
 
   /** Returns if some controller leads. */
   void probe();

@@ -3,7 +3,10 @@ package tessera.cli.dashboard;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import tessera.cli.operate.Logs;
 import tessera.client.Client;
 import tessera.client.ProtocolClient;
 import tessera.protocol.Reply;
@@ -20,16 +23,23 @@ final class LeaderSource implements ClusterSource {
   private static final long AGE_NANOS_EACH_WORKER = Duration.ofMillis(2).toNanos();
 
   private final ProtocolClient client;
+  private final int controllers;
   private @Nullable CompletableFuture<Status> latest;
   private long askedNanos;
 
-  LeaderSource(ProtocolClient client) {
+  LeaderSource(ProtocolClient client, int controllers) {
+    this.controllers = controllers;
     this.client = client.withTimeout(PATIENCE);
   }
 
   @Override
   public Status status() {
     return Client.await(fresh());
+  }
+
+  @Override
+  public List<String> controllers() {
+    return IntStream.range(0, controllers).mapToObj(id -> "controller-" + id).toList();
   }
 
   @Override
@@ -40,6 +50,13 @@ final class LeaderSource implements ClusterSource {
   @Override
   public Reply.Progress events(String job, long afterSerial) {
     return client.watch(job, afterSerial);
+  }
+
+  @Override
+  public List<String> log(String name) {
+    List<String> lines = new CopyOnWriteArrayList<>();
+    lines.addAll(new Logs(client, Logs.USUAL_ENTRIES, lines::add).of(name));
+    return lines;
   }
 
   @Override

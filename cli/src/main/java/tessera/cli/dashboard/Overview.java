@@ -14,7 +14,6 @@ import tessera.protocol.HotKey;
 import tessera.protocol.Message.JobProgress;
 import tessera.protocol.Message.Timing;
 import tessera.protocol.Status;
-import tessera.protocol.TableInfo;
 
 /** What the page shows of a cluster at this moment, and of one job in detail. */
 final class Overview {
@@ -22,13 +21,15 @@ final class Overview {
 
   private Overview() {}
 
-  /** If no job has the name, takes the newest that is running, or else the newest. */
-  static Json of(Status status, List<TableInfo> published, String wanted) {
+  /** If no name is wanted, takes the newest that is running, or else the newest. */
+  static Json of(ClusterSource source, String wanted) {
+    Status status = source.status();
+    List<String> answering = status.controllers().stream().map(Status.ControllerInfo::id).toList();
     List<Status.Job> jobs =
         status.jobs().stream().sorted(Comparator.comparingLong(Status.Job::id).reversed()).toList();
     Stream<Status.Job> runningFirst =
         jobs.stream().sorted(Comparator.comparing(job -> job.state().stopped()));
-    Optional<Status.Job> chosen = status.job(wanted).or(runningFirst::findFirst);
+    Optional<Status.Job> chosen = wanted.isEmpty() ? runningFirst.findFirst() : status.job(wanted);
     long id = chosen.map(Status.Job::id).orElse(-1L);
     List<JobProgress> shares =
         status.workers().stream().flatMap(worker -> share(worker, id).stream()).toList();
@@ -36,9 +37,12 @@ final class Overview {
     Map<String, Long> tables = tableBytes(shares.stream());
     return new Json()
         .put("controllers", status.controllers().stream().map(StatusJson::controller).toList())
+        .put(
+            "lost_controllers",
+            source.controllers().stream().filter(name -> !answering.contains(name)).toList())
         .put("chosen", chosen.map(Status.Job::name).orElse(""))
         .put("jobs", jobs.stream().map(Overview::job).toList())
-        .put("published", published.stream().map(StatusJson::table).toList())
+        .put("published", source.publishedTables().stream().map(StatusJson::table).toList())
         .put("workers", status.workers().stream().map(worker -> worker(worker, id)).toList())
         .put("lost_workers", status.lostWorkers().stream().map(StatusJson::member).toList())
         .put("tables", tables.entrySet().stream().map(Overview::table).toList())

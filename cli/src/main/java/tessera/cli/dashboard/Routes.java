@@ -56,7 +56,7 @@ record Routes(ClusterSource source, AccessControl access, String host, FairQuota
 
   private HttpReply admitted(QueryStringDecoder uri) throws IOException {
     String path = uri.path();
-    if (!List.of("/metrics", "/api/overview", "/api/events").contains(path)) {
+    if (!List.of("/metrics", "/api/overview", "/api/events", "/log").contains(path)) {
       return asset(path.equals("/") ? "/index.html" : path);
     }
     // By path too, so that a host whose pages wait for events can still have its metrics.
@@ -73,7 +73,14 @@ record Routes(ClusterSource source, AccessControl access, String host, FairQuota
                 200, "text/plain; version=0.0.4; charset=utf-8", Metrics.of(source.status()));
         case "/api/events" ->
             HttpReply.json(200, StatusJson.events(source.events(job, after), after));
-        default -> HttpReply.json(200, Overview.of(source.status(), source.publishedTables(), job));
+        case "/log" ->
+            access.showsLogs()
+                ? HttpReply.text(200, String.join("\n", source.log(job)))
+                : HttpReply.text(
+                    403,
+                    "This dashboard asks for no token, so it shows no logs. Run \"tessera logs\".");
+        default ->
+            HttpReply.json(200, Overview.of(source, job).put("shows_logs", access.showsLogs()));
       };
     } finally {
       openRequests.release(client, 1);

@@ -68,9 +68,34 @@ class DashboardTest {
   }
 
   @Test
+  void redrawingKeepsTheFocusAndAnUnknownJobIsNotTakenForAnother() throws IOException {
+    String url = serve(Optional.empty());
+    try (Browser browser = new Browser()) {
+      browser.open(url + "/#nightly");
+      browser.awaitText("title", "nightly", "tessera logs nightly");
+      browser.evaluate("(window.link = document.querySelector('#jobs a')).focus()");
+
+      browser.evaluate("location.hash = '#weekly'");
+      browser.awaitText("title", "No such job", "weekly");
+
+      assertThat(browser.evaluate("link.hasAttribute('aria-current')").asBoolean()).isFalse();
+      assertThat(browser.evaluate("document.activeElement === link").asBoolean()).isTrue();
+      assertThat(browser.errors()).isEmpty();
+    }
+  }
+
+  @Test
+  void aLogIsShownToThoseWithTheToken() throws IOException {
+    String url = serve(Optional.of("secret"));
+
+    assertThat(get(url + "/log?job=nightly&token=secret").body()).contains("the log of nightly");
+  }
+
+  @Test
   void withATokenNothingButHealthIsOpen() throws IOException {
     String url = serve(Optional.of("secret"));
-    for (String path : List.of("/", "/main.js", "/metrics", "/api/overview", "/api/events")) {
+    for (String path :
+        List.of("/", "/main.js", "/metrics", "/api/overview", "/api/events", "/log")) {
       assertThat(get(url + path).statusCode()).isEqualTo(401);
       assertThat(get(url + path + "?token=secre").statusCode()).isEqualTo(401);
       assertThat(get(url + path, "Authorization", "Bearer secrets").statusCode()).isEqualTo(401);
@@ -84,6 +109,7 @@ class DashboardTest {
     serve(Optional.empty());
     assertThat(statusLine("GET /metrics", "localhost:1")).contains("200");
     assertThat(statusLine("GET /metrics", "localhost.example.org")).contains("403");
+    assertThat(statusLine("GET /log?job=nightly", "localhost")).contains("403");
     assertThat(statusLine("HEAD /", "localhost")).contains("200");
     assertThat(statusLine("POST /metrics", "localhost")).contains("405");
     assertThat(statusLine("GET /../Routes.class", "localhost")).contains("404");
@@ -125,6 +151,16 @@ class DashboardTest {
           public Reply.Progress events(String job, long afterSerial) {
             waiting.incrementAndGet();
             return news.join();
+          }
+
+          @Override
+          public List<String> controllers() {
+            return List.of();
+          }
+
+          @Override
+          public List<String> log(String name) {
+            return List.of();
           }
 
           @Override

@@ -97,6 +97,16 @@ final class ThousandWorkers implements ClusterSource {
   }
 
   @Override
+  public List<String> controllers() {
+    return List.of("controller-0");
+  }
+
+  @Override
+  public List<String> log(String name) {
+    return List.of("the log of " + name);
+  }
+
+  @Override
   public void probe() {}
 
   private void add(String kind, double seconds, Field... fields) {

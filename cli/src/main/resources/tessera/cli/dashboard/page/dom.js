@@ -16,10 +16,33 @@ export const svg = (tag, attributes, ...children) =>
 
 export const byId = id => document.getElementById(id);
 
-/** Leaves a part of the page alone if it has not changed, so that selections and tooltips last. */
+/** Changes only the nodes that differ, so that focus, selections, tooltips and a click that has begun all last. */
+function update(parent, wanted) {
+  wanted.forEach((next, i) => {
+    const present = parent.childNodes[i];
+    if (!present) {
+      parent.append(next);
+    } else if (present.nodeName !== next.nodeName) {
+      present.replaceWith(next);
+    } else if (next instanceof Text) {
+      if (present.data !== next.data) present.data = next.data;
+    } else if (!present.isEqualNode(next)) {
+      for (const name of present.getAttributeNames()) {
+        if (!next.hasAttribute(name)) present.removeAttribute(name);
+      }
+      for (const { name, value } of next.attributes) {
+        // The page's security policy forbids the attribute "style", but not the property.
+        if (name === 'style') present.style.cssText = next.style.cssText;
+        else if (present.getAttribute(name) !== value) present.setAttribute(name, value);
+      }
+      update(present, [...next.childNodes]);
+    }
+  });
+  [...parent.childNodes].slice(wanted.length).forEach(node => node.remove());
+}
+
 export function show(id, ...children) {
-  const next = html('div', {}, children);
-  if (byId(id).innerHTML !== next.innerHTML) byId(id).replaceChildren(...next.childNodes);
+  update(byId(id), [...html('div', {}, children).childNodes]);
 }
 
 export const hasStopped = job => ['done', 'failed', 'cancelled'].includes(job?.state);

@@ -1,7 +1,8 @@
 // Asks the controller for news about once a second, and redraws the page.
 
 import { byId, hasStopped } from './dom.js';
-import { elapsed, showBarrier, showFigures, showNavigation, showStep, showTitle } from './summary.js';
+import { awaited, elapsed } from './history.js';
+import { showBarrier, showFigures, showNavigation, showPhases, showStep, showTitle, showTrouble } from './summary.js';
 import { showAggregates } from './aggregates.js';
 import { showRounds } from './rounds.js';
 import { showTimeline } from './timeline.js';
@@ -10,7 +11,7 @@ import { showCheckpoints, showHotKeys, showPublished, showTables } from './table
 
 const PAUSE_MILLIS = 1000;
 const MOST_EVENTS = 20000;
-const ROUTINE = new Set(['round', 'pass', 'checkpoint', 'note']);
+const ROUTINE = new Set(['round', 'pass', 'checkpoint', 'note', 'stall']);
 
 let overview;
 let history = { events: [] };
@@ -22,6 +23,7 @@ async function ask(path, parameters) {
   return response.json();
 }
 
+const wantedJob = () => location.hash.slice(1);
 const chosenJob = () => overview.jobs.find(job => job.name === overview.chosen);
 
 async function catchUp(job) {
@@ -42,14 +44,16 @@ function draw() {
   const stopped = hasStopped(job);
   document.body.classList.toggle('no-job', !job);
   showNavigation(overview);
-  showTitle(job);
-  showWorkers(overview.workers, overview.lost_workers, job);
+  showTitle(job, wantedJob(), overview.shows_logs);
+  const late = history.id === job?.id ? awaited(job, history.events, overview.workers) : [];
+  showWorkers(overview.workers, overview.lost_workers, late);
   showPublished(overview.published);
   if (job && history.id === job.id) {
     showFigures(job, history.events, overview);
     showStep(job);
+    showPhases(job);
     showAggregates(history.events);
-    showBarrier(job, history);
+    showBarrier(job, history, late);
     showRounds(history.events);
     showTimeline(history.events, elapsed(job, history.events));
     showTables(overview.tables, stopped);
@@ -66,14 +70,13 @@ document.addEventListener('visibilitychange', () => wake());
 while (true) {
   try {
     if (!document.hidden || !overview) {
-      overview = await ask('api/overview', { job: location.hash.slice(1) });
+      overview = await ask('api/overview', { job: wantedJob() });
       await catchUp(chosenJob());
       draw();
-      byId('trouble').hidden = true;
+      showTrouble(overview);
     }
   } catch (error) {
-    byId('trouble').textContent = `This page is out of date, and keeps trying: ${error.message}`;
-    byId('trouble').hidden = false;
+    showTrouble(overview, error);
   }
   await new Promise(resolve => setTimeout(wake = resolve, PAUSE_MILLIS));
 }

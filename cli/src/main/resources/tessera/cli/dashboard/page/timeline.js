@@ -9,7 +9,10 @@ const UNLISTED = new Set(['round', 'pass', 'checkpoint', 'loaded']);
 function story(event) {
   switch (event.event) {
     case 'recovery':
-      return `Back at round ${event.from_round} on ${event.workers} workers after ${seconds(event.seconds)}: ${event.cause}`;
+      return `Back at round ${event.from_round} on ${event.workers} workers after ${seconds(event.seconds)}${
+        event.repeated_rounds ? `, with ${event.repeated_rounds} to repeat` : ''}: ${event.cause}`;
+    case 'stall':
+      return `The others waited ${seconds(event.seconds)} for ${event.workers}, in ${event.place}`;
     case 'moved':
       return `Moved partitions in ${seconds(event.seconds)}, with no rollback: ${event.cause}`;
     case 'slow_machine':
@@ -55,7 +58,7 @@ export function showTimeline(events, elapsed) {
       svg('text', { x: x(at), y: 51, 'text-anchor': at ? 'middle' : 'start' }, seconds(at)))));
 
   const listed = events.filter(event => !UNLISTED.has(event.event)).slice(-MOST_LISTED).reverse();
-  show('incidents', listed.length === 0 ? faint('No faults so far.') : html('table', {}, listed.map(event =>
+  show('incidents', listed.length === 0 ? faint('No faults or stalls so far.') : html('table', {}, listed.map(event =>
     html('tr', {},
       html('td', { class: 'number faint' }, seconds(event.at)), html('td', {}, badge(event.event)), html('td', {}, story(event))))));
 }

@@ -1,7 +1,6 @@
 // The heat map: a cell for each worker, in order of rack and name, sized to fit however many there are.
 
 import { byId, bytes, html, median, seconds, show } from './dom.js';
-import { awaited } from './summary.js';
 
 const HEIGHT = 196;
 const MOST_NAMED = 20;
@@ -45,8 +44,8 @@ function cell(worker, top, named, late) {
   return html('div', { class: marks, style, title: tooltip(worker) }, named && [worker.id, html('b', {}, figure)]);
 }
 
-export function showWorkers(answering, lost, job) {
-  redraw = () => showWorkers(answering, lost, job);
+export function showWorkers(answering, lost, awaited) {
+  redraw = () => showWorkers(answering, lost, awaited);
   const workers = [...answering, ...lost.map(worker => ({ ...worker, partitions: 0, excluded: 'stopped answering', lost: true }))];
   show('measures', Object.keys(MEASURES).map(name =>
     html('button', { 'data-measure': name, 'aria-pressed': name === measure }, name)));
@@ -59,7 +58,7 @@ export function showWorkers(answering, lost, job) {
   const fitting = Math.sqrt(workers.length * byId('workers').clientWidth / HEIGHT / (named ? 2 : 1));
   const rows = Math.max(2, Math.round(workers.length / fitting) || 0);
   const grid = `repeat(${rows}, 1fr) / repeat(${Math.max(2, Math.ceil(workers.length / rows))}, 1fr)`;
-  const late = new Set(awaited(job).map(each => each.worker));
+  const late = new Set(awaited.map(each => each.worker));
   show('workers',
     html('div', { class: named ? 'heat named' : 'heat', style: { gridTemplate: grid } },
       workers

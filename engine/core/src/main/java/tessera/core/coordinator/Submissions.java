@@ -336,6 +336,7 @@ final class Submissions {
           (again, changes) -> {
             metadata.submitted.set(again.job(), changes);
             metadata.ending.clear(changes);
+            metadata.events.restartClock();
             term.write(changes, () -> start(metadata, "it was resumed", client));
           };
       admit(

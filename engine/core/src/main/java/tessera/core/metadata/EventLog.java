@@ -27,7 +27,7 @@ public final class EventLog {
   private static final int MAX_OLD_EVENTS = 1000;
   private static final int MAX_PER_ANSWER = 5000;
   private static final int MAX_TEXT = 2000;
-  private static final Set<String> ROUTINE = Set.of("round", "pass", "checkpoint", "note");
+  private static final Set<String> ROUTINE = Set.of("round", "pass", "checkpoint", "note", "stall");
 
   /** The page of rarer events from pages that have gone. */
   private static final long OLD = 0;
@@ -41,7 +41,7 @@ public final class EventLog {
   private final Set<Long> unwritten = new TreeSet<>();
   private final Map<String, Status.EventCount> counts = new TreeMap<>();
   private final Consumer<Event> listener;
-  private final long originNanos;
+  private long originNanos;
   private int lastPageChars;
 
   EventLog(Term term, Scheduler scheduler, String prefix, Consumer<Event> listener) {
@@ -54,12 +54,17 @@ public final class EventLog {
       pages.put(number, new ArrayList<>(page.getValue().events));
     }
     pages.values().forEach(page -> page.forEach(this::count));
+    restartClock();
+  }
+
+  /** Lets the job's age go on from its last event, so that the time since then does not count. */
+  public void restartClock() {
     double seconds =
         last(_ -> true).flatMap(event -> event.get("at")).map(Double::parseDouble).orElse(0.0);
     originNanos = scheduler.nowNanos() - (long) (seconds * 1e9);
   }
 
-  /** For how long the job has run. Time without a leader is not counted. */
+  /** For how long the job has run. Time without a leader, or until a resume, is not counted. */
   public long elapsedNanos() {
     return scheduler.nowNanos() - originNanos;
   }

@@ -83,6 +83,7 @@ final class Epoch {
   private final BrokenPaths paths;
   private final ProcessPool.Lease driver;
   private final EpochPlan plan;
+  private final Stalls stalls;
 
   /** Has every member, also one that owns nothing. */
   private final Map<Member, Integer> partitionCounts = new HashMap<>();
@@ -127,6 +128,7 @@ final class Epoch {
     this.tables = tables;
     this.driver = driver;
     plan = barrier.plan;
+    stalls = new Stalls(metadata.events::add, plan.members().size());
     plan.members().forEach(member -> partitionCounts.put(member, 0));
     for (int owner : plan.owners()) {
       partitionCounts.merge(plan.members().get(owner), 1, Integer::sum);
@@ -145,6 +147,7 @@ final class Epoch {
 
   Optional<Outcome> tick() {
     barrier.streams.tick();
+    stalls.observe(openStep(), barrier.waitingFor());
     List<Member> gone = plan.members().stream().filter(each -> !executors.isAlive(each)).toList();
     if (!gone.isEmpty()) {
       return Optional.of(new Deaths(gone));
