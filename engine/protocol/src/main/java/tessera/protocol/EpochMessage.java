@@ -84,8 +84,12 @@ public sealed interface EpochMessage {
   /** The sender has dealt with this many more bytes of the receiver's batches on a hop. */
   record Credit(int columns, int hop, int bytes) implements EpochMessage {}
 
-  /** A read of a remote partition, which follows the same path as messages. */
-  record RemoteRead(int from, int to, long id, byte[] request) implements EpochMessage {}
+  /**
+   * A read of a remote partition, which follows the same path as messages.
+   *
+   * @param step the step of loading that is to answer it, or 0 for whichever step is running
+   */
+  record RemoteRead(int from, int to, long step, long id, byte[] request) implements EpochMessage {}
 
   /** The reply to a {@link RemoteRead}. */
   record RemoteReadReply(int to, long id, byte[] reply) implements EpochMessage {}

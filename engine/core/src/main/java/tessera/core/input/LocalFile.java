@@ -133,7 +133,7 @@ public final class LocalFile implements AutoCloseable {
         int bytes = (int) Math.min(TRANSFER_BYTES, source.byteSize() - done);
         source.copyTo(done, buffer.clear().limit(bytes));
         stored.update(buffer);
-        file().write(position + done, buffer.rewind());
+        openFile().write(position + done, buffer.rewind());
       }
       block.position = position;
       block.checksum = checksum(ofElements, stored);
@@ -197,6 +197,10 @@ public final class LocalFile implements AutoCloseable {
       this.length = length;
     }
 
+    public LocalFile file() {
+      return LocalFile.this;
+    }
+
     /** Whether {@link #read} needs no buffer. */
     public boolean isOnHeap() {
       return onHeap != null;
@@ -252,7 +256,7 @@ public final class LocalFile implements AutoCloseable {
         CRC32C found = new CRC32C();
         for (long done = 0; done < target.byteSize(); done += TRANSFER_BYTES) {
           int bytes = (int) Math.min(TRANSFER_BYTES, target.byteSize() - done);
-          file().read(position + done, buffer.clear().limit(bytes));
+          openFile().read(position + done, buffer.clear().limit(bytes));
           if (buffer.hasRemaining()) {
             throw new IOException("it has been cut short; check that disk");
           }
@@ -346,7 +350,7 @@ public final class LocalFile implements AutoCloseable {
     return diskBytes - bytes;
   }
 
-  private LocalDisk.File file() {
+  private LocalDisk.File openFile() {
     LocalDisk.File open = file;
     if (open == null) {
       throw new IllegalStateException("the local file has been deleted");

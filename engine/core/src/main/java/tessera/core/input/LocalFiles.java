@@ -52,9 +52,14 @@ public final class LocalFiles implements AutoCloseable {
    */
   public List<LocalFile> createSharing(int count, long heapBytes) {
     AtomicLong left = new AtomicLong(heapBytes);
-    List<LocalFile> files = Stream.generate(() -> create(heapBytes)).limit(count).toList();
-    files.forEach(file -> file.share(left));
-    return files;
+    return Stream.generate(() -> createSharing(left, heapBytes)).limit(count).toList();
+  }
+
+  /** The same for one more file, which takes what it keeps on the heap from a common count. */
+  public LocalFile createSharing(AtomicLong heapLeft, long mostBytes) {
+    LocalFile file = create(mostBytes);
+    file.share(heapLeft);
+    return file;
   }
 
   /**

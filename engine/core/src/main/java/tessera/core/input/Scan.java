@@ -15,6 +15,7 @@ import tessera.api.Partitioner;
 import tessera.core.step.Steps;
 import tessera.protocol.Fault;
 import tessera.protocol.Placement;
+import tessera.protocol.Since;
 import tessera.protocol.Wire;
 
 /**
@@ -43,9 +44,6 @@ public final class Scan {
   /** Each split is reported and recorded, so a larger input gets larger splits, and not more. */
   private static final int MANY_SPLITS = 1 << 17;
 
-  /** A worker reads up to this many fair shares from its own disk before others read from it. */
-  private static final double MAX_WORKER_SHARES = 2;
-
   /** The same for a partition, which is lower because it bears the excess in every round. */
   private static final double MAX_PARTITION_SHARES = 1.25;
 
@@ -67,8 +65,14 @@ public final class Scan {
    *
    * @param files a hash of the files' names, sizes and versions
    * @param checksums of each split, or {@link ScanStep#UNKNOWN_CHECKSUM}
+   * @param taskBytes adjacent splits are one task as long as they have no more together
    */
-  public record Fingerprint(long splitBytes, long files, long[] checksums) {}
+  public record Fingerprint(
+      long splitBytes, long files, long[] checksums, @Since(9) long taskBytes) {
+    public Fingerprint(long splitBytes, long files, long[] checksums) {
+      this(splitBytes, files, checksums, 0);
+    }
+  }
 
   /** Who read a split, and its {@link ScanStep.Outcome#report}. */
   public record SplitResult(int split, int worker, byte[] report) {}
@@ -112,6 +116,11 @@ public final class Scan {
     Scan usual = list(source, threads, MIN_SPLIT_BYTES);
     long splitBytes = bytesOf(usual.splits) / MANY_SPLITS;
     return splitBytes > MAX_SPLIT_BYTES ? new Scan(source, splitBytes) : usual;
+  }
+
+  /** Lists an input in splits of a given size. */
+  public static Scan list(Source source, long splitBytes) throws IOException {
+    return new Scan(source, splitBytes);
   }
 
   /** The same, for so many threads or partitions, and with another lower limit on the size. */
@@ -246,6 +255,21 @@ public final class Scan {
     return inputOfSplit.get(split);
   }
 
+  public long splitBytes() {
+    return splitBytes;
+  }
+
+  /** The most that the settings of any split allow. */
+  public long maxBadRecords() {
+    return splits.stream().mapToLong(split -> split.settings().maxBadRecords()).max().orElse(0);
+  }
+
+  /** What the reader of a split is told. */
+  public ScanStep.Task taskOf(int split, long checksum) {
+    return new ScanStep.Task(
+        split, inputOf(split), splits.get(split).forReader(mustReadAll), checksum);
+  }
+
   /** With the checksums of the splits that have been read so far. */
   public Fingerprint fingerprint() {
     return new Fingerprint(splitBytes, hashOfFiles(splits), checksums.clone());
@@ -269,12 +293,7 @@ public final class Scan {
   /** The same for some splits, ascending. Each is read by whichever worker claims it first. */
   public Result read(Steps steps, byte[] command, int[] wanted) {
     List<Split> chosen = Arrays.stream(wanted).mapToObj(splits::get).toList();
-    // A lost worker's splits lie on a few machines. Plain text costs those more to send than to
-    // parse, so they read it all. Compressed splits are shared as if they were the whole input.
-    boolean compressed = chosen.stream().allMatch(Split::isCompressed);
-    double maxBytes = MAX_WORKER_SHARES * bytesOf(compressed ? chosen : splits);
-    List<Placement.Machine> workers = steps.placement().machines();
-    SplitAssignment assignment = new SplitAssignment(chosen, workers, maxBytes);
+    SplitAssignment assignment = SplitAssignment.ofSome(chosen, bytesOf(splits), steps.placement());
     return run(steps, command, wanted, assignment.readerOf, assignment.holders);
   }
 
@@ -299,12 +318,7 @@ public final class Scan {
 
   private Result run(Steps steps, byte[] command, int[] wanted, int[] readers, int[][] holders) {
     List<ScanStep.Task> tasks =
-        Arrays.stream(wanted)
-            .mapToObj(
-                i ->
-                    new ScanStep.Task(
-                        i, inputOf(i), splits.get(i).forReader(mustReadAll), checksums[i]))
-            .toList();
+        Arrays.stream(wanted).mapToObj(i -> taskOf(i, checksums[i])).toList();
     Map<Integer, byte[]> shares = SplitQueue.shares(tasks, readers, holders, steps.placement());
     ScanStep.Report report = Wire.decode(ScanStep.Report.class, steps.run(command, shares));
     List<ScanStep.Done> reads = new ArrayList<>(report.splits());
@@ -329,8 +343,7 @@ public final class Scan {
       throw new IllegalStateException("a split was not read exactly once");
     }
     badRecords = badRecords.with(found);
-    badRecords.check(
-        splits.stream().mapToLong(split -> split.settings().maxBadRecords()).max().orElse(0));
+    badRecords.check(maxBadRecords());
     found.report().forEach(steps::note);
     List<byte[]> reports = List.copyOf(new TreeMap<>(report.workers()).values());
     return new Result(results, reports, speeds(reads, steps.placement()));

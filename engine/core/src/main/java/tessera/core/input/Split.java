@@ -23,7 +23,7 @@ public record Split(
     FileInput settings,
     boolean unrecognised) {
 
-  boolean isCompressed() {
+  public boolean isCompressed() {
     return bytes > end - start;
   }
 

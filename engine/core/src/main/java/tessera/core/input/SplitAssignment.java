@@ -17,7 +17,10 @@ import tessera.protocol.Placement;
  * worker gets its share of the bytes, in long intervals, so that an input in the order of its
  * sources is mostly read by those who will own it.
  */
-final class SplitAssignment {
+public final class SplitAssignment {
+  /** A worker reads up to this many fair shares from its own disk before others read from it. */
+  private static final double MAX_WORKER_SHARES = 2;
+
   /** A worker with no more than this, in its shares, keeps what it has. */
   private static final double NEAR_ENOUGH = 1.05;
 
@@ -29,13 +32,13 @@ final class SplitAssignment {
   /**
    * The workers that store each split, ascending. If all do, that says nothing, and none is named.
    */
-  final int[][] holders;
+  public final int[][] holders;
 
   private final double[] fairBytes;
   private final double[] mostBytes;
 
   /** Each split's worker. */
-  final int[] readerOf;
+  public final int[] readerOf;
 
   private final long[] bytes;
   private final List<NavigableSet<Integer>> assigned = new ArrayList<>();
@@ -66,6 +69,15 @@ final class SplitAssignment {
     for (int pass = 0; pass < MOST_PASSES && evenOut(); pass++) {}
     shedExcess();
     assignInIntervals();
+  }
+
+  /** Shares some splits of an input of so many bytes among the workers. */
+  public static SplitAssignment ofSome(List<Split> splits, long inputBytes, Placement placement) {
+    // A lost worker's splits lie on a few machines. Plain text costs those more to send than to
+    // parse, so they read it all. Compressed splits are shared as if they were the whole input.
+    boolean compressed = splits.stream().allMatch(Split::isCompressed);
+    long bytes = compressed ? splits.stream().mapToLong(Split::bytes).sum() : inputBytes;
+    return new SplitAssignment(splits, placement.machines(), MAX_WORKER_SHARES * bytes);
   }
 
   /** To assign splits to partitions, each is taken for a worker with one thread. */

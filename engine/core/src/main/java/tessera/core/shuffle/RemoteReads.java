@@ -1,6 +1,8 @@
 package tessera.core.shuffle;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -21,12 +23,34 @@ public final class RemoteReads {
   private final AtomicLong bytesReceived = new AtomicLong();
   private long nextId;
 
+  /** For the step's task. */
+  private boolean wasLoading;
+
+  // On the event loop: the running step if it loads, or else 0, and reads that overtook their step.
+  private long loadingStep;
+  private final List<RemoteRead> early = new ArrayList<>();
+
   /** The answerer is called on tasks. */
   public RemoteReads(EpochContext context, UnaryOperator<byte[]> answerer) {
     this.answerer = answerer;
     this.context = context;
     grid = Grid.of(context.plan());
     tasks = new TaskQueue(context.scope(), "answer", context.member().threads());
+  }
+
+  /** From the step's task, once the answerer is ready for the step. */
+  public void begin(long step, boolean loads) {
+    if (loads || wasLoading) {
+      context.scope().post(() -> enter(loads ? step : 0));
+    }
+    wasLoading = loads;
+  }
+
+  private void enter(long step) {
+    loadingStep = step;
+    List<RemoteRead> waiting = List.copyOf(early);
+    early.clear();
+    waiting.forEach(this::received);
   }
 
   /** From a task. */
@@ -39,7 +63,7 @@ public final class RemoteReads {
 
   private void send(int worker, byte[] request, CompletableFuture<byte[]> answer) {
     open.put(++nextId, answer);
-    received(new RemoteRead(context.self(), worker, nextId, request));
+    received(new RemoteRead(context.self(), worker, loadingStep, nextId, request));
   }
 
   /** The bytes of the requests and replies that came for this worker since the last call. */
@@ -50,6 +74,10 @@ public final class RemoteReads {
   public void received(RemoteRead read) {
     if (read.to() != context.self()) {
       context.streams().send(grid.next(context.self(), read.to()), read);
+      return;
+    }
+    if (read.step() > loadingStep) {
+      early.add(read);
       return;
     }
     bytesReceived.addAndGet(read.request().length);

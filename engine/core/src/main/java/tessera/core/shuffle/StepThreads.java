@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -256,6 +257,13 @@ public final class StepThreads implements TaskThreads {
       T value = scope.await(answer);
       waitedNanos += scope.nowNanos() - startNanos;
       return value;
+    }
+
+    @Override
+    public void sleep(Duration pause) {
+      long startNanos = scope.nowNanos();
+      scope.sleep(pause);
+      waitedNanos += scope.nowNanos() - startNanos;
     }
 
     @Override

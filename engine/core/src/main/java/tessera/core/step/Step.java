@@ -53,9 +53,8 @@ public interface Step {
   byte[] finish(TaskThreads threads) throws IOException;
 
   /**
-   * Answers another worker's {@link TaskThread#ask} during loading. Called on several threads at
-   * once, until this worker has made its next step. So a request that overtakes its own step's
-   * command gets the answer of the step before, or an empty one if the epoch has had none.
+   * Answers another worker's {@link TaskThread#ask} in the same step of loading. Called on several
+   * threads at once, even before {@link #run}.
    */
   default byte[] answer(byte[] request) {
     return new byte[0];

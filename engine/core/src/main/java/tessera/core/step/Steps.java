@@ -27,6 +27,15 @@ public interface Steps {
   /** Tells the user something about the input, as a {@code note} event. */
   default void note(String message) {}
 
+  /** Says what the following steps are for, in a few words for the user. */
+  default void doing(String activity) {}
+
+  /**
+   * Counts parts of the load that are done, or that workers were found to hold. An epoch whose
+   * count is the highest so far has made progress.
+   */
+  default void progressed(long parts) {}
+
   /**
    * The version of a published table that the job is to read. It is then kept for the job.
    *
@@ -68,6 +77,16 @@ public interface Steps {
       @Override
       public void note(String message) {
         all.note(message);
+      }
+
+      @Override
+      public void doing(String activity) {
+        all.doing(activity);
+      }
+
+      @Override
+      public void progressed(long parts) {
+        all.progressed(parts);
       }
     };
   }

@@ -3,6 +3,7 @@ package tessera.core.step;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** One of a worker's threads. Its methods throw {@link Aborted} once the epoch has ended. */
@@ -33,6 +34,9 @@ public interface TaskThread {
 
   /** Waits for an answer. Hold no lock. */
   <T> T await(CompletableFuture<T> answer);
+
+  /** Lets time pass, which counts as waiting for others. Hold no lock. */
+  default void sleep(Duration pause) {}
 
   /**
    * Hands over work that mostly waits, so that this thread can take its next item. {@link

@@ -224,6 +224,7 @@ public final class WorkerEpoch {
     activity = () -> general;
     stepNumber = command.step();
     Step step = tables.stepFor(command);
+    reads.begin(command.step(), command.kind() == EpochMessage.StepKind.LOAD);
 
     StepShuffle stepShuffle = shuffle.begin(command, step);
     activity = () -> stepShuffle.activity(general);
@@ -314,7 +315,6 @@ public final class WorkerEpoch {
         case SEND_AHEAD -> Step.reporting(Boolean.class, true, Boolean::logicalAnd);
         case CONTINUE_REPORT -> Objects.requireNonNull(loading).continueReport(command.common());
         case LOAD -> {
-          // The step before goes on answering meanwhile: a request may have overtaken this command.
           Step step =
               inputs().get(command.input()).step(placement, context.self(), command.common(), own);
           loading = step;

@@ -1,0 +1,369 @@
+package tessera.core.stage;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tessera.core.step.TaskThread;
+import tessera.protocol.Placement;
+import tessera.protocol.Wire;
+
+/**
+ * One worker's tasks in one step, and the protocol by which workers share them. It has no
+ * coordinator: a worker talks to a few neighbours, whatever the size of the cluster.
+ *
+ * <pre>
+ * unclaimed --its worker claims it, or a thief steals it--&gt; running --&gt; finished
+ * running --it is overdue, and an idle neighbour backs it up--&gt; running twice
+ * running twice --one run finishes, and cancels the other--&gt; finished
+ * </pre>
+ *
+ * <p>A thief asks its victims how many tasks each has left, and takes one from the victim with the
+ * most. A worker runs its tasks from the middle outwards, and a thief takes from the end nearest to
+ * its own, so each worker's tasks stay adjacent. Only the victim removes a task from its backlog.
+ *
+ * <p>Only a run that has finished cancels another, so every task has a result when the step ends.
+ * If both runs finish, the driver takes one. If a worker dies, the epoch ends, and the next finds
+ * out what is missing.
+ */
+final class Backlog {
+  /** Each steal costs a request to every victim. With 16 files each, a worker has about 30. */
+  private static final int MAX_VICTIMS = 32;
+
+  /** A slow worker leaves most of its tasks, and they must not all wait for a few thieves. */
+  private static final int[] NEIGHBOURS = {-13, -8, -5, -3, -2, -1, 1, 2, 3, 5, 8, 13};
+
+  /** An idle worker keeps asking these whether they need help. */
+  private static final int[] WATCHED = {-2, -1, 1, 2};
+
+  /** A task is overdue when it has run this many times as long as its helper would take. */
+  private static final double OVERDUE_FACTOR = 2;
+
+  /** A shorter delay shows mostly how soon a JVM was warm. */
+  private static final long MIN_OVERDUE_NANOS = 1_000_000_000;
+
+  // A step ends a pause later, so the pause is a fraction of the time that the worker has watched.
+  private static final int PAUSES_PER_WAIT = 8;
+  private static final long MIN_PAUSE_NANOS = 1_000_000;
+  private static final long MAX_PAUSE_NANOS = 100_000_000;
+
+  /**
+   * A task to run.
+   *
+   * @param part its stage, among those of the step
+   * @param inputs for each input, the tasks that it reads, if not all
+   * @param pinned whether only the worker that is given it may run it
+   * @param original the worker to copy its result from, or {@link Stages#NOBODY}
+   */
+  record Entry(
+      int part,
+      int task,
+      long cost,
+      byte[] argument,
+      List<Optional<int[]>> inputs,
+      boolean pinned,
+      int original) {}
+
+  /** A task, and the workers that may steal it, ascending. */
+  record Unclaimed(Entry entry, int[] thieves) {}
+
+  /** What one worker is told: its tasks in the order of running, and whom it may steal from. */
+  record Share(List<Unclaimed> tasks, int[] victims) {}
+
+  /**
+   * @param count how many tasks are unclaimed, or are running and might yet need a backup
+   * @param offers whether one can be taken now
+   */
+  private record Reply(int count, boolean offers, Optional<Entry> taken) {
+    static final Reply NOTHING = new Reply(0, false, Optional.empty());
+  }
+
+  /** A task that this worker is running. */
+  static final class Run {
+    final Entry entry;
+    private final long startNanos;
+
+    /** The worker that runs it too. */
+    private int twin;
+
+    private volatile boolean cancelled;
+
+    private Run(Entry entry, long startNanos, int twin) {
+      this.entry = entry;
+      this.startNanos = startNanos;
+      this.twin = twin;
+    }
+
+    boolean isCancelled() {
+      return cancelled;
+    }
+  }
+
+  private final int worker;
+  private final int workers;
+  private final Share share;
+  private final Deque<Unclaimed> unclaimed;
+  private final List<Run> running = new ArrayList<>();
+
+  /** A cancellation may overtake the reply that hands the backup over. */
+  private final Set<Request.Cancel> cancelled = new HashSet<>();
+
+  // By part, of the tasks that have finished here.
+  private final long[] nanos;
+  private final long[] costs;
+
+  private LongSupplier clock = () -> 0;
+  private int stolen;
+  private volatile boolean victimsAreEmpty;
+
+  Backlog(int worker, int workers, int parts, byte[] share) {
+    this.worker = worker;
+    this.workers = workers;
+    this.share = Wire.decode(Share.class, share);
+    unclaimed = new ArrayDeque<>(this.share.tasks);
+    nanos = new long[parts];
+    costs = new long[parts];
+  }
+
+  /** In the driver: what to tell each worker, given an offer for each entry. */
+  static Map<Integer, byte[]> shares(
+      List<Entry> entries, List<Stage.Offer> offers, Placement placement) {
+    int workers = placement.workers();
+    int[] counts = new int[workers];
+    offers.forEach(offer -> counts[offer.worker()]++);
+    List<ArrayList<Unclaimed>> own =
+        Stream.generate(ArrayList<Unclaimed>::new).limit(workers).toList();
+    List<TreeMap<Integer, Integer>> stealable =
+        Stream.generate(TreeMap<Integer, Integer>::new).limit(workers).toList();
+    for (int i = 0; i < entries.size(); i++) {
+      Stage.Offer offer = offers.get(i);
+      boolean mayWait = counts[offer.worker()] > placement.machines().get(offer.worker()).threads();
+      int[] thieves = mayWait ? thieves(offer, workers) : new int[0];
+      own.get(offer.worker()).add(new Unclaimed(entries.get(i), thieves));
+      for (int thief : thieves) {
+        stealable.get(thief).merge(offer.worker(), 1, Integer::sum);
+      }
+    }
+    Map<Integer, byte[]> shares = new HashMap<>();
+    for (int worker = 0; worker < workers; worker++) {
+      Share share = new Share(inRunningOrder(own.get(worker)), withMost(stealable.get(worker)));
+      shares.put(worker, Wire.encode(Share.class, share));
+    }
+    return shares;
+  }
+
+  /** The next of this worker's own tasks, or else one that it can steal. */
+  Optional<Run> claim(TaskThread thread) {
+    Optional<Run> own = claimOwn(thread);
+    return own.isPresent() || isSlow() ? own : steal(thread);
+  }
+
+  /** Waits for a neighbour's task to become overdue. Empty once none can. */
+  Optional<Run> backUp(TaskThread thread) {
+    List<Double> paces = paces();
+    int[] watched = paces.stream().allMatch(pace -> pace == 0) ? new int[0] : near(WATCHED);
+    long sinceNanos = thread.nowNanos();
+    while (true) {
+      List<Reply> replies = askAll(watched, new Request.BackUp(worker, false, paces), thread);
+      IntStream.Builder busy = IntStream.builder();
+      for (int i = 0; i < watched.length; i++) {
+        Optional<Entry> taken =
+            replies.get(i).offers
+                ? ask(watched[i], new Request.BackUp(worker, true, paces), thread).taken
+                : Optional.empty();
+        if (taken.isPresent()) {
+          return Optional.of(start(taken.get(), watched[i], thread));
+        } else if (replies.get(i).count > 0) {
+          busy.add(watched[i]);
+        }
+      }
+      watched = busy.build().toArray();
+      if (watched.length == 0) {
+        return Optional.empty();
+      }
+      long pause = (thread.nowNanos() - sinceNanos) / PAUSES_PER_WAIT;
+      thread.sleep(Duration.ofNanos(Math.clamp(pause, MIN_PAUSE_NANOS, MAX_PAUSE_NANOS)));
+    }
+  }
+
+  /** A run has finished, or has given up because it was cancelled. */
+  void ended(Run run, TaskThread thread) {
+    int twin;
+    synchronized (this) {
+      running.remove(run);
+      twin = run.cancelled ? Stages.NOBODY : run.twin;
+      if (!run.cancelled) {
+        nanos[run.entry.part] += thread.nowNanos() - run.startNanos;
+        costs[run.entry.part] += run.entry.cost;
+      }
+    }
+    if (twin != Stages.NOBODY) {
+      ask(twin, new Request.Cancel(run.entry.part, run.entry.task), thread);
+    }
+  }
+
+  /** The stage of a task that is running here. */
+  synchronized Optional<Integer> runningPart() {
+    return running.stream().findFirst().map(run -> run.entry.part);
+  }
+
+  /** How many of this worker's own tasks have been begun or stolen, in percent. */
+  synchronized int percentClaimed() {
+    return 100 - 100 * unclaimed.size() / Math.max(1, share.tasks.size());
+  }
+
+  synchronized byte[] answer(Request.Steal request) {
+    Optional<Unclaimed> nearest =
+        unclaimed.stream()
+            .filter(each -> Arrays.binarySearch(each.thieves, request.thief()) >= 0)
+            .min(Comparator.comparingInt(each -> Math.abs(each.entry.task - request.nearTask())));
+    // Whoever has the most left is the furthest behind, even if few of those can be stolen.
+    int count = unclaimed.size();
+    Optional<Unclaimed> taken = nearest.filter(_ -> request.take());
+    stolen += taken.filter(unclaimed::remove).isPresent() ? 1 : 0;
+    return encode(new Reply(count, nearest.isPresent(), taken.map(Unclaimed::entry)));
+  }
+
+  synchronized byte[] answer(Request.BackUp request) {
+    List<Run> alone =
+        running.stream()
+            .filter(run -> run.twin == Stages.NOBODY && !run.entry.pinned)
+            .filter(run -> request.paces().get(run.entry.part) > 0)
+            .toList();
+    Optional<Run> overdue =
+        alone.stream()
+            .filter(run -> isOverdue(run, request.paces().get(run.entry.part)))
+            .findFirst();
+    Optional<Run> taken = overdue.filter(_ -> request.take());
+    taken.ifPresent(run -> run.twin = request.helper());
+    return encode(new Reply(alone.size(), overdue.isPresent(), taken.map(run -> run.entry)));
+  }
+
+  synchronized byte[] answer(Request.Cancel request) {
+    cancelled.add(request);
+    running.forEach(run -> run.cancelled = isCancelled(run.entry));
+    return encode(Reply.NOTHING);
+  }
+
+  private boolean isOverdue(Run run, double pace) {
+    return clock.getAsLong() - run.startNanos
+        > MIN_OVERDUE_NANOS + OVERDUE_FACTOR * pace * run.entry.cost;
+  }
+
+  private boolean isCancelled(Entry entry) {
+    return cancelled.contains(new Request.Cancel(entry.part, entry.task));
+  }
+
+  private synchronized List<Double> paces() {
+    return IntStream.range(0, nanos.length)
+        .mapToObj(part -> costs[part] == 0 ? 0 : Math.max(1.0, nanos[part]) / costs[part])
+        .toList();
+  }
+
+  /** If so, it would take longer over a task than its victim. */
+  private synchronized boolean isSlow() {
+    return stolen > share.tasks.size() / 4;
+  }
+
+  private synchronized Optional<Run> claimOwn(TaskThread thread) {
+    return Optional.ofNullable(unclaimed.poll())
+        .map(next -> start(next.entry, Stages.NOBODY, thread));
+  }
+
+  private synchronized Run start(Entry entry, int twin, TaskThread thread) {
+    clock = thread::nowNanos;
+    Run run = new Run(entry, thread.nowNanos(), twin);
+    run.cancelled = isCancelled(entry);
+    running.add(run);
+    return run;
+  }
+
+  private Optional<Run> steal(TaskThread thread) {
+    int near = share.tasks.isEmpty() ? 0 : share.tasks.getFirst().entry.task;
+    while (!victimsAreEmpty) {
+      List<Reply> replies = askAll(share.victims, new Request.Steal(worker, false, near), thread);
+      Optional<Integer> best =
+          IntStream.range(0, replies.size())
+              .filter(i -> replies.get(i).offers)
+              .boxed()
+              .max(Comparator.comparingInt(i -> replies.get(i).count));
+      if (best.isEmpty()) {
+        victimsAreEmpty = true;
+        break;
+      }
+      // Another thief may have been quicker.
+      Optional<Entry> taken =
+          ask(share.victims[best.get()], new Request.Steal(worker, true, near), thread).taken;
+      if (taken.isPresent()) {
+        return Optional.of(start(taken.get(), Stages.NOBODY, thread));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private int[] near(int[] distances) {
+    return near(worker, workers, distances).distinct().filter(other -> other != worker).toArray();
+  }
+
+  private static IntStream near(int worker, int workers, int[] distances) {
+    return Arrays.stream(distances).map(distance -> Math.floorMod(worker + distance, workers));
+  }
+
+  private static Reply ask(int other, Request request, TaskThread thread) {
+    return askAll(new int[] {other}, request, thread).getFirst();
+  }
+
+  /** An empty answer offers nothing. */
+  private static List<Reply> askAll(int[] others, Request request, TaskThread thread) {
+    byte[] encoded = request.encode();
+    return Arrays.stream(others).mapToObj(other -> thread.ask(other, encoded)).toList().stream()
+        .map(thread::await)
+        .map(bytes -> bytes.length == 0 ? Reply.NOTHING : Wire.decode(Reply.class, bytes))
+        .toList();
+  }
+
+  private static byte[] encode(Reply reply) {
+    return Wire.encode(Reply.class, reply);
+  }
+
+  /** Tasks of a larger order of magnitude go first, so that a worker's threads end together. */
+  private static List<Unclaimed> inRunningOrder(List<Unclaimed> tasks) {
+    int first = tasks.stream().anyMatch(each -> each.thieves.length > 0) ? tasks.size() / 2 : 0;
+    return IntStream.range(0, tasks.size())
+        .boxed()
+        .sorted(Comparator.comparingInt(i -> Math.abs(i - first)))
+        .map(tasks::get)
+        .sorted(Comparator.comparingInt(each -> Long.numberOfLeadingZeros(each.entry.cost)))
+        .toList();
+  }
+
+  private static int[] thieves(Stage.Offer offer, int workers) {
+    IntStream neighbours =
+        offer.toNeighbours() ? near(offer.worker(), workers, NEIGHBOURS) : IntStream.empty();
+    return IntStream.concat(Arrays.stream(offer.holders()), neighbours)
+        .filter(other -> other != offer.worker())
+        .distinct()
+        .sorted()
+        .toArray();
+  }
+
+  private static int[] withMost(Map<Integer, Integer> tasksByVictim) {
+    return tasksByVictim.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+        .limit(MAX_VICTIMS)
+        .mapToInt(Map.Entry::getKey)
+        .toArray();
+  }
+}

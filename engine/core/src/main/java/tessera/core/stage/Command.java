@@ -1,0 +1,63 @@
+package tessera.core.stage;
+
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** What {@link Stages} tells every worker's {@link StageRunner} about a step. */
+sealed interface Command {
+  /** Report all results and decisions that you hold. */
+  record Survey() implements Command {}
+
+  /** Keep a decision. */
+  record Keep(long key, byte[] value) implements Command {}
+
+  /** Run the tasks of your {@link Backlog.Share}, help others, and report the new results. */
+  record Run(List<Part> parts) implements Command {}
+
+  /** Report the summaries of the tasks that you alone are told. */
+  record Summarise(long stage) implements Command {}
+
+  /** Delete all results of these stages. */
+  record Drop(long[] stages) implements Command {}
+
+  /** One of the stages that run in a step. */
+  record Part(long stage, String kind, byte[] command, List<Source> inputs) {}
+
+  /** Where a stage's results are: a worker for each task, or {@link Stages#NOBODY}. */
+  record Source(long stage, int[] holders) {}
+
+  /** A value that so many workers keep. */
+  record Decision(long key, byte[] value, int keepers) {}
+
+  record Summary(int task, byte[] bytes) {}
+
+  /** What some workers report on any command. */
+  record Report(List<Holding> holdings, List<Decision> decisions, List<Summary> summaries) {
+    static final Report EMPTY = of(List.of());
+
+    static Report of(List<Holding> holdings) {
+      return new Report(holdings, List.of(), List.of());
+    }
+
+    Report with(Report other) {
+      Map<List<Object>, Decision> distinct = new LinkedHashMap<>();
+      for (Decision each : both(decisions, other.decisions)) {
+        distinct.merge(
+            List.of(each.key, ByteBuffer.wrap(each.value)),
+            each,
+            (one, two) -> new Decision(one.key, one.value, one.keepers + two.keepers));
+      }
+      return new Report(
+          both(holdings, other.holdings),
+          List.copyOf(distinct.values()),
+          both(summaries, other.summaries));
+    }
+
+    private static <T> List<T> both(List<T> one, List<T> other) {
+      return Stream.concat(one.stream(), other.stream()).toList();
+    }
+  }
+}

@@ -1,0 +1,188 @@
+package tessera.core.stage;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import tessera.protocol.Placement;
+
+/**
+ * The tasks that must run so that some results exist: those whose results are missing, and in turn
+ * those whose missing results they read. They run in <em>waves</em>, each a step with all the
+ * stages whose inputs are there. The work here grows with the tasks and the inputs that they list.
+ */
+final class Lineage {
+  /** What to tell the workers. */
+  record Wave(Command.Run command, Map<Integer, byte[]> shares) {}
+
+  /** The tasks of one stage that must run, or have their results copied. */
+  private static final class Missing {
+    final Stage stage;
+    final BitSet tasks = new BitSet();
+    final Map<Integer, Integer> pinnedTo = new HashMap<>();
+
+    /** The stages that must run first. */
+    final Set<Long> awaited = new HashSet<>();
+
+    Missing(Stage stage) {
+      this.stage = stage;
+    }
+  }
+
+  private final Holdings holdings;
+  private final Placement placement;
+  private final Map<Long, Missing> missing = new LinkedHashMap<>();
+
+  Lineage(Holdings holdings, Placement placement) {
+    this.holdings = holdings;
+    this.placement = placement;
+  }
+
+  /** Asks for results on any worker, and says whether some are missing. */
+  boolean want(Stage stage, IntStream tasks) {
+    int[] lost = tasks.filter(task -> holdings.of(stage, task).isEmpty()).toArray();
+    if (lost.length == 0) {
+      return false;
+    }
+    Missing own = missingOf(stage);
+    int[] added = Arrays.stream(lost).filter(task -> !own.tasks.get(task)).toArray();
+    Arrays.stream(added).forEach(own.tasks::set);
+    for (Stage.Input input : added.length == 0 ? List.<Stage.Input>of() : stage.inputs) {
+      if (want(input.stage(), readBy(added, input))) {
+        own.awaited.add(input.stage().identity());
+      }
+    }
+    return true;
+  }
+
+  /** Asks for results on given workers. */
+  void wantAt(Stage stage, IntUnaryOperator workerOfTask) {
+    Map<Integer, Integer> wanted = new TreeMap<>();
+    for (int task = 0; task < stage.tasks(); task++) {
+      int worker = workerOfTask.applyAsInt(task);
+      if (worker != Stages.NOBODY && !holdings.prefer(stage, task, worker)) {
+        wanted.put(task, worker);
+      }
+    }
+    if (!wanted.isEmpty()) {
+      want(stage, wanted.keySet().stream().mapToInt(Integer::intValue));
+      wanted.keySet().forEach(missingOf(stage).tasks::set);
+      missingOf(stage).pinnedTo.putAll(wanted);
+    }
+  }
+
+  /** The next wave, once the holdings have the results of the last. */
+  Optional<Wave> next() {
+    List<Missing> ready =
+        missing.values().stream()
+            .filter(each -> each.awaited.stream().noneMatch(missing::containsKey))
+            .toList();
+    if (ready.isEmpty()) {
+      return Optional.empty();
+    }
+    List<Command.Part> parts = new ArrayList<>();
+    List<Backlog.Entry> entries = new ArrayList<>();
+    List<Stage.Offer> offers = new ArrayList<>();
+    for (Missing each : ready) {
+      Stage stage = each.stage;
+      missing.remove(stage.identity());
+      int[] free = each.tasks.stream().filter(task -> !each.pinnedTo.containsKey(task)).toArray();
+      Iterator<Stage.Offer> dealt = deal(stage, free).iterator();
+      for (int task : each.tasks.stream().toArray()) {
+        Integer pinned = each.pinnedTo.get(task);
+        entries.add(entry(parts.size(), stage, task, pinned != null));
+        offers.add(pinned == null ? dealt.next() : new Stage.Offer(pinned, new int[0], false));
+      }
+      List<Command.Source> inputs =
+          stage.inputs.stream()
+              .map(
+                  input ->
+                      new Command.Source(input.stage().identity(), holdings.holders(input.stage())))
+              .toList();
+      parts.add(new Command.Part(stage.identity(), stage.kind, stage.command, inputs));
+    }
+    return Optional.of(
+        new Wave(new Command.Run(parts), Backlog.shares(entries, offers, placement)));
+  }
+
+  /** Who is offered each of some ascending tasks. */
+  List<Stage.Offer> deal(Stage stage, int[] tasks) {
+    if (tasks.length == 0) {
+      return List.of();
+    } else if (stage.dealer.isPresent()) {
+      return stage.dealer.get().deal(tasks, placement);
+    }
+    int[] even = inIntervals(stage, tasks);
+    return IntStream.range(0, tasks.length)
+        .map(i -> holderOfListedInput(stage, tasks[i]).orElse(even[i]))
+        .mapToObj(worker -> new Stage.Offer(worker, new int[0], true))
+        .toList();
+  }
+
+  private Backlog.Entry entry(int part, Stage stage, int task, boolean pinned) {
+    long cost = Math.max(1, stage.costs.applyAsLong(task));
+    Optional<Holding> original = holdings.of(stage, task);
+    if (original.isPresent()) {
+      return new Backlog.Entry(
+          part, task, cost, new byte[0], List.of(), true, original.get().worker());
+    }
+    List<Optional<int[]>> inputs =
+        stage.inputs.stream().map(input -> input.listed().map(each -> each.apply(task))).toList();
+    return new Backlog.Entry(
+        part, task, cost, stage.arguments.apply(task), inputs, pinned, Stages.NOBODY);
+  }
+
+  private Optional<Integer> holderOfListedInput(Stage stage, int task) {
+    for (Stage.Input input : stage.inputs) {
+      for (int read : input.listed().map(each -> each.apply(task)).orElse(new int[0])) {
+        return holdings.of(input.stage(), read).map(Holding::worker);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Consecutive tasks for each worker, of a cost in proportion to its threads. */
+  private int[] inIntervals(Stage stage, int[] tasks) {
+    List<Placement.Machine> machines = placement.machines();
+    double[] costs =
+        Arrays.stream(tasks)
+            .mapToDouble(task -> Math.max(1, stage.costs.applyAsLong(task)))
+            .toArray();
+    double perThread =
+        Arrays.stream(costs).sum() / machines.stream().mapToInt(Placement.Machine::threads).sum();
+    int[] workers = new int[tasks.length];
+    double room = perThread * machines.getFirst().threads();
+    for (int i = 0, worker = 0; i < tasks.length; room -= costs[i++]) {
+      while (worker + 1 < machines.size() && room < costs[i] / 2) {
+        room += perThread * machines.get(++worker).threads();
+      }
+      workers[i] = worker;
+    }
+    return workers;
+  }
+
+  private Missing missingOf(Stage stage) {
+    return missing.computeIfAbsent(stage.identity(), _ -> new Missing(stage));
+  }
+
+  private static IntStream readBy(int[] tasks, Stage.Input input) {
+    if (input.listed().isEmpty()) {
+      return IntStream.range(0, input.stage().tasks());
+    }
+    BitSet read = new BitSet();
+    for (int task : tasks) {
+      Arrays.stream(input.listed().get().apply(task)).forEach(read::set);
+    }
+    return read.stream();
+  }
+}

@@ -1,0 +1,44 @@
+package tessera.core.stage;
+
+import java.util.List;
+import tessera.protocol.Wire;
+
+/** What workers ask each other while tasks run. */
+sealed interface Request {
+  /**
+   * Send blocks of some results, as {@link Transfer} describes.
+   *
+   * @param skipped how many blocks of the first task have been sent already
+   * @param maxBytes an answer ends with the block that reaches this size
+   */
+  record Fetch(long stage, int[] tasks, Selection selection, int skipped, int maxBytes)
+      implements Request {}
+
+  /** Which of a result's blocks are wanted. */
+  sealed interface Selection {}
+
+  record Whole() implements Selection {}
+
+  /** The arguments of {@link Result#blocks(int, long, long)}. */
+  record Keys(int section, long first, long last) implements Selection {}
+
+  /** For {@link Work#select}, of one of the step's stages. */
+  record Question(int part, byte[] question) implements Selection {}
+
+  /** Give the thief the unclaimed task nearest to this one, or only say how many there are. */
+  record Steal(int thief, boolean take, int nearTask) implements Request {}
+
+  /**
+   * Let the helper run a task that is overdue here, or only say whether there is one.
+   *
+   * @param paces for each stage of the step, the helper's nanoseconds for a unit of cost, or 0
+   */
+  record BackUp(int helper, boolean take, List<Double> paces) implements Request {}
+
+  /** The task has been finished elsewhere. */
+  record Cancel(int part, int task) implements Request {}
+
+  default byte[] encode() {
+    return Wire.encode(Request.class, this);
+  }
+}

@@ -1,0 +1,122 @@
+package tessera.core.stage;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import tessera.core.input.LocalFile;
+import tessera.core.input.LocalFiles;
+
+/**
+ * The results that one worker holds. Safe for any thread.
+ *
+ * <p>A stage's results lie one after another in a few files, one for each task that ran at once,
+ * since an open file takes descriptors and a buffer. A file goes when no result has a block in it.
+ */
+final class Results {
+  /** So much of the heap may hold results. The rest are left to the page cache and the disk. */
+  private static final int HEAP_FRACTION = 8;
+
+  private final LocalFiles localFiles;
+  private final Map<Long, Map<Integer, Result>> byStage = new TreeMap<>();
+  private final Set<LocalFile> files = new LinkedHashSet<>();
+
+  /** By stage, the files that no task is writing. */
+  private final Map<Long, Deque<LocalFile>> idle = new HashMap<>();
+
+  private final AtomicLong heapLeft = new AtomicLong();
+  private long heapLimit = -1;
+
+  Results(LocalFiles localFiles) {
+    this.localFiles = localFiles;
+  }
+
+  synchronized Optional<Result> find(long stage, int task) {
+    return Optional.ofNullable(byStage.getOrDefault(stage, Map.of()).get(task));
+  }
+
+  /** One that the driver knows to be here. */
+  Result get(long stage, int task) {
+    return find(stage, task)
+        .orElseThrow(() -> new IllegalStateException("the result of task " + task + " is gone"));
+  }
+
+  synchronized void put(long stage, int task, Result result) {
+    byStage.computeIfAbsent(stage, _ -> new TreeMap<>()).put(task, result);
+  }
+
+  synchronized List<Holding> holdings(int worker) {
+    List<Holding> all = new ArrayList<>();
+    byStage.forEach(
+        (stage, results) ->
+            results.forEach((task, result) -> all.add(Holding.of(stage, task, worker, result))));
+    return all;
+  }
+
+  /** A file for one task to write, until it gives it back. */
+  synchronized LocalFile takeFile(long stage, long heapBytes) {
+    if (heapLimit < 0) {
+      heapLimit = heapBytes / HEAP_FRACTION;
+      heapLeft.set(heapLimit);
+    }
+    LocalFile file = idle.computeIfAbsent(stage, _ -> new ArrayDeque<>()).poll();
+    if (file == null) {
+      file = localFiles.createSharing(heapLeft, heapLimit);
+      files.add(file);
+    }
+    return file;
+  }
+
+  synchronized void giveBack(long stage, LocalFile file) {
+    idle.computeIfAbsent(stage, _ -> new ArrayDeque<>()).push(file);
+  }
+
+  synchronized boolean hasFile(LocalFile file) {
+    return files.contains(file);
+  }
+
+  /** Only while no task runs. */
+  synchronized void drop(long[] stages) {
+    for (long stage : stages) {
+      byStage.remove(stage);
+    }
+    Set<LocalFile> used = new HashSet<>();
+    for (Map<Integer, Result> results : byStage.values()) {
+      results.values().forEach(each -> each.blocks().forEach(b -> used.add(b.bytes().file())));
+    }
+    files.stream().filter(file -> !used.contains(file)).forEach(LocalFile::close);
+    files.retainAll(used);
+    idle.values().forEach(each -> each.retainAll(used));
+    heapLeft.set(Math.max(0, heapLimit - heapBytes()));
+  }
+
+  synchronized long heapBytes() {
+    return files.stream().mapToLong(LocalFile::heapBytes).sum();
+  }
+
+  synchronized long diskBytes() {
+    return files.stream().mapToLong(LocalFile::bytes).sum() - heapBytes();
+  }
+
+  /** Only while nobody reads or writes a result. */
+  synchronized void limitHeap(long bytes) {
+    if (bytes >= heapLimit) {
+      return;
+    }
+    heapLimit = bytes;
+    long left = bytes;
+    for (LocalFile file : files) {
+      file.limitHeap(Math.min(left, file.heapBytes()));
+      left -= file.heapBytes();
+    }
+    heapLeft.set(left);
+  }
+}

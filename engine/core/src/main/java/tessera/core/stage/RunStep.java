@@ -1,0 +1,289 @@
+package tessera.core.stage;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tessera.core.input.LocalFile;
+import tessera.core.input.LocalFiles;
+import tessera.core.step.Aborted;
+import tessera.core.step.Step;
+import tessera.core.step.TaskThread;
+import tessera.core.step.TaskThreads;
+import tessera.protocol.Activity;
+import tessera.protocol.Placement;
+import tessera.protocol.Wire;
+
+/** One worker's part in a step that runs tasks. Each result is kept as soon as its task ends. */
+final class RunStep implements Step {
+  /** The temporary files of all tasks may keep this fraction of the heap. */
+  private static final int TEMPORARY_HEAP_FRACTION = 6;
+
+  private final List<Command.Part> parts;
+  private final List<Work> works;
+  private final Backlog backlog;
+  private final Results results;
+  private final LocalFiles files;
+  private final Placement.Machine machine;
+  private final int worker;
+  private final Queue<Holding> made = new ConcurrentLinkedQueue<>();
+
+  RunStep(
+      List<Command.Part> parts,
+      List<Work> works,
+      Backlog backlog,
+      Results results,
+      LocalFiles files,
+      Placement.Machine machine,
+      int worker) {
+    this.parts = parts;
+    this.works = works;
+    this.backlog = backlog;
+    this.results = results;
+    this.files = files;
+    this.machine = machine;
+    this.worker = worker;
+  }
+
+  @Override
+  public void run(TaskThreads threads) throws IOException {
+    int width = works.stream().mapToInt(Work::maxThreads).reduce(threads.count(), Math::min);
+    threads.forEach(width, (thread, _) -> runAll(backlog::claim, thread));
+    threads.forEach(1, (thread, _) -> runAll(backlog::backUp, thread));
+  }
+
+  @Override
+  public byte[] answer(byte[] request) {
+    return switch (Wire.decode(Request.class, request)) {
+      case Request.Fetch fetch ->
+          Transfer.answer(fetch, task -> select(fetch.stage(), task, fetch.selection()));
+      case Request.Steal steal -> backlog.answer(steal);
+      case Request.BackUp backUp -> backlog.answer(backUp);
+      case Request.Cancel cancel -> backlog.answer(cancel);
+    };
+  }
+
+  /** A worker that only watches its neighbours is not what the step waits for. */
+  @Override
+  public Optional<Activity> activity() {
+    int percent = backlog.percentClaimed();
+    return Optional.of(
+        backlog
+            .runningPart()
+            .or(() -> Optional.of(0).filter(_ -> percent < 100))
+            .map(part -> Activity.of(parts.get(part).kind()).withPercent(percent))
+            .orElse(Activity.EXCHANGING));
+  }
+
+  @Override
+  public byte[] finish(TaskThreads threads) {
+    return Wire.encode(Command.Report.class, Command.Report.of(List.copyOf(made)));
+  }
+
+  @Override
+  public byte[] combine(byte[] report, byte[] other) {
+    return Wire.combine(Command.Report.class, report, other, Command.Report::with);
+  }
+
+  private List<Block> select(long stage, int task, Request.Selection selection) {
+    Result result = results.get(stage, task);
+    return switch (selection) {
+      case Request.Whole _ -> result.blocks();
+      case Request.Keys(int section, long first, long last) -> result.blocks(section, first, last);
+      case Request.Question(int part, byte[] question) -> works.get(part).select(result, question);
+    };
+  }
+
+  private void runAll(Function<TaskThread, Optional<Backlog.Run>> source, TaskThread thread)
+      throws IOException {
+    for (var next = source.apply(thread); next.isPresent(); next = source.apply(thread)) {
+      try (Running task = new Running(next.get(), thread)) {
+        task.runUnlessCancelled();
+      }
+      backlog.ended(next.get(), thread);
+    }
+  }
+
+  private final class Running implements TaskThread, AutoCloseable {
+    private final Backlog.Run run;
+    private final Backlog.Entry entry;
+    private final Command.Part part;
+    private final TaskThread thread;
+    private final LocalFile file;
+    private final Result.Writer output;
+    private final List<CompletableFuture<byte[]>> unanswered = new ArrayList<>();
+    private @Nullable LocalFile temporary;
+
+    Running(Backlog.Run run, TaskThread thread) {
+      this.run = run;
+      this.thread = thread;
+      entry = run.entry;
+      part = parts.get(entry.part());
+      file = results.takeFile(part.stage(), machine.heapBytes());
+      output = new Result.Writer(entry.task(), file, results::hasFile);
+    }
+
+    void runUnlessCancelled() throws IOException {
+      try {
+        run();
+      } catch (Aborted aborted) {
+        if (!run.isCancelled()) {
+          throw aborted;
+        }
+        thread.checkAborted();
+        // No request may reach a worker that has gone on to the next step.
+        unanswered.forEach(thread::await);
+      }
+    }
+
+    private void run() throws IOException {
+      checkAborted();
+      Result result = entry.original() == Stages.NOBODY ? compute() : copy();
+      results.put(part.stage(), entry.task(), result);
+      made.add(Holding.of(part.stage(), entry.task(), worker, result));
+    }
+
+    private Result compute() throws IOException {
+      long startNanos = nowNanos();
+      byte[] summary = works.get(entry.part()).run(new View());
+      return output.finish(summary, nowNanos() - startNanos);
+    }
+
+    private Result copy() {
+      var holder = new TreeMap<>(Map.of(entry.original(), new int[] {entry.task()}));
+      return Result.Writer.copy(transfer().fetch(part.stage(), holder, new Request.Whole(), file));
+    }
+
+    private Transfer transfer() {
+      return new Transfer(this, worker, machine);
+    }
+
+    @Override
+    public void close() {
+      results.giveBack(part.stage(), file);
+      Optional.ofNullable(temporary).ifPresent(LocalFile::close);
+    }
+
+    @Override
+    public void checkAborted() {
+      thread.checkAborted();
+      if (run.isCancelled()) {
+        throw new Aborted();
+      }
+    }
+
+    @Override
+    public int index() {
+      return thread.index();
+    }
+
+    @Override
+    public ByteBuffer message(int to, int maxBytes) {
+      throw new UnsupportedOperationException("a task may run twice, so it sends no messages");
+    }
+
+    @Override
+    public void send() {
+      throw new IllegalStateException("no message was begun");
+    }
+
+    @Override
+    public CompletableFuture<byte[]> ask(int other, byte[] request) {
+      CompletableFuture<byte[]> answer = thread.ask(other, request);
+      unanswered.removeIf(CompletableFuture::isDone);
+      unanswered.add(answer);
+      return answer;
+    }
+
+    @Override
+    public <T> T await(CompletableFuture<T> answer) {
+      return thread.await(answer);
+    }
+
+    @Override
+    public long nowNanos() {
+      return thread.nowNanos();
+    }
+
+    private final class View implements Task {
+      @Override
+      public int index() {
+        return entry.task();
+      }
+
+      @Override
+      public byte[] argument() {
+        return entry.argument();
+      }
+
+      @Override
+      public TaskThread thread() {
+        return Running.this;
+      }
+
+      @Override
+      public Result.Writer output() {
+        return output;
+      }
+
+      @Override
+      public List<Block> read(int input, int section, long first, long last) {
+        return gather(input, new Request.Keys(section, first, last));
+      }
+
+      @Override
+      public List<Block> select(int input, byte[] question) {
+        return gather(input, new Request.Question(entry.part(), question));
+      }
+
+      private List<Block> gather(int input, Request.Selection selection) {
+        Command.Source source = part.inputs().get(input);
+        int[] holders = source.holders();
+        Map<Integer, IntStream.Builder> byHolder = new HashMap<>();
+        entry
+            .inputs()
+            .get(input)
+            .map(Arrays::stream)
+            .orElseGet(() -> IntStream.range(0, holders.length))
+            .forEach(
+                task ->
+                    byHolder.computeIfAbsent(holders[task], _ -> IntStream.builder()).add(task));
+        NavigableMap<Integer, int[]> tasks = new TreeMap<>();
+        byHolder.forEach((holder, its) -> tasks.put(holder, its.build().toArray()));
+
+        List<Block> blocks = new ArrayList<>();
+        for (int task : Objects.requireNonNullElse(tasks.remove(worker), new int[0])) {
+          blocks.addAll(RunStep.this.select(source.stage(), task, selection));
+        }
+        if (!tasks.isEmpty()) {
+
+          blocks.addAll(transfer().fetch(source.stage(), tasks, selection, temporaryFile()));
+        }
+        blocks.sort(Comparator.comparingInt(Block::task));
+        return blocks;
+      }
+
+      @Override
+      public LocalFile temporaryFile() {
+        if (temporary == null) {
+          temporary = files.createTemporary(machine.heapBytes() / TEMPORARY_HEAP_FRACTION);
+        }
+        return temporary;
+      }
+    }
+  }
+}

@@ -1,0 +1,256 @@
+package tessera.core.stage;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import tessera.core.input.BadRecords;
+import tessera.core.input.Scan;
+import tessera.core.input.ScanStep;
+import tessera.core.input.Split;
+import tessera.core.input.SplitAssignment;
+import tessera.protocol.Placement;
+import tessera.protocol.Wire;
+
+/**
+ * A stage whose tasks read the splits of an input: one each, or several adjacent ones if there are
+ * very many. A split is read where it is stored if possible. Its first read settles its checksum
+ * and counts its bad records, and any later read must find the same checksum.
+ */
+public final class ScanStage {
+  /** More would not even out the threads any better, and each consumer reads from every task. */
+  private static final int TASKS_PER_THREAD = 32;
+
+  /** Makes one task's result. */
+  @FunctionalInterface
+  public interface Reader {
+    /** Called for each of its splits, in order. */
+    ScanStep.Outcome read(ScanStep.Task split) throws IOException;
+
+    /** Returns the task's entry in {@link Found#summaries}. */
+    default byte[] finish() throws IOException {
+      return new byte[0];
+    }
+  }
+
+  /**
+   * What the first read of all splits found.
+   *
+   * @param reports each split's {@link ScanStep.Outcome#report}
+   * @param summaries each task's
+   */
+  public record Found(
+      Scan.Fingerprint fingerprint,
+      long badRecords,
+      List<byte[]> reports,
+      List<byte[]> summaries) {}
+
+  private record Sizes(long splitBytes, long taskBytes) {}
+
+  private record Argument(List<ScanStep.Task> splits) {}
+
+  private record Summary(List<ScanStep.Outcome> splits, byte[] own) {}
+
+  private final Stages stages;
+  private final Stage unlisted;
+  private final Scan scan;
+  private final Scan.Fingerprint fingerprint;
+
+  /** Each task's first split, and then the number of splits. */
+  private final int[] starts;
+
+  private final Stage stage;
+
+  private ScanStage(Stages stages, Stage unlisted, Scan scan, Scan.Fingerprint fingerprint) {
+    this.stages = stages;
+    this.unlisted = unlisted;
+    this.scan = scan;
+    this.fingerprint = fingerprint;
+    starts = group(scan.splits(), fingerprint.taskBytes());
+    Stage listed =
+        Stage.of(unlisted.kind, unlisted.command, starts.length - 1)
+            .identifiedBy(fingerprint.splitBytes())
+            .identifiedBy(fingerprint.taskBytes())
+            .identifiedBy(Scan.hashOfFiles(scan.splits()))
+            .withArguments(this::argumentOf)
+            .withCosts(task -> bytesOf(splitsOf(task)))
+            .dealtBy(this::deal);
+    boolean settled =
+        Arrays.stream(fingerprint.checksums()).noneMatch(each -> each == ScanStep.UNKNOWN_CHECKSUM);
+    stage =
+        settled
+            ? listed.expecting(task -> digest(splitsOf(task).mapToLong(this::checksumOf)))
+            : listed;
+  }
+
+  /** Lists an input whose load is not recorded yet. Every epoch gets the same tasks. */
+  public static ScanStage first(Stages stages, String kind, byte[] command, Scan.Source source)
+      throws IOException {
+    Stage unlisted = Stage.of(kind, command, 0);
+    List<Scan> listed = new ArrayList<>();
+    Sizes sizes =
+        stages.decide(
+            "sizes of splits",
+            unlisted.identity(),
+            Sizes.class,
+            () -> {
+              listed.add(Scan.list(source, stages.placement()));
+              return sizesOf(listed.getFirst(), stages.placement());
+            });
+    Scan scan = listed.isEmpty() ? Scan.list(source, sizes.splitBytes) : listed.getFirst();
+    Scan.Fingerprint unread = scan.fingerprint();
+    return new ScanStage(
+        stages,
+        unlisted,
+        scan,
+        new Scan.Fingerprint(
+            sizes.splitBytes, unread.files(), unread.checksums(), sizes.taskBytes));
+  }
+
+  /** Lists an input again for the same stage, or says that it has changed. */
+  public static ScanStage again(
+      Stages stages,
+      String kind,
+      byte[] command,
+      Scan.Source source,
+      Scan.Fingerprint recorded,
+      String location)
+      throws IOException {
+    Scan scan = Scan.listAgain(source, recorded, location);
+    return new ScanStage(stages, Stage.of(kind, command, 0), scan, recorded);
+  }
+
+  /** The worker's side: each task gets a reader of its own. */
+  public static Work work(Function<Task, Reader> readers) {
+    return task -> {
+      Reader reader = readers.apply(task);
+      List<ScanStep.Outcome> outcomes = new ArrayList<>();
+      for (ScanStep.Task split : Wire.decode(Argument.class, task.argument()).splits) {
+        task.thread().checkAborted();
+        outcomes.add(reader.read(split));
+        split.verify(outcomes.getLast().checksum());
+      }
+      task.output().digest(digest(outcomes.stream().mapToLong(ScanStep.Outcome::checksum)));
+      return Wire.encode(Summary.class, new Summary(outcomes, reader.finish()));
+    };
+  }
+
+  public Scan scan() {
+    return scan;
+  }
+
+  public Stage stage() {
+    return stage;
+  }
+
+  /** A task's splits, by their positions in the {@link #scan}. */
+  public IntStream splitsOf(int task) {
+    return IntStream.range(starts[task], starts[task + 1]);
+  }
+
+  /** The same stage, once its checksums are settled. Only this one may be another's input. */
+  public ScanStage verifiedBy(Scan.Fingerprint settled) {
+    return new ScanStage(stages, unlisted, scan, settled);
+  }
+
+  /** Has every split read, and tells of its bad records. It belongs in a decision. */
+  public Found read() {
+    int[] holders = stages.holders(stage);
+    int held =
+        IntStream.range(0, holders.length)
+            .map(task -> holders[task] == Stages.NOBODY ? 0 : starts[task + 1] - starts[task])
+            .sum();
+    long[] checksums = new long[scan.splits().size()];
+    if (held > 0) {
+      stages.note(
+          "workers still hold %d of the input's %d splits".formatted(held, checksums.length));
+    }
+    List<byte[]> reports = new ArrayList<>();
+    List<byte[]> summaries = new ArrayList<>();
+    BadRecords[] bad = {BadRecords.NONE};
+    stages.forEachSummary(
+        stage,
+        (bytes, _) -> {
+          Summary summary = Wire.decode(Summary.class, bytes);
+          summaries.add(summary.own);
+          for (ScanStep.Outcome split : summary.splits) {
+            checksums[reports.size()] = split.checksum();
+            reports.add(split.report());
+            bad[0] = split.badRecords().count() == 0 ? bad[0] : bad[0].with(split.badRecords());
+          }
+        });
+    bad[0].check(scan.maxBadRecords());
+    bad[0].report().forEach(stages::note);
+    var settled =
+        new Scan.Fingerprint(
+            fingerprint.splitBytes(), fingerprint.files(), checksums, fingerprint.taskBytes());
+    return new Found(settled, bad[0].count(), reports, summaries);
+  }
+
+  private static Sizes sizesOf(Scan scan, Placement placement) {
+    long threads = placement.machines().stream().mapToInt(Placement.Machine::threads).sum();
+    long bytes = scan.splits().stream().mapToLong(Split::bytes).sum();
+    return new Sizes(scan.splitBytes(), bytes / (TASKS_PER_THREAD * threads));
+  }
+
+  private static int[] group(List<Split> splits, long taskBytes) {
+    IntStream.Builder starts = IntStream.builder();
+    long bytes = 0;
+    for (int split = 0; split < splits.size(); split++) {
+      long own = Math.max(1, splits.get(split).bytes());
+      if (split == 0 || bytes + own > taskBytes) {
+        starts.add(split);
+        bytes = 0;
+      }
+      bytes += own;
+    }
+    return starts.add(splits.size()).build().toArray();
+  }
+
+  private static long digest(LongStream checksums) {
+    return checksums.reduce(0, Stage::hash);
+  }
+
+  private long checksumOf(int split) {
+    return fingerprint.checksums()[split];
+  }
+
+  private long bytesOf(IntStream splits) {
+    return splits.mapToLong(split -> scan.splits().get(split).bytes()).sum();
+  }
+
+  private byte[] argumentOf(int task) {
+    var splits = splitsOf(task).mapToObj(split -> scan.taskOf(split, checksumOf(split))).toList();
+    return Wire.encode(Argument.class, new Argument(splits));
+  }
+
+  /** Text costs more to send than to parse, so only a compressed task leaves its holders. */
+  private List<Stage.Offer> deal(int[] tasks, Placement placement) {
+    List<Split> joined = Arrays.stream(tasks).mapToObj(this::joined).toList();
+    long inputBytes = bytesOf(IntStream.range(0, scan.splits().size()));
+    SplitAssignment assignment = SplitAssignment.ofSome(joined, inputBytes, placement);
+    List<Stage.Offer> offers = new ArrayList<>();
+    for (int i = 0; i < tasks.length; i++) {
+      int reader = assignment.readerOf[i];
+      int[] holders = assignment.holders[i];
+      boolean travels =
+          joined.get(i).isCompressed() || Arrays.stream(holders).allMatch(each -> each == reader);
+      offers.add(new Stage.Offer(reader, holders, travels));
+    }
+    return offers;
+  }
+
+  /** One split of the task's size, which lies where its middle one does. */
+  private Split joined(int task) {
+    Split middle = scan.splits().get((starts[task] + starts[task + 1]) / 2);
+    long stored =
+        splitsOf(task)
+            .mapToObj(scan.splits()::get)
+            .mapToLong(each -> each.end() - each.start())
+            .sum();
+    return new Split(middle.location(), 0, stored, bytesOf(splitsOf(task)), "", middle.hosts());
+  }
+}

@@ -1,0 +1,156 @@
+package tessera.core.stage;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
+import tessera.api.Partitioner;
+import tessera.protocol.Placement;
+import tessera.protocol.encoding.Bytes;
+
+/**
+ * Describes some tasks of one kind. Each task's result must follow from what the stage's {@link
+ * #identity} covers, and not from the worker that runs it: a consumer may be given results from
+ * different workers and epochs. Immutable.
+ */
+public final class Stage {
+  /**
+   * Who is given a task first, and who may steal it.
+   *
+   * @param holders workers that have the task's input at hand
+   * @param toNeighbours whether the worker's neighbours may steal it too
+   */
+  record Offer(int worker, int[] holders, boolean toNeighbours) {}
+
+  /** Makes an offer for each of some ascending tasks. */
+  @FunctionalInterface
+  interface Dealer {
+    List<Offer> deal(int[] tasks, Placement placement);
+  }
+
+  /** A stage whose results are read: by each task, those listed or else all. */
+  record Input(Stage stage, Optional<IntFunction<int[]>> listed) {}
+
+  final String kind;
+  final byte[] command;
+  private final int tasks;
+  private long identity;
+
+  // Set only on a copy that is about to be returned.
+  List<Input> inputs = List.of();
+  IntFunction<byte[]> arguments = _ -> new byte[0];
+  IntToLongFunction costs = _ -> 1;
+  Optional<Dealer> dealer = Optional.empty();
+  Optional<IntToLongFunction> digests = Optional.empty();
+
+  private Stage(String kind, byte[] command, int tasks, long identity) {
+    this.kind = kind;
+    this.command = command;
+    this.tasks = tasks;
+    this.identity = identity;
+  }
+
+  /**
+   * @param kind as workers {@linkplain StageRunner#define define} it; users see it as what a worker
+   *     is doing
+   * @param command what every task is told
+   */
+  public static Stage of(String kind, byte[] command, int tasks) {
+    return new Stage(kind, command, tasks, hash(hash(tasks, kind), command));
+  }
+
+  /** A hash of the kind, the command, the number of tasks, and the identities of the inputs. */
+  public long identity() {
+    return identity;
+  }
+
+  public int tasks() {
+    return tasks;
+  }
+
+  /** Adds to the identity a hash of something else that the results depend on. */
+  public Stage identifiedBy(long hash) {
+    return with(copy -> copy.identity = hash(identity, hash));
+  }
+
+  /** What single tasks are told. The identity does not cover it. */
+  public Stage withArguments(IntFunction<byte[]> ofTask) {
+    return with(copy -> copy.arguments = ofTask);
+  }
+
+  /** How long each task takes, in any unit. */
+  public Stage withCosts(IntToLongFunction ofTask) {
+    return with(copy -> copy.costs = ofTask);
+  }
+
+  /** Adds an input, all of whose results every task reads. */
+  public Stage reading(Stage input) {
+    return reading(new Input(input, Optional.empty()));
+  }
+
+  /** Adds an input, of which each task reads the results of some ascending tasks. */
+  public Stage reading(Stage input, IntFunction<int[]> ofTask) {
+    return reading(new Input(input, Optional.of(ofTask)));
+  }
+
+  /**
+   * Says who is given each task first. Otherwise that is whoever holds the first result that the
+   * task lists, and tasks that list none are dealt in even intervals.
+   */
+  public Stage preferring(IntUnaryOperator workerOfTask) {
+    return dealtBy(
+        (wanted, _) ->
+            Arrays.stream(wanted)
+                .mapToObj(task -> new Offer(workerOfTask.applyAsInt(task), new int[0], true))
+                .toList());
+  }
+
+  Stage dealtBy(Dealer chosen) {
+    return with(copy -> copy.dealer = Optional.of(chosen));
+  }
+
+  /** Results with another {@linkplain Result.Writer#digest digest} do not count. */
+  Stage expecting(IntToLongFunction digestOfTask) {
+    return with(copy -> copy.digests = Optional.of(digestOfTask));
+  }
+
+  /** Adds a number to a hash. */
+  public static long hash(long hash, long value) {
+    return Partitioner.mix(Partitioner.mix(hash + 1) ^ value);
+  }
+
+  /** Adds bytes to a hash. */
+  public static long hash(long hash, byte[] bytes) {
+    long all = hash(hash, bytes.length);
+    byte[] padded = Arrays.copyOf(bytes, bytes.length + Long.BYTES);
+    for (int at = 0; at < bytes.length; at += Long.BYTES) {
+      all = hash(all, Bytes.getLong(padded, at));
+    }
+    return all;
+  }
+
+  static long hash(long hash, String text) {
+    return hash(hash, text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private Stage reading(Input input) {
+    return identifiedBy(input.stage.identity)
+        .with(copy -> copy.inputs = Stream.concat(inputs.stream(), Stream.of(input)).toList());
+  }
+
+  private Stage with(Consumer<Stage> change) {
+    Stage copy = new Stage(kind, command, tasks, identity);
+    copy.inputs = inputs;
+    copy.arguments = arguments;
+    copy.costs = costs;
+    copy.dealer = dealer;
+    copy.digests = digests;
+    change.accept(copy);
+    return copy;
+  }
+}

@@ -1,0 +1,103 @@
+package tessera.core.stage;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import tessera.core.input.LocalFiles;
+import tessera.core.step.Step;
+import tessera.protocol.Placement;
+import tessera.protocol.Wire;
+
+/**
+ * One table's stages on one worker: it makes the steps that {@link Stages} commands, and keeps the
+ * results and decisions from epoch to epoch. They go when the job's {@link LocalFiles} do.
+ */
+public final class StageRunner {
+  private final LocalFiles files;
+  private final Results results;
+  private final Map<String, BiFunction<byte[], Placement.Machine, Work>> kinds = new HashMap<>();
+  private final Map<Long, byte[]> decisions = new TreeMap<>();
+
+  public StageRunner(LocalFiles files) {
+    this.files = files;
+    results = new Results(files);
+  }
+
+  /** Says how to make the work of a kind of stage, from its command and for this machine. */
+  public void define(String kind, BiFunction<byte[], Placement.Machine, Work> work) {
+    if (kinds.put(kind, work) != null) {
+      throw new IllegalArgumentException("two kinds of stage are called " + kind);
+    }
+  }
+
+  /** The arguments are those of {@link tessera.core.step.InputTable#step}. */
+  public Step step(Placement placement, int worker, byte[] common, byte[] own) {
+    return switch (Wire.decode(Command.class, common)) {
+      case Command.Survey _ -> {
+        List<Command.Decision> kept = new ArrayList<>();
+        decisions.forEach((key, value) -> kept.add(new Command.Decision(key, value, 1)));
+        yield reporting(new Command.Report(results.holdings(worker), kept, List.of()));
+      }
+      case Command.Keep(long key, byte[] value) -> {
+        decisions.put(key, value);
+        yield reporting(Command.Report.EMPTY);
+      }
+      case Command.Run(List<Command.Part> parts) -> {
+        Placement.Machine machine = placement.machines().get(worker);
+        List<Work> works =
+            parts.stream()
+                .map(part -> definitionOf(part.kind()).apply(part.command(), machine))
+                .toList();
+        Backlog backlog = new Backlog(worker, placement.workers(), parts.size(), own);
+        yield new RunStep(parts, works, backlog, results, files, machine, worker);
+      }
+      case Command.Summarise(long stage) -> {
+        int[] tasks = own.length == 0 ? new int[0] : Wire.decode(int[].class, own);
+        List<Command.Summary> summaries =
+            Arrays.stream(tasks).mapToObj(task -> summaryOf(stage, task)).toList();
+        yield reporting(new Command.Report(List.of(), List.of(), summaries));
+      }
+      case Command.Drop(long[] stages) -> {
+        results.drop(stages);
+        yield reporting(Command.Report.EMPTY);
+      }
+    };
+  }
+
+  /** A result, if this worker holds it. Callable from any thread, and in rounds. */
+  public Optional<Result> result(long stage, int task) {
+    return results.find(stage, task);
+  }
+
+  /** The bytes of results that are on the heap. */
+  public long heapBytes() {
+    return results.heapBytes();
+  }
+
+  public long diskBytes() {
+    return results.diskBytes();
+  }
+
+  /** Moves results to the disk until no more bytes are on the heap. Nobody may be reading any. */
+  public void limitHeap(long bytes) {
+    results.limitHeap(bytes);
+  }
+
+  private BiFunction<byte[], Placement.Machine, Work> definitionOf(String kind) {
+    return Objects.requireNonNull(kinds.get(kind), kind);
+  }
+
+  private Command.Summary summaryOf(long stage, int task) {
+    return new Command.Summary(task, results.get(stage, task).summary().bytes().read(new byte[0]));
+  }
+
+  private static Step reporting(Command.Report own) {
+    return Step.reporting(Command.Report.class, own, Command.Report::with);
+  }
+}

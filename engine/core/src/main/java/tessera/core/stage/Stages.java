@@ -1,0 +1,224 @@
+package tessera.core.stage;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.function.IntUnaryOperator;
+import java.util.function.LongPredicate;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import tessera.core.step.Steps;
+import tessera.protocol.Placement;
+import tessera.protocol.Wire;
+
+/**
+ * One table's stages in one epoch, as the driver's task directs them. It begins by asking the
+ * workers what they hold. Every method may run steps.
+ */
+public final class Stages {
+  /** In place of a worker. */
+  public static final int NOBODY = -1;
+
+  /** What one step reports of summaries, unless a single one is larger. */
+  private static final int MAX_SUMMARY_BYTES = 16 << 20;
+
+  /** A shorter time shows mostly how soon a JVM was warm, and not how fast its machine is. */
+  private static final double MIN_TIMED_NANOS = 5e9;
+
+  /** Makes a decision. */
+  @FunctionalInterface
+  public interface Decider<T> {
+    T decide() throws IOException;
+  }
+
+  private final Steps steps;
+  private final Holdings holdings = new Holdings();
+  private final Map<Long, Command.Decision> decisions = new HashMap<>();
+
+  /** The stages that this epoch has asked for, and all that they read. */
+  private final Set<Long> used = new HashSet<>();
+
+  /** The steps' commands must reach each worker's {@link StageRunner#step}. */
+  public Stages(Steps steps) {
+    this.steps = steps;
+    Command.Report held = run(new Command.Survey(), Map.of());
+    holdings.addAll(held.holdings());
+    // A decision that reached only some workers may have been made again without them.
+    Comparator<Command.Decision> byKeepers =
+        Comparator.comparingInt(Command.Decision::keepers)
+            .thenComparing(Command.Decision::value, Arrays::compare);
+    held.decisions()
+        .forEach(each -> decisions.merge(each.key(), each, BinaryOperator.maxBy(byKeepers)));
+    steps.progressed(held.holdings().size());
+  }
+
+  public Placement placement() {
+    return steps.placement();
+  }
+
+  /** See {@link Steps#note}. */
+  public void note(String message) {
+    steps.note(message);
+  }
+
+  /**
+   * Returns a part of the load's plan. It is computed once, and every worker keeps it, so later
+   * epochs get the same value without computing it, as long as any worker survives. It must not
+   * hold a worker's number, and takes a few megabytes at most.
+   *
+   * @param key a hash of all that would make an earlier value wrong, such as a stage's identity
+   */
+  public <T> T decide(String name, long key, Class<T> type, Decider<T> decider) throws IOException {
+    long id = Stage.hash(key, name);
+    Command.Decision known = decisions.get(id);
+    byte[] value = known == null ? Wire.encode(type, decider.decide()) : known.value();
+    if (known == null || known.keepers() < placement().workers()) {
+      run(new Command.Keep(id, value), Map.of());
+      decisions.put(id, new Command.Decision(id, value, placement().workers()));
+    }
+    return Wire.decode(type, value);
+  }
+
+  /** Makes all results of the stages exist. Those that do not depend on each other run together. */
+  public void require(Stage... stages) {
+    Lineage lineage = lineage(stages);
+    for (Stage stage : stages) {
+      lineage.want(stage, IntStream.range(0, stage.tasks()));
+    }
+    run(lineage);
+  }
+
+  /**
+   * Puts results on given workers, by copying them if another holds them, and otherwise by
+   * computing them there. Later tasks read those copies.
+   *
+   * @param workerOfTask gives {@link #NOBODY} for a result that is not wanted
+   */
+  public void place(Stage stage, IntUnaryOperator workerOfTask) {
+    Lineage lineage = lineage(stage);
+    lineage.wantAt(stage, workerOfTask);
+    run(lineage);
+    for (int task = 0; task < stage.tasks(); task++) {
+      holdings.prefer(stage, task, workerOfTask.applyAsInt(task));
+    }
+  }
+
+  /**
+   * Makes all results exist, and returns what each task's {@link Work} returned. Call it within a
+   * {@linkplain #decide decision}, or a later epoch runs lost tasks only for their summaries.
+   */
+  public List<byte[]> summaries(Stage stage) {
+    List<byte[]> all = new ArrayList<>();
+    forEachSummary(stage, (summary, _) -> all.add(summary));
+    return all;
+  }
+
+  /** The same in the order of the tasks, without holding them all at once. */
+  public void forEachSummary(Stage stage, ObjIntConsumer<byte[]> visitor) {
+    require(stage);
+    for (int task = 0; task < stage.tasks(); ) {
+      Map<Integer, IntStream.Builder> byHolder = new TreeMap<>();
+      for (long bytes = 0; task < stage.tasks() && bytes < MAX_SUMMARY_BYTES; task++) {
+        Holding held = holdings.of(stage, task).orElseThrow();
+        byHolder.computeIfAbsent(held.worker(), _ -> IntStream.builder()).add(task);
+        bytes += held.summaryBytes() + Long.BYTES;
+      }
+      Map<Integer, byte[]> own = new TreeMap<>();
+      byHolder.forEach(
+          (worker, tasks) -> own.put(worker, Wire.encode(int[].class, tasks.build().toArray())));
+      run(new Command.Summarise(stage.identity()), own).summaries().stream()
+          .sorted(Comparator.comparingInt(Command.Summary::task))
+          .forEach(summary -> visitor.accept(summary.bytes(), summary.task()));
+    }
+  }
+
+  /** For each task, a worker that holds its result in this epoch, or {@link #NOBODY}. */
+  public int[] holders(Stage stage) {
+    return holdings.holders(stage);
+  }
+
+  /** For each task, who would be given it if none had run. Unlike the holders, it is repeatable. */
+  public int[] plannedWorkers(Stage stage) {
+    return lineage().deal(stage, IntStream.range(0, stage.tasks()).toArray()).stream()
+        .mapToInt(Stage.Offer::worker)
+        .toArray();
+  }
+
+  /** How fast a thread of each worker has run a stage's tasks, where 1 is the median or unknown. */
+  public double[] speeds(Stage stage) {
+    List<Placement.Machine> machines = placement().machines();
+    double[] costs = new double[machines.size()];
+    double[] nanos = new double[costs.length];
+    for (int task = 0; task < stage.tasks(); task++) {
+      for (Holding held : holdings.of(stage, task).filter(h -> h.nanos() > 0).stream().toList()) {
+        costs[held.worker()] += stage.costs.applyAsLong(task);
+        nanos[held.worker()] += held.nanos();
+      }
+    }
+    int[] timed =
+        IntStream.range(0, costs.length)
+            .filter(each -> nanos[each] >= MIN_TIMED_NANOS * machines.get(each).threads())
+            .toArray();
+    double[] sorted = Arrays.stream(timed).mapToDouble(w -> costs[w] / nanos[w]).sorted().toArray();
+    double[] speeds = new double[costs.length];
+    Arrays.fill(speeds, 1);
+    for (int worker : timed) {
+      speeds[worker] = costs[worker] / nanos[worker] / sorted[sorted.length / 2];
+    }
+    return speeds;
+  }
+
+  /** Deletes the stages' results. They are computed again if they are ever needed. */
+  public void drop(Stage... stages) {
+    Set<Long> dropped = Arrays.stream(stages).map(Stage::identity).collect(Collectors.toSet());
+    drop(dropped::contains);
+  }
+
+  /**
+   * Deletes the results of plans that were given up: those of stages that this epoch never used.
+   */
+  public void dropUnused() {
+    drop(stage -> !used.contains(stage));
+  }
+
+  private void drop(LongPredicate which) {
+    long[] stages = holdings.stages().stream().mapToLong(Long::longValue).filter(which).toArray();
+    if (stages.length > 0) {
+      run(new Command.Drop(stages), Map.of());
+      holdings.stages().removeIf(which::test);
+    }
+  }
+
+  private Lineage lineage(Stage... stages) {
+    Arrays.stream(stages).forEach(this::use);
+    return new Lineage(holdings, placement());
+  }
+
+  private void use(Stage stage) {
+    if (used.add(stage.identity())) {
+      stage.inputs.forEach(input -> use(input.stage()));
+    }
+  }
+
+  private void run(Lineage lineage) {
+    for (var wave = lineage.next(); wave.isPresent(); wave = lineage.next()) {
+      steps.doing(wave.get().command().parts().getFirst().kind());
+      List<Holding> made = run(wave.get().command(), wave.get().shares()).holdings();
+      holdings.addAll(made);
+      steps.progressed(made.size());
+    }
+  }
+
+  private Command.Report run(Command command, Map<Integer, byte[]> own) {
+    return Wire.decode(Command.Report.class, steps.run(Wire.encode(Command.class, command), own));
+  }
+}

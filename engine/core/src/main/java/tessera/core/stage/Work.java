@@ -1,0 +1,49 @@
+package tessera.core.stage;
+
+import java.io.IOException;
+import java.util.List;
+
+/** What the tasks of a stage do. A worker makes one for each step in which the stage runs. */
+@FunctionalInterface
+public interface Work {
+  /**
+   * Runs a task. Called on several threads at once.
+   *
+   * @return its summary, for the driver: a few kilobytes at most, or more if the tasks are few
+   */
+  byte[] run(Task task) throws IOException;
+
+  /** How many tasks may run at once on this worker. */
+  default int maxThreads() {
+    return Integer.MAX_VALUE;
+  }
+
+  /**
+   * Chooses blocks of an input's result that this worker holds, for a task's {@link Task#select}.
+   * Called on several threads at once, and again for the rest of a long answer.
+   */
+  default List<Block> select(Result result, byte[] question) {
+    throw new UnsupportedOperationException("this stage reads by section and key");
+  }
+
+  /** The same tasks, on at most so many threads. */
+  default Work atMost(int threads) {
+    Work all = this;
+    return new Work() {
+      @Override
+      public byte[] run(Task task) throws IOException {
+        return all.run(task);
+      }
+
+      @Override
+      public List<Block> select(Result result, byte[] question) {
+        return all.select(result, question);
+      }
+
+      @Override
+      public int maxThreads() {
+        return threads;
+      }
+    };
+  }
+}

@@ -1,0 +1,163 @@
+package tessera.core.stage;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import tessera.core.step.Aborted;
+import tessera.core.step.Step;
+import tessera.core.step.Steps;
+import tessera.core.step.TaskThread;
+import tessera.core.step.TaskThreads;
+import tessera.protocol.Placement;
+import tessera.protocol.Wire;
+
+/** Workers that run their steps side by side, with one thread each and a clock that tests set. */
+final class ThreadedWorkers implements Steps {
+  final AtomicLong clock = new AtomicLong();
+  final AtomicLong answeredBytes = new AtomicLong();
+  final List<String> notes = new ArrayList<>();
+
+  /** Ends the epoch: every task unwinds at its next check. */
+  volatile boolean aborted;
+
+  /** If not, only results are asked for, so each task runs where it is first offered. */
+  boolean sharing = true;
+
+  /** One after another, workers need no threads. */
+  boolean inTurn;
+
+  long heapBytes = 1 << 30;
+  int steps;
+  int longestMessage;
+
+  private final List<StageRunner> runners;
+  private List<Step> open = List.of();
+
+  ThreadedWorkers(List<StageRunner> runners) {
+    this.runners = runners;
+  }
+
+  @Override
+  public Placement placement() {
+    return new Placement(
+        IntStream.range(0, runners.size()).toArray(),
+        IntStream.range(0, runners.size())
+            .mapToObj(worker -> new Placement.Machine("" + worker, 1, heapBytes))
+            .toList());
+  }
+
+  @Override
+  public void note(String message) {
+    notes.add(message);
+  }
+
+  @Override
+  public byte[] run(byte[] common, Map<Integer, byte[]> own) {
+    steps++;
+    Placement placement = placement();
+    open =
+        IntStream.range(0, runners.size())
+            .mapToObj(
+                w -> runners.get(w).step(placement, w, common, own.getOrDefault(w, new byte[0])))
+            .toList();
+    List<CompletableFuture<byte[]>> reports = new ArrayList<>();
+    for (Step step : open) {
+      reports.add(
+          CompletableFuture.supplyAsync(
+              () -> run(step), inTurn ? Runnable::run : task -> new Thread(task).start()));
+    }
+    try {
+      CompletableFuture.allOf(reports.toArray(CompletableFuture[]::new)).join();
+    } catch (java.util.concurrent.CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+    byte[] report = combine(reports.stream().map(CompletableFuture::join).toList());
+    longestMessage = Math.max(longestMessage, Math.max(common.length, report.length));
+    return report;
+  }
+
+  private byte[] combine(List<byte[]> reports) {
+    int half = reports.size() / 2;
+    return half == 0
+        ? reports.getFirst()
+        : open.getFirst()
+            .combine(
+                combine(reports.subList(half, reports.size())), combine(reports.subList(0, half)));
+  }
+
+  private byte[] run(Step step) {
+    try {
+      step.run(new OneThread());
+      return step.finish(new OneThread());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private final class OneThread implements TaskThreads, TaskThread {
+    @Override
+    public int count() {
+      return 1;
+    }
+
+    @Override
+    public void forEach(int items, TaskThreads.Work work) throws IOException {
+      for (int item = 0; item < items; item++) {
+        work.run(this, item);
+      }
+    }
+
+    @Override
+    public int index() {
+      return 0;
+    }
+
+    @Override
+    public ByteBuffer message(int worker, int maxBytes) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void send() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<byte[]> ask(int worker, byte[] request) {
+      boolean fetches = Wire.decode(Request.class, request) instanceof Request.Fetch;
+      byte[] answer = fetches || sharing ? open.get(worker).answer(request) : new byte[0];
+      answeredBytes.addAndGet(fetches ? answer.length : 0);
+      return CompletableFuture.completedFuture(answer);
+    }
+
+    @Override
+    public <T> T await(CompletableFuture<T> answer) {
+      return answer.join();
+    }
+
+    @Override
+    public void sleep(Duration pause) {
+      checkAborted();
+      clock.addAndGet(pause.toNanos());
+    }
+
+    @Override
+    public long nowNanos() {
+      return clock.get();
+    }
+
+    @Override
+    public void checkAborted() {
+      if (aborted) {
+        throw new Aborted();
+      }
+    }
+  }
+}
