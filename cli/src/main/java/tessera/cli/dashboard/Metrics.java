@@ -61,6 +61,14 @@ final class Metrics {
       gauge("controller_leader", "Whether a controller leads.")
           .put(Labels.of("controller", controller.id()), controller.leader() ? 1 : 0);
     }
+    status
+        .survivesLostDisks()
+        .ifPresent(
+            disks ->
+                gauge(
+                        "survives_lost_controller_disks",
+                        "How many controllers' disks could be lost now.")
+                    .put(Labels.EMPTY, disks));
     var expiries = status.identities().values().stream().mapToLong(Identity::expiryEpochSecond);
     gauge(
             "credentials_expiry_timestamp_seconds",

@@ -27,10 +27,19 @@ public final class StatusText {
     if (!StatusJson.dashboard(status).isEmpty()) {
       text.add("Dashboard: " + StatusJson.dashboard(status));
     }
-    return text.add(table("CONTROLLER,ADDRESS,PID,ROLE,", status.controllers(), StatusText::cells))
-        .add(table(WORKER_HEADINGS, status.workers(), StatusText::cells))
+    text.add(table("CONTROLLER,ADDRESS,PID,ROLE,", status.controllers(), StatusText::cells));
+    status.survivesLostDisks().map(StatusText::durability).ifPresent(text::add);
+    return text.add(table(WORKER_HEADINGS, status.workers(), StatusText::cells))
         .add(table("JOB,STATE,ROUND,SAVED,", status.jobs(), StatusText::cells))
         .toString();
+  }
+
+  private static String durability(int lostDisks) {
+    return switch (lostDisks) {
+      case 0 -> "The cluster's records would not survive the loss of a controller's disk.";
+      case 1 -> "The cluster's records survive the loss of one controller's disk, but not of two.";
+      default -> "The cluster's records survive the loss of any two controllers' disks.";
+    };
   }
 
   private static List<?> cells(Status.ControllerInfo controller) {

@@ -63,6 +63,7 @@ final class ThousandWorkers implements ClusterSource {
         List.of(
             new Status.ControllerInfo(
                 "controller-0", "a:7400", Identity.ANY_NODE, 1, List.of(), "/", "", true, "")),
+        Optional.of(0),
         workers,
         List.of(new Member("worker-lost", 1, "host:1000", "", 1, 3L << 30)),
         List.of(

@@ -92,6 +92,7 @@ public sealed interface Message {
    * @param voting whether it is in touch with its ensemble, and so could be elected
    * @param listed whether it has caught up, or has a problem to report
    * @param fit whether it hears a worker and can start drivers, as a leader must
+   * @param formerDisk the id that its disk had before an upgrade, or 0
    * @param jars the stamp of each jar on its disk, by digest
    */
   record ControllerHeartbeat(
@@ -100,6 +101,7 @@ public sealed interface Message {
       boolean voting,
       boolean listed,
       boolean fit,
+      long formerDisk,
       Map<String, Long> jars,
       Optional<SidecarJobs> sidecars,
       Optional<JarsInUse> jarsInUse)

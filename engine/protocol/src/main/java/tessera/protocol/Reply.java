@@ -107,9 +107,6 @@ public sealed interface Reply {
   /** This node lacks the jar from this offset on. A client is to upload it, and ask again. */
   record JarMissing(int offset) implements Reply {}
 
-  /** The stamp of each jar that is on a worker's disk, by digest. */
-  record JarsHeld(Map<String, Long> stamps) implements Reply {}
-
   static Reply badInput(String message) {
     return new Refused(new Failure(Failure.Kind.BAD_INPUT, message, ""));
   }

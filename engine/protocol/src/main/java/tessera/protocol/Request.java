@@ -42,12 +42,10 @@ public sealed interface Request {
   record ReadJar(String digest, int offset) implements Request {}
 
   /**
-   * From the leader to a worker, which is to hold these jars and no others. Answered at once by
-   * {@link Reply.JarsHeld}.
-   *
-   * @param source the address to fetch them from
+   * From the leader to this worker process, which is to make the version its high-water mark.
+   * Answered by {@link Reply.Accepted} once that is on its disk.
    */
-  record KeepJars(Message.JarsInUse jars, String source) implements Request {}
+  record SaveMark(Member worker, Message.MetadataVersion version) implements Request {}
 
   /**
    * From the leader to a worker. Answered by {@link Reply.Accepted} if the worker has a file at the
@@ -216,11 +214,11 @@ public sealed interface Request {
   record ReadRange(String onward, long dataset, SavedFileName file, long offset, int length)
       implements OfTables {}
 
-  /** From the leader to a worker, about its copy of the metadata store. */
+  /** From the leader to a worker, about what it kept as a witness before an upgrade. */
   sealed interface OfWitness extends Request {}
 
-  /** Answered by {@link Reply.Accepted} once the part is durable. */
-  record KeepCopyPart(String name, byte[] part) implements OfWitness {}
+  /** Answered by {@link Reply.Files} with nothing. */
+  record DeleteWitnessFiles() implements OfWitness {}
 
   /** Answered by {@link Reply.Files} with every part's name, and no contents. */
   record ListCopyParts() implements OfWitness {}

@@ -8,11 +8,14 @@ import java.util.Optional;
 /**
  * The cluster as its leader sees it.
  *
+ * @param survivesLostDisks how many controllers' disks could be lost now with no record or jar
+ *     lost; empty if the records are in a ZooKeeper ensemble of the user's
  * @param workers those that are answering
  * @param lostWorkers those that have stopped answering within the last day
  */
 public record Status(
     List<ControllerInfo> controllers,
+    Optional<Integer> survivesLostDisks,
     List<Worker> workers,
     List<Member> lostWorkers,
     List<Job> jobs) {

@@ -145,6 +145,11 @@ public record ControllerProcess(
     }
 
     @Override
+    public long formerDisk() {
+      return ensemble.formerDisk();
+    }
+
+    @Override
     public String problem() {
       return disk.problem().isEmpty() ? ensemble.problem() : disk.problem();
     }

@@ -65,20 +65,45 @@ class EmbeddedEnsembleIT {
   }
 
   @Test
-  void aWriteIsOnAllDisksOnlyOnceThePausedMemberHasIt() throws IOException {
+  void aWriteIsOnEveryMemberThatIsUpAndSaysOnHowMany() throws IOException {
     try (EnsembleProcesses ensemble = new EnsembleProcesses(directory, 3)) {
       Member leader = ensemble.leader();
       Member lagging = ensemble.except(leader).getFirst();
-      lagging.pause();
-      leader.write("first", 10);
-      leader.tell("await-all first");
-      leader.write("second", 10);
-      assertThat(leader.said("disks first 2")).isTrue();
-      assertThat(leader.said("on all disks first")).isFalse();
+      ensemble.await(() -> leader.writeAndCountDisks() == 3);
+      for (int i = 0; i < 200; i++) {
+        assertThat(leader.writeAndCountDisks()).isEqualTo(3);
+      }
 
+      lagging.pause();
+      assertThat(leader.writeAndCountDisks()).isEqualTo(2);
       lagging.resume();
-      ensemble.leader().write("third", 10);
-      ensemble.await(() -> leader.said("on all disks first"));
+      ensemble.await(() -> leader.writeAndCountDisks() == 3);
+
+      leader.write("last", 4 << 20);
+      ensemble.all.forEach(Member::kill);
+      ensemble.except(lagging).forEach(Member::wipe);
+      ensemble.all.forEach(Member::start);
+      assertThat(ensemble.leader().keys()).contains("last");
+    }
+  }
+
+  @Test
+  void ofFiveMembersTwoThatHaveAWriteMayLoseItThoughTwoOthersNeverHadIt() throws IOException {
+    try (EnsembleProcesses ensemble = new EnsembleProcesses(directory, 5)) {
+      Member leader = ensemble.leader();
+      List<Member> others = ensemble.except(leader);
+      Path old = leader.backUp();
+      others.subList(0, 2).forEach(Member::kill);
+      leader.write("kept", 10);
+      ensemble.all.forEach(Member::kill);
+      leader.restore(old);
+      others.get(2).wipe();
+
+      Member last = others.get(3);
+      ensemble.except(last).forEach(Member::start);
+      ensemble.await(() -> ensemble.except(last).stream().allMatch(each -> each.said(WAITING)));
+      last.start();
+      assertThat(ensemble.leader().keys()).containsExactly("kept");
     }
   }
 

@@ -205,6 +205,13 @@ final class EnsembleProcesses implements AutoCloseable {
       await(() -> said.contains("written " + key));
     }
 
+    /** Makes a write, and returns how many disks had it when it was done. */
+    int writeAndCountDisks() {
+      String key = "key-" + System.nanoTime();
+      write(key, 10);
+      return Integer.parseInt(last(key + " is on ").split(" ")[3]);
+    }
+
     boolean said(String text) {
       return said.stream().anyMatch(line -> line.contains(text));
     }

@@ -40,7 +40,6 @@ final class MetadataWriter implements Leadership.Candidate {
       switch (words[0]) {
         case "write" -> scheduler.post(() -> member.write(words[1], Integer.parseInt(words[2])));
         case "role" -> System.out.println("role " + words[1] + " " + ensemble.role());
-        case "await-all" -> scheduler.post(() -> member.awaitAll(words[1]));
         case "resign" -> ensemble.resign();
         default -> throw new IllegalArgumentException(line);
       }
@@ -50,13 +49,13 @@ final class MetadataWriter implements Leadership.Candidate {
 
   private void write(String key, int bytes) {
     metadata.write(
-        Map.of(key, new byte[bytes]), Set.of(), () -> System.out.println("written " + key));
-  }
-
-  private void awaitAll(String label) {
-    MetadataStore.Replicas replicas = metadata.replicas().orElseThrow();
-    replicas.whenAllHaveCommitted(() -> System.out.println("on all disks " + label));
-    System.out.println("disks " + label + " " + replicas.upToDate().size());
+        Map.of(key, new byte[bytes]),
+        Set.of(),
+        () -> {
+          int disks = metadata.copies().map(MetadataStore.Copies::disks).orElse(0);
+          System.out.println(key + " is on " + disks + " disks");
+          System.out.println("written " + key);
+        });
   }
 
   @Override

@@ -21,7 +21,6 @@ import tessera.core.metadata.JobMetadata;
 import tessera.core.spi.Environment;
 import tessera.core.spi.JobLoader;
 import tessera.core.spi.Launcher;
-import tessera.core.spi.MetadataStore;
 import tessera.core.spi.ParentChannel;
 import tessera.core.worker.WorkerNode;
 import tessera.core.worker.WorkerSettings;
@@ -71,9 +70,7 @@ public final class Cluster {
     for (int i = 0; i < shape.controllers(); i++) {
       controllers.add(world.addMachine("controller-" + i));
     }
-    if (controllers.size() == MetadataStore.Replicas.COUNT) {
-      ensemble.embedIn(controllers);
-    }
+    ensemble.embedIn(controllers);
     controllers.forEach(this::start);
     for (int i = 0; i < shape.workers(); i++) {
       addWorker();

@@ -24,7 +24,7 @@ public record ClusterShape(
 
   public static ClusterShape random(SeededRandom random) {
     return new ClusterShape(
-        random.oneIn(2) ? 1 : 3,
+        1 + 2 * random.below(3),
         random.oneIn(4) ? random.between(1, 11) : random.between(3, 6),
         random.between(1, 3),
         random.oneIn(3) ? random.between(1, 4) : 0,

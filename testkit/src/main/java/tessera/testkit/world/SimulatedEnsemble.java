@@ -2,6 +2,7 @@ package tessera.testkit.world;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +12,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tessera.core.spi.MetadataStore;
 
@@ -20,8 +20,9 @@ import tessera.core.spi.MetadataStore;
  * leader whose session ends hears of it late, and its writes go on landing until a successor has
  * read the store.
  *
- * <p>It can also act as if it lay on three controllers' disks. One that is stopped, cut off or held
- * back then falls behind, and is what remains if the other two are lost.
+ * <p>It acts as if it lay on the controllers' disks. One that is stopped, cut off or held back
+ * falls behind. Five controllers elect and write only with a majority. Fewer need none, so that
+ * they can also stand for controllers that use an ensemble of the user's.
  */
 public final class SimulatedEnsemble {
   private static final long TICK = 250 * EventQueue.MILLISECOND;
@@ -36,7 +37,6 @@ public final class SimulatedEnsemble {
   private final List<Candidate> believers = new ArrayList<>();
 
   private final Map<Machine, Member> members = new LinkedHashMap<>();
-  private final Map<String, String> controllersByHost = new TreeMap<>();
   private @Nullable Term leader;
   private @Nullable Candidate resigned;
   private long terms;
@@ -45,6 +45,7 @@ public final class SimulatedEnsemble {
   private int generation;
 
   private long leaderHeard;
+  private long departures;
 
   private record Candidate(
       SimulatedProcess process, Consumer<MetadataStore> lead, Runnable standBy) {}
@@ -53,15 +54,14 @@ public final class SimulatedEnsemble {
 
   /** One controller's disk. */
   private static final class Member {
-    long disk;
-    long losses;
     boolean heldBack;
 
     /** What it had when it fell behind, if it has. */
     @Nullable Saved behindAt;
   }
 
-  private record Saved(Map<String, byte[]> metadata, long terms) {}
+  /** Of two disks that are behind, the one with the later departure has more. */
+  private record Saved(Map<String, byte[]> metadata, long terms, long departure) {}
 
   public SimulatedEnsemble(World world, long sessionNanos) {
     this.world = world;
@@ -100,14 +100,9 @@ public final class SimulatedEnsemble {
     metadata.putAll(backup);
   }
 
-  /** Gives each of three controllers a disk of the ensemble. */
+  /** Gives each controller a disk of the ensemble. */
   public void embedIn(List<Machine> controllers) {
     controllers.forEach(controller -> members.put(controller, new Member()));
-  }
-
-  /** Has leaders take a worker to be on a controller's machine, and no longer on any other's. */
-  public void placeBeside(Machine controller, Machine worker) {
-    controllersByHost.put(worker.name(), controller.address());
   }
 
   /** Keeps writes from a controller's disk, until the returned action is run. */
@@ -118,33 +113,54 @@ public final class SimulatedEnsemble {
   }
 
   /**
-   * Leaves only what one controller's disk has. The others must have been stopped.
-   *
-   * @param emptied whether theirs are known to be new, as they are not if they were rolled back
+   * Empties the disks of these stopped controllers. The store goes back to the best that is left.
    */
-  public void loseDisksExcept(Machine survivor, boolean emptied) {
-    Saved left = Objects.requireNonNull(members.get(survivor)).behindAt;
-    restore(left == null ? new TreeMap<>(metadata) : left.metadata);
-    terms = left == null ? terms : left.terms;
-    generation++;
-    members.forEach(
-        (controller, member) -> {
-          member.behindAt = null;
-          member.losses += controller.equals(survivor) ? 0 : 1;
-          member.disk += emptied && !controller.equals(survivor) ? 1 : 0;
-        });
+  public void loseDisks(List<Machine> controllers) {
+    for (Machine controller : controllers) {
+      Objects.requireNonNull(members.get(controller)).behindAt = new Saved(Map.of(), 0, 0);
+    }
+    if (upToDate() == 0) {
+      Saved best =
+          members.values().stream()
+              .map(member -> Objects.requireNonNull(member.behindAt))
+              .max(Comparator.comparingLong(Saved::departure))
+              .orElseThrow();
+      restore(best.metadata);
+      terms = best.terms;
+      generation++;
+      members.values().stream()
+          .filter(member -> best.equals(member.behindAt))
+          .forEach(member -> member.behindAt = null);
+    }
+  }
+
+  private int upToDate() {
+    return (int) members.values().stream().filter(member -> member.behindAt == null).count();
+  }
+
+  private boolean takesWrites(Machine controller) {
+    return !Objects.requireNonNull(members.get(controller)).heldBack
+        && controller.process().filter(SimulatedProcess::running).isPresent()
+        && world.connects(controller, machine);
+  }
+
+  /** One of the majority must have every write. Else the others wait for one that has. */
+  private boolean hasQuorum() {
+    List<Machine> present = members.keySet().stream().filter(this::takesWrites).toList();
+    return members.size() < 5
+        || (present.size() > members.size() / 2
+            && present.stream().map(members::get).anyMatch(member -> member.behindAt == null));
   }
 
   /** Is called before each change. Every member that is in touch catches up and takes it. */
   private void replicate() {
+    boolean anyTakes = members.keySet().stream().anyMatch(this::takesWrites);
     members.forEach(
         (controller, member) -> {
-          if (!member.heldBack
-              && controller.process().filter(SimulatedProcess::running).isPresent()
-              && world.connects(controller, machine)) {
+          if (takesWrites(controller) || !anyTakes) {
             member.behindAt = null;
           } else if (member.behindAt == null) {
-            member.behindAt = new Saved(new TreeMap<>(metadata), terms);
+            member.behindAt = new Saved(new TreeMap<>(metadata), terms, ++departures);
           }
         });
   }
@@ -209,16 +225,18 @@ public final class SimulatedEnsemble {
   }
 
   private boolean inTouch(Candidate candidate) {
-    return candidate.process.running() && world.connects(candidate.process.machine(), machine);
+    return hasQuorum()
+        && candidate.process.running()
+        && world.connects(candidate.process.machine(), machine);
   }
 
-  private final class Term implements MetadataStore, MetadataStore.Replicas {
+  private final class Term implements MetadataStore {
     private final Candidate holder;
     private final long number = ++terms;
     private final Map<String, byte[]> initial = new LinkedHashMap<>(metadata);
     private final Queue<Write> writes = new ArrayDeque<>();
     private final int ofGeneration = generation;
-    private final List<Runnable> awaitingAll = new ArrayList<>();
+    private int disks = upToDate();
     private boolean ended;
     private boolean writesDropped;
 
@@ -250,49 +268,8 @@ public final class SimulatedEnsemble {
     }
 
     @Override
-    public Optional<Replicas> replicas() {
-      return members.isEmpty() ? Optional.empty() : Optional.of(this);
-    }
-
-    @Override
-    public Map<String, Replica> voting() {
-      Map<String, Replica> voting = new TreeMap<>();
-      members.forEach(
-          (controller, member) -> {
-            // A real ensemble needs two members to work at all, and this one needs none.
-            if (member.behindAt == null || upToDate().size() < 2) {
-              voting.put(
-                  controller.address(),
-                  new Replica(member.disk, controller.boots() + member.losses));
-            }
-          });
-      return voting;
-    }
-
-    @Override
-    public Set<String> upToDate() {
-      return members.entrySet().stream()
-          .filter(member -> member.getValue().behindAt == null)
-          .map(member -> member.getKey().address())
-          .collect(Collectors.toSet());
-    }
-
-    @Override
-    public boolean isOn(String controller, String host) {
-      return controller.equals(controllersByHost.get(host));
-    }
-
-    @Override
-    public void whenAllHaveCommitted(Runnable action) {
-      awaitingAll.add(action);
-      tellIfAllHave();
-    }
-
-    private void tellIfAllHave() {
-      if (ofGeneration == generation && upToDate().size() == members.size()) {
-        awaitingAll.forEach(holder.process::post);
-        awaitingAll.clear();
-      }
+    public Optional<Copies> copies() {
+      return Optional.of(new Copies(disks, members.size(), departures));
     }
 
     private void applyAfter(long nanos) {
@@ -306,12 +283,13 @@ public final class SimulatedEnsemble {
         return;
       } else if (!holder.process.alive && world.random().oneIn(2)) {
         return;
-      } else if (!world.connects(holder.process.machine(), machine)) {
+      } else if (!world.connects(holder.process.machine(), machine) || !hasQuorum()) {
         applyAfter(TICK);
         return;
       }
       Write write = writes.element();
       replicate();
+      disks = upToDate();
       metadata.keySet().removeAll(write.deletes);
       metadata.putAll(write.puts);
       for (Observer observer : world.observers) {
@@ -326,7 +304,6 @@ public final class SimulatedEnsemble {
         return;
       }
       Write write = writes.remove();
-      tellIfAllHave();
       holder.process.post(
           () -> {
             if (!ended) {

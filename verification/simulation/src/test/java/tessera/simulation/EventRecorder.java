@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import tessera.protocol.Frames;
@@ -36,7 +37,7 @@ final class EventRecorder implements Observer {
   private final Set<Machine> returned = new HashSet<>();
   private final Set<Set<Machine>> allowed = new HashSet<>();
   private final Set<Set<Machine>> forbiddenAttempts = new HashSet<>();
-  private Status latest = new Status(List.of(), List.of(), List.of(), List.of());
+  private Status latest = new Status(List.of(), Optional.empty(), List.of(), List.of(), List.of());
 
   private EventRecorder(Cluster cluster) {
     this.cluster = cluster;

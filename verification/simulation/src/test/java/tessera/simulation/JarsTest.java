@@ -21,7 +21,12 @@ import tessera.api.Kernel;
 import tessera.api.Options;
 import tessera.api.Program;
 import tessera.api.Tables;
+import tessera.core.jar.JarStore;
+import tessera.core.rpc.Peers;
 import tessera.core.shuffle.ShuffleSettings;
+import tessera.core.spi.Environment;
+import tessera.core.task.Ticks;
+import tessera.formats.Storage;
 import tessera.protocol.Frames;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
@@ -39,6 +44,7 @@ import tessera.testkit.world.Latencies;
 import tessera.testkit.world.Machine;
 import tessera.testkit.world.Observer;
 import tessera.testkit.world.SeededRandom;
+import tessera.testkit.world.SimulatedProcess;
 import tessera.testkit.world.Socket;
 import tessera.testkit.world.World;
 
@@ -180,24 +186,15 @@ class JarsTest {
   }
 
   @Test
-  void aKeeperFetchesOtherJarsWhileAnOfferedOneIsStillBeingUploaded() {
+  void aStoreFetchesOtherJarsWhileAnOfferedOneIsStillBeingUploaded() {
     await(submit(WORKERS + 1)::accepted);
-    Machine keeper = cluster.workers().getFirst();
     String needed = Bytes.sha256(jar);
     String offered = Bytes.sha256(new byte[1]);
     var list = new Message.JarsInUse(1, Map.of(needed, 1L, offered, 1L), List.of(offered));
-    var keep = new Message.ClientRequest(1, new Request.KeepJars(list, leader().address()));
 
-    var connection =
-        world
-            .addMachine("asker")
-            .boot()
-            .network()
-            .connect(keeper.address(), new SimulatedClient(cluster, "receiver", SECOND));
-    connection.send(Frames.head(new Message.Hello("")), ByteBuffer.allocate(0));
-    connection.send(Frames.head(keep), ByteBuffer.allocate(0));
+    Machine follower = startStore(list, leader().address());
 
-    await(() -> keeper.disk().filesUnder(JARS).stream().anyMatch(file -> file.contains(needed)));
+    await(() -> follower.disk().filesUnder(JARS).stream().anyMatch(file -> file.contains(needed)));
   }
 
   @Test
@@ -212,7 +209,7 @@ class JarsTest {
         .startsWith("new", "a", "new", "b", "new", "c");
   }
 
-  /** The digests that a keeper asks for, in order, if each download fails within two ticks. */
+  /** The digests that a store asks for, in order, if each download fails within two ticks. */
   private List<String> askedOfASourceThatFindsNothing(List<String> digests, List<String> offered) {
     world.eventQueue().runFor(5 * SECOND);
     List<String> asked = new ArrayList<>();
@@ -235,13 +232,33 @@ class JarsTest {
     source.accept(receiver);
     Map<String, Long> since = new TreeMap<>();
     digests.forEach(digest -> since.put(digest, 1L));
-    var keep = new Request.KeepJars(new Message.JarsInUse(1, since, offered), source.address());
-
-    var connection = source.connect(cluster.workers().getFirst().address(), receiver);
-    connection.send(Frames.head(new Message.Hello("")), ByteBuffer.allocate(0));
-    connection.send(Frames.head(new Message.ClientRequest(1, keep)), ByteBuffer.allocate(0));
+    startStore(new Message.JarsInUse(1, since, offered), source.address());
     await(() -> asked.size() >= 6);
     return asked;
+  }
+
+  /** A machine with nothing but a jar store, which fetches the list from the source. */
+  private Machine startStore(Message.JarsInUse list, String source) {
+    Machine machine = world.addMachine("store");
+    machine.disk().makeDirectory(Cluster.STATE);
+    SimulatedProcess process = machine.boot();
+    var environment =
+        new Environment(
+            process,
+            process.network(),
+            process.files(),
+            process.localDisk(),
+            Storage.output(),
+            (_, _) -> this::declare);
+    process.post(
+        () -> {
+          Peers peers = new Peers(process, process.network(), (_, _, _) -> {});
+          var store =
+              new JarStore(environment, Cluster.STATE, peers.requests, _ -> List.of(source));
+          store.follow(list);
+          Ticks.every(process, store::tick);
+        });
+    return machine;
   }
 
   @Test

@@ -15,7 +15,6 @@ import org.slf4j.LoggerFactory;
 import tessera.core.driver.DriverMessage;
 import tessera.core.health.FailureDetector;
 import tessera.core.jar.JarStore;
-import tessera.core.metadata.Takeover;
 import tessera.core.metadata.Term;
 import tessera.core.process.LogFile;
 import tessera.core.process.ProcessPool;
@@ -107,22 +106,8 @@ public final class ControllerNode {
   }
 
   private List<String> holdersOf(String digest) {
-    List<String> keepers = leader == null ? List.of() : leader.keepersOf(digest);
+    List<String> keepers = leader == null ? List.of() : leader.formerJars.keepers();
     return Stream.concat(controllers.holdersOf(digest, 0).stream(), keepers.stream()).toList();
-  }
-
-  boolean isWitness(Member worker) {
-    return takeover != null && takeover.isWitness(worker);
-  }
-
-  boolean reliesOnWitness(Member worker) {
-    return takeover != null && takeover.reliesOn(worker);
-  }
-
-  void releaseWitness(Member worker) {
-    if (takeover != null) {
-      takeover.release(worker);
-    }
   }
 
   private boolean isJob(String name) {
@@ -144,9 +129,14 @@ public final class ControllerNode {
     standBy();
     LOG.info("leading in term {}", metadata.term());
     long author = settings.incarnation() + ++termsLed;
-    takeover = new Takeover(metadata, author, peers.requests, new Elected());
+    takeover = new Takeover(this, metadata, author, this::begin);
     electedTick = clock.now();
     takeover.start();
+  }
+
+  private void begin(Term term) {
+    leader = new Leader(this, term);
+    releaseHeld();
   }
 
   /** This controller may no longer be the leader. */
@@ -244,6 +234,7 @@ public final class ControllerNode {
         quorumParticipant.isVoting(),
         true,
         unfitness().isEmpty(),
+        0,
         Map.of(),
         Optional.empty(),
         Optional.empty());
@@ -332,42 +323,6 @@ public final class ControllerNode {
     }
     // The controller that forwarded the request has not heard of the revocation yet.
     return Reply.error("these credentials were revoked");
-  }
-
-  private final class Elected implements Takeover.Controller {
-    @Override
-    public List<Message.Heartbeat> workers() {
-      return failureDetector.heartbeats();
-    }
-
-    @Override
-    public boolean isConnected(Member worker) {
-      return failureDetector.isHeardDirectly(worker);
-    }
-
-    @Override
-    public boolean isDrained(Member worker) {
-      return leader != null && leader.isDrained(worker);
-    }
-
-    @Override
-    public List<Member> drainedBefore(Term term) {
-      return Drains.inheritedBy(term);
-    }
-
-    @Override
-    public void end() {
-      if (leader != null) {
-        leader.close();
-        leader = null;
-      }
-    }
-
-    @Override
-    public void begin(Term term) {
-      leader = new Leader(ControllerNode.this, term);
-      releaseHeld();
-    }
   }
 
   private final class Listener implements Peers.Listener {

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import tessera.core.spi.MetadataStore.Copies;
 import tessera.core.task.Ticks;
 import tessera.protocol.Message;
 import tessera.protocol.Message.JarsInUse;
@@ -33,6 +34,7 @@ final class Controllers {
       boolean voting,
       boolean listed,
       boolean fit,
+      long formerDisk,
       Map<String, Long> jars,
       long tick) {}
 
@@ -71,7 +73,15 @@ final class Controllers {
     boolean fit = node.unfitness().isEmpty();
     var heartbeat =
         new Message.ControllerHeartbeat(
-            self(leading), hears, voting, listed, fit, node.jars.held(), sidecars, inUse);
+            self(leading),
+            hears,
+            voting,
+            listed,
+            fit,
+            quorumParticipant.formerDisk(),
+            node.jars.held(),
+            sidecars,
+            inUse);
     // A submission may be waiting for news of its jar.
     List<Object> ofJars = List.of(heartbeat.jars(), heartbeat.jarsInUse());
     if (!(listed || voting) || (tick % HEARTBEAT_TICKS != 1 && ofJars.equals(sentOfJars))) {
@@ -100,6 +110,7 @@ final class Controllers {
             heartbeat.voting(),
             heartbeat.listed(),
             heartbeat.fit(),
+            heartbeat.formerDisk(),
             heartbeat.jars(),
             tick));
   }
@@ -112,9 +123,17 @@ final class Controllers {
         .toList();
   }
 
+  /** See {@link QuorumParticipant#formerDisk}. By address, for those that are heard. */
+  Map<String, Long> formerDisks() {
+    Map<String, Long> disks = new TreeMap<>();
+    others.forEach((address, heard) -> disks.put(address, heard.formerDisk));
+    disks.put(network.address(), quorumParticipant.formerDisk());
+    return disks;
+  }
+
   /** How many it takes to survive the loss of two disks; all, if there are fewer. */
   int enoughDisks() {
-    return Math.min(3, settings.controllers().size());
+    return Math.min(Copies.ENOUGH, settings.controllers().size());
   }
 
   /** How many are answering, with this one. */

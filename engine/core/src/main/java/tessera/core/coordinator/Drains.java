@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import tessera.core.coordinator.job.JobRun;
 import tessera.core.coordinator.job.Jobs;
 import tessera.core.health.FailureDetector;
@@ -36,12 +35,6 @@ final class Drains {
   private final FailureDetector failureDetector;
   private final Jobs jobs;
   private final Store store;
-  private final JarKeepers jarKeepers;
-  private final Predicate<Member> isNeededAsWitness;
-
-  /** Hears of a worker before anybody is told that it is drained, and so may erase it. */
-  private final Consumer<Member> onDrained;
-
   private final LongSupplier newStamp;
   private final List<Unconfirmed> unconfirmed = new ArrayList<>();
   private final List<Member> drained = new ArrayList<>();
@@ -53,15 +46,9 @@ final class Drains {
       FailureDetector failureDetector,
       Jobs jobs,
       Store store,
-      JarKeepers jarKeepers,
-      Predicate<Member> isNeededAsWitness,
-      Consumer<Member> onDrained,
       LongSupplier newStamp) {
-    this.onDrained = onDrained;
     this.jobs = jobs;
     this.store = store;
-    this.jarKeepers = jarKeepers;
-    this.isNeededAsWitness = isNeededAsWitness;
     this.newStamp = newStamp;
     this.term = term;
     this.health = health;
@@ -70,12 +57,8 @@ final class Drains {
 
   /** Takes over the drains of earlier leaders. */
   void inherit() {
-    drained.addAll(inheritedBy(term));
+    drained.addAll(term.inherited(KEY, Listed.class).map(Listed::workers).orElse(List.of()));
     drained.forEach(health::drain);
-  }
-
-  static List<Member> inheritedBy(Term term) {
-    return term.inherited(KEY, Listed.class).map(Listed::workers).orElse(List.of());
   }
 
   /** The write is ordered before any that confirms a reply to the client. */
@@ -116,7 +99,6 @@ final class Drains {
     if (user.isPresent()) {
       return Optional.of("is being drained, but " + user.get() + " still needs it");
     }
-    onDrained.accept(worker);
     return Optional.of("is drained");
   }
 
@@ -125,14 +107,7 @@ final class Drains {
         .filter(job -> job.hasMember(worker))
         .map(JobRun::name)
         .findFirst()
-        .or(() -> store.whoNeeds(worker))
-        .or(
-            () ->
-                Optional.of("a jar that a controller lacks").filter(_ -> jarKeepers.needs(worker)))
-        .or(
-            () ->
-                Optional.of("a record that a controller lacks")
-                    .filter(_ -> isNeededAsWitness.test(worker)));
+        .or(() -> store.whoNeeds(worker));
   }
 
   void tick() {
@@ -140,13 +115,7 @@ final class Drains {
       boolean alive = failureDetector.isAlive(drain.worker);
       if (!alive || failureDetector.processes(drain.worker).followed() >= drain.stamp) {
         unconfirmed.remove(drain);
-        // A worker that has only just joined may since have been found to keep jars.
-        boolean done =
-            alive && !jarKeepers.needs(drain.worker) && !isNeededAsWitness.test(drain.worker);
-        if (done) {
-          onDrained.accept(drain.worker);
-        }
-        drain.client.accept(done ? new Reply.Accepted() : new Reply.Busy());
+        drain.client.accept(alive ? new Reply.Accepted() : new Reply.Busy());
       }
     }
   }

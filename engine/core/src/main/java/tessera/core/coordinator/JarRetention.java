@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.core.jar.JarStore;
 import tessera.core.jar.PartialJar;
 import tessera.core.metadata.Term;
+import tessera.core.spi.MetadataStore.Copies;
 import tessera.core.task.Ticks;
 import tessera.protocol.Frames;
 import tessera.protocol.JarPart;
@@ -31,25 +32,10 @@ final class JarRetention {
 
   private static final int REPLICATION_TICKS = 45 * Ticks.PER_SECOND;
 
-  /** How long the third controller has to fetch a jar, before the metadata store takes it. */
-  private static final int THIRD_COPY_TICKS = 3 * Ticks.PER_SECOND;
-
-  /** The rest is left for the jobs' records. */
-  private static final long MAX_METADATA_BYTES = Submissions.MAX_METADATA_BYTES / 2;
-
-  private static final String KEY = "jar-";
-
-  /** Whether the metadata store has a jar, which it does only while a controller lacks it. */
-  private enum Stored {
-    NO,
-    READING,
-    WRITING,
-    YES
-  }
+  /** How long a controller that answers has to fetch a jar, if a majority will do without it. */
+  private static final int THIRD_COPY_TICKS = 15 * Ticks.PER_SECOND;
 
   private final class Jar {
-    Stored stored = Stored.NO;
-
     final long since = term.nextStamp();
     long usedTick = tick;
 
@@ -59,44 +45,20 @@ final class JarRetention {
     @Nullable PartialJar upload;
     long uploadTick;
     int unreplicatedTicks;
-
-    /** Known once it has been read. */
-    int bytes;
   }
 
   private final Term term;
   private final JarStore store;
   private final Controllers controllers;
-  final JarKeepers keepers;
   private final Map<String, Jar> byDigest = new TreeMap<>();
-
-  /** Inherited jars that this controller's disk lacks. */
-  private final Map<String, byte[]> unwritten = new TreeMap<>();
-
-  private boolean writing;
   private long stamp;
   private long tick;
 
-  JarRetention(Term term, JarStore store, Controllers controllers, JarKeepers keepers) {
-    this.keepers = keepers;
+  JarRetention(Term term, JarStore store, Controllers controllers) {
     this.term = term;
     this.store = store;
     this.controllers = controllers;
     stamp = term.nextStamp();
-  }
-
-  /** Takes over the jars in the metadata store, and on workers. */
-  void inherit() {
-    keepers.inherit();
-    term.inheritedUnder(KEY, byte[].class)
-        .forEach(
-            (key, content) -> {
-              String digest = key.substring(KEY.length());
-              use(digest).stored = Stored.YES;
-              if (!store.held().containsKey(digest)) {
-                unwritten.put(digest, content);
-              }
-            });
   }
 
   /** Keeps the jars of these jobs, and forgets those that nobody has used for a while. */
@@ -107,29 +69,16 @@ final class JarRetention {
           job.jarDigest().ifPresent(digest -> use(digest).jobTick = tick);
           store.recover(job);
         });
-    byDigest.forEach(
-        (digest, jar) -> {
-          if (jar.stored == Stored.YES
-              && (tick - jar.usedTick > IDLE_TICKS || isOnEnough(digest))) {
-            jar.stored = Stored.NO;
-            term.write(new Term.Changes().delete(KEY + digest));
-          }
-        });
-    writeInherited();
-    if (byDigest
-        .values()
-        .removeIf(jar -> tick - jar.usedTick > IDLE_TICKS && jar.stored == Stored.NO)) {
+    if (byDigest.values().removeIf(jar -> tick - jar.usedTick > IDLE_TICKS)) {
       stamp = term.nextStamp();
     }
     byDigest.forEach(
         (digest, jar) -> {
-          jar.unreplicatedTicks = isReplicated(digest) ? 0 : jar.unreplicatedTicks + 1;
+          jar.unreplicatedTicks = isOnEnough(digest) ? 0 : jar.unreplicatedTicks + 1;
           if (tick - jar.uploadTick > IDLE_TICKS) {
             jar.upload = null;
           }
         });
-    keepers.tick(
-        byDigest.keySet().stream().filter(each -> !isWithControllers(each)).toList(), offered());
   }
 
   private List<String> offered() {
@@ -137,20 +86,6 @@ final class JarRetention {
         .filter(each -> each.getValue().jobTick < tick)
         .map(Map.Entry::getKey)
         .toList();
-  }
-
-  private void writeInherited() {
-    unwritten
-        .keySet()
-        .removeIf(digest -> store.held().containsKey(digest) || !byDigest.containsKey(digest));
-    if (!writing && !unwritten.isEmpty()) {
-      Map.Entry<String, byte[]> next = unwritten.entrySet().iterator().next();
-      byte[] content = next.getValue();
-      PartialJar whole = new PartialJar(next.getKey());
-      whole.add(new JarPart(next.getKey(), content.length, 0, content));
-      writing = true;
-      store.write(whole, 0, _ -> writing = false);
-    }
   }
 
   /** Complete only after the first {@link #tick}. */
@@ -173,58 +108,43 @@ final class JarRetention {
     if (isReplicated(digest)) {
       return Optional.empty();
     }
-    boolean overdue =
-        jar.unreplicatedTicks > THIRD_COPY_TICKS
-            || controllers.answering() < controllers.enoughDisks();
-    if (overdue && jar.stored == Stored.NO && copiesOf(digest) >= controllers.majority()) {
-      if (fitsInMetadata(jar)) {
-        putInMetadata(digest, jar);
-      } else if (!keepers.enlist()) {
-        return Optional.of(
-            Reply.error(
-                "only two controllers have the job's jar, and neither their metadata nor a worker has room for a third copy; bring the other controller back, or cancel jobs with large jars"));
-      }
-    }
-    if (jar.stored == Stored.READING || jar.stored == Stored.WRITING) {
-      return Optional.of(new Reply.Busy());
-    }
     String why =
         "a majority of the controllers must store the job's jar; see status and their logs";
     return Optional.of(
         jar.unreplicatedTicks > REPLICATION_TICKS ? Reply.error(why) : new Reply.Busy());
   }
 
-  private boolean fitsInMetadata(Jar jar) {
-    return term.storedBytes() + jar.bytes <= MAX_METADATA_BYTES;
-  }
-
-  /** The metadata store finds a third disk for it, as for any record. */
-  private void putInMetadata(String digest, Jar jar) {
-    jar.stored = Stored.READING;
-    store.read(
-        digest,
-        content -> {
-          jar.bytes = content.map(bytes -> bytes.length).orElse(0);
-          if (content.isEmpty() || term.isOver() || !fitsInMetadata(jar)) {
-            jar.stored = Stored.NO;
-          } else {
-            jar.stored = Stored.WRITING;
-            term.write(
-                new Term.Changes().put(KEY + digest, byte[].class, content.get()),
-                () -> jar.stored = Stored.YES);
-          }
-        });
-  }
-
-  /** Whether the jar would survive the loss of any two disks, given three controllers. */
+  /** Whether the jar is as safe as a record: on three controllers, or on all that are up. */
   boolean isReplicated(String digest) {
-    return isWithControllers(digest)
-        || (keepers.hasCopy(digest) && copiesOf(digest) >= controllers.majority());
+    Jar jar = byDigest.get(digest);
+    return isOnEnough(digest)
+        || (jar != null
+            && copiesOf(digest) >= controllers.majority()
+            && (copiesOf(digest) >= controllers.answering()
+                || jar.unreplicatedTicks > THIRD_COPY_TICKS));
   }
 
-  private boolean isWithControllers(String digest) {
-    Jar jar = byDigest.get(digest);
-    return jar != null && (jar.stored == Stored.YES || isOnEnough(digest));
+  List<String> digestsOfJobs() {
+    return byDigest.entrySet().stream()
+        .filter(each -> each.getValue().jobTick == tick)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** How many controllers' disks could be lost with no record and no job's jar lost. */
+  Optional<Integer> survivableDiskLosses() {
+    int disksOfJars =
+        digestsOfJobs().stream()
+            .mapToInt(
+                digest ->
+                    controllers.holdersOf(digest, 0).size()
+                        + (store.held().containsKey(digest) ? 1 : 0))
+            .reduce(Copies.ENOUGH, Math::min);
+    return term.copies().map(records -> Math.clamp(disksOfJars, 1, records.disks()) - 1);
+  }
+
+  boolean isAllOnEnoughDisks() {
+    return survivableDiskLosses().equals(Optional.of(Copies.ENOUGH - 1));
   }
 
   private boolean isOnEnough(String digest) {

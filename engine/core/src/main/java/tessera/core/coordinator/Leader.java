@@ -28,6 +28,7 @@ import tessera.core.store.Store;
 import tessera.core.task.TickClock;
 import tessera.core.task.Ticks;
 import tessera.core.upgrade.StoreUpgrade;
+import tessera.core.upgrade.WitnessJars;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
 import tessera.protocol.Member;
@@ -50,6 +51,7 @@ final class Leader {
 
   final Jobs jobs;
   final Revocations revocations;
+  final WitnessJars formerJars;
 
   private final ControllerNode node;
   private final TickClock clock;
@@ -101,22 +103,15 @@ final class Leader {
             store,
             catalog,
             node.shuffleSettings);
-    jars = new JarRetention(term, node.jars, node.controllers, new JarKeepers(node, term, health));
+    jars = new JarRetention(term, node.jars, node.controllers);
+    formerJars = new WitnessJars(term, node.jars, node.peers.requests, failureDetector::workers);
     submissions =
         new Submissions(
             node.drivers, environment, term, store, catalog, jobs, jars, this::updateRequests);
     rollbackCheck = new RollbackCheck(term);
     drains =
         new Drains(
-            term,
-            health,
-            failureDetector,
-            jobs,
-            store,
-            jars.keepers,
-            node::reliesOnWitness,
-            node::releaseWitness,
-            () -> requestedStamp = term.nextStamp());
+            term, health, failureDetector, jobs, store, () -> requestedStamp = term.nextStamp());
     backups = new BackupRequests(term, clock, store, catalog, health, jobs, submissions);
     leadershipCheck = new LeadershipCheck(term);
     jobRequests = new JobRequests(environment.scheduler(), jobs, submissions);
@@ -126,14 +121,20 @@ final class Leader {
     Admissions admissions = submissions.admissions;
     reporter =
         new StatusReporter(
-            node.controllers, failureDetector, health, drains, rollbackCheck, jobs, admissions);
+            node.controllers,
+            jars,
+            failureDetector,
+            health,
+            drains,
+            rollbackCheck,
+            jobs,
+            admissions);
     int mostHeardDirectly = node.shuffleSettings.mostHeardDirectly();
     relaySelection = new HeartbeatRelaySelection(failureDetector, health, mostHeardDirectly);
     relaySelection.review(Optional.empty());
     failureDetector.heartbeats().forEach(this::checkForRollback);
     if (rollbackCheck.halt().isEmpty()) {
       StoreUpgrade.run(term, environment.scheduler());
-      jars.inherit();
       drains.inherit();
       catalog.inherit();
       jobs.inherit();
@@ -155,6 +156,7 @@ final class Leader {
                 || jobs.all().stream().anyMatch(job -> job.metadata().hasPinned(version)));
     store.tick();
     retainJars();
+    formerJars.tick(jars::digestsOfJobs, jars::isAllOnEnoughDisks);
     drains.tick();
     backups.tick();
     if (clock.now() % REVIEW_TICKS == 0) {
@@ -201,11 +203,6 @@ final class Leader {
   /** Nothing while it is halted, so that no jar is removed. */
   Optional<Message.JarsInUse> jarsInUse() {
     return Optional.of(jars.inUse()).filter(_ -> rollbackCheck.halt().isEmpty());
-  }
-
-  /** The addresses of the workers that have a jar. */
-  List<String> keepersOf(String digest) {
-    return jars.keepers.holdersOf(digest);
   }
 
   /** Nothing while it is halted, since it then knows no jobs. */
@@ -289,10 +286,6 @@ final class Leader {
     jobs.withId(envelope.job()).ifPresent(job -> job.received(from, envelope));
   }
 
-  boolean isDrained(Member worker) {
-    return health.isDrained(worker);
-  }
-
   void lost(String address) {
     jobs.all().forEach(job -> job.lost(address));
   }
@@ -332,8 +325,8 @@ final class Leader {
           client.accept(new Reply.Listed(jobs.all().stream().map(JobRun::summary).toList()));
       case Request.OfTables ofTables -> tables.answer(ofTables, client);
       case Request.OfBackups ofBackups -> backups.answer(ofBackups, client);
-      case Request.OfWitness _, Request.KeepJars _ ->
-          client.accept(Reply.error("only a worker is a witness"));
+      case Request.OfWitness _, Request.SaveMark _ ->
+          client.accept(Reply.error("only a worker answers that"));
       case Request.FindFiles _ -> client.accept(Reply.error("only a worker is asked for files"));
       case Request.Log log -> fetch(log, client);
       case Request.Revoke revoke -> revocations.revoke(revoke, reporter.status(), client);

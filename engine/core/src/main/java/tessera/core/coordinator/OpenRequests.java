@@ -140,7 +140,7 @@ final class OpenRequests {
           Request.ReadShard _,
           Request.ReadRange _,
           Request.OfWitness _,
-          Request.KeepJars _,
+          Request.SaveMark _,
           Request.FindFiles _,
           Request.PutBackup _,
           Request.ReadBackup _,

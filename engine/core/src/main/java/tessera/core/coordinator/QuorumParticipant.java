@@ -10,6 +10,11 @@ public interface QuorumParticipant {
     return "";
   }
 
+  /** The id that its disk had before an upgrade, or 0 if it is new or was put back since. */
+  default long formerDisk() {
+    return 0;
+  }
+
   /** Gives up the leadership, so that another controller takes it. Returns at once. */
   default void resign() {}
 }

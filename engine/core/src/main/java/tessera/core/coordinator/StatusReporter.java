@@ -14,6 +14,7 @@ import tessera.protocol.Status;
 /** Describes the cluster as its leader sees it. Runs on the event loop. */
 record StatusReporter(
     Controllers controllers,
+    JarRetention jars,
     FailureDetector failureDetector,
     HealthLedger health,
     Drains drains,
@@ -23,6 +24,7 @@ record StatusReporter(
   Status status() {
     return new Status(
         controllers.asLeaderSees(),
+        jars.survivableDiskLosses(),
         failureDetector.heartbeats().stream().map(this::statusOf).toList(),
         failureDetector.lostWorkers(),
         jobStatus());

@@ -14,6 +14,8 @@ import tessera.core.store.DatasetDirectory;
 import tessera.protocol.Frames;
 import tessera.protocol.JarPart;
 import tessera.protocol.JobSpec;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
 import tessera.protocol.encoding.Bytes;
 
 /** The jars on a controller's disk, each in a file named {@code DIGEST-STAMP}. Methods block. */
@@ -51,7 +53,14 @@ public record JarDirectory(FileStore files, String stateDirectory) {
     }
   }
 
-  Optional<JarPart> read(String digest, int offset, int maxBytes) throws IOException {
+  public Reply answer(Request.ReadJar read) throws IOException {
+    return read(read.digest(), read.offset(), JarPart.MAX_BYTES)
+        .filter(part -> part.bytes().length > 0)
+        .<Reply>map(Reply.Jar::new)
+        .orElse(new Reply.JarMissing(0));
+  }
+
+  private Optional<JarPart> read(String digest, int offset, int maxBytes) throws IOException {
     for (JarFile file : filesOf(digest)) {
       int size = (int) file.entry.bytes();
       int start = Math.clamp(offset, 0, size);

@@ -9,7 +9,6 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,14 +22,14 @@ import tessera.core.spi.Environment;
 import tessera.core.task.Scope;
 import tessera.core.task.TaskQueue;
 import tessera.core.task.Ticks;
-import tessera.protocol.JarPart;
 import tessera.protocol.JobSpec;
 import tessera.protocol.Message.JarsInUse;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
 
 /**
- * Makes a node's disk hold the jars that the leader lists, and no others. Runs on the event loop.
+ * Makes a controller's disk hold the jars that the leader lists, and no others. Runs on the event
+ * loop.
  *
  * <p>A list may be late, or a deposed leader's. So a file's name holds the stamp since which its
  * jar has been in use, and only a list with a higher stamp can remove it. The leader counts a copy
@@ -193,20 +192,6 @@ public final class JarStore {
     return list.since().containsKey(digest) && !list.offered().contains(digest);
   }
 
-  /** Reads a whole jar, if it is here and intact. */
-  public void read(String digest, Consumer<Optional<byte[]>> onRead) {
-    scope.start(
-        "read-jar",
-        () -> {
-          Optional<byte[]> jar = Optional.empty();
-          try {
-            jar = directory.read(digest);
-          } finally {
-            scope.post(onRead, jar);
-          }
-        });
-  }
-
   public void answer(Request.ReadJar read, Consumer<Reply> asker) {
     if (read.offset() == 0 && held.containsKey(read.digest())) {
       doubted.add(read.digest());
@@ -214,12 +199,11 @@ public final class JarStore {
     scope.start(
         "read-jar",
         () -> {
-          Optional<JarPart> part = Optional.empty();
+          Reply reply = new Reply.JarMissing(0);
           try {
-            part = directory.read(read.digest(), read.offset(), JarPart.MAX_BYTES);
+            reply = directory.answer(read);
           } finally {
-            boolean found = part.isPresent() && part.get().bytes().length > 0;
-            scope.post(asker, found ? new Reply.Jar(part.get()) : new Reply.JarMissing(0));
+            scope.post(asker, reply);
           }
         });
   }

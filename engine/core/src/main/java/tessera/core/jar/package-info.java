@@ -6,9 +6,8 @@
  *   <li>A client submits a job with the digest. If the leader lacks the jar, the client uploads it.
  *   <li>The leader's heartbeats list the jars in use. Each controller's {@link
  *       tessera.core.jar.JarStore} downloads those that it lacks, and reports those that it has.
- *   <li>The job is recorded only once a majority of controllers have its jar on disk. If that is
- *       only two, the jar is also put in the metadata store, until the third has fetched it. If
- *       there is no room for it, a worker keeps the third copy.
+ *   <li>The job is recorded only once three controllers have its jar on disk, or a majority and all
+ *       others that are up.
  *   <li>A job with {@code --checkpoints} must have a copy there too before it is recorded. A leader
  *       that lacks the jar copies it back, whether the job runs or has failed.
  *   <li>Drivers read the jar from their controller's disk. Each executor downloads it once, from

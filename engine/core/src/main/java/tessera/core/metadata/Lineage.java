@@ -8,14 +8,14 @@ import tessera.protocol.Message.MetadataVersion;
  * The terms that made a metadata store what it is, oldest first. Counters alone cannot show that a
  * store was rolled back, because every restart advances them.
  */
-record Lineage(List<Ancestor> terms) {
-  static final String KEY = "lineage";
-  static final Lineage NONE = new Lineage(List.of());
+public record Lineage(List<Ancestor> terms) {
+  public static final String KEY = "lineage";
+  public static final Lineage NONE = new Lineage(List.of());
 
   private static final int TERMS_KEPT = 256;
 
   /** One term, and the revision that it began with. */
-  record Ancestor(long term, long author, long inherited) {}
+  public record Ancestor(long term, long author, long inherited) {}
 
   Lineage with(Ancestor next) {
     List<Ancestor> longer = new ArrayList<>(terms);
@@ -24,7 +24,7 @@ record Lineage(List<Ancestor> terms) {
   }
 
   /** 0 if there is none. */
-  long lastTerm() {
+  public long lastTerm() {
     return terms.isEmpty() ? 0 : terms.getLast().term;
   }
 
@@ -41,7 +41,7 @@ record Lineage(List<Ancestor> terms) {
   }
 
   /** Whether the store, now at this revision, has ever been at that version. */
-  boolean includes(MetadataVersion version, long revision) {
+  public boolean includes(MetadataVersion version, long revision) {
     long end = revision;
     for (Ancestor ancestor : terms.reversed()) {
       if (ancestor.term <= version.term()) {

@@ -27,7 +27,7 @@ public final class Term {
   private static final List<Integer> EARLIER_FORMATS = List.of(5, 8);
 
   private static final int COUNTER_BITS = 38;
-  static final String HEAD = "head";
+  public static final String HEAD = "head";
 
   /** Is in the store until that first holds anything but {@link #OWN_KEYS}. */
   private static final String BLANK = "blank";
@@ -37,13 +37,15 @@ public final class Term {
    */
   private static final String UNCONVERTED = "unconverted";
 
-  private static final Set<String> OWN_KEYS =
-      Set.of(HEAD, BLANK, UNCONVERTED, Lineage.KEY, Roster.KEY, WitnessDisks.KEY);
+  private static final Set<String> OWN_KEYS = Set.of(HEAD, BLANK, UNCONVERTED, Lineage.KEY);
 
   /** Every release must be able to read this, so it never changes. */
-  record Head(int format, long revision) {}
+  public record Head(int format, long revision) {}
 
   private final MetadataStore metadata;
+  private final Map<String, byte[]> initial;
+  private final RollbackMarks marks;
+  private final long number;
   private final Confirmations afterWrites;
   private final Confirmations ofLeadership;
   private final long author;
@@ -68,29 +70,40 @@ public final class Term {
 
   private boolean over;
 
-  /** The author is a number that no other term has had. */
-  public Term(MetadataStore metadata, long author) {
+  /**
+   * Begins a term.
+   *
+   * @param initial the store's entries
+   * @param author a number that no other term has had
+   */
+  public Term(
+      MetadataStore metadata, Map<String, byte[]> initial, long author, RollbackMarks marks) {
+    this.initial = initial;
+    this.marks = marks;
     this.author = author;
     this.metadata = metadata;
-    afterWrites = new Confirmations(done -> metadata.write(Map.of(), Set.of(), done));
-    ofLeadership = new Confirmations(metadata::checkFence);
-    entries = new TreeMap<>(metadata.initial());
+    afterWrites = new Confirmations(done -> checkFence(() -> marks.release(this, done)));
+    ofLeadership = new Confirmations(this::checkFence);
+    entries = new TreeMap<>(initial);
     entries.forEach((key, value) -> sizes.put(key, value.length));
     inherited = inherited(HEAD, Head.class).orElse(new Head(FORMAT, 0));
     converted = inherited.format == FORMAT && !entries.containsKey(UNCONVERTED);
     issued = inherited.revision;
     written = issued;
-    boolean blank = metadata.initial().isEmpty() || metadata.initial().containsKey(BLANK);
+    boolean blank = initial.isEmpty() || initial.containsKey(BLANK);
     blankUntil = blank ? Long.MAX_VALUE : -1;
-    stamp = firstStampOf(metadata.term());
-    Optional<Lineage> earlier =
-        incompatibility().isEmpty() ? inherited(Lineage.KEY, Lineage.class) : Optional.empty();
-    lineage =
-        earlier.orElse(Lineage.NONE).with(new Lineage.Ancestor(metadata.term(), author, issued));
+    Lineage earlier =
+        incompatibility().isEmpty()
+            ? inherited(Lineage.KEY, Lineage.class).orElse(Lineage.NONE)
+            : Lineage.NONE;
+    // The store's own count of terms may have been set back, but stamps must not be.
+    number = Math.max(metadata.term(), earlier.lastTerm() + 1);
+    stamp = number << COUNTER_BITS;
+    lineage = earlier.with(new Lineage.Ancestor(number, author, issued));
   }
 
-  static long firstStampOf(long term) {
-    return term << COUNTER_BITS;
+  private void checkFence(Runnable done) {
+    metadata.write(Map.of(), Set.of(), done);
   }
 
   /** The term in which a stamp was made. */
@@ -107,7 +120,7 @@ public final class Term {
    * store has revision 0, since nothing is lost with it.
    */
   public Message.MetadataVersion version() {
-    return new Message.MetadataVersion(metadata.term(), written > blankUntil ? written : 0, author);
+    return new Message.MetadataVersion(number, written > blankUntil ? written : 0, author);
   }
 
   /** Whether this release reads what was stored in that format. */
@@ -137,17 +150,35 @@ public final class Term {
 
   /** Whether a worker has seen a version that this store does not descend from. */
   public boolean isBehind(Message.MetadataVersion seen) {
-    boolean ofAnEarlierBlankStore = seen.revision() == 0 && seen.term() < metadata.term();
+    boolean ofAnEarlierBlankStore = seen.revision() == 0 && seen.term() < number;
     return !ofAnEarlierBlankStore && !lineage.includes(seen, issued);
   }
 
   /** Adds this term to the store's lineage. Some worker has followed the term that is given. */
-  Changes addToLineage(long followedTerm, Changes changes) {
-    return changes.put(Lineage.KEY, Lineage.class, lineage.trimmed(followedTerm));
+  public Changes addToLineage(long followedTerm) {
+    return new Changes().put(Lineage.KEY, Lineage.class, lineage.trimmed(followedTerm));
   }
 
   public boolean isOver() {
     return over;
+  }
+
+  /** See {@link MetadataStore#copies}. */
+  public Optional<MetadataStore.Copies> copies() {
+    return metadata.copies();
+  }
+
+  /** How many lost disks some files survive, if the record that names them must survive too. */
+  public int survivableDiskLosses(int ofFiles) {
+    return copies()
+        .filter(MetadataStore.Copies::areTooFew)
+        .map(copies -> Math.min(ofFiles, copies.disks() - 1))
+        .orElse(ofFiles);
+  }
+
+  /** Whether the entry was recorded when this term began. */
+  public boolean inherits(String key) {
+    return initial.containsKey(key);
   }
 
   /** An entry that was recorded when this term began. */
@@ -195,6 +226,26 @@ public final class Term {
 
   /** The same, running only the actions that the changes carry. */
   public void write(Changes changes) {
+    issue(
+        changes,
+        () ->
+            marks.release(
+                this,
+                () -> {
+                  if (!over) {
+                    changes.actions.forEach(Runnable::run);
+                  }
+                }));
+  }
+
+  /** Makes a new {@link #version}, and runs the action without waiting for any mark. */
+  void advance(Runnable done) {
+    if (!over) {
+      issue(new Changes(), done);
+    }
+  }
+
+  private void issue(Changes changes, Runnable done) {
     long revision = ++issued;
     if (blankUntil == Long.MAX_VALUE) {
       if (OWN_KEYS.containsAll(changes.puts.keySet())) {
@@ -215,9 +266,7 @@ public final class Term {
         changes.deletes,
         () -> {
           written = revision;
-          if (!over) {
-            changes.actions.forEach(Runnable::run);
-          }
+          done.run();
         });
   }
 
@@ -230,7 +279,7 @@ public final class Term {
     afterWrites.add(done);
   }
 
-  /** The same, but without waiting for earlier writes to find their third disk. */
+  /** The same, but without waiting for {@link RollbackMarks}. */
   public void confirmLeadership(Runnable done) {
     ofLeadership.add(done);
   }

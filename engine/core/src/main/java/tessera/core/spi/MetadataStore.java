@@ -24,48 +24,22 @@ public interface MetadataStore {
    */
   void write(Map<String, byte[]> puts, Set<String> deletes, Runnable done);
 
-  /** Runs the action on the event loop if the store still takes this term's writes. */
-  default void checkFence(Runnable done) {
-    write(Map.of(), Set.of(), done);
-  }
+  /** Where the writes that are done by now lie. Empty unless that is on the controllers' disks. */
+  Optional<Copies> copies();
 
   /**
-   * Present if the store lies on three controllers' disks. A write is then done when only two have
-   * it.
-   */
-  default Optional<Replicas> replicas() {
-    return Optional.empty();
-  }
-
-  /** The controllers' copies of the store, each under its controller's address. */
-  interface Replicas {
-    int COUNT = 3;
-
-    /**
-     * Those that have caught up with the present leader of the ensemble. One may have died since.
-     */
-    Map<String, Replica> voting();
-
-    /** Those whose disks are known to have every write that is done. */
-    Set<String> upToDate();
-
-    /** Whether a controller runs on the machine of that name, as far as is known yet. */
-    default boolean isOn(String controller, String host) {
-      return controller.startsWith(host + ":");
-    }
-
-    /**
-     * Runs the action on the event loop once every disk has the writes that are done by now. That
-     * may not be known until a later write.
-     */
-    void whenAllHaveCommitted(Runnable action);
-  }
-
-  /**
-   * Names a controller's copy of the store.
+   * How widely the store is replicated.
    *
-   * @param disk changes whenever the copy starts empty
-   * @param start changes whenever it is read from the disk, which may have been rolled back
+   * @param disks how many controllers are known to have every write that is done
+   * @param departures counts the times that a controller has ceased to be one of them
    */
-  record Replica(long disk, long start) {}
+  record Copies(int disks, int controllers, long departures) {
+    /** So many survive the loss of any two disks. */
+    public static final int ENOUGH = 3;
+
+    /** Whether a controller that is needed for that is behind. */
+    public boolean areTooFew() {
+      return disks < Math.min(ENOUGH, controllers);
+    }
+  }
 }

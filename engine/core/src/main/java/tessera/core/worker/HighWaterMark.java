@@ -2,17 +2,21 @@ package tessera.core.worker;
 
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
-import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.Partitioner;
 import tessera.core.spi.Environment;
 import tessera.core.spi.FileStore;
 import tessera.core.task.Scope;
+import tessera.core.task.Ticks;
 import tessera.protocol.Message.MetadataVersion;
+import tessera.protocol.Reply;
 import tessera.protocol.Wire;
 
 /**
@@ -23,7 +27,7 @@ import tessera.protocol.Wire;
  */
 public final class HighWaterMark {
   private static final Logger LOG = LoggerFactory.getLogger(HighWaterMark.class);
-  private static final Duration WRITE_INTERVAL = Duration.ofSeconds(1);
+  private static final int WRITE_INTERVAL_TICKS = Ticks.PER_SECOND;
   private static final String DISK = "disk=";
 
   /** The version and a checksum of it. */
@@ -41,7 +45,10 @@ public final class HighWaterMark {
   private final Runnable onProblem;
   private MetadataVersion seen = new MetadataVersion(0, 0, 0);
   private boolean seenNoChange;
+  private MetadataVersion saved = seen;
+  private final List<Consumer<Reply>> awaitingWrite = new ArrayList<>();
   private boolean writing;
+  private int restingTicks;
   private volatile String writeProblem = "";
   private volatile long disk;
   private volatile boolean diskIsSaved;
@@ -70,7 +77,7 @@ public final class HighWaterMark {
           try {
             Stored stored = Wire.decode(Stored.class, files.read(location, 0, 64));
             if (stored.check == Stored.checkOf(stored.version)) {
-              scope.post(() -> seen = stored.version);
+              scope.post(() -> seen = saved = stored.version);
             }
           } catch (NoSuchFileException _) {
             // A new disk has seen nothing.
@@ -86,13 +93,13 @@ public final class HighWaterMark {
     if (diskIsSaved) {
       return;
     }
-    Optional<String> saved =
+    Optional<String> found =
         files.list(stateDirectory).stream()
             .map(FileStore.Entry::name)
             .filter(name -> name.matches(DISK + "[0-9a-f]{16}"))
             .min(String::compareTo);
-    if (saved.isPresent()) {
-      disk = HexFormat.fromHexDigitsToLong(saved.get().substring(DISK.length()));
+    if (found.isPresent()) {
+      disk = HexFormat.fromHexDigitsToLong(found.get().substring(DISK.length()));
     } else {
       files.write(stateDirectory + "/" + DISK + HexFormat.of().toHexDigits(disk), new byte[0]);
     }
@@ -125,14 +132,37 @@ public final class HighWaterMark {
     boolean moved = !version.equals(seen);
     seenNoChange &= !moved || seen.term() == 0;
     seen = version;
-    if (moved && !writing) {
+    writeIfDue();
+    return true;
+  }
+
+  /** Takes a leader's version as {@link #advanceTo} does, and answers once it is on the disk. */
+  public void save(MetadataVersion version, Consumer<Reply> leader) {
+    if (advanceTo(version)) {
+      awaitingWrite.add(leader);
+      writeIfDue();
+    } else {
+      leader.accept(Reply.error("it has seen a later record"));
+    }
+  }
+
+  public void tick() {
+    restingTicks = Math.max(0, restingTicks - 1);
+    writeIfDue();
+  }
+
+  private void writeIfDue() {
+    if (!writing
+        && (!awaitingWrite.isEmpty()
+            || (restingTicks == 0 && !(seen.equals(saved) && writeProblem.isEmpty())))) {
       write();
     }
-    return true;
   }
 
   private void write() {
     MetadataVersion version = seen;
+    List<Consumer<Reply>> waiting = List.copyOf(awaitingWrite);
+    awaitingWrite.clear();
     writing = true;
     scope.start(
         "mark",
@@ -144,6 +174,7 @@ public final class HighWaterMark {
                 Wire.encode(Stored.class, new Stored(version, Stored.checkOf(version))));
             files.move(Map.of(location + ".new", location));
             writeProblem = "";
+            scope.post(() -> saved = version);
           } catch (IOException e) {
             boolean first = writeProblem.isEmpty();
             writeProblem = "cannot write to its disk: " + e.getMessage();
@@ -151,17 +182,14 @@ public final class HighWaterMark {
               scope.post(onProblem);
             }
             throw e;
-          } finally {
-            scope.sleep(WRITE_INTERVAL);
-            scope.post(() -> written(version));
           }
+        },
+        () -> {
+          writing = false;
+          restingTicks = WRITE_INTERVAL_TICKS;
+          Reply reply = saved.equals(version) ? new Reply.Accepted() : Reply.error(writeProblem);
+          waiting.forEach(leader -> leader.accept(reply));
+          writeIfDue();
         });
-  }
-
-  private void written(MetadataVersion version) {
-    writing = false;
-    if (!version.equals(seen) || !writeProblem.isEmpty()) {
-      write();
-    }
   }
 }

@@ -1,12 +1,11 @@
 package tessera.core.worker;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.core.jar.JarStore;
 import tessera.core.job.MountCheck;
-import tessera.core.metadata.WitnessFiles;
 import tessera.core.process.LogFile;
 import tessera.core.published.ShardServer;
 import tessera.core.rpc.Peers;
@@ -15,6 +14,7 @@ import tessera.core.spi.Launcher;
 import tessera.core.store.FileCopier;
 import tessera.core.store.WorkerStore;
 import tessera.core.task.Ticks;
+import tessera.core.upgrade.WitnessFiles;
 import tessera.protocol.Message;
 import tessera.protocol.Payload;
 import tessera.protocol.Reply;
@@ -38,16 +38,12 @@ public final class WorkerNode {
   private final FileCopier copier;
   private final ShardServer tables;
   private final HighWaterMark highWaterMark;
-  private final WitnessFiles metadataCopy;
-  private final JarStore jars;
+  private final WitnessFiles formerCopies;
   private final LogFile log;
   private final Executors executors;
   private final HeartbeatSender heartbeats;
   private final HeartbeatRelay heartbeatRelay;
   private long beats;
-
-  /** The leader that last told this worker to keep jars. */
-  private List<String> jarSources = List.of();
 
   public WorkerNode(Environment environment, Launcher launcher, WorkerSettings settings) {
     this.environment = environment;
@@ -63,8 +59,7 @@ public final class WorkerNode {
             settings.stateDirectory(),
             settings.member().incarnation(),
             this::heartbeat);
-    metadataCopy = new WitnessFiles(environment, settings.stateDirectory());
-    jars = new JarStore(environment, settings.stateDirectory(), peers.requests, _ -> jarSources);
+    formerCopies = new WitnessFiles(environment, settings.stateDirectory());
     log = new LogFile(environment, settings.stateDirectory());
     Network outbound = environment.network().withoutAddress();
     Peers side = new Peers(environment.scheduler(), outbound, this::receivedFromRelay);
@@ -88,7 +83,7 @@ public final class WorkerNode {
     peers.requests.tick();
     executors.tick();
     store.tick();
-    jars.tick();
+    highWaterMark.tick();
     heartbeatRelay.tick();
     if (heartbeats.tick()) {
       heartbeat();
@@ -149,14 +144,17 @@ public final class WorkerNode {
         }
         case Message.ClientRequest(long id, Request.OfWitness request) -> {
           heartbeats.keepConnections();
-          metadataCopy.answer(
+          formerCopies.answer(
               request, reply -> Peers.reply(from, new Message.ClientReply(id, reply)));
         }
-        case Message.ClientRequest(long id, Request.KeepJars keep) -> {
+        case Message.ClientRequest(long id, Request.SaveMark save) -> {
           heartbeats.keepConnections();
-          jarSources = List.of(keep.source());
-          jars.follow(keep.jars());
-          Peers.reply(from, new Message.ClientReply(id, new Reply.JarsHeld(jars.held())));
+          Consumer<Reply> leader = reply -> Peers.reply(from, new Message.ClientReply(id, reply));
+          if (save.worker().equals(settings.member())) {
+            highWaterMark.save(save.version(), leader);
+          } else {
+            leader.accept(Reply.error("that process has ended"));
+          }
         }
         case Message.ClientRequest(long id, Request.FindFiles question) -> {
           heartbeats.keepConnections();
@@ -166,7 +164,8 @@ public final class WorkerNode {
               reply -> Peers.reply(from, new Message.ClientReply(id, reply)));
         }
         case Message.ClientRequest(long id, Request.ReadJar read) ->
-            jars.answer(read, reply -> Peers.reply(from, new Message.ClientReply(id, reply)));
+            formerCopies.answer(
+                read, reply -> Peers.reply(from, new Message.ClientReply(id, reply)));
         case Message.Hello _,
             Message.Envelope _,
             Message.Detour _,

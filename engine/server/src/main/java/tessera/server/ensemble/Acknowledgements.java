@@ -1,19 +1,26 @@
 package tessera.server.ensemble;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
-import java.util.stream.IntStream;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.concurrent.TimeUnit;
+import org.apache.zookeeper.server.util.ZxidUtils;
+import tessera.core.spi.MetadataStore.Copies;
 
 /**
- * How far each member's disk has come, as this member has heard while it led. ZooKeeper itself
- * stops counting at a majority. Safe for any thread.
+ * Makes a committed write wait until three disks have it, or every member that is up. ZooKeeper
+ * itself stops counting at a majority, which is three only of five members. The members that are
+ * awaited are like Kafka's in-sync replicas: one joins them by acknowledging a write, and leaves
+ * when its connection ends or it is too slow. Safe for any thread.
  */
 final class Acknowledgements {
-  private record Waiter(long zxid, Runnable action) {}
+  /** ZooKeeper gives a follower up a little sooner. It never gives up the leader's own disk. */
+  static final Duration PATIENCE =
+      Duration.ofMillis(ZooKeeperSettings.TICK_MILLIS * (ZooKeeperSettings.SILENCE_TICKS + 5));
 
   private final long[] logged;
-  private final List<Waiter> waiters = new ArrayList<>();
+  private final BitSet awaited = new BitSet();
+  private BitSet holders = new BitSet();
+  private long departures;
 
   Acknowledgements(int members) {
     logged = new long[members];
@@ -22,29 +29,45 @@ final class Acknowledgements {
   /** The member has forced its log up to this transaction. */
   synchronized void logged(int member, long zxid) {
     logged[member] = Math.max(logged[member], zxid);
-    release();
+    // One that joins first acknowledges the epoch, and may still be catching up then.
+    if (ZxidUtils.getCounterFromZxid(zxid) != 0) {
+      awaited.set(member);
+    }
+    notifyAll();
   }
 
-  /** The members that have the transaction. */
-  synchronized IntStream holdersOf(long zxid) {
-    return Arrays.stream(
-        IntStream.range(0, logged.length).filter(member -> logged[member] >= zxid).toArray());
+  synchronized void disconnected(int member) {
+    awaited.clear(member);
+    notifyAll();
   }
 
-  /** The action may run on any thread, and must not block. */
-  synchronized void whenAllHave(long zxid, Runnable action) {
-    waiters.add(new Waiter(zxid, action));
-    release();
+  /** Returns once a committed transaction may count as done. */
+  synchronized void await(long zxid, Duration patience) throws InterruptedException {
+    long deadline = System.nanoTime() + patience.toNanos();
+    while (holdersOf(zxid).cardinality() < Copies.ENOUGH
+        && awaited.stream().anyMatch(member -> logged[member] < zxid)) {
+      long nanos = deadline - System.nanoTime();
+      if (nanos <= 0) {
+        awaited.and(holdersOf(zxid));
+      } else {
+        TimeUnit.NANOSECONDS.timedWait(this, nanos);
+      }
+    }
+    BitSet now = holdersOf(zxid);
+    departures += holders.stream().allMatch(now::get) ? 0 : 1;
+    holders = now;
   }
 
-  /** A new term has no use for what earlier ones waited for. */
-  synchronized void forgetWaiters() {
-    waiters.clear();
+  /** As of the last transaction that was awaited. A single member hears no acknowledgements. */
+  synchronized Copies copies() {
+    return new Copies(Math.max(1, holders.cardinality()), logged.length, departures);
   }
 
-  private void release() {
-    long everywhere = Arrays.stream(logged).min().orElseThrow();
-    waiters.stream().filter(each -> each.zxid <= everywhere).forEach(each -> each.action.run());
-    waiters.removeIf(each -> each.zxid <= everywhere);
+  private BitSet holdersOf(long zxid) {
+    BitSet members = new BitSet();
+    for (int member = 0; member < logged.length; member++) {
+      members.set(member, logged[member] >= zxid);
+    }
+    return members;
   }
 }

@@ -6,9 +6,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -48,7 +46,7 @@ final class DataDirectory {
 
   private final Path state;
   private final Path path;
-  private final Path files;
+  final Path files;
   private Set<Path> lastPurged = Set.of();
 
   /** Why the last {@link #probe} failed, or empty. */
@@ -89,33 +87,6 @@ final class DataDirectory {
         }
       }
     };
-  }
-
-  /**
-   * Names this history. One that starts empty, even after its files were moved aside, is new. So is
-   * a copy of the files, since it may be a backup that lacks what this member has acknowledged.
-   */
-  long diskId() throws IOException {
-    Path file = files.resolve("disk-id");
-    Path inodeFile = files.resolve("disk-id-inode");
-    Optional<String> known = DurableFiles.readSealed(file);
-    Optional<String> inode = DurableFiles.readSealed(inodeFile);
-    // Earlier releases noted no inode.
-    if (known.isEmpty()
-        || snapshots().isEmpty()
-        || (inode.isPresent() && !inode.get().equals(inodeOf(file)))) {
-      known = Optional.of(Long.toString(new SecureRandom().nextLong()));
-      DurableFiles.writeSealed(file, known.get());
-    }
-    if (!inode.equals(Optional.of(inodeOf(file)))) {
-      DurableFiles.writeSealed(inodeFile, inodeOf(file));
-    }
-    return Long.parseLong(known.get());
-  }
-
-  /** What no copy of a file keeps, even one that is written over the original. */
-  private static String inodeOf(Path file) throws IOException {
-    return Files.getAttribute(file, "unix:ino") + " " + Files.getAttribute(file, "unix:ctime");
   }
 
   /** Puts a snapshot from the leader in place of the history. A crash only makes it start over. */

@@ -1,22 +1,15 @@
 package tessera.server.ensemble;
 
-import static java.util.stream.Collectors.toSet;
-
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.apache.zookeeper.util.ServiceUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.core.spi.MetadataStore.Replica;
-import tessera.core.spi.MetadataStore.Replicas;
+import tessera.core.spi.MetadataStore.Copies;
 import tessera.net.LoopScheduler;
 import tessera.net.NettyNetwork;
 import tessera.net.Tls;
@@ -25,6 +18,7 @@ import tessera.net.cluster.ClusterDirectory;
 import tessera.protocol.spi.Scheduler;
 import tessera.server.metadata.Ensemble;
 import tessera.server.metadata.Session;
+import tessera.server.upgrade.FormerDisk;
 
 /**
  * Keeps this controller's ZooKeeper server running. Where ZooKeeper would end the process, as on a
@@ -42,11 +36,7 @@ public final class EmbeddedEnsemble implements Ensemble {
   private final DataDirectory data;
   private final VoteGuard guard;
   private final Acknowledgements acknowledgements;
-  private final MachineAddresses machines = new MachineAddresses();
-
-  /** The last transaction that a session of this controller has seen committed. */
-  private volatile long committed;
-
+  private volatile long formerDisk;
   private volatile @Nullable EnsembleMember member;
   private volatile boolean exitRequested;
 
@@ -87,7 +77,6 @@ public final class EmbeddedEnsemble implements Ensemble {
     scheduler.post(new RecoveryRequester(id, cluster.ports(), guard, scheduler, network)::tick);
     tls.watch(scheduler);
     watchHandshakes(scheduler);
-    cluster.ports().forEach(each -> machines.addressesOf(each.rpc().host()));
   }
 
   private void watchHandshakes(Scheduler scheduler) {
@@ -124,17 +113,18 @@ public final class EmbeddedEnsemble implements Ensemble {
   public Session connect() throws IOException {
     return Optional.ofNullable(member)
         .flatMap(EnsembleMember::leadingServer)
-        .map(server -> new LocalSession(server, zxid -> committed = zxid))
+        .map(server -> new LocalSession(server, acknowledgements))
         .orElseThrow(() -> new IOException("this controller's ZooKeeper does not lead"));
   }
 
   @Override
-  public Optional<Replicas> replicas(Scheduler scheduler) {
-    acknowledgements.forgetWaiters();
-    List<String> addresses = cluster.controllers();
-    return addresses.size() == Replicas.COUNT
-        ? Optional.of(new Members(addresses, scheduler))
-        : Optional.empty();
+  public Optional<Copies> copies() {
+    return Optional.of(acknowledgements.copies());
+  }
+
+  @Override
+  public long formerDisk() {
+    return formerDisk;
   }
 
   @Override
@@ -173,6 +163,7 @@ public final class EmbeddedEnsemble implements Ensemble {
             ? new StandaloneMember()
             : new QuorumMember(id, cluster.ports(), listenHost, guard, acknowledgements);
     try {
+      formerDisk = FormerDisk.idIn(data.files);
       started.begin(data);
       member = started;
       while (!exitRequested && started.tend()) {
@@ -213,40 +204,5 @@ public final class EmbeddedEnsemble implements Ensemble {
 
   private static Throwable rootCause(Throwable failure) {
     return failure.getCause() == null ? failure : rootCause(failure.getCause());
-  }
-
-  /** The three members, as the core sees them. */
-  private final class Members implements Replicas {
-    private final List<String> addresses;
-    private final Scheduler scheduler;
-
-    Members(List<String> addresses, Scheduler scheduler) {
-      this.addresses = addresses;
-      this.scheduler = scheduler;
-    }
-
-    @Override
-    public Map<String, Replica> voting() {
-      Map<String, Replica> voting = new TreeMap<>();
-      guard.voting().forEach((voter, replica) -> voting.put(addresses.get(voter), replica));
-      return voting;
-    }
-
-    @Override
-    public Set<String> upToDate() {
-      return acknowledgements.holdersOf(committed).mapToObj(addresses::get).collect(toSet());
-    }
-
-    @Override
-    public boolean isOn(String controller, String host) {
-      // The roster may name an address that this controller's settings lack.
-      int id = addresses.indexOf(controller);
-      return id >= 0 && machines.areOneMachine(cluster.portsOf(id).rpc().host(), host);
-    }
-
-    @Override
-    public void whenAllHaveCommitted(Runnable action) {
-      acknowledgements.whenAllHave(committed, () -> scheduler.post(action));
-    }
   }
 }

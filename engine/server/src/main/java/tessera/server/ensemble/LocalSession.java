@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongConsumer;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.MultiOperationRecord;
 import org.apache.zookeeper.Op;
@@ -27,14 +26,14 @@ final class LocalSession implements Session {
 
   private final ZooKeeperServer server;
   private final ObservedDatabase database;
-  private final LongConsumer committed;
+  private final Acknowledgements acknowledgements;
   private final long id;
   private final BlockingQueue<KeeperException.Code> outcomes = new LinkedBlockingQueue<>();
+  private volatile long committed;
   private int requests;
 
-  /** {@code committed} hears of each of its transactions, before {@link #apply} returns. */
-  LocalSession(ZooKeeperServer server, LongConsumer committed) {
-    this.committed = committed;
+  LocalSession(ZooKeeperServer server, Acknowledgements acknowledgements) {
+    this.acknowledgements = acknowledgements;
     this.server = server;
     database = (ObservedDatabase) server.getZKDatabase();
     id = server.getSessionTracker().createSession(Integer.MAX_VALUE);
@@ -47,7 +46,7 @@ final class LocalSession implements Session {
     if (header.getClientId() == id
         && header.getType() != ZooDefs.OpCode.closeSession
         && server.isRunning()) {
-      committed.accept(header.getZxid());
+      committed = header.getZxid();
       outcomes.add(outcome);
     }
   }
@@ -64,6 +63,7 @@ final class LocalSession implements Session {
     if (outcome != KeeperException.Code.OK) {
       throw KeeperException.create(outcome);
     }
+    acknowledgements.await(committed, Acknowledgements.PATIENCE);
   }
 
   @Override

@@ -7,7 +7,6 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketAddress;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.zookeeper.common.X509Exception;
 import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
@@ -24,6 +24,7 @@ import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.LearnerHandler;
 import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.StateSummary;
 import org.apache.zookeeper.server.quorum.Vote;
 import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthLearner;
 import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthServer;
@@ -33,7 +34,6 @@ import org.apache.zookeeper.server.util.ZxidUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.core.spi.MetadataStore.Replica;
 import tessera.net.cluster.Address;
 import tessera.net.cluster.ControllerPorts;
 import tessera.server.metadata.Ensemble;
@@ -53,11 +53,6 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
   private static final Duration GUARD_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration FIRST_REPORT = Duration.ofSeconds(3);
   private static final Duration REPORT_PERIOD = Duration.ofSeconds(30);
-
-  /** A would-be leader gives up if the promises that it asked for take longer than this. */
-  private static final Duration LONGEST_CANDIDACY =
-      Duration.ofMillis(ZooKeeperSettings.TICK_MILLIS * ZooKeeperSettings.CATCH_UP_TICKS)
-          .plusSeconds(1);
 
   /** After a long cut TCP retries only every minute or two, so a stuck election dials afresh. */
   private static final Duration REDIAL_PERIOD = Duration.ofSeconds(3);
@@ -112,7 +107,6 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
   @Override
   public void begin(DataDirectory data) throws IOException, InterruptedException {
     setTxnFactory(data.open());
-    guard.setReplica(new Replica(data.diskId(), new SecureRandom().nextLong()));
     ObservedDatabase database = new ObservedDatabase(getTxnFactory());
     setZKDatabase(database);
     long zxid = database.loadDataBase();
@@ -123,11 +117,6 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
     // others can hear its log position meanwhile, which they need if they restart.
     data.awaitWritable();
     quorumPort.awaitReserved();
-    if (getQuorumSize() > 3) {
-      // A member that does not answer may still be counting a promise that this one made before it
-      // restarted.
-      guard.awaitEveryone(LONGEST_CANDIDACY);
-    }
     for (Duration wait = FIRST_REPORT; !guard.awaitRecoveryReplies(wait); wait = REPORT_PERIOD) {
       LOG.warn(
           "waiting for the other controllers, of ids {}, which may hold writes that this disk has lost; if one is gone for good, start it again at its address with an empty state directory",
@@ -390,8 +379,34 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
 
   /** ZooKeeper's leader, with an eye on its followers' acknowledgements and connections. */
   private final class ObservedLeader extends Leader {
+    private final Candidacy candidacy = new Candidacy();
+
+    /** The member at the other end of each connection, whose handler is a thread. */
+    private final Map<Thread, Integer> connected = new ConcurrentHashMap<>();
+
     ObservedLeader(FileTxnSnapLog log) throws IOException {
       super(QuorumMember.this, new LeaderZooKeeperServer(log, QuorumMember.this, getZkDb()));
+    }
+
+    /** The first call to return is the one that picked the epoch, and has held the lock since. */
+    @Override
+    public long getEpochToPropose(long member, long promised)
+        throws InterruptedException, IOException {
+      synchronized (connectingFollowers) {
+        connected.put(Thread.currentThread(), (int) member);
+        candidacy.connected(Thread.currentThread());
+        long epoch = super.getEpochToPropose(member, promised);
+        candidacy.pickedEpoch();
+        return epoch;
+      }
+    }
+
+    /** ZooKeeper does not count a promise that comes without a history. */
+    @Override
+    public void waitForEpochAck(long member, StateSummary history)
+        throws IOException, InterruptedException {
+      boolean counts = candidacy.countsPromiseOf(Thread.currentThread());
+      super.waitForEpochAck(member, counts ? history : new StateSummary(-1, -1));
     }
 
     @Override
@@ -422,6 +437,7 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
     public void removeLearnerHandler(LearnerHandler handler) {
       quorumHandshakes.end(handler.getSocket());
       super.removeLearnerHandler(handler);
+      Optional.ofNullable(connected.remove(handler)).ifPresent(acknowledgements::disconnected);
     }
 
     /** Waits for as long as followers are taking their snapshots, however slow the network is. */

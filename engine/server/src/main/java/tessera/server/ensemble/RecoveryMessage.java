@@ -2,7 +2,6 @@ package tessera.server.ensemble;
 
 import java.nio.ByteBuffer;
 import java.util.Optional;
-import tessera.core.spi.MetadataStore.Replica;
 import tessera.protocol.Wire;
 import tessera.protocol.spi.Network;
 
@@ -31,8 +30,7 @@ final class RecoveryMessage {
    * @param memberState empty if the member cannot read its disk
    * @param held where the asker's quorum constraint starts, if the member holds one
    */
-  record Reply(
-      long token, Optional<MemberState> memberState, Replica replica, Optional<LogPosition> held) {}
+  record Reply(long token, Optional<MemberState> memberState, Optional<LogPosition> held) {}
 
   static <T> void send(Network.Connection connection, Class<T> type, T message) {
     connection.send(ByteBuffer.wrap(Wire.encode(type, message)), ByteBuffer.allocate(0));

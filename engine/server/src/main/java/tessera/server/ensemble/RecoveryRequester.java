@@ -86,6 +86,7 @@ final class RecoveryRequester {
     private Network.@Nullable Connection connection;
     private RecoveryMessage.@Nullable Request asked;
     private long askedNanos;
+    private long restartsWhenAsked;
     private long heardNanos = scheduler.nowNanos();
     private long token;
 
@@ -117,6 +118,7 @@ final class RecoveryRequester {
         LogPosition from = guard.constraint().map(QuorumConstraint::from).orElse(LogPosition.START);
         asked = new RecoveryMessage.Request(self, action, token, from);
         askedNanos = scheduler.nowNanos();
+        restartsWhenAsked = guard.restarts();
         RecoveryMessage.send(connection, RecoveryMessage.Request.class, asked);
       } else if (answering && olderThan(ANSWER_TIMEOUT, askedNanos)) {
         connection.close();
@@ -138,7 +140,11 @@ final class RecoveryRequester {
       answer.held().ifPresent(position -> guard.inherit(new QuorumConstraint(id, position)));
       if (answering) {
         heardNanos = scheduler.nowNanos();
-        guard.hear(id, answer.memberState().orElseThrow(), answer.replica());
+        synchronized (guard) {
+          if (guard.restarts() == restartsWhenAsked) {
+            guard.hear(id, answer.memberState().orElseThrow());
+          }
+        }
       }
     }
 

@@ -47,13 +47,9 @@ final class RecoveryResponder implements Network.Receiver {
         LOG.info("the third controller is gone; vouching for controller-{} if it restarts", asker);
       }
     }
-    // The state and the replica must be those of one start.
-    synchronized (guard) {
-      return new RecoveryMessage.Reply(
-          token,
-          guard.memberState().filter(_ -> !guard.diskHung),
-          guard.replica(),
-          Optional.ofNullable(constraints.get(asker)));
-    }
+    return new RecoveryMessage.Reply(
+        token,
+        guard.memberState().filter(_ -> !guard.diskHung),
+        Optional.ofNullable(constraints.get(asker)));
   }
 }

@@ -9,7 +9,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import tessera.core.spi.MetadataStore.Replica;
 
 /**
  * The leader election guard: decides when this ZooKeeper member may count towards a quorum. It
@@ -28,19 +27,19 @@ import tessera.core.spi.MetadataStore.Replica;
  *
  * <ul>
  *   <li>from all the others; or
- *   <li>from a majority that is serving without it; or
+ *   <li>from a majority that is serving without it, which {@link Candidacy} makes safe; or
  *   <li>of three members, from the partner that holds its {@link QuorumConstraint} from before the
  *       restart.
  * </ul>
  *
- * {@code verification/faults/model/} checks the rules for three members, and what goes wrong
- * without each.
+ * {@code verification/faults/model/} checks the rules for three and for five members, and what goes
+ * wrong without each.
  */
 final class VoteGuard {
   private final int self;
   private final int members;
   private final Map<Integer, MemberState> heard = new TreeMap<>();
-  private final Map<Integer, Replica> replicas = new TreeMap<>();
+  private long restarts;
   private @Nullable MemberState own;
 
   /** The member then tells nobody its state, so that the others take it for absent. */
@@ -69,6 +68,7 @@ final class VoteGuard {
 
   /** The member has stopped, and will trust neither its disk nor what it heard before. */
   synchronized void restart() {
+    restarts++;
     own = null;
     caughtUp = false;
     heard.clear();
@@ -90,44 +90,13 @@ final class VoteGuard {
     notifyAll();
   }
 
-  synchronized void hear(int member, MemberState memberState, Replica replica) {
-    replicas.put(member, replica);
-    hear(member, memberState);
-  }
-
-  /** Is called at each start, before the member has a state. */
-  synchronized void setReplica(Replica replica) {
-    replicas.put(self, replica);
-  }
-
-  synchronized Replica replica() {
-    return replicas.getOrDefault(self, new Replica(0, 0));
-  }
-
-  /** The members that have served in this one's epoch, itself among them; none unless it serves. */
-  synchronized Map<Integer, Replica> voting() {
-    Map<Integer, Replica> voting = new TreeMap<>(replicas);
-    MemberState mine = own;
-    voting
-        .keySet()
-        .removeIf(
-            member -> {
-              MemberState state = member == self ? mine : heard.get(member);
-              return mine == null
-                  || state == null
-                  || !(mine.serving() && state.serving())
-                  || state.promisedEpoch() != mine.promisedEpoch();
-            });
-    return voting;
+  /** An answer counts only if this has not changed since it was asked for. */
+  synchronized long restarts() {
+    return restarts;
   }
 
   synchronized boolean caughtUp() {
     return caughtUp;
-  }
-
-  /** Returns when all the others have answered, or the time is up. */
-  synchronized void awaitEveryone(Duration patience) throws InterruptedException {
-    await(patience, () -> heard.size() == members - 1);
   }
 
   synchronized boolean awaitRecoveryReplies(Duration patience) throws InterruptedException {

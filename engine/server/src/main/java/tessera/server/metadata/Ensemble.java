@@ -5,7 +5,6 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import tessera.core.coordinator.QuorumParticipant;
 import tessera.core.spi.MetadataStore;
-import tessera.protocol.spi.Scheduler;
 
 /** A ZooKeeper ensemble as one controller sees it. */
 public interface Ensemble extends QuorumParticipant {
@@ -42,8 +41,8 @@ public interface Ensemble extends QuorumParticipant {
   /** Opens a session. Only the leader needs one. */
   Session connect() throws IOException;
 
-  /** For a new term; see {@link MetadataStore#replicas}. */
-  default Optional<MetadataStore.Replicas> replicas(Scheduler scheduler) {
+  /** See {@link MetadataStore#copies}. */
+  default Optional<MetadataStore.Copies> copies() {
     return Optional.empty();
   }
 

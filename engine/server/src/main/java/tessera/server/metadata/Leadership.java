@@ -98,8 +98,7 @@ public final class Leadership {
     // If no later term had begun by now, none changed the metadata store while it was read.
     fence.check(claiming);
 
-    QueuedMetadataStore store =
-        new QueuedMetadataStore(fence.term, initial, ensemble.replicas(scheduler));
+    QueuedMetadataStore store = new QueuedMetadataStore(fence.term, initial, ensemble);
     LOG.info("leading in term {}", fence.term);
     scheduler.post(() -> candidate.lead(store));
     try {

@@ -22,7 +22,7 @@ import tessera.core.spi.MetadataStore;
 record QueuedMetadataStore(
     long term,
     Map<String, byte[]> initial,
-    Optional<Replicas> replicas,
+    Ensemble ensemble,
     BlockingQueue<Batch> writes,
     AtomicBoolean ended)
     implements MetadataStore {
@@ -34,13 +34,18 @@ record QueuedMetadataStore(
   /** Changes to apply atomically, where no value deletes the key, and whom to tell afterwards. */
   record Batch(Map<String, Optional<byte[]>> changes, List<Runnable> done) {}
 
-  QueuedMetadataStore(long term, Map<String, byte[]> initial, Optional<Replicas> replicas) {
+  QueuedMetadataStore(long term, Map<String, byte[]> initial, Ensemble ensemble) {
     this(
         term,
         Collections.unmodifiableMap(initial),
-        replicas,
+        ensemble,
         new LinkedBlockingQueue<>(),
         new AtomicBoolean());
+  }
+
+  @Override
+  public Optional<Copies> copies() {
+    return ensemble.copies();
   }
 
   @Override

@@ -6,9 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 import org.apache.jute.OutputArchive;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
@@ -51,58 +49,5 @@ class DataDirectoryTest {
         .hasMessage("no power");
     assertThat(snapshot).hasBinaryContent(whole);
     files.close();
-  }
-
-  @Test
-  void filesThatWerePutBackFromABackupAreANewDisk(@TempDir Path backup) throws IOException {
-    DataDirectory data = new DataDirectory(state);
-    FileTxnSnapLog files = data.open();
-    long id = data.diskId();
-    files.save(new DataTree(), new ConcurrentHashMap<>(), false);
-    files.close();
-    assertThat(data.diskId()).isEqualTo(id);
-
-    Path history = state.resolve("zookeeper/version-2");
-    try (Stream<Path> all = Files.list(history)) {
-      for (Path file : all.toList()) {
-        Path copy = backup.resolve(file.getFileName());
-        Files.copy(file, copy, StandardCopyOption.COPY_ATTRIBUTES);
-        Files.move(copy, file, StandardCopyOption.REPLACE_EXISTING);
-      }
-    }
-    long next = data.diskId();
-
-    assertThat(next).isNotEqualTo(id);
-    assertThat(data.diskId()).isEqualTo(next);
-  }
-
-  @Test
-  void filesThatWereWrittenOverFromABackupAreANewDisk() throws IOException {
-    DataDirectory data = new DataDirectory(state);
-    FileTxnSnapLog files = data.open();
-    long id = data.diskId();
-    files.save(new DataTree(), new ConcurrentHashMap<>(), false);
-    files.close();
-
-    Path file = state.resolve("zookeeper/version-2/disk-id");
-    Object changed = Files.getAttribute(file, "unix:ctime");
-    // The file system's clock may be coarse.
-    while (changed.equals(Files.getAttribute(file, "unix:ctime"))) {
-      Files.write(file, Files.readAllBytes(file));
-    }
-
-    assertThat(data.diskId()).isNotEqualTo(id);
-  }
-
-  @Test
-  void diskOfAnEarlierReleaseKeepsItsId() throws IOException {
-    DataDirectory data = new DataDirectory(state);
-    FileTxnSnapLog files = data.open();
-    long id = data.diskId();
-    files.save(new DataTree(), new ConcurrentHashMap<>(), false);
-    files.close();
-    Files.delete(state.resolve("zookeeper/version-2/disk-id-inode"));
-
-    assertThat(data.diskId()).isEqualTo(id);
   }
 }

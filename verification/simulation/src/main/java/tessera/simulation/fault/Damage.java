@@ -1,7 +1,9 @@
 package tessera.simulation.fault;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -14,6 +16,7 @@ public final class Damage {
   final Set<Machine> stopped = new HashSet<>();
   final Map<Machine, Long> diskDiedNanos = new HashMap<>();
   final Map<Machine, String> slowForLong = new HashMap<>();
+  final List<Machine> forgetfulControllers = new ArrayList<>();
   int childrenAffected;
   int childrenCrashed;
   int temporaryFilesDamaged;

@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 public record Fault(String name, Consumer<FaultInstance> effect) {
   /** Everything that the promises cover. */
   public static List<Fault> all() {
-    return Stream.of(ProcessFaults.ALL, NetworkFaults.ALL, DiskFaults.ALL)
+    return Stream.of(ProcessFaults.ALL, NetworkFaults.ALL, DiskFaults.ALL, ControllerDiskFaults.ALL)
         .flatMap(List::stream)
         .toList();
   }

@@ -83,9 +83,9 @@ public final class Nemesis implements Observer {
         random.among(cluster.workers()));
   }
 
-  /** What puts a worker's disk back to some earlier time. */
-  Runnable backupOf(Machine worker) {
-    return backups.getOrDefault(worker, worker.disk()::erase);
+  /** What puts a machine's disk back to some earlier time. */
+  Runnable backupOf(Machine machine) {
+    return backups.getOrDefault(machine, machine.disk()::erase);
   }
 
   void later(long nanos, Runnable undo) {

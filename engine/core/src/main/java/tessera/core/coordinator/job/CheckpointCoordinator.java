@@ -343,7 +343,10 @@ final class CheckpointCoordinator implements Dataset.Owner {
     fields.add(Field.of("bytes", manifest.bytes()));
     dataset
         .survivableDiskLosses(manifest)
-        .ifPresent(disks -> fields.add(Field.of("survives_lost_disks", disks)));
+        .ifPresent(
+            disks ->
+                fields.add(
+                    Field.of("survives_lost_disks", metadata.term.survivableDiskLosses(disks))));
     slowest.ifPresent(fields::add);
     metadata.events.add("checkpoint", fields);
   }

@@ -261,7 +261,7 @@ final class JobCompletion {
         Field.of("version", table.version()),
         Field.of("rows", table.rows()),
         Field.of("bytes", table.bytes()),
-        Field.of("survives_lost_disks", table.copies() - 1));
+        Field.of("survives_lost_disks", metadata.term.survivableDiskLosses(table.copies() - 1)));
   }
 
   private void announce(JobState state, Optional<Failure> failure) {

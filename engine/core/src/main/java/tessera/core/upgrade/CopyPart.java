@@ -1,4 +1,4 @@
-package tessera.core.metadata;
+package tessera.core.upgrade;
 
 import java.util.Arrays;
 import java.util.Comparator;
@@ -9,8 +9,8 @@ import tessera.protocol.Wire;
 import tessera.protocol.encoding.Bytes;
 
 /**
- * One file of a witness's copy of the metadata store. A copy is a log: its first parts hold every
- * entry, and later ones the changes since.
+ * One file of a witness's copy of the metadata store, in format 8. A copy is a log: its first parts
+ * hold every entry, and later ones the changes since.
  */
 record CopyPart(List<Change> changes) {
   /** A value that is longer than a part is put, and then appended to. */
@@ -48,13 +48,6 @@ record CopyPart(List<Change> changes) {
     public String toString() {
       return Long.toHexString(copy) + "-" + index + "-" + revision;
     }
-  }
-
-  byte[] encode() {
-    byte[] body = Wire.encode(CopyPart.class, this);
-    byte[] file = Arrays.copyOf(body, body.length + Integer.BYTES);
-    Bytes.putInt(file, body.length, Bytes.checksum(body, body.length));
-    return file;
   }
 
   /** Empty if the file is damaged, or was cut short by a loss of power. */

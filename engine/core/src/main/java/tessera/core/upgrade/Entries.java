@@ -1,8 +1,10 @@
-package tessera.core.metadata;
+package tessera.core.upgrade;
 
 import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
+import tessera.core.metadata.Lineage;
+import tessera.core.metadata.Term;
 import tessera.protocol.Message.MetadataVersion;
 import tessera.protocol.Wire;
 
@@ -22,10 +24,6 @@ record Entries(Map<String, byte[]> byKey) {
 
   Roster roster() {
     return get(Roster.KEY, Roster.class).orElse(Roster.NONE);
-  }
-
-  WitnessDisks witnessDisks() {
-    return get(WitnessDisks.KEY, WitnessDisks.class).orElse(WitnessDisks.NONE);
   }
 
   /** Orders by term, and then by revision, as Raft orders logs. */

@@ -1,4 +1,4 @@
-package tessera.core.metadata;
+package tessera.core.upgrade;
 
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -8,8 +8,9 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import tessera.core.metadata.CopyPart.Name;
+import tessera.core.metadata.Term;
 import tessera.core.rpc.RequestClient;
+import tessera.core.upgrade.CopyPart.Name;
 import tessera.protocol.Member;
 import tessera.protocol.Message.Heartbeat;
 import tessera.protocol.Reply;
@@ -35,7 +36,6 @@ final class CopySearch {
   }
 
   private final RequestClient requests;
-  private final Runnable onAnswer;
   private final Map<Member, Search> searches = new HashMap<>();
   private Entries latest;
   private Optional<Heartbeat> holder = Optional.empty();
@@ -43,9 +43,8 @@ final class CopySearch {
   /** Whether any worker has listed a copy that is later than the store. */
   boolean sawLater;
 
-  CopySearch(Entries own, RequestClient requests, Runnable onAnswer) {
+  CopySearch(Entries own, RequestClient requests) {
     this.requests = requests;
-    this.onAnswer = onAnswer;
     latest = own;
   }
 
@@ -58,7 +57,12 @@ final class CopySearch {
     return holder;
   }
 
-  boolean hasAnswered(Member worker) {
+  boolean hasAnswerFrom(String name) {
+    return searches.keySet().stream()
+        .anyMatch(each -> each.name().equals(name) && hasAnswered(each));
+  }
+
+  private boolean hasAnswered(Member worker) {
     Search search = searches.get(worker);
     return search != null && search.parts != null && search.parts.isEmpty();
   }
@@ -95,7 +99,6 @@ final class CopySearch {
           if (reply instanceof Reply.Files(Map<String, byte[]> files)) {
             take(search, files);
             proceed(search);
-            onAnswer.run();
           }
         });
   }

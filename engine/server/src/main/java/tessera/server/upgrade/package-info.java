@@ -1,0 +1,2 @@
+/** Reads what earlier releases left in a node's state directory. */
+package tessera.server.upgrade;

@@ -1,0 +1,54 @@
+package tessera.server.upgrade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.net.cluster.DurableFiles;
+
+class FormerDiskTest {
+  @TempDir Path files;
+  private Path id;
+
+  @BeforeEach
+  void writeAsFormat8Did() throws IOException {
+    id = files.resolve("disk-id");
+    DurableFiles.writeSealed(id, "-77");
+    DurableFiles.writeSealed(
+        files.resolve("disk-id-inode"),
+        Files.getAttribute(id, "unix:ino") + " " + Files.getAttribute(id, "unix:ctime"));
+    Files.createFile(files.resolve("snapshot.0"));
+    assertThat(FormerDisk.idIn(files)).isEqualTo(-77);
+  }
+
+  @Test
+  void diskWithoutASnapshotHasNoId() throws IOException {
+    Files.delete(files.resolve("snapshot.0"));
+
+    assertThat(FormerDisk.idIn(files)).isZero();
+  }
+
+  @Test
+  void filesThatWerePutBackFromABackupHaveNoId() throws IOException {
+    Path copy = Files.copy(id, files.resolve("copy"), StandardCopyOption.COPY_ATTRIBUTES);
+    Files.move(copy, id, StandardCopyOption.REPLACE_EXISTING);
+
+    assertThat(FormerDisk.idIn(files)).isZero();
+  }
+
+  @Test
+  void filesThatWereWrittenOverFromABackupHaveNoId() throws IOException {
+    Object changed = Files.getAttribute(id, "unix:ctime");
+    // The file system's clock may be coarse.
+    while (changed.equals(Files.getAttribute(id, "unix:ctime"))) {
+      Files.write(id, Files.readAllBytes(id));
+    }
+
+    assertThat(FormerDisk.idIn(files)).isZero();
+  }
+}
