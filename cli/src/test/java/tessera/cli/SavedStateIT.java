@@ -1,27 +1,31 @@
 package tessera.cli;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import crawlercommons.urlfrontier.URLFrontierGrpc;
 import crawlercommons.urlfrontier.Urlfrontier.CrawlLimitParams;
 import crawlercommons.urlfrontier.Urlfrontier.GetParams;
-import crawlercommons.urlfrontier.Urlfrontier.QueueDelayParams;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -29,13 +33,12 @@ import tessera.client.ProtocolClient;
 import tessera.client.TableClient;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.net.cluster.FreePorts;
-import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
 
 /**
- * The compatibility rule of docs/releases.md: this build reads the state directories and backups
- * that each release wrote. If it fails on a released version's file, add code that reads the old
- * format. For a version that is not released yet, run {@code src/test/saved-state/regenerate}.
+ * The compatibility rule of docs/releases.md: this build reads the state directories, backups and
+ * files that each release wrote. {@code src/test/saved-state/regenerate} says what they hold. If
+ * this fails, add a conversion to an {@code upgrade} package; never replace a release's archive.
  */
 class SavedStateIT {
   private static final Path ARCHIVES = Path.of("src/test/saved-state").toAbsolutePath();
@@ -49,25 +52,29 @@ class SavedStateIT {
   private static final CrawlLimitParams LIMIT =
       CrawlLimitParams.newBuilder().setKey("host0").setLimit(5).build();
 
-  /** No credentials, logs or locks. */
-  private static final String SAVED_FILES =
-      "backups/.*|cluster/cluster.properties|cluster/(controller|worker)-\\d/(?!lock$|.*\\.log).*";
+  /** It holds only counters, a published table and a frontier's backup, on two workers. */
+  private static final String OLDEST = "0.1.0-47c53314.zip";
+
+  /** The saved jobs have recorded this directory and this port. */
+  private static final Path FILES = Path.of("/tmp/tessera-saved-state");
+
+  private static final int FRONTIER_PORT = 19071;
 
   @TempDir Path work;
 
-  @BeforeAll
-  static void regenerateIfAsked(@TempDir Path work) throws Exception {
-    if (Boolean.getBoolean("tessera.regenerate")) {
-      try (TestCluster cluster = new TestCluster(work, 2, 1)) {
-        fill(cluster, work);
-      }
-      archive(work, archiveOfThisVersion(work));
-    }
+  /** Other checkouts on this machine may be running this test too. */
+  @AutoClose private FileChannel lock;
+
+  @BeforeEach
+  void lockFiles() throws IOException {
+    lock = FileChannel.open(Path.of(FILES + ".lock"), CREATE, WRITE);
+    var _ = lock.lock();
   }
 
   @AfterEach
-  void stop() {
+  void stop() throws IOException {
     Results.processesUsing(work).forEach(ProcessHandle::destroyForcibly);
+    Files.deleteIfExists(FILES);
   }
 
   static List<String> archives() throws IOException {
@@ -80,11 +87,15 @@ class SavedStateIT {
     }
   }
 
+  static Stream<String> fullArchives() throws IOException {
+    return archives().stream().filter(name -> !name.equals(OLDEST));
+  }
+
   @ParameterizedTest(name = "{0}")
   @MethodSource("archives")
   void stateAndBackupsOfEveryReleaseAreRead(String archive) throws Exception {
     unpack(ARCHIVES.resolve(archive));
-    try (TestCluster cluster = new TestCluster(work, 2, 1)) {
+    try (TestCluster cluster = new TestCluster(work, archive.equals(OLDEST) ? 2 : 3, 1)) {
       ProtocolClient client = cluster.client();
       assertThat(client.revoked()).containsExactly(REVOKED);
       assertThat(client.watch("paths", 0).state()).isEqualTo(JobState.DONE);
@@ -100,6 +111,58 @@ class SavedStateIT {
       checkDistances(client, "distances-2");
       checkFrontier(port);
     }
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("fullArchives")
+  void jobsAndGraphsOfEveryReleaseGoOn(String archive) throws Exception {
+    unpack(ARCHIVES.resolve(archive));
+    try (TestCluster cluster = new TestCluster(work, 3, 1)) {
+      checkFrontier(FRONTIER_PORT);
+      for (String job : List.of("visits", "text-visits")) {
+        long stride = job.equals("visits") ? 1000 : 1;
+        checkVisits(cluster.client(), job, stride);
+        cluster.start("restore", job + "-2", "--from=backups/" + job).succeeds();
+        checkVisits(cluster.client(), job + "-2", stride);
+      }
+
+      cluster.start("resume", "unfinished", "--events=events").succeeds();
+      assertThat(Results.events(work.resolve("events"), "checkpoint_lost")).hasSize(1);
+      assertThat(Results.lines(FILES.resolve("unfinished")))
+          .containsExactlyInAnyOrderElementsOf(lines(i -> 1000 * i + (i == 0 ? " 0" : " 6")));
+
+      assertThat(distancesIn(cluster, "graph-of-numbers", "0"))
+          .containsExactlyInAnyOrderElementsOf(lines(i -> 1000 * i + " " + i / 2.0));
+      assertThat(distancesIn(cluster, "graph-of-text", "page-0"))
+          .containsExactlyInAnyOrderElementsOf(lines(i -> "page-" + i + " " + i / 2.0));
+    }
+  }
+
+  private static List<String> lines(IntFunction<String> ofVertex) {
+    return IntStream.rangeClosed(0, KEYS).mapToObj(ofVertex).toList();
+  }
+
+  private List<String> distancesIn(TestCluster cluster, String graph, String source)
+      throws IOException {
+    Path output = work.resolve("distances-in-" + graph);
+    cluster
+        .start(
+            "run", "paths", "--input", FILES.resolve(graph), "--source", source, "--output", output)
+        .succeeds();
+    return Results.lines(output);
+  }
+
+  /** The stride is that between the keys of the vertices. Text ids are numbered from 0. */
+  private static void checkVisits(ProtocolClient client, String job, long stride) {
+    TableClient visits = client.table(job, "visits");
+    visits.update(0, 1, "update-0").join();
+    var values = IntStream.range(0, KEYS).mapToObj(key -> visits.get(stride * key)).toList();
+    for (int key = 0; key < KEYS; key++) {
+      assertThat(values.get(key).join()).as("key %d of %s", key, job).hasValue(valueOf(key));
+    }
+    assertThat(client.table(job, "degrees").get(0).join()).hasValue(0);
+    assertThat(client.table(job, "degrees").get(stride * KEYS).join()).hasValue(1);
+    assertThat(client.table(job, "fetches").get(7).join()).hasValue(3);
   }
 
   private static void checkCounters(ProtocolClient client, String job) {
@@ -162,69 +225,12 @@ class SavedStateIT {
         settings,
         Files.readString(settings)
             .replaceFirst("controller.0=.*", "controller.0=" + fresh.portsOf(0)));
-  }
-
-  private static void fill(TestCluster cluster, Path work) throws Exception {
-    ProtocolClient client = cluster.client();
-    client.revoke(REVOKED, false);
-
-    submit(client, "counters");
-    TableClient counts = client.table("counters", "counts");
-    IntStream.range(0, KEYS)
-        .mapToObj(key -> counts.update(-key, valueOf(key), "update-" + key))
-        .toList()
-        .forEach(ProtocolClient::await);
-
-    Path edges = work.resolve("edges");
-    Files.write(
-        edges,
-        IntStream.range(0, KEYS).mapToObj(i -> "page-%d page-%d 0.5".formatted(i, i + 1)).toList());
-    submit(
-        client,
-        "paths",
-        "--input=" + edges,
-        "--ids=text",
-        "--source=page-0",
-        "--publish=distances");
-    cluster.start("resume", "paths").succeeds();
-
-    int port = FreePorts.take(1).getFirst();
-    submit(client, "frontier", "--port=" + port);
-    ManagedChannel channel = connect(port);
-    URLFrontierGrpc.newBlockingStub(channel).setDelay(QueueDelayParams.getDefaultInstance());
-    URLFrontierGrpc.newBlockingStub(channel).setCrawlLimit(LIMIT);
-    FrontierIT.put(channel, URLS.stream().map(FrontierIT::discovered).toList());
-    FrontierIT.put(channel, URLS.stream().limit(COMPLETED_URLS).map(FrontierIT::finished).toList());
-    channel.shutdownNow();
-
-    for (String name : List.of("counters", "distances", "frontier")) {
-      cluster.start("backup", name, "--to=backups/" + name).succeeds();
-    }
-    // Its saved port might be in use where the archive is read. The backup has the same files.
-    client.cancel("frontier");
-  }
-
-  private static void submit(ProtocolClient client, String job, String... arguments) {
-    client.submit(
-        new JobSpec(
-            job, 1, job, new byte[0], List.of(arguments), "/", 2, JobSpec.AUTOMATIC, "", 4, 0));
-  }
-
-  private static void archive(Path directory, Path archive) throws IOException {
-    try (ZipOutputStream zip = new ZipOutputStream(Files.newOutputStream(archive));
-        Stream<Path> files = Files.walk(directory)) {
-      for (Path file : files.filter(Files::isRegularFile).sorted().toList()) {
-        String name = directory.relativize(file).toString();
-        if (name.matches(SAVED_FILES)) {
-          zip.putNextEntry(new ZipEntry(name));
-          Files.copy(file, zip);
-        }
+    if (Files.exists(work.resolve("files"))) {
+      Files.deleteIfExists(FILES);
+      Files.createSymbolicLink(FILES, work.resolve("files"));
+      for (String input : List.of("numbers.txt", "text.txt")) {
+        Files.setLastModifiedTime(FILES.resolve(input), FileTime.from(1_700_000_000, SECONDS));
       }
     }
-  }
-
-  private static Path archiveOfThisVersion(Path work) {
-    return ARCHIVES.resolve(
-        Command.start(work, "--version").succeeds().out().split("[ ,]+", -1)[1] + ".zip");
   }
 }
