@@ -57,7 +57,7 @@ class ArchitectureTest {
     "yarn, api protocol formats net client",
     "simulation, api protocol core formats graph jobs testkit",
     "testkit, api protocol core formats",
-    "frontier, api protocol core net server client",
+    "frontier, api protocol core formats net server client",
   })
   void importsPointDownwards(String layer, String below) {
     String[] allowed =

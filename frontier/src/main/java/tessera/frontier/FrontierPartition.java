@@ -119,6 +119,7 @@ final class FrontierPartition {
       case Command.Search search -> QueueQueries.search(round, queues, search);
       case Command.ListUrls list -> listUrls(round, list);
       case Command.Find find -> ifRoom(() -> QueueQueries.find(round, queues, find));
+      case Command.Holds holds -> QueueQueries.holds(round, queues, holds);
       case Command.ListCrawls list -> ifRoom(() -> QueueQueries.crawls(queues, list, shareBytes));
       case Command.IsActive _ -> new Answer.Activity(settings.active());
     };

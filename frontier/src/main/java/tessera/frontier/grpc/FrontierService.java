@@ -33,6 +33,7 @@ import io.grpc.stub.StreamObserver;
 import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -165,11 +166,11 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
 
   private record Step(Leasing.Handout handout, boolean last) {}
 
-  private static Command.Wanted wanted(GetParams asked) {
+  private Command.Wanted wanted(GetParams asked) {
     boolean oneCrawl = asked.hasCrawlID() || !asked.getKey().isEmpty();
     return new Command.Wanted(
         oneCrawl ? Optional.of(crawl(asked.getCrawlID())) : Optional.empty(),
-        optionalKey(asked.getKey()),
+        key(asked, asked.getCrawlID(), asked.getKey()),
         unsigned(asked.getMaxUrlsPerQueue(), Integer.MAX_VALUE),
         unsigned(asked.getDelayRequestable(), USUAL_TERM_SECONDS) * 1000L);
   }
@@ -195,12 +196,13 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
 
   @Override
   public void getStats(QueueWithinCrawlParams asked, StreamObserver<Stats> out) {
-    answer(asked, out, () -> stats(asked));
+    reply(out, () -> stats(asked));
   }
 
   private Stats stats(QueueWithinCrawlParams asked) {
     String crawl = crawl(asked.getCrawlID());
-    Answer.Totals totals = partitions.totals(crawl, optionalKey(asked.getKey()));
+    Optional<String> key = key(asked, crawl, asked.getKey());
+    Answer.Totals totals = askCluster(asked, () -> partitions.totals(crawl, key));
     return Stats.newBuilder()
         .setSize(totals.open())
         .setInProcess((int) totals.leased())
@@ -218,7 +220,7 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
 
   private long count(CountUrlParams asked) {
     Command.Search search =
-        search(asked.getCrawlID(), asked.getKey(), asked.getFilter(), asked.getIgnoreCase());
+        search(asked, asked.getCrawlID(), asked.getKey(), asked.getFilter(), asked.getIgnoreCase());
     if (search.text().isEmpty()) {
       Answer.Totals totals =
           askCluster(asked, () -> partitions.totals(search.crawl(), search.key()));
@@ -237,9 +239,10 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
     return matches.get();
   }
 
-  private static Command.Search search(String crawl, String key, String text, boolean ignoreCase) {
+  private Command.Search search(
+      Message asked, String crawl, String key, String text, boolean ignoreCase) {
     return new Command.Search(
-        crawl(crawl), optionalKey(key), bounded("filter", text), ignoreCase, 0);
+        crawl(crawl), key(asked, crawl, key), bounded("filter", text), ignoreCase, 0);
   }
 
   @Override
@@ -252,7 +255,11 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
         () ->
             listing.run(
                 search(
-                    asked.getCrawlID(), asked.getKey(), asked.getFilter(), asked.getIgnoreCase()),
+                    asked,
+                    asked.getCrawlID(),
+                    asked.getKey(),
+                    asked.getFilter(),
+                    asked.getIgnoreCase()),
                 Integer.toUnsignedLong(asked.getStart()),
                 size == Integer.MAX_VALUE ? Long.MAX_VALUE : size));
   }
@@ -265,6 +272,7 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
   private URLItem find(URLStatusRequest asked) {
     URLInfo.Builder info = URLInfo.newBuilder().setUrl(asked.getUrl());
     return Items.parse(info.setKey(asked.getKey()).setCrawlID(asked.getCrawlID()).build())
+        .map(parsed -> new QueueKeys(partitions).resolve(List.of(parsed)).getFirst())
         .map(
             url ->
                 partitions.ask(
@@ -365,7 +373,7 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
     require(
         !key.isEmpty() && Math.max(key.length(), crawl.length()) <= Items.MOST_KEY_CHARACTERS,
         "expected a queue's key, and at most 255 characters of key or crawl id");
-    QueueName queue = new QueueName(normaliseCrawlID(crawl), key);
+    QueueName queue = new QueueName(normaliseCrawlID(crawl), key(asked, crawl, key).orElseThrow());
     return make(
         asked, change.apply(queue), () -> Map.of(partitions.of(queue), new Command.BeginChange()));
   }
@@ -409,8 +417,13 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
     return normaliseCrawlID(bounded("crawl id", id));
   }
 
-  private static Optional<String> optionalKey(String key) {
-    return key.isEmpty() ? Optional.empty() : Optional.of(bounded("key", key));
+  /** The key of the queue that a request names, if any. It may ask the cluster. */
+  private Optional<String> key(Message asked, String crawl, String key) {
+    if (QueueKeys.usual(bounded("key", key)).equals(key)) {
+      return key.isEmpty() ? Optional.empty() : Optional.of(key);
+    }
+    QueueName spelt = new QueueName(crawl(crawl), key);
+    return Optional.of(askCluster(asked, () -> new QueueKeys(partitions).resolve(spelt)));
   }
 
   /** A question may be copied for every partition, so it must not be as long as a message may. */

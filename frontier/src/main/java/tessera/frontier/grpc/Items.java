@@ -13,9 +13,9 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import tessera.api.KeyHash;
 import tessera.api.Partitioner;
+import tessera.formats.urls.HostNames;
 import tessera.frontier.protocol.Answer;
 import tessera.frontier.protocol.Command.Completion;
-import tessera.frontier.protocol.Command.Item;
 import tessera.frontier.protocol.QueueName;
 import tessera.frontier.protocol.Url;
 
@@ -29,6 +29,17 @@ final class Items {
   /** At three bytes each, within the 4 MiB that a gRPC client takes unless told otherwise. */
   static final int MOST_ID_CHARACTERS = 1 << 20;
 
+  /**
+   * A URL in the queue of its host's name.
+   *
+   * @param spelt the queue that its key, or else its host, spells; see {@link QueueKeys}
+   */
+  record Parsed(Url url, QueueName spelt, Optional<Completion> completion) {
+    boolean isRenamed() {
+      return !spelt.equals(url.queue());
+    }
+  }
+
   private Items() {}
 
   /** What an item's acknowledgement names it by; cut short if that could end the stream. */
@@ -38,15 +49,16 @@ final class Items {
   }
 
   /** Empty if the item is bad, and so should not be sent again. */
-  static Optional<Item> parse(URLItem item) {
+  static Optional<Parsed> parse(URLItem item) {
     return parse(info(item))
         .map(
-            url ->
-                new Item(
-                    url, item.hasKnown() ? Optional.of(completion(item, url)) : Optional.empty()));
+            each ->
+                item.hasKnown()
+                    ? new Parsed(each.url, each.spelt, Optional.of(completion(item, each.url)))
+                    : each);
   }
 
-  static Optional<Url> parse(URLInfo info) {
+  static Optional<Parsed> parse(URLInfo info) {
     String text = info.getUrl();
     int colon = schemeLength(text);
     if (colon == 0 || text.length() > MOST_URL_CHARACTERS || hasControlCharacter(text)) {
@@ -63,7 +75,14 @@ final class Items {
         || metadata.length > MOST_METADATA_BYTES) {
       return Optional.empty();
     }
-    return Optional.of(new Url(new QueueName(crawl, key), text, metadata));
+    String name =
+        info.getKey().isEmpty()
+            ? HostNames.inUrl(text).filter(host -> host.length() <= MOST_KEY_CHARACTERS).orElse(key)
+            : QueueKeys.usual(key);
+    Url url = new Url(new QueueName(crawl, name), text, metadata);
+    return Optional.of(
+        new Parsed(
+            url, name.equals(key) ? url.queue() : new QueueName(crawl, key), Optional.empty()));
   }
 
   static URLInfo info(Url url) {
@@ -153,7 +172,10 @@ final class Items {
     return false;
   }
 
-  /** The host in lower case, or empty. {@code java.net.URI} refuses much that crawlers do meet. */
+  /**
+   * The host as it is spelt, in lower case, or empty. {@code java.net.URI} refuses much that
+   * crawlers do meet.
+   */
   private static String host(String url, int colon) {
     if (!url.startsWith("://", colon)) {
       return "";

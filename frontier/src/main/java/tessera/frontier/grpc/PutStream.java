@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
 import tessera.frontier.protocol.Answer;
 import tessera.frontier.protocol.Command;
 import tessera.frontier.protocol.QueueName;
+import tessera.frontier.protocol.Url;
 
 /**
  * One crawler's stream of URLs. Items are sent on in batches, several at a time, and acknowledged
@@ -40,7 +41,7 @@ final class PutStream implements StreamObserver<URLItem> {
   private static final long MOST_STREAM_BYTES = 16 << 20;
   private static final long MOST_GATEWAY_BYTES = 96 << 20;
 
-  private record Pending(String id, Command.Item item, int bytes) {
+  private record Pending(String id, Items.Parsed item, int bytes) {
     Optional<Completing> completing() {
       return item.completion().map(_ -> new Completing(item.url().queue(), item.url().text()));
     }
@@ -90,7 +91,7 @@ final class PutStream implements StreamObserver<URLItem> {
   @Override
   public void onNext(URLItem message) {
     String id = Items.id(message);
-    Optional<Command.Item> item = Items.parse(message);
+    Optional<Items.Parsed> item = Items.parse(message);
     int size = message.getSerializedSize() + OVERHEAD_BYTES;
     synchronized (this) {
       credit--;
@@ -203,17 +204,20 @@ final class PutStream implements StreamObserver<URLItem> {
     List<Pending> settled = batch;
     try {
       Map<Integer, List<Pending>> shares = new LinkedHashMap<>();
-      for (Pending pending : batch) {
-        int partition = partitions.of(pending.item.url().queue());
-        shares.computeIfAbsent(partition, _ -> new ArrayList<>()).add(pending);
-      }
-      long today = Dates.today();
       Map<Integer, Command.Put> puts = new LinkedHashMap<>();
-      shares.forEach(
-          (partition, share) -> {
-            List<Command.Item> items = share.stream().map(Pending::item).toList();
-            puts.put(partition, new Command.Put(items, today, began.getOrDefault(partition, 0L)));
-          });
+      long today = Dates.today();
+      Iterator<Url> urls =
+          new QueueKeys(partitions).resolve(batch.stream().map(Pending::item).toList()).iterator();
+      for (Pending pending : batch) {
+        Url url = urls.next();
+        int partition = partitions.of(url.queue());
+        shares.computeIfAbsent(partition, _ -> new ArrayList<>()).add(pending);
+        puts.computeIfAbsent(
+                partition,
+                _ -> new Command.Put(new ArrayList<>(), today, began.getOrDefault(partition, 0L)))
+            .items()
+            .add(new Command.Item(url, pending.item.completion()));
+      }
       settled = deferred.takeFrom(shares, partitions.ask(puts, Answer.class));
       status = AckMessage.Status.OK;
     } catch (RuntimeException e) {

@@ -140,4 +140,10 @@ public sealed interface Command {
    * after that. Answered by {@link Answer.Done}.
    */
   record Extend(long token, long termMillis, long graceMillis) implements Command {}
+
+  /**
+   * Asks which of these URLs are stored in their queues. Of one with no text, it asks whether its
+   * queue exists. Answered by {@link Answer.Held}.
+   */
+  record Holds(List<Url> urls) implements Command {}
 }

@@ -184,7 +184,8 @@ class RepeatedCompletionTest {
   }
 
   private void put(URLItem item) {
-    run(new Command.Put(List.of(Items.parse(item).orElseThrow()), today));
+    Items.Parsed parsed = Items.parse(item).orElseThrow();
+    run(new Command.Put(List.of(new Command.Item(parsed.url(), parsed.completion())), today));
   }
 
   private Completion complete(long date) {
