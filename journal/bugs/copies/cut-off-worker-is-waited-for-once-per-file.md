@@ -1,6 +1,6 @@
 # A worker that is cut off is waited for by every file, job and table
 
-Date: 2027-01-07. Status: open.
+Date: 2027-01-07. Status: fixed since, by [copies that follow recorded membership](../../decisions/copies-follow-membership.md).
 
 **Who found it.** A tester of the fixes to counting copies. The independent check of 896ad8a1 found that it had got worse.
 

@@ -1,6 +1,6 @@
 # Resets of the leader's connections made a repair leave two copies
 
-Date: 2027-01-07. Status: open.
+Date: 2027-01-07. Status: fixed since, by [copies that follow recorded membership](../../decisions/copies-follow-membership.md).
 
 **Who found it.** Seed 8008307242 of the simulator, on 1a2f8afe.
 

@@ -1,6 +1,6 @@
 # A worker that was crowded out of a slow link passed for cut off
 
-Date: 2027-01-07. Status: fixed in part.
+Date: 2027-01-07. Status: fixed since, by [copies that follow recorded membership](../../decisions/copies-follow-membership.md).
 
 **Who found it.** A tester of [the fix for slow links](slow-link-leaves-one-copy.md).
 

@@ -198,8 +198,6 @@ public sealed interface Message {
        * The checkpoint file that was to be copied or checked is missing, corrupt or out of reach.
        */
       UNREADABLE,
-      /** The same, but a holder did send some of it, so the worker is not cut off. */
-      READ_IN_PART,
       /** The worker could not do it, as on a full disk. */
       FAILED,
       /** Of no task: the worker lacks a file that it is to keep. The problem is its file's name. */

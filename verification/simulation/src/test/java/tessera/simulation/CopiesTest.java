@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -223,7 +224,7 @@ public class CopiesTest {
   }
 
   @Test
-  void workerThatReachesNoOtherIsNotWaitedFor() {
+  void workerThatReachesNoOtherGetsItsCopiesThroughTheLeader() {
     start(2, 1, 0);
     serve("");
 
@@ -235,6 +236,7 @@ public class CopiesTest {
                     && (from.equals(worker(2)) || to.equals(worker(2))));
 
     updateEveryKey();
+    assertThat(holdersOf("checkpoint-")).allMatch(holders -> holders.size() == 3);
   }
 
   @Test
@@ -281,10 +283,24 @@ public class CopiesTest {
     submitLargeTable(3000);
     world.eventQueue().runFor(5 * SECOND);
 
-    var _ = world.cut((from, to) -> cluster.isWorker(from) && cluster.isWorker(to));
+    worker(0).disk().health().stall(FOR_GOOD);
     world.eventQueue().runFor(25 * SECOND);
 
     assertThat(status().jobs().getFirst().detail()).contains("no good copy is within reach");
+  }
+
+  @Test
+  void copyThatACutBreaksOffIsFinishedThroughTheLeader() {
+    start(1, 2, 0);
+    worker(0).setBandwidth(500_000);
+    worker(0).setLongestQueue(PATIENCE);
+    submitLargeTable(3000);
+    world.eventQueue().runFor(5 * SECOND);
+
+    var _ = world.cut((from, to) -> cluster.isWorker(from) && cluster.isWorker(to));
+
+    await(() -> job.state() == JobState.DONE);
+    assertThat(holdersOf("table-manifest-")).allMatch(holders -> holders.size() == 3);
   }
 
   @Test
@@ -329,7 +345,6 @@ public class CopiesTest {
 
   /** Its requests time out, as they do across a cut. */
   @Test
-  @Tag("known-bug")
   void workerWhoseChunksAllComeLateIsWaitedFor() {
     start(1, 2, 0);
     worker(0).setDelayTo(worker(2), 6 * SECOND);
@@ -338,7 +353,7 @@ public class CopiesTest {
     publish();
 
     assertThat(job.events().stream().flatMap(event -> event.get("survives_lost_disks").stream()))
-        .containsExactly("1");
+        .containsExactly("2");
   }
 
   @Test
@@ -373,7 +388,6 @@ public class CopiesTest {
   }
 
   @Test
-  @Tag("known-bug")
   void workerThatIsKnownToBeCutOffDoesNotDelayTheNextJob() {
     start(2, 1, 0);
     var _ =
@@ -388,7 +402,8 @@ public class CopiesTest {
 
     publish();
 
-    assertThat(world.eventQueue().now() - beforeNanos).isGreaterThan(15 * SECOND);
+    assertThat(world.eventQueue().now() - beforeNanos).isLessThan(15 * SECOND);
+    assertThat(holdersOf("table-manifest-")).allMatch(holders -> holders.size() == 3);
   }
 
   @Test
@@ -402,6 +417,106 @@ public class CopiesTest {
                     && from.equals(worker(0)) != to.equals(worker(0)));
 
     publish();
+
+    assertThat(holdersOf("table-manifest-")).allMatch(holders -> holders.size() == 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void servingJobWaitsForAnAbsentWorkerUntilItsDeathHasLasted(boolean leaderRestarts) {
+    start(3, 0, 0);
+    serve("");
+    world.eventQueue().runFor(2 * SECOND);
+    List<Reply> replies = new ArrayList<>();
+
+    worker(2).kill();
+    if (leaderRestarts) {
+      Machine leader = cluster.ensemble().leader();
+      leader.kill();
+      cluster.start(leader);
+    }
+    client.ask(updates(), replies::add);
+    world.eventQueue().runFor((leaderRestarts ? 30 : 9) * SECOND);
+
+    assertThat(replies).isEmpty();
+    assertThat(status().jobs().getFirst().detail()).contains("waiting for worker-2");
+    await(() -> !replies.isEmpty());
+    checkCounts();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void workersThatTheLeaderBrieflyLosesCostNoFileACopy(boolean serves) {
+    start(4, 0, 0);
+    publish();
+    if (serves) {
+      serve("");
+    } else {
+      submit(counting(1, 30_000), List.of(), "", 0);
+      await(() -> hasEvent("checkpoint"));
+    }
+    List<Manifest.SavedFile> made = new ArrayList<>();
+    world.addObserver(
+        new Observer() {
+          @Override
+          public void recorded(Machine leader, Map<String, byte[]> puts, Set<String> deletes) {
+            puts.forEach(
+                (key, value) -> {
+                  if (key.startsWith("checkpoint-") || key.startsWith("table-manifest-")) {
+                    Manifest manifest = Wire.decode(Manifest.class, value);
+                    manifest.files().stream()
+                        .filter(file -> serves || file.name().checkpoint() > manifest.id())
+                        .forEach(made::add);
+                  }
+                });
+          }
+        });
+
+    List<Machine> lost = List.of(worker(0), worker(1));
+    Runnable heal = world.cut((from, to) -> lost.contains(from) || lost.contains(to));
+    world.eventQueue().runFor(11 * SECOND);
+    heal.run();
+    if (serves) {
+      updateEveryKey();
+    }
+    world.eventQueue().runFor(10 * SECOND);
+
+    assertThat(hasEvent("recovery")).isTrue();
+    assertThat(made).allMatch(file -> file.holders().size() >= 3);
+  }
+
+  @Test
+  void drainLeavesNoFileWithTwoCopiesWhileAFourthWorkerRestarts() {
+    start(4, 0, 0);
+    publish();
+    world.eventQueue().runFor(2 * SECOND);
+    List<Reply> replies = new ArrayList<>();
+
+    worker(3).kill();
+    client.ask(new Request.Drain("worker-0"), replies::add);
+    world.eventQueue().runFor(8 * SECOND);
+
+    assertThat(replies).isEmpty();
+    cluster.start(worker(3));
+    await(() -> !replies.isEmpty());
+    assertThat(holdersOf("table-manifest-")).allMatch(holders -> holders.size() == 3);
+  }
+
+  @Test
+  void batchJobSavesWhileItsThirdMachineIsAlwaysBeingReplaced() {
+    start(3, 0, 0);
+    submit(counting(1, 30_000), List.of(), "", 0);
+    await(() -> hasEvent("checkpoint"));
+
+    for (int replaced = 0; replaced < 5; replaced++) {
+      cluster.workers().getLast().kill();
+      world.eventQueue().runFor(4 * SECOND);
+      long saved = status().jobs().getFirst().savedRound();
+      world.eventQueue().runFor(2 * SECOND);
+      assertThat(status().jobs().getFirst().savedRound()).isGreaterThan(saved);
+      cluster.addWorker();
+      world.eventQueue().runFor(SECOND);
+    }
   }
 
   @Test

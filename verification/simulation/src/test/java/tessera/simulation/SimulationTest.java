@@ -173,14 +173,6 @@ public class SimulationTest {
         .contains("SlowWorkerIsLeftOut");
   }
 
-  /** This run, too, may be reshuffled. */
-  @Test
-  @Tag("known-bug")
-  void resetsAtTheLeaderCostNoFileItsThirdCopy() {
-    assertThat(Simulation.run(Simulation.FIRST_EXPIRING_ID_SEED + 8_307_242).failure().toString())
-        .contains("SavedMeansDurable");
-  }
-
   @Test
   void aSeedReplaysExactly() {
     LongStream.rangeClosed(1, 100)

@@ -24,6 +24,7 @@ import tessera.core.shuffle.ShuffleSettings;
 import tessera.core.spi.Environment;
 import tessera.core.spi.Launcher;
 import tessera.core.spi.MetadataStore;
+import tessera.core.store.ReadRelay;
 import tessera.core.task.TickClock;
 import tessera.core.task.Ticks;
 import tessera.protocol.Frames;
@@ -51,6 +52,9 @@ public final class ControllerNode {
   private static final int RESIGN_TICKS = 15 * Ticks.PER_SECOND;
 
   // What outlasts a term, and so is lent to each leader.
+  /** Each holds a chunk of 128 KiB. */
+  private static final int MOST_RELAYED_READS = 64;
+
   final Environment environment;
   final ControllerSettings settings;
   final ShuffleSettings shuffleSettings;
@@ -62,6 +66,7 @@ public final class ControllerNode {
   final JarStore jars;
 
   private final LogFile log;
+  private final ReadRelay reads;
   private final Sidecars sidecars;
   private final QuorumParticipant quorumParticipant;
 
@@ -98,6 +103,7 @@ public final class ControllerNode {
     this.shuffleSettings = shuffleSettings;
     peers = new Peers(environment.scheduler(), environment.network(), new Listener());
     log = new LogFile(environment, settings.stateDirectory());
+    reads = new ReadRelay(peers.requests, MOST_RELAYED_READS);
 
     drivers = new ProcessPool(launcher, Optional.of(DriverMessage.OPTIONS), IDLE_DRIVERS);
     sidecars = new Sidecars(launcher);
@@ -269,6 +275,8 @@ public final class ControllerNode {
       client.accept(refusal.get());
     } else if (request instanceof Request.Log own && own.node().equals(settings.name())) {
       open.admit(from, asker, request, client, admitted -> log.answer(own, admitted));
+    } else if (request instanceof Request.ReadRange read && isWorkerAt(read.onward())) {
+      reads.serve(from, id, read);
     } else if (request instanceof Request.ReadJar read && asker.isNode()) {
       jars.answer(read, client);
     } else if (leader == null && takeover != null && clock.now() - electedTick < HOLD_TICKS) {
@@ -286,6 +294,10 @@ public final class ControllerNode {
       Leader leading = leader;
       open.admit(from, asker, request, client, admitted -> leading.answer(request, admitted));
     }
+  }
+
+  private boolean isWorkerAt(String address) {
+    return failureDetector.workers().stream().anyMatch(each -> each.address().equals(address));
   }
 
   /** The network would throw at a frame that is too long, and so end this process. */

@@ -24,6 +24,7 @@ import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.published.ShardClient;
 import tessera.core.spi.Environment;
+import tessera.core.store.Membership;
 import tessera.core.store.Store;
 import tessera.core.task.TickClock;
 import tessera.core.task.Ticks;
@@ -138,6 +139,10 @@ final class Leader {
       drains.inherit();
       catalog.inherit();
       jobs.inherit();
+      store.inherit(
+          term.inherited(Membership.KEY, Membership.Recorded.class),
+          next ->
+              term.write(new Term.Changes().put(Membership.KEY, Membership.Recorded.class, next)));
       jobs.all().stream()
           .filter(job -> job.mayRunAgain() && job.metadata().spec().jarDigest().isPresent())
           .forEach(inheritedWithJars::add);

@@ -1,11 +1,11 @@
 package tessera.core.store;
 
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tessera.core.store.Manifest.SavedFile;
 import tessera.core.task.Ticks;
 import tessera.protocol.Member;
@@ -16,10 +16,11 @@ import tessera.protocol.SavedFileName;
  * published tables and repairs all ask here. Runs on the event loop.
  *
  * <ul>
- *   <li>A file <em>needs</em> three copies, or one on every worker of a smaller cluster. It does
- *       not matter which workers run the job, or whose disks work: rather than save with fewer
- *       copies, a job waits. Only workers that are dead, drained or cut off from the others are
- *       left out.
+ *   <li>A file <em>needs</em> three copies, or one on every worker of a smaller {@link Membership}.
+ *       It does not matter which workers run the job, whose disks work, or who can be reached just
+ *       now: rather than save with fewer copies, a job waits.
+ *   <li>What can be computed again does not wait for a worker that is absent. It gets a copy on
+ *       every live worker, up to three, and the rest from {@link Repair}.
  *   <li>A copy is <em>bad</em> once its holder has failed to read it, and while the holder cannot
  *       read its disk at all.
  *   <li>A copy is <em>readable</em> if its holder is alive and it is not bad.
@@ -32,16 +33,8 @@ final class CopyCount {
   /** After a restart of everything, workers get this long to find the controller again. */
   private static final int STARTUP_TICKS = 8 * Ticks.PER_SECOND;
 
-  private static final int CUT_OFF_TICKS = 600 * Ticks.PER_SECOND;
-
   private final Store store;
   private final Set<Member> unreadableDisks = new HashSet<>();
-
-  /**
-   * When each last failed to reach all the holders of a dataset's file that others could read. That
-   * excuses it only in that dataset, whose repair keeps trying it and so notices when paths heal.
-   */
-  private final Map<Member, Map<Long, Long>> cutOffTicks = new HashMap<>();
 
   CopyCount(Store store) {
     this.store = store;
@@ -52,40 +45,19 @@ final class CopyCount {
     return unreadable ? unreadableDisks.add(worker) : unreadableDisks.remove(worker);
   }
 
-  void cannotReachHolders(Member worker, long dataset) {
-    cutOffTicks.computeIfAbsent(worker, _ -> new HashMap<>()).put(dataset, store.clock.now());
-  }
-
-  void reachedHolders(Member worker) {
-    cutOffTicks.remove(worker);
-  }
-
   void forgetDeadWorkers() {
     unreadableDisks.removeIf(worker -> !store.failureDetector.isAlive(worker));
-    cutOffTicks.keySet().removeIf(worker -> !store.failureDetector.isAlive(worker));
-    for (Map<Long, Long> ticks : cutOffTicks.values()) {
-      ticks.values().removeIf(tick -> store.clock.now() - tick > CUT_OFF_TICKS);
-    }
-    cutOffTicks.values().removeIf(Map::isEmpty);
   }
 
-  /**
-   * How many copies a new file of a dataset needs.
-   *
-   * @param earlier the files that it joins. Their holders may not yet have found a new controller
-   */
-  int needed(long dataset, List<SavedFile> earlier) {
-    long workers =
-        store.failureDetector.workers().stream()
-            .filter(worker -> store.health.reason(worker).isEmpty())
-            .filter(worker -> !cutOffTicks.getOrDefault(worker, Map.of()).containsKey(dataset))
-            .limit(ReplicaSet.COPIES)
-            .count();
-    if (isStartingUp()) {
-      workers =
-          earlier.stream().mapToLong(file -> file.holders().size()).reduce(workers, Math::max);
-    }
-    return Math.clamp(workers, 1, ReplicaSet.COPIES);
+  /** How many copies a file needs. A worker counts from its first heartbeat. */
+  int needed() {
+    return Math.max(store.membership.copies(), possible());
+  }
+
+  /** How many the live workers could hold. */
+  int possible() {
+    Stream<Member> staying = store.failureDetector.workers().stream().filter(store::isStaying);
+    return Math.clamp(staying.limit(ReplicaSet.COPIES).count(), 1, ReplicaSet.COPIES);
   }
 
   private boolean isStartingUp() {
@@ -99,9 +71,7 @@ final class CopyCount {
 
   /** Whether a new copy is likely to reach the worker's disk. */
   boolean isGoodTarget(Member worker) {
-    return store.health.reason(worker).isEmpty()
-        && !cutOffTicks.containsKey(worker)
-        && !store.health.shouldStorageAvoid(worker);
+    return !store.health.shouldStorageAvoid(worker);
   }
 
   /** What a dataset knows of single copies. */
@@ -142,6 +112,13 @@ final class CopyCount {
 
     private int notBad(SavedFile file) {
       return file.copiesWhere(holder -> !isBad(holder, file));
+    }
+
+    /** The copies that a repair must not give up: those of absent members count too. */
+    int held(SavedFile file) {
+      return file.copiesWhere(
+          holder ->
+              (live.containsKey(holder) || store.membership.has(holder)) && !isBad(holder, file));
     }
 
     /** The readable copies on workers that are not being drained. */

@@ -219,9 +219,6 @@ final class CopyScheduler {
     /** How often each target has failed. It may have no path to the sources, so others go first. */
     private final Map<Member, Integer> failures = new HashMap<>();
 
-    /** The targets that could not read the sources in their latest attempt. */
-    private final Set<Member> failedReaders = new HashSet<>();
-
     private final List<Runnable> withdrawals = new ArrayList<>();
     private List<Member> targets = List.of();
     private SavedFileName name = new SavedFileName(0, 0);
@@ -405,13 +402,7 @@ final class CopyScheduler {
     }
 
     private void answered(Member target, ReplicaReport report) {
-      boolean fetched =
-          kind != Kind.TRANSFER && !sources.getFirst().file().holders().contains(target.name());
       if (report.outcome() == Outcome.DONE) {
-        if (fetched) {
-          store.copyCount.reachedHolders(target);
-        }
-        failedReaders.remove(target);
         unanswered.remove(target);
         durableCopies++;
         failedReads = 0;
@@ -423,15 +414,6 @@ final class CopyScheduler {
       LOG.warn(problem);
       if (report.outcome() == Outcome.UNREADABLE) {
         failedReads++;
-        // Another target has read the file between two failures of this one, so the fault lies in
-        // this one's paths. One failure proves nothing: the holder may have failed since that read.
-        boolean again = !failedReaders.add(target);
-        if (again && fetched && kind == Kind.TOP_UP && durableCopies > 0) {
-          store.copyCount.cannotReachHolders(target, to.dataset());
-        }
-      } else if (report.outcome() == Outcome.READ_IN_PART) {
-        failedReads++;
-        failedReaders.remove(target);
       } else if (kind != Kind.TRANSFER) {
         // A transfer's failure may be that of the shared storage.
         store.health.copyFailed(target);

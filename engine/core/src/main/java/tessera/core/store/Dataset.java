@@ -57,6 +57,11 @@ public final class Dataset {
     /** A file is never moved to fewer disks than this, except to give an only copy a second. */
     int leastCopies();
 
+    /** Whether losing the files would only cost time, as with a batch job's checkpoint. */
+    default boolean isRecomputable() {
+      return false;
+    }
+
     /** Some file cannot be read at all. An owner that still has its data should save it again. */
     default void filesAreLost() {}
 
@@ -233,6 +238,7 @@ public final class Dataset {
 
   /** Begins to copy those of a manifest's new files that are not safe. One runs at a time. */
   public TopUp topUp(Manifest written) {
+    store.beforeSaving();
     topUp = Optional.of(new TopUp(store, this, written, this::copiesNeeded));
     return topUp.get();
   }
@@ -248,7 +254,8 @@ public final class Dataset {
   }
 
   private int copiesNeeded() {
-    int needed = store.copyCount.needed(id, recorded.map(Manifest::files).orElse(List.of()));
+    boolean recomputable = owner.filter(Owner::isRecomputable).isPresent();
+    int needed = recomputable ? store.copyCount.possible() : store.copyCount.needed();
     return Math.max(needed, owner.map(Owner::leastCopies).orElse(1));
   }
 

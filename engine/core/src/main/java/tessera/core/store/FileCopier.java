@@ -4,19 +4,19 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tessera.core.spi.FileStore;
 import tessera.core.task.Scope;
 import tessera.core.task.TaskQueue;
 import tessera.protocol.JobSpec;
+import tessera.protocol.Message;
 import tessera.protocol.Message.ReplicaReport;
 import tessera.protocol.Message.ReplicaReport.Outcome;
 import tessera.protocol.Message.ReplicaTask;
@@ -86,9 +86,6 @@ public final class FileCopier {
   /** A checkpoint waits for a listing, which must not wait for a sweep, a scrub or another job. */
   private static final int INSPECTIONS_AT_ONCE = 16;
 
-  /** So long after part of a new file has arrived, a failure to fetch it is no sign of a cut. */
-  private static final Duration FETCH_MEMORY = Duration.ofMinutes(2);
-
   private final WorkerStore store;
   private final String self;
   private final Scope scope;
@@ -102,8 +99,8 @@ public final class FileCopier {
 
   private final Map<Long, ReplicaReport> reports = new TreeMap<>();
 
-  /** When top-ups last fetched any of each file. Only their queue's task uses it. */
-  private final Map<SavedFileName, Long> fetchedNanos = new HashMap<>();
+  private volatile SavedFileReader.ThroughLeader leader =
+      new SavedFileReader.ThroughLeader("", ConcurrentHashMap.newKeySet());
 
   private volatile Set<Long> wanted = Set.of();
   private long latestTask;
@@ -119,7 +116,9 @@ public final class FileCopier {
   }
 
   /** Takes the leader's list of open tasks. None is run twice, which would truncate its copy. */
-  public void follow(List<ReplicaTask> tasks) {
+  public void follow(Message.Directive directive) {
+    List<ReplicaTask> tasks = directive.replicaTasks();
+    leader = new SavedFileReader.ThroughLeader(directive.leader(), leader.onlyWayTo());
     wanted = tasks.stream().map(ReplicaTask::id).collect(Collectors.toSet());
     reports.keySet().retainAll(wanted);
     long begunUpTo = latestTask;
@@ -175,7 +174,7 @@ public final class FileCopier {
     DatasetDirectory from = store.directoryAt(work.from);
     DatasetDirectory to = store.directoryAt(work.to);
     SavedFileReader reader =
-        SavedFileReader.outsideAnEpoch(scope, store, work.from, self, work.addresses);
+        SavedFileReader.outsideAnEpoch(scope, store, work.from, self, work.addresses, leader);
     if (work.urgent) {
       reader.pace();
     }
@@ -192,14 +191,13 @@ public final class FileCopier {
         for (Manifest.Segment segment : source.segments) {
           if (work.urgent && !wanted.contains(id)) {
             // Its next attempt is waiting behind it.
-            var _ = hasFetchedLately(work, reader);
             return new ReplicaReport(id, Outcome.FAILED, "it was withdrawn");
           }
           SegmentSearch search = new SegmentSearch(reader, source.file, segment);
           if (!append(search, work.partBytes, file)) {
             return new ReplicaReport(
                 id,
-                hasFetchedLately(work, reader) ? Outcome.READ_IN_PART : Outcome.UNREADABLE,
+                Outcome.UNREADABLE,
                 work.from.isShared()
                     ? from.locationOf(segment.file()) + " is missing or fails its checksum"
                     : "no good copy is within reach");
@@ -208,25 +206,7 @@ public final class FileCopier {
       }
       file.commit();
     }
-    // The attempt may have been given up meanwhile, and be followed by another.
-    var _ = hasFetchedLately(work, reader);
     return report(id, Optional.empty());
-  }
-
-  /**
-   * Notes whether this attempt has fetched anything, and returns whether it or a recent one has.
-   */
-  private boolean hasFetchedLately(Copy work, SavedFileReader reader) {
-    if (!work.urgent) {
-      return reader.hasFetched();
-    }
-    long nowNanos = scope.nowNanos();
-    SavedFileName file = work.sources.getFirst().file.name();
-    fetchedNanos.values().removeIf(nanos -> nowNanos - nanos > FETCH_MEMORY.toNanos());
-    if (reader.hasFetched()) {
-      fetchedNanos.put(file, nowNanos);
-    }
-    return fetchedNanos.containsKey(file);
   }
 
   /** Returns whether all of the segment was found. */

@@ -36,6 +36,9 @@ import tessera.protocol.SavedFileName;
  *   ^--------------------the owner records the new file in its place--------------------'
  * </pre>
  *
+ * <p>A repair never lowers a file's copies, unless the {@link Membership} has become too small for
+ * them. So it waits while a holder is briefly absent and no other worker can take its place.
+ *
  * <p>A file is copied without its dead segments. The old file is deleted only once the recorded
  * manifest no longer names it. {@code verification/faults/model/repair.pml} checks this.
  *
@@ -166,6 +169,7 @@ final class Repair implements CopyCount.Findings {
     private final CopyCount.Census census = census();
     private final List<Member> candidates = store.staying();
     private final int possibleCopies = Math.min(ReplicaSet.COPIES, candidates.size());
+    private final int neededCopies = store.copyCount.needed();
     private final int possibleSpread =
         spreadOf(candidates.stream().filter(store.copyCount::isGoodTarget).toList());
     private Map<SavedFileName, List<Segment>> segments = Map.of();
@@ -256,13 +260,14 @@ final class Repair implements CopyCount.Findings {
       // file.
       boolean onlyCopy = census.readable(file) <= 1;
       int least = onlyCopy ? Math.min(2, owner.leastCopies()) : owner.leastCopies();
-      int enough = Math.max(possibleCopies, owner.leastCopies());
+      int enough = Math.max(neededCopies, owner.leastCopies());
+      int kept = Math.min(neededCopies, census.held(file));
       int leastSpread = lacksCopies(file) ? 0 : spreadOf(census.liveHolders(file)) + 1;
       copy.advance(
           candidates,
           possibleCopies,
           targets ->
-              targets.size() >= (targets.size() > sound ? least : enough)
+              targets.size() >= Math.max(kept, targets.size() > sound ? least : enough)
                   && spreadOf(targets) >= leastSpread);
       if (!copy.isDurable()) {
         return Optional.empty();

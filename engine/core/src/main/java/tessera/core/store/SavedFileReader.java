@@ -26,6 +26,7 @@ import tessera.protocol.EpochPlan;
 import tessera.protocol.Member;
 import tessera.protocol.Payload;
 import tessera.protocol.Reply;
+import tessera.protocol.Request;
 
 /**
  * Reads checkpoint files for one worker: from its own disk, from shared storage, or from another
@@ -60,6 +61,15 @@ public final class SavedFileReader {
    */
   private record Attempt(String first, String onward, boolean lastTry) {}
 
+  /**
+   * The way to a holder that does not answer this worker.
+   *
+   * @param address the leader's, which relays the read
+   * @param onlyWayTo the holders' addresses for which that was needed, and that have not answered
+   *     since. It outlasts a reader, so that only the first file waits for them
+   */
+  record ThroughLeader(String address, Set<String> onlyWayTo) {}
+
   /** Those that searches through this reader have come upon. */
   public final Queue<SegmentSearch.BadCopy> badCopies = new ConcurrentLinkedQueue<>();
 
@@ -70,6 +80,7 @@ public final class SavedFileReader {
   private final Map<String, String> addresses;
   private final Map<String, Integer> members = new HashMap<>();
   private final Set<Attempt> unanswered = ConcurrentHashMap.newKeySet();
+  private Optional<ThroughLeader> leader = Optional.empty();
   private volatile boolean ownDiskIsSlow;
   private volatile boolean hasFetched;
   private boolean paced;
@@ -102,10 +113,17 @@ public final class SavedFileReader {
 
   /** For re-replication and backups. The addresses include this worker's own. */
   static SavedFileReader outsideAnEpoch(
-      Scope scope, WorkerStore store, Place place, String self, Map<String, String> addresses) {
+      Scope scope,
+      WorkerStore store,
+      Place place,
+      String self,
+      Map<String, String> addresses,
+      ThroughLeader leader) {
     List<String> names = addresses.keySet().stream().sorted().toList();
     Reader reader = new Reader(names, new Grid(names.size(), 1), names.indexOf(self));
-    return new SavedFileReader(scope, store, place, reader, addresses);
+    SavedFileReader outside = new SavedFileReader(scope, store, place, reader, addresses);
+    outside.leader = Optional.of(leader);
+    return outside;
   }
 
   /**
@@ -115,11 +133,6 @@ public final class SavedFileReader {
   void pace() {
     paced = true;
     fetchesAhead = 1;
-  }
-
-  /** Whether any bytes have come from another worker. */
-  boolean hasFetched() {
-    return hasFetched;
   }
 
   /** The file's holders, in the order in which to try them. */
@@ -159,7 +172,48 @@ public final class SavedFileReader {
     String via = first == reader.self ? holder : reader.relays.get(first);
     String firstAddress = addresses.getOrDefault(via, address);
     String onward = firstAddress.equals(address) ? "" : address;
-    Attempt attempt = new Attempt(firstAddress, onward, lastTry);
+    Attempt usual = new Attempt(firstAddress, onward, lastTry);
+    return leader.isEmpty()
+        ? fetchUnlessSilent(usual, range)
+        : fetchByEitherWay(usual, leader.get(), range);
+  }
+
+  /** The leader is a last resort, since it has every other worker to look after. */
+  private Optional<List<Payload>> fetchByEitherWay(
+      Attempt direct, ThroughLeader through, FileRange range) {
+    String holder = direct.first;
+    Attempt relayed = new Attempt(through.address, holder, direct.lastTry);
+    if (through.onlyWayTo.contains(holder)) {
+      var _ =
+          probe(direct, range).thenApply(answered -> answered && through.onlyWayTo.remove(holder));
+      return fetchUnlessSilent(relayed, range).or(() -> fetchUnlessSilent(direct, range));
+    }
+    if (!direct.lastTry) {
+      return fetchUnlessSilent(direct, range);
+    }
+    // Asked meanwhile, so that a holder whose disk hangs is not waited for twice.
+    CompletableFuture<Boolean> answersLeader = probe(relayed, range);
+    Optional<List<Payload>> chunks = fetchUnlessSilent(direct, range);
+    if (chunks.isEmpty() && scope.await(answersLeader)) {
+      through.onlyWayTo.add(holder);
+      return fetchUnlessSilent(relayed, range);
+    }
+    return chunks;
+  }
+
+  /** Whether a read of one byte is answered in time. */
+  private CompletableFuture<Boolean> probe(Attempt way, FileRange range) {
+    var read = new Request.ReadRange(way.onward, place.dataset(), range.file(), range.offset(), 1);
+    return store
+        .fetch(way.first, read)
+        .thenApply(
+            answer -> {
+              answer.bytes().recycle();
+              return !(answer.reply() instanceof Reply.Busy);
+            });
+  }
+
+  private Optional<List<Payload>> fetchUnlessSilent(Attempt attempt, FileRange range) {
     if (unanswered.contains(attempt)) {
       return Optional.empty();
     }
@@ -228,8 +282,12 @@ public final class SavedFileReader {
     record Fetch(CompletableFuture<WorkerStore.Fetched> outcome, long at, long askedNanos) {}
     Queue<Fetch> asked = new ArrayDeque<>();
     int timeOuts = 0;
+    // Heartbeats share the leader's connections, and must not queue behind many chunks.
+    int most = leader.isPresent() && !attempt.onward.isEmpty() ? 1 : FETCHES_AHEAD;
     for (long at = 0; at < range.bytes() || !asked.isEmpty(); ) {
-      for (; at < range.bytes() && asked.size() < fetchesAhead; at += range.chunkBytes()) {
+      for (;
+          at < range.bytes() && asked.size() < Math.min(most, fetchesAhead);
+          at += range.chunkBytes()) {
         var request = range.request(attempt.onward, place.dataset(), at);
         asked.add(new Fetch(store.fetch(attempt.first, request), at, scope.nowNanos()));
       }

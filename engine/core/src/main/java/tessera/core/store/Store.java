@@ -1,5 +1,9 @@
 package tessera.core.store;
 
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toList;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -41,6 +45,7 @@ public final class Store {
   final HealthLedger health;
   final CopyScheduler scheduler;
   final CopyCount copyCount;
+  final Membership membership = new Membership();
 
   private final LongSupplier stamps;
   private final Map<Long, Dataset> datasets = new TreeMap<>();
@@ -48,6 +53,8 @@ public final class Store {
   /** For each live process, a stamp from when it was first seen, or from the last daily scrub. */
   private final Map<Member, Long> firstSeen = new HashMap<>();
 
+  private Consumer<Membership.Recorded> recordMembership = _ -> {};
+  private Optional<Membership.Recorded> recordedMembership = Optional.empty();
   private final long begunTick;
   private long joinedOrLeftTick;
   private long horizon;
@@ -92,7 +99,33 @@ public final class Store {
     return datasets.computeIfAbsent(id, _ -> new Dataset(this, id));
   }
 
+  /**
+   * Takes over the membership, once the recorded datasets have their owners. If none is recorded,
+   * it is those who hold their files.
+   *
+   * @param write adds a write to the metadata store, before any that is begun later
+   */
+  public void inherit(Optional<Membership.Recorded> recorded, Consumer<Membership.Recorded> write) {
+    recordedMembership = recorded;
+    recordMembership = write;
+    membership.inherit(recorded.orElseGet(this::holders), clock.now());
+  }
+
+  private Membership.Recorded holders() {
+    List<Manifest.SavedFile> files =
+        datasets.values().stream()
+            .flatMap(dataset -> dataset.recorded().stream())
+            .flatMap(manifest -> manifest.files().stream())
+            .toList();
+    return new Membership.Recorded(
+        files.stream().flatMap(file -> file.holders().stream()).distinct().toList(),
+        files.stream().mapToInt(file -> file.copiesWhere(_ -> true)).reduce(1, Math::max));
+  }
+
   public void tick() {
+    updateMembership();
+    membership.tick();
+    recordMembershipIfDue();
     if (clock.now() % Ticks.PER_SECOND == 0) {
       followWorkers();
       copyCount.forgetDeadWorkers();
@@ -127,7 +160,7 @@ public final class Store {
             SavedFileName.parse(report.problem())
                 .ifPresent(file -> suspect(worker.address(), file));
         case DISK_UNREADABLE -> unreadable = true;
-        case DONE, UNREADABLE, READ_IN_PART, FAILED -> scheduler.received(worker, report);
+        case DONE, UNREADABLE, FAILED -> scheduler.received(worker, report);
       }
     }
     if (copyCount.setUnreadable(worker, unreadable)) {
@@ -174,6 +207,37 @@ public final class Store {
         .filter(dataset -> !dataset.neededFrom(worker.name()).isEmpty())
         .map(Dataset::user)
         .findFirst();
+  }
+
+  /** New files are about to be counted, perhaps before the tick that would record their workers. */
+  void beforeSaving() {
+    if (recordedMembership.isEmpty() || copyCount.possible() > membership.copies()) {
+      updateMembership();
+      recordMembershipIfDue();
+    }
+  }
+
+  private void updateMembership() {
+    Map<Boolean, List<String>> drained =
+        failureDetector.workers().stream()
+            .collect(partitioningBy(health::isDrained, mapping(Member::name, toList())));
+    membership.update(
+        drained.getOrDefault(false, List.of()), drained.getOrDefault(true, List.of()));
+  }
+
+  /**
+   * A change in the number of copies is written before anything that relies on it, and other
+   * changes once a second. A store that has never held a job stays blank.
+   */
+  private void recordMembershipIfDue() {
+    boolean due =
+        recordedMembership
+            .map(old -> old.copies() != membership.copies() || clock.now() % Ticks.PER_SECOND == 0)
+            .orElse(!datasets.isEmpty());
+    if (due && !recordedMembership.equals(Optional.of(membership.toRecord()))) {
+      recordedMembership = Optional.of(membership.toRecord());
+      recordMembership.accept(recordedMembership.get());
+    }
   }
 
   private void followWorkers() {

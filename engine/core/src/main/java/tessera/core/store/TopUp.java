@@ -86,8 +86,15 @@ public final class TopUp {
             .collect(Collectors.joining(", "));
     return Optional.of(
         slow.isEmpty()
-            ? "too few workers can take its " + needed.getAsInt() + " copies"
+            ? "too few workers can take its " + needed.getAsInt() + " copies" + awaited()
             : slow + " is slow to write a copy");
+  }
+
+  private String awaited() {
+    List<String> absent = store.membership.absent();
+    return absent.isEmpty()
+        ? ""
+        : "; waiting for " + String.join(", ", absent) + " to return, or to stay away";
   }
 
   /**

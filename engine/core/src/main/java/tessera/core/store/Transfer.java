@@ -20,8 +20,8 @@ import tessera.protocol.SavedFileName;
  * calling {@link #tick}. Runs on the event loop.
  *
  * <p>A file in shared storage is written by one worker, and a file on workers' disks by three. A
- * smaller cluster makes fewer copies, but only once no worker has joined or left for a while: a new
- * leader may not yet have heard from most of them.
+ * smaller cluster makes fewer copies, but only once no worker has joined or left for a while: the
+ * workers of a new cluster may still be starting.
  */
 public final class Transfer {
   /** A task is repeated in every answer to a heartbeat, so it must stay small. */
@@ -83,7 +83,7 @@ public final class Transfer {
 
   public void tick() {
     List<Member> candidates = store.staying();
-    int wanted = Math.clamp(candidates.size(), 1, toDisks ? ReplicaSet.COPIES : 1);
+    int wanted = toDisks ? store.copyCount.needed() : 1;
     int waiting = 0;
     for (int at = 0; at < copies.size() && waiting < LOOK_AHEAD; at++) {
       copies.get(at).advance(candidates, wanted, targets -> targets.size() >= wanted);

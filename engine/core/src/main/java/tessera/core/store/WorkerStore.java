@@ -19,7 +19,6 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.core.rpc.Peers;
 import tessera.core.rpc.RequestClient;
 import tessera.core.spi.Environment;
 import tessera.core.spi.FileStore;
@@ -65,6 +64,7 @@ public final class WorkerStore {
   private final Scope scope;
   private final TaskQueue reads;
   private final RequestClient requests;
+  private final ReadRelay relay;
   private final Scheduler scheduler;
   private List<Message.Retention> swept = List.of();
   private int directivesSinceSweep = DIRECTIVES_BETWEEN_SWEEPS;
@@ -88,6 +88,7 @@ public final class WorkerStore {
     scope = new Scope(scheduler, failure -> LOG.warn("{}: {}", root, failure.message()));
     reads = new TaskQueue(scope, "fetch", READS_AT_ONCE);
     this.requests = requests;
+    relay = new ReadRelay(requests, Integer.MAX_VALUE);
   }
 
   public DatasetDirectory directoryAt(FileCopier.Place place) {
@@ -130,17 +131,11 @@ public final class WorkerStore {
 
   /** Answers from this worker's disk, or relays the request to the holder. */
   public void serve(Connection asker, long id, Request.ReadRange read) {
-    BiConsumer<Reply, Payload> answer =
-        (reply, bytes) -> {
-          Peers.reply(asker, new Message.ClientReply(id, reply), bytes);
-          bytes.recycle();
-        };
     if (read.onward().isEmpty()) {
+      BiConsumer<Reply, Payload> answer = ReadRelay.answering(asker, id);
       reads.add(_ -> scope.post(found -> answer.accept(found.reply, found.bytes), read(read)));
     } else {
-      Request direct =
-          new Request.ReadRange("", read.dataset(), read.file(), read.offset(), read.length());
-      requests.askForPayload(read.onward(), direct, answer);
+      relay.serve(asker, id, read);
     }
   }
 

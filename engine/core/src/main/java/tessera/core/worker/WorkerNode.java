@@ -114,7 +114,7 @@ public final class WorkerNode {
     heartbeats.follow(directive);
     executors.directed(directive);
     store.sweep(directive);
-    copier.follow(directive.replicaTasks());
+    copier.follow(directive);
   }
 
   private final class Listener implements Peers.Listener {

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.store.Manifest;
+import tessera.core.store.Membership;
 import tessera.protocol.Event;
 import tessera.protocol.JobSpec;
 import tessera.protocol.SavedFileName;
@@ -191,6 +192,9 @@ public final class SavedMeansDurable extends Invariant implements Observer {
               .flatMap(file -> locate(job, spec, file).places().stream())
               .toList();
       due = Math.max(due, repairs.dueFor(leader, written));
+      if (before != null && before.serves) {
+        due = Math.max(due, read(Membership.Recorded.class, Membership.KEY).copies());
+      }
     }
     for (SavedCheckpointFile checkpointFile : checkpointFiles) {
       List<Place> places = checkpointFile.places();

@@ -282,6 +282,11 @@ final class CheckpointCoordinator implements Dataset.Owner {
     return Math.max(least, Math.min(ReplicaSet.COPIES, members));
   }
 
+  @Override
+  public boolean isRecomputable() {
+    return !metadata.job().serves();
+  }
+
   /** Records the result of re-replication. The old files are deleted only once that is written. */
   @Override
   public void relocate(List<Manifest.Relocation> relocations) {

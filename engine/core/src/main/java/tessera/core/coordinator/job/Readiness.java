@@ -9,9 +9,9 @@ import tessera.core.checkpoint.RestorePlan;
 import tessera.core.health.FailureDetector;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
-import tessera.core.rpc.Peers;
 import tessera.core.store.Dataset;
 import tessera.core.store.Manifest;
+import tessera.core.store.Membership;
 import tessera.core.store.ReplicaSet;
 import tessera.core.task.TickClock;
 import tessera.core.task.Ticks;
@@ -29,12 +29,6 @@ final class Readiness {
 
   /** How long a batch job waits for a checkpoint's holders before it recomputes instead. */
   private static final int TIMEOUT_TICKS = 12 * Ticks.PER_SECOND;
-
-  /**
-   * Until a controller has run for this long, a healthy worker may still be waiting for an answer
-   * to a dial that the controller's last process took.
-   */
-  private static final int REDIALLED_TICKS = Peers.REDIAL_TICKS + 3 * Ticks.PER_SECOND;
 
   /** For this long after a fault, a batch job lets serving jobs recover first. */
   private static final Duration YIELDING = Duration.ofSeconds(10);
@@ -133,7 +127,7 @@ final class Readiness {
   /** Returns whether to go on waiting for a file. If not, it has discarded the checkpoint. */
   boolean keepWaitingOrDiscard(String why) {
     missedSinceTick = missedSinceTick < 0 ? clock.now() : missedSinceTick;
-    boolean mayBeDialling = inheritedCheckpoint && clock.now() < REDIALLED_TICKS;
+    boolean mayBeDialling = inheritedCheckpoint && clock.now() < Membership.REDIALLED_TICKS;
     if (metadata.job().serves() || mayBeDialling || clock.now() - missedSinceTick < TIMEOUT_TICKS) {
       return true;
     }

@@ -1,0 +1,69 @@
+package tessera.core.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tessera.core.task.Ticks;
+
+class MembershipTest {
+  private final Membership membership = new Membership();
+
+  @Test
+  void deathLowersTheCopiesOnlyOnceItHasLasted() {
+    assertThat(copiesAfter(1, "a", "b", "c")).isEqualTo(3);
+    assertThat(copiesAfter(9, "a", "b")).isEqualTo(3);
+    assertThat(copiesAfter(2, "a")).isEqualTo(2);
+    assertThat(copiesAfter(9, "a")).isEqualTo(1);
+  }
+
+  @Test
+  void drainLowersThemAtOnceUnlessAnAbsentWorkerMakesUpForIt() {
+    copiesAfter(1, "a", "b", "c", "d");
+    membership.update(List.of("a", "b"), List.of("c"));
+    assertThat(membership.copies()).isEqualTo(3);
+
+    membership.update(List.of("a", "b"), List.of("c", "d"));
+    assertThat(membership.copies()).isEqualTo(2);
+  }
+
+  @Test
+  void timeInWhichNobodyIsHeardCountsAgainstNobody() {
+    copiesAfter(1, "a", "b", "c");
+
+    assertThat(copiesAfter(600)).isEqualTo(3);
+    assertThat(copiesAfter(9, "a")).isEqualTo(3);
+  }
+
+  @Test
+  void replacementUnderANewNameRaisesNothing() {
+    copiesAfter(1, "a", "b");
+
+    assertThat(copiesAfter(1, "a", "c")).isEqualTo(2);
+  }
+
+  @Test
+  void workerThatKeepsDyingAsItStartsStopsCounting() {
+    copiesAfter(60, "a", "b", "c");
+    copiesAfter(7, "a", "b");
+    copiesAfter(1, "a", "b", "c");
+
+    assertThat(copiesAfter(7, "a", "b")).isEqualTo(2);
+  }
+
+  @Test
+  void restartedControllerWaitsUntilEveryWorkerCouldHaveDialledIt() {
+    membership.inherit(new Membership.Recorded(List.of("a", "b", "c"), 3), 0);
+
+    assertThat(copiesAfter(32, "a")).isEqualTo(3);
+    assertThat(copiesAfter(2, "a")).isEqualTo(1);
+  }
+
+  private int copiesAfter(int seconds, String... present) {
+    for (int tick = 0; tick < seconds * Ticks.PER_SECOND; tick++) {
+      membership.update(List.of(present), List.of());
+      membership.tick();
+    }
+    return membership.copies();
+  }
+}
