@@ -4,14 +4,12 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import tessera.internal.ByteSink;
 import tessera.internal.ByteSource;
-import tessera.internal.Varints;
 
 /** Turns values into bytes and back. Equal values must give equal bytes. */
 public interface Codec<T> {
@@ -70,7 +68,7 @@ public interface Codec<T> {
 
   /** A codec for another type, by converting to and from this one. */
   default <U> Codec<U> as(Function<T, U> from, Function<U, T> to) {
-    return of((value, out) -> write(to.apply(value), out), in -> from.apply(read(in)));
+    return new Encoding.Converting<>(this, from, to);
   }
 
   /** A codec from its two halves. */
@@ -94,8 +92,9 @@ public interface Codec<T> {
    * doubles, enums, other such records, and lists, optionals or maps of any of these, such as
    * {@code List<Long>}. A map's keys must be comparable, in an order that agrees with {@code
    * equals}. Nothing may be null. The bytes follow the order of a record's fields and of an enum's
-   * constants, and the names of an interface's records, so a change to any of those makes saved
-   * tables unreadable.
+   * constants, and the names of an interface's records. A job's tables keep the order that they
+   * were first saved in, so a later jar may move those, and may add constants and records. It may
+   * not add, remove, rename or retype a field.
    *
    * @throws IllegalArgumentException if a field is of any other type
    */
@@ -105,20 +104,7 @@ public interface Codec<T> {
 
   /** A codec for a list, in its order. */
   static <T> Codec<List<T>> listOf(Codec<T> element) {
-    return of(
-        (list, out) -> {
-          Varints.write(list.size(), out);
-          for (T value : list) {
-            element.write(value, out);
-          }
-        },
-        in -> {
-          List<T> list = new ArrayList<>();
-          for (int left = Varints.readLength(in); left > 0; left--) {
-            list.add(element.read(in));
-          }
-          return list;
-        });
+    return new Encoding.ListCodec<>(element);
   }
 
   /** A codec for a small map. Entries are written in the order of their keys. */

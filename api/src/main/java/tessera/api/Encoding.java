@@ -3,12 +3,16 @@ package tessera.api;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import tessera.internal.BigEndian;
 import tessera.internal.ByteSource;
+import tessera.internal.Schema;
 import tessera.internal.Varints;
 import tessera.internal.Wtf8;
 
@@ -16,9 +20,60 @@ import tessera.internal.Wtf8;
 final class Encoding {
   private Encoding() {}
 
+  record Converting<T, U>(Codec<T> base, Function<T, U> from, Function<U, T> to)
+      implements Schema.Composite<U> {
+    @Override
+    public void write(U value, DataOutput out) throws IOException {
+      base.write(to.apply(value), out);
+    }
+
+    @Override
+    public U read(DataInput in) throws IOException {
+      return from.apply(base.read(in));
+    }
+
+    @Override
+    public Codec<U> rebuild(String path, Schema.Layout layout) {
+      return new Converting<>(Schema.rebuild(base, path, layout), from, to);
+    }
+  }
+
+  record ListCodec<T>(Codec<T> element) implements Schema.Composite<List<T>> {
+    @Override
+    public void write(List<T> list, DataOutput out) throws IOException {
+      Varints.write(list.size(), out);
+      for (T value : list) {
+        element.write(value, out);
+      }
+    }
+
+    @Override
+    public List<T> read(DataInput in) throws IOException {
+      List<T> list = new ArrayList<>();
+      for (int left = Varints.readLength(in); left > 0; left--) {
+        list.add(element.read(in));
+      }
+      return list;
+    }
+
+    @Override
+    public Codec<List<T>> rebuild(String path, Schema.Layout layout) {
+      layout.arrange(path, new Schema.Part(Schema.LIST, List.of()));
+      return new ListCodec<>(Schema.rebuild(element, path + Schema.ELEMENT, layout));
+    }
+  }
+
   /** A record, so that a table can tell by {@code equals} what its maps hold. */
   record MapCodec<K extends Comparable<K>, V>(Codec<K> keys, Codec<V> values)
-      implements Codec<Map<K, V>> {
+      implements Schema.Composite<Map<K, V>> {
+    @Override
+    public Codec<Map<K, V>> rebuild(String path, Schema.Layout layout) {
+      layout.arrange(path, new Schema.Part(Schema.MAP, List.of()));
+      return new MapCodec<>(
+          Schema.rebuild(keys, path + Schema.KEY, layout),
+          Schema.rebuild(values, path + Schema.ELEMENT, layout));
+    }
+
     @Override
     public void write(Map<K, V> map, DataOutput out) throws IOException {
       Varints.write(map.size(), out);

@@ -9,6 +9,7 @@ import java.util.Optional;
 import tessera.internal.RecordSerializer;
 import tessera.internal.RecordSerializer.Format;
 import tessera.internal.RecordSerializer.Primitives;
+import tessera.internal.Schema;
 import tessera.internal.Varints;
 
 /** The encoding of {@link Codec#ofRecord}. Saved tables depend on it, so it must not change. */
@@ -43,14 +44,36 @@ final class RecordCodecs {
 
   private RecordCodecs() {}
 
-  @SuppressWarnings("unchecked") // The format was built from this type.
+  private static final Primitives<DataOutput, DataInput> PRIMITIVES =
+      new Primitives<>(BASIC, COUNTS, COUNTS, Comparator.comparing(Class::getName));
+
+  /** Only builds formats that have a layout, and so keeps none, nor any job's classes. */
+  private static final RecordSerializer<DataOutput, DataInput> REBUILDER =
+      new RecordSerializer<>(PRIMITIVES, /* lazy= */ false, Optional.empty());
+
+  private record RecordCodec<T>(Class<T> type, Format<DataOutput, DataInput> format)
+      implements Schema.Composite<T> {
+    @Override
+    public void write(T value, DataOutput out) throws IOException {
+      format.writer().write(value, out);
+    }
+
+    @Override
+    @SuppressWarnings("unchecked") // The format was built from this type.
+    public T read(DataInput in) throws IOException {
+      return (T) format.reader().read(in);
+    }
+
+    @Override
+    public Codec<T> rebuild(String path, Schema.Layout layout) {
+      return new RecordCodec<>(type, REBUILDER.formatOf(type, path, layout));
+    }
+  }
+
   static <T> Codec<T> of(Class<T> type) {
     try {
-      var primitives =
-          new Primitives<>(BASIC, COUNTS, COUNTS, Comparator.comparing(Class::getName));
-      var format =
-          new RecordSerializer<>(primitives, /* lazy= */ false, Optional.empty()).formatOf(type);
-      return Codec.of(format.writer()::write, in -> (T) format.reader().read(in));
+      var serializer = new RecordSerializer<>(PRIMITIVES, /* lazy= */ false, Optional.empty());
+      return new RecordCodec<>(type, serializer.formatOf(type));
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(e.getMessage() + "; write its codec with Codec.of", e);
     }

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
@@ -84,6 +85,38 @@ public final class RecordSerializer<O, I> {
     Object call(Object argument) throws Throwable;
   }
 
+  /**
+   * Where a type lies in a value.
+   *
+   * @param layout if there is one, formats are not shared, since it may tell two places apart
+   */
+  private record Place(List<Type> enclosing, String path, Optional<Schema.Layout> layout) {
+    Place within(Type type) {
+      List<Type> all = new ArrayList<>(enclosing);
+      all.add(type);
+      return new Place(all, path, layout);
+    }
+
+    Place at(String step) {
+      return layout.isEmpty() ? this : new Place(enclosing, path + step, layout);
+    }
+
+    void describe(String kind) {
+      layout.ifPresent(each -> each.arrange(path, new Schema.Part(kind, List.of())));
+    }
+
+    /** The members in the order that the bytes go by. */
+    <M> List<M> arrange(String kind, List<M> members, Function<M, String> nameOf) {
+      if (layout.isEmpty()) {
+        return members;
+      }
+      List<String> names = members.stream().map(nameOf).toList();
+      return layout.get().arrange(path, new Schema.Part(kind, names)).stream()
+          .map(name -> members.get(names.indexOf(name)))
+          .toList();
+    }
+  }
+
   private final Map<Type, Format<O, I>> formats = new ConcurrentHashMap<>();
   private final Primitives<O, I> primitives;
   private final boolean lazy;
@@ -103,43 +136,54 @@ public final class RecordSerializer<O, I> {
 
   /** Throws {@link IllegalArgumentException} if the type cannot be serialized. */
   public Format<O, I> formatOf(Class<?> type) {
-    return formatOf(type, List.of());
+    return formatOf(type, new Place(List.of(), "", Optional.empty()));
   }
 
-  private Format<O, I> formatOf(Type type, List<Type> enclosing) {
-    if (enclosing.contains(type)) {
+  /** The same for the part of a value at a path, with names in the order that the layout gives. */
+  public Format<O, I> formatOf(Class<?> type, String path, Schema.Layout layout) {
+    return formatOf(type, new Place(List.of(), path, Optional.of(layout)));
+  }
+
+  private Format<O, I> formatOf(Type type, Place place) {
+    if (place.enclosing.contains(type)) {
       throw new IllegalArgumentException(type.getTypeName() + " contains itself");
+    } else if (place.layout.isPresent()) {
+      return build(type, place.within(type));
     }
     Format<O, I> format = formats.get(type);
     if (format == null) {
-      List<Type> path = new ArrayList<>(enclosing);
-      path.add(type);
-      format = build(type, path);
+      format = build(type, place.within(type));
       formats.put(type, format);
     }
     return format;
   }
 
-  private Format<O, I> build(Type type, List<Type> path) {
+  private Format<O, I> build(Type type, Place place) {
     if (type instanceof ParameterizedType generic) {
       Type[] arguments = generic.getActualTypeArguments();
+      Place element = place.at(Schema.ELEMENT);
       if (generic.getRawType() == List.class) {
-        return ofList(formatOf(arguments[0], path));
+        place.describe(Schema.LIST);
+        return ofList(formatOf(arguments[0], element));
       } else if (generic.getRawType() == Optional.class) {
-        return ofOptional(formatOf(arguments[0], path));
+        place.describe("an optional");
+        return ofOptional(formatOf(arguments[0], element));
       } else if (generic.getRawType() == Map.class && isComparable(arguments[0])) {
-        return ofMap(formatOf(arguments[0], path), formatOf(arguments[1], path));
+        place.describe(Schema.MAP);
+        return ofMap(formatOf(arguments[0], place.at(Schema.KEY)), formatOf(arguments[1], element));
       }
     } else if (type instanceof Class<?> plain) {
-      Format<O, I> basic = primitives.basic.get(MethodType.methodType(plain).unwrap().returnType());
+      Class<?> unboxed = MethodType.methodType(plain).unwrap().returnType();
+      Format<O, I> basic = primitives.basic.get(unboxed);
       if (basic != null) {
+        place.describe(unboxed.getSimpleName());
         return basic;
       } else if (plain.isEnum()) {
-        return ofEnum(plain);
+        return ofEnum(plain, place);
       } else if (plain.isRecord()) {
-        return ofRecord(plain, path);
+        return ofRecord(plain, place);
       } else if (plain.isSealed()) {
-        return ofSealed(plain, path);
+        return ofSealed(plain, place);
       }
     }
     throw new IllegalArgumentException("no codec is known for " + type);
@@ -213,20 +257,31 @@ public final class RecordSerializer<O, I> {
         });
   }
 
-  private Format<O, I> ofEnum(Class<?> type) {
-    List<?> constants = List.of(type.getEnumConstants());
+  private Format<O, I> ofEnum(Class<?> type, Place place) {
+    List<?> constants =
+        place.arrange(
+            Schema.ENUM, List.of(type.getEnumConstants()), each -> ((Enum<?>) each).name());
     return new Format<>(
         (value, out) -> primitives.indexes.writer.write(constants.indexOf(value), out),
         in -> constants.get(readIndex(in, constants.size(), type)));
   }
 
-  private Format<O, I> ofSealed(Class<?> type, List<Type> path) {
-    List<Class<?>> subtypes =
+  private Format<O, I> ofSealed(Class<?> type, Place place) {
+    List<Class<?>> declared =
         Stream.<Class<?>>of(type.getPermittedSubclasses()).sorted(primitives.subtypeOrder).toList();
+    // Simple names outlast a move to another package.
+    boolean simple =
+        place.layout.isPresent()
+            && declared.stream().map(Class::getSimpleName).distinct().count() == declared.size();
+    Function<Class<?>, String> nameOf = simple ? Class::getSimpleName : Class::getName;
+    List<Class<?>> subtypes = place.arrange(Schema.SEALED, declared, nameOf);
     IntFunction<Format<O, I>> byIndex =
-        lazy
-            ? index -> formatOf(subtypes.get(index), path)
-            : subtypes.stream().map(subtype -> formatOf(subtype, path)).toList()::get;
+        lazy && place.layout.isEmpty()
+            ? index -> formatOf(subtypes.get(index), place)
+            : subtypes.stream()
+                    .map(each -> formatOf(each, place.at("." + nameOf.apply(each))))
+                    .toList()
+                ::get;
     return new Format<>(
         (value, out) -> {
           int index = 0;
@@ -239,23 +294,27 @@ public final class RecordSerializer<O, I> {
         in -> byIndex.apply(readIndex(in, subtypes.size(), type)).reader.read(in));
   }
 
-  private Format<O, I> ofRecord(Class<?> type, List<Type> path) {
-    RecordComponent[] components = type.getRecordComponents();
-    Class<?>[] types =
-        Arrays.stream(components).map(RecordComponent::getType).toArray(Class[]::new);
+  private Format<O, I> ofRecord(Class<?> type, Place place) {
+    List<RecordComponent> declared = List.of(type.getRecordComponents());
+    List<RecordComponent> components =
+        place.arrange(Schema.RECORD, declared, RecordComponent::getName);
+    int[] arguments = components.stream().mapToInt(declared::indexOf).toArray();
+    Class<?>[] types = declared.stream().map(RecordComponent::getType).toArray(Class[]::new);
     List<Format<O, I>> fields = new ArrayList<>();
     List<Member> getters = new ArrayList<>();
     try {
       for (RecordComponent component : components) {
-        fields.add(formatOf(component.getGenericType(), path));
+        fields.add(formatOf(component.getGenericType(), place.at("." + component.getName())));
         getters.add(getterOf(component.getAccessor()));
       }
       Member factory = factoryOf(type.getDeclaredConstructor(types));
       Format<O, I> whole =
           new Format<>(
               (value, out) -> writeFields(fields, getters, value, out),
-              in -> readFields(fields, factory, in));
-      return versions.map(each -> growing(each, components, fields, factory, whole)).orElse(whole);
+              in -> readFields(fields, arguments, factory, in));
+      return versions
+          .map(each -> growing(each, components, fields, arguments, factory, whole))
+          .orElse(whole);
     } catch (ReflectiveOperationException | InaccessibleObjectException e) {
       throw new IllegalArgumentException("cannot reach the fields of " + type, e);
     }
@@ -263,11 +322,12 @@ public final class RecordSerializer<O, I> {
 
   private Format<O, I> growing(
       Versions<O, I> scheme,
-      RecordComponent[] components,
+      List<RecordComponent> components,
       List<Format<O, I>> fields,
+      int[] arguments,
       Member factory,
       Format<O, I> whole) {
-    int[] since = Arrays.stream(components).mapToInt(scheme::of).toArray();
+    int[] since = components.stream().mapToInt(scheme::of).toArray();
     int[] gained = Arrays.stream(since).filter(version -> version > 0).sorted().toArray();
     if (gained.length == 0) {
       return whole;
@@ -282,7 +342,7 @@ public final class RecordSerializer<O, I> {
           int version = scheme.read(in, gained[0], latest);
           Object[] values = new Object[since.length];
           for (int field = 0; field < values.length; field++) {
-            values[field] =
+            values[arguments[field]] =
                 fields.get(field).reader.read(since[field] <= version ? in : scheme.defaults());
           }
           return construct(factory, values);
@@ -332,10 +392,12 @@ public final class RecordSerializer<O, I> {
     }
   }
 
-  private Object readFields(List<Format<O, I>> fields, Member factory, I in) throws IOException {
+  /** {@code arguments} has each field's place among the constructor's. */
+  private Object readFields(List<Format<O, I>> fields, int[] arguments, Member factory, I in)
+      throws IOException {
     Object[] values = new Object[fields.size()];
     for (int field = 0; field < values.length; field++) {
-      values[field] = fields.get(field).reader.read(in);
+      values[arguments[field]] = fields.get(field).reader.read(in);
     }
     return construct(factory, values);
   }

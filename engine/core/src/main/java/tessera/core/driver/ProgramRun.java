@@ -26,10 +26,13 @@ import tessera.core.driver.program.History.Ran;
 import tessera.core.job.Declarations;
 import tessera.core.job.RoundCommand;
 import tessera.core.job.RoundReport;
+import tessera.core.job.Schemas;
 import tessera.core.kernel.RoundResults;
 import tessera.core.kernel.view.IllegalCall;
 import tessera.core.output.OutputDirectory;
 import tessera.core.step.Aborted;
+import tessera.internal.Schema;
+import tessera.protocol.Failure;
 import tessera.protocol.encoding.Bytes;
 
 /**
@@ -107,10 +110,17 @@ final class ProgramRun implements Controller {
   }
 
   @Override
-  public <S> S loop(Codec<S> codec, S initial, Predicate<S> condition, UnaryOperator<S> step) {
+  public <S> S loop(Codec<S> declared, S initial, Predicate<S> condition, UnaryOperator<S> step) {
     checkThread();
     int before = history.size();
-    byte[] encoded = history.isReplaying() ? skipFinishedSteps() : beginStep(codec.encode(initial));
+    Optional<Looped> replayed =
+        history.isReplaying() ? Optional.of(skipFinishedSteps()) : Optional.empty();
+    Optional<Schema> saved = replayed.flatMap(Looped::schema);
+    Codec<S> codec = saved.map(each -> codecOfState(declared, each)).orElse(declared);
+    Schema own = Schema.of(declared);
+    Schema schema = saved.map(own::inOrderOf).orElse(own);
+    byte[] encoded =
+        replayed.map(Looped::state).orElseGet(() -> beginStep(codec.encode(initial), schema));
     while (true) {
       // Always decoded, as after a recovery: a codec need not keep a map's order, say.
       S state = codec.decode(encoded);
@@ -123,7 +133,15 @@ final class ProgramRun implements Controller {
         throw diverged("ended a step of a loop");
       }
       history.truncate(before);
-      beginStep(encoded);
+      beginStep(encoded, schema);
+    }
+  }
+
+  private <S> Codec<S> codecOfState(Codec<S> declared, Schema saved) {
+    try {
+      return Schemas.apply("the state of its loop", saved, declared);
+    } catch (Failure.Expected e) {
+      throw fail(e);
     }
   }
 
@@ -294,20 +312,20 @@ final class ProgramRun implements Controller {
   }
 
   /** Records the start of a loop's step, and returns its encoded state. */
-  private byte[] beginStep(byte[] state) {
-    history.add(new Looped(state, round, new TreeMap<>(shared), products));
+  private byte[] beginStep(byte[] state, Schema schema) {
+    history.add(new Looped(state, Optional.of(schema), round, new TreeMap<>(shared), products));
     return state;
   }
 
   /** Takes up the recorded start of a loop's latest step, and returns its encoded state. */
-  private byte[] skipFinishedSteps() {
+  private Looped skipFinishedSteps() {
     if (!(history.replay() instanceof Looped looped)) {
       throw diverged("began a loop");
     }
     round = looped.round();
     products = looped.products();
     looped.shared().forEach(this::share);
-    return looped.state();
+    return looped;
   }
 
   private void share(int index, byte[] value) {

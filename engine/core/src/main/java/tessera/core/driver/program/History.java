@@ -7,9 +7,12 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tessera.core.job.RoundReport;
+import tessera.internal.Schema;
+import tessera.protocol.Since;
 import tessera.protocol.Wire;
 
 /**
@@ -26,7 +29,12 @@ public final class History {
       implements Entry {}
 
   /** The state at the start of a loop iteration. It replaces the entries of earlier iterations. */
-  public record Looped(byte[] state, long round, Map<Integer, byte[]> shared, Products products)
+  public record Looped(
+      byte[] state,
+      @Since(9) Optional<Schema> schema,
+      long round,
+      Map<Integer, byte[]> shared,
+      Products products)
       implements Entry {}
 
   /**
@@ -160,6 +168,16 @@ public final class History {
                   case Ran ran -> ran.outcome.parts().length > 0;
                   case Looped looped -> !looped.products.parts.isEmpty();
                 });
+  }
+
+  /** Whether it holds a loop's state, and does not say how that is laid out. */
+  public boolean hasStateWithoutSchema() {
+    return entries().stream()
+        .anyMatch(
+            entry ->
+                Wire.decode(Entry.class, entry) instanceof Looped looped
+                    && looped.state.length > 0
+                    && looped.schema.isEmpty());
   }
 
   /** Encoded, and oldest first. */
