@@ -61,7 +61,7 @@ public final class JobRequest {
    * A path, which starts from the current directory, or a URI. By default, the workers' own disks.
    */
   public JobRequest checkpoints(String checkpoints) {
-    // Nodes check for a missing mount only if the location is an absolute path.
+    // Only an absolute path has the identity of its file system recorded.
     this.checkpoints =
         checkpoints.isEmpty() || Locations.isUri(checkpoints)
             ? checkpoints

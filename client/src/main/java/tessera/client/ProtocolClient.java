@@ -2,6 +2,7 @@ package tessera.client;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -20,6 +21,7 @@ import tessera.api.Codec;
 import tessera.api.ServedTable;
 import tessera.api.TableReply;
 import tessera.api.TableRequest;
+import tessera.internal.volume.MountTable;
 import tessera.net.LoopScheduler;
 import tessera.net.NettyNetwork;
 import tessera.net.Tls;
@@ -31,6 +33,7 @@ import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.protocol.Status;
 import tessera.protocol.TableInfo;
+import tessera.protocol.Volumes;
 import tessera.protocol.spi.Network;
 import tessera.protocol.spi.Scheduler;
 
@@ -201,9 +204,17 @@ public final class ProtocolClient extends Client {
 
   /** Returns once the job is recorded; it then outlives this client. */
   public void submit(JobSpec spec) {
-    Request submit = new Request.Submit(spec.withJarDigest());
+    Request submit = new Request.Submit(withVolumes(spec).withJarDigest());
     while (ask(submit) instanceof Reply.JarMissing) {
       JarPart.upload(spec, this::ask);
+    }
+  }
+
+  private static JobSpec withVolumes(JobSpec spec) {
+    try {
+      return spec.withVolumes(Volumes.seenByClient(spec, MountTable.read()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

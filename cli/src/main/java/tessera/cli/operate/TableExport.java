@@ -23,6 +23,7 @@ import tessera.core.output.Publication;
 import tessera.core.spi.FileStore;
 import tessera.formats.Storage;
 import tessera.net.LoopScheduler;
+import tessera.protocol.Volumes;
 
 /**
  * Writes one version of a published table to a directory, by the protocol that a job's output
@@ -53,7 +54,7 @@ final class TableExport {
     OutputDirectory directory = new OutputDirectory(files, output.location(), claim);
     try (LoopScheduler scheduler = new LoopScheduler(_ -> {});
         Interruption _ = new Interruption(() -> interrupt(directory))) {
-      Lease lease = Lease.start(scheduler, directory, 0, _ -> {});
+      Lease lease = Lease.start(scheduler, directory, Volumes.NONE, 0, _ -> {});
       try {
         Map<String, String> winners = table.readLatest(version -> stage(version, directory));
         lease.close();

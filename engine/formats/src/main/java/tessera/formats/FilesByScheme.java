@@ -1,6 +1,7 @@
 package tessera.formats;
 
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +17,7 @@ import tessera.formats.local.LocalFileStore;
 import tessera.formats.optional.OptionalLibraries;
 import tessera.formats.remote.InterruptibleCall;
 import tessera.formats.remote.StoreUri;
+import tessera.internal.volume.Mounts;
 
 /**
  * Passes each call to the store that its location's scheme names. A {@code viewfs://} location
@@ -146,9 +148,20 @@ final class FilesByScheme implements FileStore {
   }
 
   @Override
-  public String identityOf(Entry file) throws IOException {
+  public Identity identityOf(Entry file) throws IOException {
     String target = unmounted(file.location());
-    return storeOf(target).identityOf(renamed(file, target));
+    Identity identity = storeOf(target).identityOf(renamed(file, target));
+    if (scheme(target).equals("viewfs") && !scheme(identity.key()).equals("viewfs")) {
+      // It lies behind a fallback or a pattern of the mount table, and the key says where.
+      return identityOf(
+          describe(identity.key()).orElseThrow(() -> new NoSuchFileException(file.location())));
+    }
+    return identity;
+  }
+
+  @Override
+  public Mounts mounts() throws IOException {
+    return local.mounts();
   }
 
   @Override

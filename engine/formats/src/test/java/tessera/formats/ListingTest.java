@@ -21,10 +21,8 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.BadInputException;
 import tessera.core.job.Arguments;
-import tessera.core.job.InputGaps;
 import tessera.core.spi.FileStore;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.edges.NamedVertexFiles;
@@ -392,69 +390,6 @@ class ListingTest {
         .isInstanceOf(BadInputException.class)
         .hasMessageContainingAll("two/logs is a file", "*/logs/*'");
     assertThat(Read.links(directory + "/*/logs/*", 100)).hasSize(1);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"days", "days/*", "days/*/", "days/*/words", "*/*/w*"})
-  void linkIntoAMissingMountIsAGapThatItsMountFills(String input) throws IOException {
-    write("days/1/words", "1 2\n");
-    Files.createSymbolicLink(directory.resolve("days/2[{*}]"), directory.resolve(".mount/2"));
-    LocalFileStore files = new LocalFileStore();
-    List<String> gaps = InputGaps.find(files, directory + "/" + input);
-    assertThat(gaps).noneMatch(gap -> InputGaps.hasData(files, gap));
-
-    write(".mount/2/words", "3 4\n");
-    assertThat(gaps).anyMatch(gap -> InputGaps.hasData(files, gap));
-  }
-
-  @Test
-  void directoryThatMayNotBeListedHidesNoDataBesideIt() throws IOException {
-    write("day/lost+found/a", "1 2\n");
-    FileStore files =
-        listing(
-            listed -> {
-              if (listed.endsWith("lost+found")) {
-                throw new AccessDeniedException(listed);
-              }
-            });
-    assertThat(InputGaps.hasData(files, directory + "/day")).isFalse();
-
-    write("day/words", "3 4\n");
-    assertThat(InputGaps.hasData(files, directory + "/day")).isTrue();
-
-    write("day/noon/words", "5 6\n");
-    assertThat(InputGaps.hasData(files, directory + "/day/*/words")).isTrue();
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"", "/*/words"})
-  void gapBelowABracketIsCheckedWithoutListingItsSiblings(String rest) throws IOException {
-    write("logs [1]/1/words", "1 2\n");
-    write("logs [1]/2/_SUCCESS", "");
-    String top = directory + "/logs [1]";
-    List<String> gaps = InputGaps.find(new LocalFileStore(), top + rest);
-    FileStore files = listing(listed -> assertThat(listed).startsWith(top + "/2"));
-    assertThat(gaps).hasSize(1).noneMatch(gap -> InputGaps.hasData(files, gap));
-
-    write("logs [1]/2/words", "3 4\n");
-    assertThat(gaps).allMatch(gap -> InputGaps.hasData(files, gap));
-  }
-
-  private interface BeforeListing {
-    void accept(String directory) throws IOException;
-  }
-
-  private static FileStore listing(BeforeListing before) {
-    FileStore local = new LocalFileStore();
-    InvocationHandler handler =
-        (_, method, arguments) -> {
-          if (method.getName().equals("list")) {
-            before.accept(arguments[0].toString());
-          }
-          return method.invoke(local, arguments);
-        };
-    Class<?>[] type = {FileStore.class};
-    return (FileStore) Proxy.newProxyInstance(FileStore.class.getClassLoader(), type, handler);
   }
 
   private void shell(String command) throws IOException, InterruptedException {

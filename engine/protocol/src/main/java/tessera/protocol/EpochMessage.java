@@ -36,8 +36,8 @@ public sealed interface EpochMessage {
     SHARE,
     /** Digests input files, or says which have a new version and the same content. */
     CHECK_INPUT,
-    /** Says whether there are files at a path. */
-    CHECK_MOUNT,
+    /** Says which file systems a worker has within the input that the driver has listed. */
+    COMPARE_VOLUMES,
     /** Keep what you are told: it is the beginning of what the next other step tells you alone. */
     SEND_AHEAD,
     /** Report more of what the last step of loading found, which did not fit in its report. */

@@ -20,6 +20,8 @@ import tessera.protocol.encoding.Bytes;
  * @param checkpoints an absolute path or URI; empty for the workers' own disks
  * @param partitions how many, or 0 to suit the cluster
  * @param memoryBytes its budget on each worker, or {@link #DEFAULT_MEMORY}
+ * @param volumes the file systems at its paths: as its client saw them, and once it is admitted, as
+ *     the leader did
  */
 public record JobSpec(
     String name,
@@ -32,7 +34,8 @@ public record JobSpec(
     int checkpointEvery,
     String checkpoints,
     int partitions,
-    long memoryBytes) {
+    long memoryBytes,
+    @Since(9) Volumes volumes) {
   public static final int NEVER = 0;
   public static final int AUTOMATIC = -1;
 
@@ -44,6 +47,34 @@ public record JobSpec(
 
   /** No jar with a class in it is this short. */
   private static final int DIGEST_BYTES = 32;
+
+  /** A job whose client has not looked at its paths. */
+  public JobSpec(
+      String name,
+      long submission,
+      String code,
+      byte[] jar,
+      List<String> arguments,
+      String directory,
+      int minWorkers,
+      int checkpointEvery,
+      String checkpoints,
+      int partitions,
+      long memoryBytes) {
+    this(
+        name,
+        submission,
+        code,
+        jar,
+        arguments,
+        directory,
+        minWorkers,
+        checkpointEvery,
+        checkpoints,
+        partitions,
+        memoryBytes,
+        Volumes.NONE);
+  }
 
   /** What to call a job that is given no name: a bundled job's name, or its class's. */
   public static String usualName(String code) {
@@ -63,7 +94,7 @@ public record JobSpec(
   }
 
   public JobSpec withPartitions(int count) {
-    return with(jar, count);
+    return with(jar, count, volumes);
   }
 
   /** The digest that stands in place of a jar, in hexadecimal. */
@@ -86,10 +117,14 @@ public record JobSpec(
   }
 
   public JobSpec withJar(byte[] other) {
-    return with(other, partitions);
+    return with(other, partitions, volumes);
   }
 
-  private JobSpec with(byte[] otherJar, int otherPartitions) {
+  public JobSpec withVolumes(Volumes other) {
+    return with(jar, partitions, other);
+  }
+
+  private JobSpec with(byte[] otherJar, int otherPartitions, Volumes otherVolumes) {
     return new JobSpec(
         name,
         submission,
@@ -101,6 +136,7 @@ public record JobSpec(
         checkpointEvery,
         checkpoints,
         otherPartitions,
-        memoryBytes);
+        memoryBytes,
+        otherVolumes);
   }
 }

@@ -48,14 +48,6 @@ public sealed interface Request {
   record SaveMark(Member worker, Message.MetadataVersion version) implements Request {}
 
   /**
-   * From the leader to a worker. Answered by {@link Reply.Accepted} if the worker has a file at the
-   * path, or a directory that is not empty, and refused otherwise.
-   *
-   * @param isInput whether the path may be a glob, and only data counts that a job would read
-   */
-  record FindFiles(String path, boolean isInput) implements Request {}
-
-  /**
    * Continues the job if it has failed. Answered by {@link Reply.Accepted}.
    *
    * @param submission if present, a job of that name with another one refuses the request

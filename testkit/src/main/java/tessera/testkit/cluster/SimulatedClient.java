@@ -24,6 +24,7 @@ import tessera.testkit.world.World;
 public final class SimulatedClient implements Network.Receiver {
   private final World world;
   private final List<Machine> controllers;
+  private final Machine machine;
   private final Network network;
   private final long firstPatienceNanos;
 
@@ -59,7 +60,12 @@ public final class SimulatedClient implements Network.Receiver {
     firstPatienceNanos = patienceNanos;
     world = cluster.world();
     controllers = cluster.controllers();
-    network = world.addMachine(name).boot().network();
+    machine = world.addMachine(name);
+    network = machine.boot().network();
+  }
+
+  public Machine machine() {
+    return machine;
   }
 
   /** Calls back once, with a reply that is neither "not the leader" nor "busy". */

@@ -11,8 +11,10 @@ import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
+import tessera.protocol.Volumes;
 import tessera.protocol.encoding.Bytes;
 import tessera.testkit.world.EventQueue;
+import tessera.testkit.world.Machine;
 import tessera.testkit.world.World;
 
 /** A job as {@code tessera run} sees it: submitted, and then watched until it stops. */
@@ -74,7 +76,17 @@ public final class Submission {
   }
 
   public void submit() {
-    client.ask(new Request.Submit(spec.withJarDigest()), this::handle);
+    client.ask(submission(), this::handle);
+  }
+
+  private Request submission() {
+    Volumes volumes = Volumes.seenByClient(spec, client.machine().mounts());
+    return new Request.Submit(spec.withVolumes(volumes).withJarDigest());
+  }
+
+  /** The machine that submits it. */
+  public Machine machine() {
+    return client.machine();
   }
 
   /** Submits another job in the place of this one, which has stopped. */
@@ -90,8 +102,7 @@ public final class Submission {
   public void resume() {
     state = accepted ? JobState.RECOVERING : JobState.WAITING;
     failure = Optional.empty();
-    Request request =
-        accepted ? new Request.Resume(spec.name()) : new Request.Submit(spec.withJarDigest());
+    Request request = accepted ? new Request.Resume(spec.name()) : submission();
     world.eventQueue().after(EventQueue.SECOND, () -> client.ask(request, this::handle));
   }
 

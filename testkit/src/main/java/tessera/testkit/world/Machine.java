@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import tessera.internal.volume.Mounts;
 
 /** A host with a disk and a clock, on which one node runs at a time, with its children. */
 public final class Machine {
@@ -28,7 +29,7 @@ public final class Machine {
   boolean writesShared = true;
 
   /** Below this path, the machine finds its own disk in place of the shared store. */
-  Optional<String> unmounted = Optional.empty();
+  private Optional<String> unmounted = Optional.empty();
 
   /** Whether child processes that are launched here never get to run. */
   boolean childrenHang;
@@ -176,7 +177,19 @@ public final class Machine {
 
   /** Leaves only one directory of the shared store unmounted, until {@link #setMounted}. */
   public void unmount(String directory) {
+    world.mountPoints.add(directory);
     unmounted = Optional.of(directory);
+  }
+
+  /** What it has mounted now. */
+  public Mounts mounts() {
+    return new SimulatedMounts(world, this, unmounted);
+  }
+
+  /** The disk that a path leads to here. */
+  Disk diskAt(String location) {
+    boolean mounted = unmounted.filter(location::startsWith).isEmpty();
+    return location.startsWith(World.SHARED) && mounted ? world.shared() : disk;
   }
 
   /** The most connections that a process here has had open at once. */

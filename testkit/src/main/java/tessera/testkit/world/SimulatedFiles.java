@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import tessera.core.spi.FileStore;
+import tessera.internal.volume.Mounts;
 
 /**
  * One machine's files: its own disk and the shared store. An operation takes effect after its time
@@ -16,8 +17,7 @@ record SimulatedFiles(World world, Machine machine) implements FileStore {
 
   /** Waits for the disk that holds the location. */
   private Disk awaitDisk(String location) throws IOException {
-    boolean mounted = machine.unmounted.filter(location::startsWith).isEmpty();
-    Disk disk = location.startsWith(World.SHARED) && mounted ? world.shared() : machine.disk();
+    Disk disk = machine.diskAt(location);
     if (disk.equals(machine.disk())) {
       world.running().blockOnDisk(disk.health().operationNanos());
     } else {
@@ -43,6 +43,11 @@ record SimulatedFiles(World world, Machine machine) implements FileStore {
     List<Entry> children = awaitDisk(directory).list(directory);
     returnSlowly();
     return children;
+  }
+
+  @Override
+  public Mounts mounts() {
+    return machine.mounts();
   }
 
   @Override

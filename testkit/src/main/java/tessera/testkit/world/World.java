@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,10 @@ public final class World implements AutoCloseable {
   private final Map<String, Machine> machines = new LinkedHashMap<>();
   private final List<BiPredicate<Machine, Machine>> cuts = new ArrayList<>();
   final List<Observer> observers = new ArrayList<>();
+
+  /** Where machines mount the shared store, and parts of it. */
+  final TreeSet<String> mountPoints = new TreeSet<>(List.of(SHARED));
+
   private final Map<String, Long> reached = new TreeMap<>();
   final Set<SimulatedTask> unfinished = new LinkedHashSet<>();
   private Consumer<String> log = _ -> {};

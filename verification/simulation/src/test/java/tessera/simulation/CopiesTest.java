@@ -1006,13 +1006,8 @@ public class CopiesTest {
 
   @Test
   void resumeMakesNoCheckpointDirectoryBesideWhatWasLeftUnderAMountPoint() {
-    start(3, 0, 0);
-    Machine leader = cluster.ensemble().leader();
+    Machine leader = failBeforeTheFirstCheckpoint();
     leader.setMounted(false);
-    submit(new Counters(), List.of(), Cluster.CHECKPOINTS, 0);
-    await(() -> job.state() == JobState.FAILED);
-    world.shared().put(Cluster.CHECKPOINTS + "/other", new byte[1]);
-    leader.disk().lose(Cluster.CHECKPOINTS + "/job-3");
     leader.disk().makeDirectory(Cluster.CHECKPOINTS + "/left");
 
     job.resume();
@@ -1026,17 +1021,23 @@ public class CopiesTest {
 
   @Test
   void servingJobThatNeverSavedIsResumedWithoutItsDirectory() {
-    start(3, 0, 0);
-    Machine leader = cluster.ensemble().leader();
-    leader.setMounted(false);
-    submit(new Counters(), List.of(), Cluster.CHECKPOINTS, 0);
-    await(() -> job.state() == JobState.FAILED);
+    failBeforeTheFirstCheckpoint();
 
-    leader.setMounted(true);
     job.resume();
 
     await(() -> job.state() == JobState.RUNNING || job.state() == JobState.FAILED);
     updateEveryKey();
+  }
+
+  /** A serving job whose directory is gone before any worker has seen it. Returns the leader. */
+  private Machine failBeforeTheFirstCheckpoint() {
+    start(3, 0, 0);
+    cluster.workers().forEach(worker -> worker.setMounted(false));
+    submit(new Counters(), List.of(), Cluster.CHECKPOINTS, 0);
+    await(() -> job.state() == JobState.FAILED);
+    world.shared().lose(Cluster.CHECKPOINTS + "/job-3");
+    cluster.workers().forEach(worker -> worker.setMounted(true));
+    return cluster.ensemble().leader();
   }
 
   @Test

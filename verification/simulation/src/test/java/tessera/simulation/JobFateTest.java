@@ -725,7 +725,7 @@ class JobFateTest {
     start(4);
     runOnBinaryInput(input);
 
-    cluster.machines().forEach(each -> each.setMounted(false));
+    world.shared().filesUnder(World.SHARED + "/" + input).forEach(world.shared()::lose);
     cluster.workers().getFirst().kill();
 
     world.eventQueue().runUntil(() -> job.state().stopped(), 10 * SECOND);
@@ -856,7 +856,11 @@ class JobFateTest {
   private void runOnTwoDays(String input, Set<String> read) {
     world.shared().put(World.SHARED + "/days/1/a.txt", "a\n".getBytes(UTF_8));
     world.shared().put(World.SHARED + "/days/2/b.txt", "b\n".getBytes(UTF_8));
-    run(readingLines(World.SHARED + input, read::add));
+    run(
+        (tables, options) ->
+            readingLines(options.location("--input"), read::add).declare(tables, options),
+        "--input",
+        World.SHARED + input);
   }
 
   @Test
@@ -877,8 +881,9 @@ class JobFateTest {
   void inputThatOnlyOneWorkerHasIsRefusedAtOnce() {
     start(3);
 
-    leader().setMounted(false);
-    workers(1, 3).forEach(each -> each.setMounted(false));
+    world.shared().lose(INPUT);
+    cluster.workers().getFirst().setMounted(false);
+    cluster.workers().getFirst().disk().put(INPUT, "1 2\n".getBytes(UTF_8));
     run(filling(0.1), "--input", INPUT);
 
     world.eventQueue().runFor(3 * SECOND);
@@ -939,9 +944,11 @@ class JobFateTest {
     leader().setMounted(false);
     assertThat(answerTo(resume)).contains("mount it there");
     cluster.machines().forEach(each -> each.setMounted(false));
-    assertThat(answerTo(resume)).contains("run the job again");
+    assertThat(answerTo(resume)).contains("mount it there");
     cluster.machines().forEach(each -> each.setMounted(true));
     assertThat(answerTo(resume)).isEqualTo(new Reply.Accepted().toString());
+    world.shared().filesUnder(World.SHARED + "/out").forEach(world.shared()::lose);
+    assertThat(answerTo(resume)).contains("run the job again");
   }
 
   private String answerTo(Request request) {
@@ -973,7 +980,7 @@ class JobFateTest {
     run(readingLines());
     await(() -> count("checkpoint") > 0);
 
-    cluster.machines().forEach(each -> each.setMounted(false));
+    world.shared().lose(INPUT);
     cluster.workers().getFirst().kill();
 
     world.eventQueue().runUntil(() -> job.state().stopped(), 10 * SECOND);
@@ -982,7 +989,7 @@ class JobFateTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void inputThatNoMachineSeesAfterALossOfPowerIsWaitedForAWhile(boolean comes) {
+  void inputThatNoMachineSeesAfterALossOfPowerIsAnOutage(boolean comes) {
     start(4);
     run(filling(0.1), "--input", INPUT);
     await(() -> count("checkpoint") > 0);
@@ -990,13 +997,13 @@ class JobFateTest {
     cluster.machines().forEach(each -> each.setMounted(false));
     cluster.machines().forEach(Machine::kill);
     cluster.machines().forEach(cluster::start);
-    world.eventQueue().runFor(comes ? 50 * SECOND : 2 * MINUTE);
+    world.eventQueue().runFor((comes ? 10 : 35) * MINUTE);
 
     if (comes) {
       cluster.machines().forEach(each -> each.setMounted(true));
       finishes();
     } else {
-      assertThat(job.failure().map(Failure::kind)).contains(Failure.Kind.BAD_INPUT);
+      assertThat(job.failure().orElseThrow().kind()).isNotEqualTo(Failure.Kind.BAD_INPUT);
     }
   }
 

@@ -2,7 +2,6 @@ package tessera.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.util.List;
@@ -11,7 +10,6 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -179,9 +177,7 @@ class OutputOwnershipTest {
     assertThat(marker()).contains("\"second\"");
   }
 
-  /** An output that no machine has mounted looks like one that was removed. */
   @Test
-  @Tag("known-bug")
   void aFailedCommitIsNotCancelledWhileNoMachineHasItsMount() {
     Submission job = failAfterTheFirstPart();
     cluster.machines().forEach(machine -> machine.setMounted(false));
@@ -189,10 +185,10 @@ class OutputOwnershipTest {
     job.cancel();
     world.eventQueue().runFor(10 * SECOND);
 
-    assertThrows(AssertionError.class, () -> assertThat(job.state()).isEqualTo(JobState.FAILED));
+    assertThat(job.state()).isEqualTo(JobState.FAILED);
     cluster.machines().forEach(machine -> machine.setMounted(true));
-    world.eventQueue().runFor(600 * SECOND);
-    assertThat(awaitStop(submit("next", 3))).isEqualTo(JobState.FAILED);
+    job.resume();
+    assertThat(awaitStop(job)).isEqualTo(JobState.DONE);
     assertThat(marker()).contains("\"second\"");
   }
 

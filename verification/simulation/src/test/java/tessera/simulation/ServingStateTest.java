@@ -282,72 +282,60 @@ class ServingStateTest {
     await(() -> submission.state() == JobState.DONE);
   }
 
-  @Test
-  void workersThatSeeAnotherDirectoryKeepTheirVoteWhileTheyAreAway() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreUnderAMountPointIsRefusedThoughTheWorkersThatHaveTheMountGoAway(boolean goAway) {
     serve(this::withNamedTables, List.of());
     terminal.backUp();
     terminal.checkpoints = Cluster.CHECKPOINTS;
-    List<Machine> others = cluster.workers().subList(1, 3);
+    Machine first = cluster.workers().getFirst();
+    List.of(terminal.machine, cluster.ensemble().leader(), first)
+        .forEach(machine -> machine.unmount(Cluster.CHECKPOINTS));
     terminal.beforeFirstPoll =
         goOn -> {
-          others.forEach(worker -> worker.unmount(Cluster.CHECKPOINTS + "/copy-c.mount-probe"));
-          world.eventQueue().after(30 * SECOND, () -> others.forEach(Machine::kill));
-          goOn.run();
-        };
-
-    assertThatThrownBy(() -> terminal.restore(Optional.empty()))
-        .hasMessageContaining("see different directories");
-  }
-
-  @Test
-  void restoreIsRefusedIfOnlyTheLeadersMachineHasItsFilesAndTheStoreIsEmpty() {
-    serveWithInput(ServingStateTest::onGraph);
-    terminal.backUp();
-    Machine leader = cluster.ensemble().leader();
-    leader.setMounted(false);
-    leader.disk().put(INPUT, LINKS.getBytes(UTF_8));
-    terminal.checkpoints = Cluster.CHECKPOINTS;
-    // The files move to the leader's disk, as if a worker on its machine had copied them.
-    Runnable move =
-        () -> {
-          for (String file : world.shared().filesUnder(Cluster.CHECKPOINTS)) {
-            leader.disk().put(file, world.shared().read(file).orElseThrow());
-            world.shared().lose(file);
+          // The three are one machine.
+          first.disk().makeDirectory(Cluster.CHECKPOINTS + "/copy-c");
+          cluster.ensemble().leader().disk().makeDirectory(Cluster.CHECKPOINTS + "/copy-c");
+          if (goAway) {
+            List<Machine> others = cluster.workers().subList(1, 3);
+            world.eventQueue().after(10 * SECOND, () -> others.forEach(Machine::kill));
           }
-          world.shared().lose(Cluster.CHECKPOINTS + "/copy-c");
+          goOn.run();
         };
-    terminal.beforeFirstPoll =
-        goOn ->
-            world
-                .eventQueue()
-                .after(
-                    10 * SECOND,
-                    () -> {
-                      move.run();
-                      goOn.run();
-                    });
 
     assertThatThrownBy(() -> terminal.restore(Optional.empty()))
         .hasMessageContaining("see different directories");
   }
 
-  /** To the leader that looks like workers whose mounts are late. */
   @Test
-  @Tag("known-bug")
-  void restoreFromAMachineWithoutTheCheckpointsMountFailsAtOnce() {
-    serveWithInput(ServingStateTest::onGraph);
+  void restoreMakesNoCheckpointsOnItsOwnDiskWhereNothingIsKnown() {
+    serve(this::withNamedTables, List.of());
     terminal.backUp();
-    world.shared().put(Cluster.CHECKPOINTS + "/other", new byte[1]);
-    terminal.checkpoints = Cluster.CHECKPOINTS;
-    terminal.beforeFirstPoll =
-        goOn -> {
-          // As if the command had made it under its own mount point.
-          world.shared().lose(Cluster.CHECKPOINTS + "/copy-c");
-          goOn.run();
-        };
+    terminal.checkpoints = World.SHARED + "/mount/checkpoints";
+    terminal.machine.unmount(World.SHARED + "/mount");
+    cluster.machines().forEach(machine -> machine.unmount(World.SHARED + "/mount"));
 
     assertThatThrownBy(() -> terminal.restore(Optional.empty()))
-        .hasMessageContainingAll("gave up after 60 s", "a worker cannot see", "the same mount");
+        .hasMessageContaining("is on this machine's own disk");
+    assertThat(terminal.machine.disk().exists(terminal.checkpoints)).isFalse();
+
+    terminal.machine.setMounted(true);
+    cluster.machines().forEach(machine -> machine.setMounted(true));
+    terminal.restore(Optional.empty());
+    assertThat(get("copy")).isEqualTo(100);
+  }
+
+  @Test
+  void restoreFromAMachineWithoutTheCheckpointsMountFailsAtOnce() {
+    serve(this::withNamedTables, List.of());
+    terminal.backUp();
+    terminal.checkpoints = Cluster.CHECKPOINTS;
+    terminal.machine.unmount(Cluster.CHECKPOINTS);
+    long begunNanos = world.eventQueue().now();
+
+    assertThatThrownBy(() -> terminal.restore(Optional.empty()))
+        .hasMessageContaining("see different directories");
+    assertThat(world.eventQueue().now() - begunNanos).isLessThan(10 * SECOND);
   }
 
   @Test
@@ -1418,7 +1406,8 @@ class ServingStateTest {
 
   /** Runs the commands, each as a task that may block. */
   private final class Terminal implements BackupClient.Session {
-    private final SimulatedProcess process = world.addMachine("terminal").boot();
+    final Machine machine = world.addMachine("terminal");
+    private final SimulatedProcess process = machine.boot();
     private final List<Optional<Failure>> endings = new ArrayList<>();
     private final Scope scope = new Scope(process, failure -> endings.add(Optional.of(failure)));
     private final BackupDirectory directory = new BackupDirectory(process.files(), BACKUP);

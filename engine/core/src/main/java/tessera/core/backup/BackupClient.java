@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -18,12 +20,15 @@ import tessera.api.BadInputException;
 import tessera.api.PublishedInput;
 import tessera.core.health.Symptom;
 import tessera.core.jar.PartialJar;
+import tessera.core.spi.FileStore;
 import tessera.core.store.DatasetDirectory;
+import tessera.internal.volume.Volume;
 import tessera.protocol.Failure;
 import tessera.protocol.JarPart;
 import tessera.protocol.JobSpec;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
+import tessera.protocol.Volumes;
 import tessera.protocol.Wire;
 
 /**
@@ -217,11 +222,15 @@ public record BackupClient(BackupDirectory directory, Session session, Duration 
             settings.memoryBytes.orElse(old.memoryBytes()));
     Optional<DatasetDirectory> shared = DatasetDirectory.shared(directory.files(), spec);
     if (shared.isPresent()) {
+      requireKnownPlace(spec.checkpoints(), old);
       duringOutages(() -> directory.files().makeDirectory(shared.get().location()));
       directory.files().tryMakePrivate(shared.get().location());
     }
     var inputs = job.inputs().filter(_ -> settings.arguments.isEmpty());
-    var subject = new BackupContents.Job(spec.withJarDigest(), inputs, job.fixedTables());
+    Volumes volumes = Volumes.seenByClient(spec, directory.files().mounts());
+    var subject =
+        new BackupContents.Job(
+            spec.withVolumes(volumes).withJarDigest(), inputs, job.fixedTables());
     var changed =
         new BackupDirectory.Stored(
             stored.id(), new BackupContents(subject, stored.backup().data()));
@@ -237,6 +246,37 @@ public record BackupClient(BackupDirectory directory, Session session, Duration 
                 .ifPresentOrElse(
                     each -> uploadBoth(id, spec, each), () -> JarPart.upload(spec, session::ask));
     new Poller(id, restore(id, name, changed, false, formerJar), upload).await();
+  }
+
+  /**
+   * The backup may be deleted once it is restored, and nothing tells a bare mount point from a
+   * directory on this machine's own disk. So there a restore makes {@code --checkpoints} only in a
+   * directory that holds something known: the backup, or a path of the job that it was taken from.
+   */
+  private void requireKnownPlace(String checkpoints, JobSpec old) throws IOException {
+    FileStore files = directory.files();
+    Map<String, Volume> above = Volumes.above(List.of(checkpoints), files.mounts()).byDirectory();
+    String nearest =
+        Volumes.upFrom(checkpoints).stream()
+            .filter(above::containsKey)
+            .findFirst()
+            .orElse(checkpoints);
+    if (nearest.equals(checkpoints) || Objects.requireNonNull(above.get(nearest)).shared()) {
+      return;
+    }
+    List<String> known = new ArrayList<>(Volumes.pathsIn(old));
+    known.add(directory.location());
+    for (String path : known) {
+      if (!path.equals(nearest)
+          && Volumes.upFrom(path).contains(nearest)
+          && files.describe(path).isPresent()) {
+        return;
+      }
+    }
+    throw new BadInputException(
+        ("%s does not exist, and %s is on this machine's own disk; mount the shared file system"
+                + " there, or if that disk is meant, make the directory")
+            .formatted(checkpoints, nearest));
   }
 
   /** The polls keep the leader from deleting one jar while the other is on its way. */

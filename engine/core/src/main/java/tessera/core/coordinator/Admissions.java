@@ -1,6 +1,5 @@
 package tessera.core.coordinator;
 
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,11 +10,9 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import tessera.core.coordinator.job.MountPoll;
 import tessera.core.coordinator.job.StorageCleanup;
 import tessera.core.driver.DriverMessage;
 import tessera.core.health.Retries;
-import tessera.core.job.MountCheck;
 import tessera.core.metadata.Term;
 import tessera.core.process.ProcessPool;
 import tessera.core.spi.Environment;
@@ -24,7 +21,6 @@ import tessera.protocol.Failure;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
 import tessera.protocol.ProcessExit;
-import tessera.protocol.Request;
 import tessera.protocol.Status;
 import tessera.protocol.Wire;
 
@@ -57,13 +53,10 @@ final class Admissions {
   private final Environment environment;
   private final ProcessPool drivers;
   private final StorageCleanup cleanup;
-  private final MountPoll mountPoll;
   private final Map<String, Attempt> open = new LinkedHashMap<>();
   private final SequencedMap<String, Aborted> aborted = new LinkedHashMap<>();
 
-  Admissions(
-      Environment environment, ProcessPool drivers, StorageCleanup cleanup, MountPoll mountPoll) {
-    this.mountPoll = mountPoll;
+  Admissions(Environment environment, ProcessPool drivers, StorageCleanup cleanup) {
     this.cleanup = cleanup;
     this.environment = environment;
     this.drivers = drivers;
@@ -126,10 +119,11 @@ final class Admissions {
     private final Applicant applicant;
     private final Retries retries = new Retries(false);
     private final long sinceNanos = environment.scheduler().nowNanos();
-    private final Map<Request.FindFiles, Map<String, Integer>> votes = new HashMap<>();
     private ProcessPool.Lease driver;
     private Optional<StorageCleanup.PendingClaim> claim = Optional.empty();
-    private Optional<String> missingMount = Optional.empty();
+
+    /** The driver's last note: the outage that it waits for, or empty. */
+    private String waitingFor = "";
 
     /** Whether the driver is done with the new jar of a restore, and runs the backup's own. */
     private boolean inFormerJar;
@@ -154,20 +148,7 @@ final class Admissions {
     @Override
     public void received(byte[] bytes) {
       switch (Wire.decode(DriverMessage.ToLeader.class, bytes)) {
-        case DriverMessage.FindOnWorkers(var question) -> {
-          ProcessPool.Lease asker = driver;
-          String path = question.path();
-          mountPoll.ask(
-              question,
-              votes.computeIfAbsent(question, _ -> new HashMap<>()),
-              found -> {
-                missingMount =
-                    Optional.of(path).filter(_ -> found && !path.endsWith(MountCheck.PROBE));
-                asker.send(
-                    Wire.encode(
-                        DriverMessage.ToDriver.class, new DriverMessage.FoundOnWorkers(found)));
-              });
-        }
+        case DriverMessage.Note(String message) -> waitingFor = message;
         case DriverMessage.MayRunFormerJar _ -> {
           inFormerJar = !formerJarExits;
           tellAboutFormerJar();
@@ -177,7 +158,6 @@ final class Admissions {
           tellAboutFormerJar();
         }
         case DriverMessage.Claiming(String staging) -> {
-          missingMount = Optional.empty();
           releaseClaim();
           ProcessPool.Lease asker = driver;
           byte[] answer =
@@ -245,9 +225,9 @@ final class Admissions {
       long seconds = (environment.scheduler().nowNanos() - sinceNanos) / 1_000_000_000;
       return status(
           JobState.WAITING,
-          missingMount
-              .map(path -> "waiting for storage: " + MountCheck.describe(path))
-              .orElse("its driver has been in declare for " + seconds + " s"));
+          waitingFor.isEmpty()
+              ? "its driver has been in declare for " + seconds + " s"
+              : waitingFor);
     }
 
     private Status.Job status(JobState state, String detail) {

@@ -26,12 +26,15 @@ import tessera.core.health.HealthLedger;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.store.Dataset;
+import tessera.core.store.DatasetDirectory;
 import tessera.core.store.FileCopier.Place;
 import tessera.core.store.Manifest;
+import tessera.core.store.PathCheck;
 import tessera.core.store.Store;
 import tessera.core.store.Transfer;
 import tessera.core.task.TickClock;
 import tessera.core.task.Ticks;
+import tessera.internal.volume.Volume;
 import tessera.protocol.Failure;
 import tessera.protocol.JobSpec;
 import tessera.protocol.Reply;
@@ -390,6 +393,7 @@ final class BackupRequests {
     private String outage = "";
 
     private long nextAdmissionTick;
+    private final Optional<PathCheck> pathCheck;
 
     Import(Request.Restore request, byte[] encoded) {
       this.request = request;
@@ -409,6 +413,10 @@ final class BackupRequests {
               ? Place.ofJob(dataset.id(), job.spec())
               : new Place(dataset.id(), "");
       copies.copy(backup.manifest(), new Place(0, request.location()), destination, false);
+      pathCheck =
+          backup.subject() instanceof BackupContents.Job job
+              ? pathCheckFor(job.spec())
+              : Optional.empty();
     }
 
     @Override
@@ -419,14 +427,19 @@ final class BackupRequests {
             case BackupContents.Table _ -> checkTable();
           };
 
+      pathCheck.ifPresent(check -> check.advance(clock.now()));
       if (early.isPresent()) {
         finish(early.get());
+      } else if (pathCheck.filter(PathCheck::isFoundByNone).isPresent()) {
+        finish(Reply.error(pathCheck.flatMap(PathCheck::problem).orElseThrow()));
       } else if (copies.unreadableSource().isPresent()) {
         finish(
             Reply.badInput(
                 "the backup is damaged, or the workers cannot see it: "
                     + copies.unreadableSource().get()));
-      } else if (lackOfWorkers().isEmpty() && clock.now() >= nextAdmissionTick) {
+      } else if (lackOfWorkers().isEmpty()
+          && pathCheck.stream().allMatch(PathCheck::isFoundByAll)
+          && clock.now() >= nextAdmissionTick) {
         switch (backup.subject()) {
           case BackupContents.Job job ->
               copies.result(term.nextStamp()).ifPresent(saved -> recordJob(job, saved));
@@ -434,6 +447,18 @@ final class BackupRequests {
               copies.result(dataset.id()).ifPresent(saved -> recordTable(table, saved));
         }
       }
+    }
+
+    /** A directory on a network file system lies under no bare mount point, and needs none. */
+    private Optional<PathCheck> pathCheckFor(JobSpec spec) {
+      Volume volume = spec.volumes().byDirectory().get(spec.checkpoints());
+      return backup.manifest().files().stream()
+          .findFirst()
+          .filter(_ -> volume != null && !volume.shared())
+          .map(
+              file ->
+                  new PathCheck(
+                      store, DatasetDirectory.sharedLocation(spec).orElseThrow(), file.name()));
     }
 
     /** The reply, while a jar is missing. Both are asked about, since that keeps them. */
@@ -490,7 +515,9 @@ final class BackupRequests {
 
     @Override
     String problem() {
-      return lackOfWorkers().orElseGet(() -> outage.isEmpty() ? copies.problem() : outage);
+      return lackOfWorkers()
+          .or(() -> pathCheck.flatMap(PathCheck::problem))
+          .orElseGet(() -> outage.isEmpty() ? copies.problem() : outage);
     }
 
     private void recordJob(BackupContents.Job job, Manifest checkpoint) {

@@ -332,7 +332,6 @@ final class Leader {
       case Request.OfBackups ofBackups -> backups.answer(ofBackups, client);
       case Request.OfWitness _, Request.SaveMark _ ->
           client.accept(Reply.error("only a worker answers that"));
-      case Request.FindFiles _ -> client.accept(Reply.error("only a worker is asked for files"));
       case Request.Log log -> fetch(log, client);
       case Request.Revoke revoke -> revocations.revoke(revoke, reporter.status(), client);
       case Request.ListRevoked _ -> client.accept(new Reply.Revoked(revocations.serials()));

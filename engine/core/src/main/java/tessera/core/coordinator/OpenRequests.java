@@ -141,7 +141,6 @@ final class OpenRequests {
           Request.ReadRange _,
           Request.OfWitness _,
           Request.SaveMark _,
-          Request.FindFiles _,
           Request.PutBackup _,
           Request.ReadBackup _,
           Request.PollTransfer _ ->

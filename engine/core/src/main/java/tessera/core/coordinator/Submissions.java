@@ -22,7 +22,6 @@ import tessera.core.coordinator.job.Jobs;
 import tessera.core.driver.Admission;
 import tessera.core.driver.DriverMessage;
 import tessera.core.job.Arguments;
-import tessera.core.job.MountCheck;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.MetadataEntry;
 import tessera.core.metadata.Term;
@@ -39,6 +38,7 @@ import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
 import tessera.protocol.Reply;
 import tessera.protocol.TableInfo;
+import tessera.protocol.Volumes;
 import tessera.protocol.Wire;
 
 /**
@@ -134,7 +134,7 @@ final class Submissions {
       Runnable onStarted) {
     this.jars = jars;
     this.onStarted = onStarted;
-    admissions = new Admissions(environment, drivers, jobs.storageCleanup, jobs.mountPoll);
+    admissions = new Admissions(environment, drivers, jobs.storageCleanup);
     this.environment = environment;
     this.term = term;
     this.store = store;
@@ -280,8 +280,13 @@ final class Submissions {
     if (spec.jar().length > 0 && spec.jarDigest().isEmpty()) {
       return Optional.of(Reply.badInput("a jar is named by its digest; use Client.submit"));
     }
+    if (Wire.encode(Volumes.class, spec.volumes()).length > Volumes.MOST_SUBMITTED_BYTES) {
+      return Optional.of(Reply.badInput("the job names too many file systems; use Client.submit"));
+    }
     // An empty argument takes a byte here, and a few dozen as an object.
-    return Wire.encode(JobSpec.class, spec).length + 32L * spec.arguments().size() > MAX_SPEC_BYTES
+    return Wire.encode(JobSpec.class, spec.withVolumes(Volumes.NONE)).length
+                + 32L * spec.arguments().size()
+            > MAX_SPEC_BYTES
         ? Optional.of(
             Reply.badInput(
                 "a job's arguments may take at most %d KiB; name many inputs by a pattern"
@@ -393,10 +398,8 @@ final class Submissions {
         "check-commit",
         () -> {
           try {
-            Optional<String> unmounted = missingMount(output.staging());
-            if (unmounted.isPresent()) {
-              scope.post(client, Reply.error(unmounted.get()));
-            } else if (output.canFinish(publication) || output.whyNotPublished().isEmpty()) {
+            output.requireMounted(submitted.spec().volumes());
+            if (output.canFinish(publication) || output.whyNotPublished().isEmpty()) {
               scope.post(client, Reply.error(refusal));
             } else {
               scope.post(cancel);
@@ -483,23 +486,12 @@ final class Submissions {
         "check-output",
         () -> {
           try {
-            Optional<String> unmounted = missingMount(job.output());
-            if (unmounted.isPresent()) {
-              throw new Failure.Expected(unmounted.get());
-            }
             new Admission(environment).requirePublished(job);
             scope.post(() -> answer(job.spec(), new Reply.Accepted(), client));
           } catch (RuntimeException thrown) {
             scope.post(() -> answer(job.spec(), new Reply.Refused(Failure.of(thrown)), client));
           }
         });
-  }
-
-  /** On a task: says so if most workers find files on the way to a location, and we find none. */
-  private Optional<String> missingMount(String location) {
-    return MountCheck.firstGap(environment.files(), location)
-        .filter(gap -> scope.<Boolean>call(poll -> jobs.mountPoll.ask(gap, poll::complete)))
-        .map(MountCheck::describe);
   }
 
   private void answer(JobSpec spec, Reply reply, Consumer<Reply> client) {

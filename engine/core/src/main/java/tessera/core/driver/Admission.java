@@ -26,9 +26,8 @@ import tessera.core.health.Retries;
 import tessera.core.job.Arguments;
 import tessera.core.job.Declarations;
 import tessera.core.job.Glob;
-import tessera.core.job.InputGaps;
-import tessera.core.job.MountCheck;
 import tessera.core.job.Outline;
+import tessera.core.listing.InputVolumes;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.output.Claims;
 import tessera.core.output.OutputDirectory;
@@ -39,16 +38,16 @@ import tessera.core.spi.FileStore;
 import tessera.core.spi.JobLoader;
 import tessera.core.store.DatasetDirectory;
 import tessera.core.task.Ticks;
+import tessera.internal.volume.Mounts;
 import tessera.protocol.Failure;
 import tessera.protocol.JobSpec;
-import tessera.protocol.Request;
+import tessera.protocol.Volumes;
 
 /** The checks that a job passes before it is recorded. They run on a task of its driver. */
 public record Admission(Environment environment) {
   private static final long MIN_MEMORY_BYTES = 32 << 20;
   private static final String UNUSABLE = "cannot use the job's ";
   private static final int ATTEMPTS = 3;
-  private static final int MOST_GAPS_ASKED = 20;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
   /** The system's errors that Java has no class for, and Hadoop's, which the core cannot name. */
@@ -96,9 +95,7 @@ public record Admission(Environment environment) {
     long claim = 0;
     String replaced = "";
     if (!location.isEmpty()) {
-      if (location.startsWith("/") && !isNewBesideOthers(location)) {
-        awaitMount(location, leader);
-      }
+      awaitVolume(mounts -> spec.volumes().requireMounted(location, mounts), leader);
       long seed = Partitioner.mix(spec.submission()) + Partitioner.mix(request.stamp());
       boolean overwrite = job.declaredOutput().orElseThrow().overwrite();
       Consumer<String> announce =
@@ -126,7 +123,12 @@ public record Admission(Environment environment) {
     }
     JobLoader.Needs needs = environment.jobs().needs(spec.code(), spec.jar());
     return new DriverMessage.Admitted(
-        new JobMetadata.Submitted(spec, location, claim, !job.allServices().isEmpty(), needs),
+        new JobMetadata.Submitted(
+            spec.withVolumes(volumesOf(spec, job)),
+            location,
+            claim,
+            !job.allServices().isEmpty(),
+            needs),
         Optional.of(new JobMetadata.Context(arguments.hasRelativePaths(), replaced)),
         fixedTables(job));
   }
@@ -184,7 +186,7 @@ public record Admission(Environment environment) {
     if (publication.isEmpty()) {
       check(job.spec(), argumentsOf(request), request, leader);
     }
-    awaitMount(output.staging(), leader);
+    awaitVolume(_ -> output.requireMounted(job.spec().volumes()), leader);
     if (publication.isPresent() ? output.isPending(publication.get()) : output.isClaimed()) {
       claims.reacquire(job.output());
     } else {
@@ -199,6 +201,7 @@ public record Admission(Environment environment) {
       Optional<String> problem =
           new OutputDirectory(environment.files(), job.output(), job.staging()).whyNotPublished();
       if (problem.isPresent()) {
+        job.spec().volumes().requireMounted(job.output(), environment.files().mounts());
         throw new Failure.Expected(problem.get());
       }
     } catch (IOException | UncheckedIOException e) {
@@ -257,131 +260,92 @@ public record Admission(Environment environment) {
         arguments.refuseIfSlashMatters(input.locations(), files);
       }
       for (String location : input.locations()) {
-        try {
-          checkInput(input, location, job.declaredOutput(), files);
-        } catch (BadInputException _) {
-          awaitMount(location, leader);
-          awaitMountWithin(location, leader);
-          checkInput(input, location, job.declaredOutput(), files);
+        if (location.startsWith("/")) {
+          awaitVolume(
+              mounts -> InputVolumes.requireMounted(spec.volumes(), location, mounts), leader);
         }
+        checkInput(input, location, job.declaredOutput(), files);
       }
     }
     Optional<DatasetDirectory> checkpoints = DatasetDirectory.shared(files, spec);
     if (checkpoints.isPresent()) {
-      String location = checkpoints.get().location();
-      if (!hasRun && !files.list(location).stream().allMatch(DatasetDirectory::isJar)) {
-        throw new BadInputException(
-            location + " is not empty; choose another name, submission or --checkpoints");
-      }
-      if (location.startsWith("/")) {
-        if (hasRun || !isNewBesideOthers(location)) {
-          // Made under an empty mount point, it would pass for the shared one on this machine.
-          awaitMount(location, leader);
-        }
-        if (exists(files, location) || isNewBesideOthers(location)) {
-          awaitSameDirectory(location, request.restored().isPresent(), leader);
-        }
-      }
-      if (request.hasSaved()
-          && !job.allServices().isEmpty()
-          && checkpoints.get().mayLackItsMount()) {
-        throw new Failure.Expected(
-            "cannot see the job's checkpoints at %s; mount them there, or put them back"
-                .formatted(location));
-      }
-      try {
-        files.makeDirectory(location);
-      } catch (IOException _) {
-        awaitMount(location, leader);
-        files.makeDirectory(location);
-      }
-      files.tryMakePrivate(location);
+      prepareCheckpoints(checkpoints.get(), request, !job.allServices().isEmpty(), leader);
     }
     return job;
   }
 
-  /** That is usual for an output, and no sign of a missing mount. */
-  private boolean isNewBesideOthers(String location) throws IOException {
-    return !exists(environment.files(), location)
-        && MountCheck.firstGap(environment.files(), location).equals(Optional.of(location));
-  }
-
-  /** Waits while the workers find files on the way to a location, where this machine finds none. */
-  private void awaitMount(String location, LeaderProxy leader) {
-    Retries retries = new Retries(false);
-    for (long tick = 0; ; tick += Ticks.PER_SECOND) {
-      Optional<String> gap = MountCheck.firstGap(environment.files(), location);
-      if (gap.isEmpty() || !workersFind(gap.get(), leader)) {
-        return;
-      }
-      if (!retries.mayWait(tick, false)) {
-        throw new Failure.Expected(MountCheck.describe(gap.get()));
-      }
-      leader.scope.sleep(Duration.ofSeconds(1));
-    }
-  }
-
-  /** Waits while the workers find data in an input, and this machine finds none. */
-  private void awaitMountWithin(String location, LeaderProxy leader) {
-    if (!location.startsWith("/") || !onlyWorkersFindData(location, leader)) {
-      return;
-    }
-    String gap =
-        InputGaps.find(environment.files(), location).reversed().stream()
-            .limit(MOST_GAPS_ASKED)
-            .filter(each -> onlyWorkersFindData(each, leader))
-            .findFirst()
-            .orElse(location);
-    Retries retries = new Retries(false);
-    for (long tick = 0; onlyWorkersFindData(gap, leader); tick += Ticks.PER_SECOND) {
-      if (!retries.mayWait(tick, false)) {
-        throw new Failure.Expected(MountCheck.describe(gap));
-      }
-      leader.scope.sleep(Duration.ofSeconds(1));
-    }
-  }
-
-  private boolean onlyWorkersFindData(String glob, LeaderProxy leader) {
-    return !InputGaps.hasData(environment.files(), glob)
-        && workersFind(new Request.FindFiles(glob, /* isInput= */ true), leader);
-  }
-
-  /**
-   * Waits while the workers find files beside a location, but not one that this machine puts there.
-   * What this machine finds may have been left under a mount point, or be the directory that the
-   * client of a restore has made on it.
-   *
-   * @param restored whether workers have just written there, so that an empty store is no excuse
-   */
-  private void awaitSameDirectory(String location, boolean restored, LeaderProxy leader)
+  private void prepareCheckpoints(
+      DatasetDirectory directory, DriverMessage.Admit request, boolean serves, LeaderProxy leader)
       throws IOException {
-    String parent = location.substring(0, Math.max(1, location.lastIndexOf('/')));
-    String probe = location + MountCheck.PROBE;
+    FileStore files = directory.files();
+    String location = directory.location();
+    boolean restored = request.restored().isPresent();
+    String unseen =
+        "cannot see the job's checkpoints at %s; mount them there, or put them back"
+            .formatted(location);
+    try {
+      awaitVolume(
+          mounts -> {
+            request.spec().volumes().requireMounted(location, mounts);
+            if (restored && directory.mayLackItsMount()) {
+              throw new Volumes.MissingException(unseen);
+            }
+          },
+          leader);
+    } catch (Failure.Expected e) {
+      // Saved state that has been moved to another file system must not be out of reach for good.
+      if (restored || !request.hasSaved() || directory.mayLackItsMount()) {
+        throw e;
+      }
+    }
+    if (!request.hasRun() && !files.list(location).stream().allMatch(DatasetDirectory::isJar)) {
+      throw new BadInputException(
+          location + " is not empty; choose another name, submission or --checkpoints");
+    }
+    if (request.hasSaved() && serves && directory.mayLackItsMount()) {
+      throw new Failure.Expected(unseen);
+    }
+    files.makeDirectory(location);
+    files.tryMakePrivate(location);
+  }
+
+  /** What is recorded: the client's mounts within the input, and this machine's on the way. */
+  private Volumes volumesOf(JobSpec spec, Declarations job) throws IOException {
+    List<String> locations = new ArrayList<>(List.of(spec.checkpoints()));
+    job.declaredOutput().map(Output::location).ifPresent(locations::add);
+    Volumes within = Volumes.NONE;
+    for (Input<?> input : job.allInputs()) {
+      for (String location : input.locations()) {
+        locations.add(location);
+        within = within.with(InputVolumes.within(spec.volumes(), location));
+      }
+    }
+    return within.with(Volumes.above(locations, environment.files().mounts()));
+  }
+
+  private interface VolumeCheck {
+    void run(Mounts mounts) throws IOException;
+  }
+
+  /** Waits while a check finds that this machine lacks a file system, but only so long. */
+  private void awaitVolume(VolumeCheck check, LeaderProxy leader) throws IOException {
     Retries retries = new Retries(false);
     for (long tick = 0; ; tick += Ticks.PER_SECOND) {
-      // Workers do not count an empty directory.
-      environment.files().makeDirectory(probe + "/entry");
-      boolean differs = !workersFind(probe, leader) && (workersFind(parent, leader) || restored);
-      environment.files().delete(probe);
-      if (!differs) {
+      try {
+        check.run(environment.files().mounts());
+        if (tick > 0) {
+          leader.note("");
+        }
         return;
+      } catch (Volumes.MissingException e) {
+        String why = String.valueOf(e.getMessage());
+        if (!retries.mayWait(tick, false)) {
+          throw new Failure.Expected(why);
+        }
+        leader.note("waiting for storage: " + why);
+        leader.scope.sleep(RETRY_DELAY);
       }
-      if (!retries.mayWait(tick, false)) {
-        throw new Failure.Expected(
-            "workers and the leading controller see different directories at %s; mount the same one on all"
-                .formatted(parent));
-      }
-      leader.scope.sleep(Duration.ofSeconds(1));
     }
-  }
-
-  private static boolean workersFind(String path, LeaderProxy leader) {
-    return workersFind(new Request.FindFiles(path, /* isInput= */ false), leader);
-  }
-
-  private static boolean workersFind(Request.FindFiles question, LeaderProxy leader) {
-    return ((DriverMessage.FoundOnWorkers) leader.ask(new DriverMessage.FindOnWorkers(question)))
-        .found();
   }
 
   private static void checkInput(

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import tessera.api.BadInputException;
+import tessera.api.Input;
 import tessera.core.checkpoint.RestorePlan;
 import tessera.core.driver.DriverMessage.Step;
 import tessera.core.driver.program.Dispatch;
@@ -18,7 +18,6 @@ import tessera.core.driver.program.History;
 import tessera.core.input.LocalFiles;
 import tessera.core.job.Declarations;
 import tessera.core.job.InputVersions;
-import tessera.core.job.MountCheck;
 import tessera.core.job.Origin;
 import tessera.core.job.Outline;
 import tessera.core.job.RoundCommand;
@@ -26,12 +25,16 @@ import tessera.core.job.RoundReport;
 import tessera.core.kernel.InputProvider;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.RoundResults;
+import tessera.core.listing.FirstListing;
+import tessera.core.listing.InputListing;
+import tessera.core.listing.ListedFiles;
+import tessera.core.listing.Lister;
 import tessera.core.metadata.JobMetadata;
-import tessera.core.metadata.Term;
 import tessera.core.output.OutputDirectory;
 import tessera.core.output.Publication;
 import tessera.core.published.RowCollector;
 import tessera.core.spi.Environment;
+import tessera.core.spi.FileStore;
 import tessera.core.step.InputTable;
 import tessera.core.step.Steps;
 import tessera.core.store.DatasetDirectory;
@@ -45,6 +48,7 @@ import tessera.protocol.Placement;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.protocol.TableInfo;
+import tessera.protocol.Volumes;
 import tessera.protocol.Wire;
 
 /**
@@ -56,8 +60,17 @@ public final class DriverEpoch {
   /** How much a step of a load tells single workers, all together. */
   private static final int MAX_OWN_BYTES = 8 << 20;
 
-  /** What the epoch starts from, copied on the event loop. */
-  public record Start(Optional<JobMetadata.Inputs> inputs, int historyEntries) {}
+  /**
+   * What the epoch starts from, copied on the event loop.
+   *
+   * @param listing the pages of the recorded {@link InputListing}, if there is one
+   * @param doubtsListing whether a worker has missed a file since the last load
+   */
+  public record Start(
+      Optional<JobMetadata.Inputs> inputs,
+      List<byte[]> listing,
+      boolean doubtsListing,
+      int historyEntries) {}
 
   /**
    * A round's event fields, and its replies to outside calls.
@@ -102,24 +115,10 @@ public final class DriverEpoch {
     var joined = (DriverMessage.StepDone) leader.ask(new DriverMessage.Begin());
     Outline.of(job).requireSameOnWorkers(joined.report().report());
 
-    requireMounted(output.map(OutputDirectory::staging).stream().toList());
-    List<String> locations =
-        job.allInputs().stream().flatMap(input -> input.locations().stream()).toList();
-    if (start.inputs.isEmpty()) {
-      requireMountedWithin(locations);
+    if (output.isPresent()) {
+      output.get().requireMounted(plan.spec().volumes());
     }
-    try {
-      leader.tell(load(start.inputs));
-    } catch (BadInputException e) {
-      // A leader that took the job in has seen its input, so its mounts are not merely late.
-      if (Term.of(plan.job()) < Term.of(number)) {
-        MountCheck.requireGone(
-            locations, environment.files(), stepsOf(StepKind.CHECK_MOUNT, 0), leader.scope::sleep);
-      }
-      requireMounted(locations);
-      requireMountedWithin(locations);
-      throw e;
-    }
+    leader.tell(load(start));
 
     RestorePlan.Result result =
         ((DriverMessage.RestoreDone) leader.ask(new DriverMessage.Restore())).result();
@@ -137,20 +136,35 @@ public final class DriverEpoch {
     leader.tell(new DriverMessage.Finished(publication));
   }
 
-  private void requireMounted(List<String> locations) throws IOException {
-    for (String location : locations) {
-      MountCheck.require(location, environment.files(), stepsOf(StepKind.CHECK_MOUNT, 0));
+  /** The store as it was when the input was listed, which the first epoch does here. */
+  private FileStore asListed(FileStore store, Start start) throws IOException {
+    Volumes volumes = plan.spec().volumes();
+    List<Input<?>> declared = job.allInputs();
+    if (start.inputs.isPresent() && !job.allServices().isEmpty()) {
+      return store;
+    } else if (!start.listing.isEmpty()) {
+      var files =
+          new ListedFiles(
+              store, InputListing.decode(start.listing), volumes, start.inputs.isPresent());
+      if (start.doubtsListing) {
+        files.requireNoneGone(declared);
+      }
+      return files;
+    } else if (start.inputs.isPresent() || !Lister.Source.anyIn(declared)) {
+      // A backup holds no listing.
+      return store;
     }
-  }
-
-  private void requireMountedWithin(List<String> locations) throws IOException {
-    for (String location : locations) {
-      MountCheck.requireWithin(location, environment.files(), stepsOf(StepKind.CHECK_MOUNT, 0));
-    }
+    String staging = OutputDirectory.stagingName(plan.staging());
+    FirstListing.Taken taken =
+        new FirstListing(store, volumes, staging, stepsOf(StepKind.COMPARE_VOLUMES, 0))
+            .take(declared);
+    leader.tell(new DriverMessage.Listed(taken.summary(), taken.pages()));
+    return new ListedFiles(store, taken.listing(), volumes, /* loaded= */ false);
   }
 
   /** Has workers read the input that they lack, and returns what is to be recorded. */
-  private DriverMessage.Loaded load(Optional<JobMetadata.Inputs> recorded) throws IOException {
+  private DriverMessage.Loaded load(Start start) throws IOException {
+    Optional<JobMetadata.Inputs> recorded = start.inputs;
     Outline outline = Outline.of(job);
     Optional<Origin> origin = recorded.flatMap(JobMetadata.Inputs::origin);
     origin.ifPresent(earlier -> outline.requireFits(earlier.outline()));
@@ -162,11 +176,8 @@ public final class DriverEpoch {
     versions.recognise(job, known, firstRules, checking);
 
     LocalFiles localFiles = new LocalFiles(environment.disk());
-    tables.addAll(
-        InputProvider.openAll(
-            job,
-            versions.applyTo(environment, OutputDirectory.stagingName(plan.staging())),
-            localFiles));
+    FileStore files = asListed(versions.applyTo(environment, "").files(), start);
+    tables.addAll(InputProvider.openAll(job, environment.withFiles(files), localFiles));
     for (InputTable table : tables) {
       int index = inputs.size();
       inputs.add(table.load(stepsOf(index), recorded.map(all -> all.loaded().get(index))));

@@ -9,6 +9,7 @@ import tessera.core.checkpoint.RestorePlan;
 import tessera.core.driver.program.History;
 import tessera.core.job.Origin;
 import tessera.core.job.Outline;
+import tessera.core.listing.ListingSummary;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.output.Claims;
 import tessera.core.output.Publication;
@@ -27,9 +28,9 @@ import tessera.protocol.TableInfo;
  * one epoch, so no message needs to say which.
  *
  * <pre>
- * Admit    is answered by [FindOnWorkers...,] [MayRunFormerJar, [FormerJarDiffers...,]]
+ * Admit    is answered by [MayRunFormerJar, [FormerJarDiffers...,]]
  *          [Claiming...,] Admitted.
- * RunEpoch is answered by Begin, Step..., Loaded, Restore, Restored, then for each round
+ * RunEpoch is answered by Begin, [Step..., Listed,] Step..., Loaded, Restore, Restored, then for each round
  *          [TakeCalls,] [AboutToPass,] Step, Reached, and at last Finished.
  * </pre>
  *
@@ -108,12 +109,6 @@ public final class DriverMessage {
   /** The next entries of the recorded history, encoded; at least one. */
   public record HistoryRead(List<byte[]> entries) implements ToDriver {}
 
-  /** The driver of an admission finds no files at this path, and asks whether the workers do. */
-  public record FindOnWorkers(Request.FindFiles question) implements ToLeader {}
-
-  /** The answer to {@link FindOnWorkers}. */
-  public record FoundOnWorkers(boolean found) implements ToDriver {}
-
   /** The driver is about to run a backup's own jar, which may end the process. */
   public record MayRunFormerJar() implements ToLeader {}
 
@@ -152,6 +147,9 @@ public final class DriverMessage {
   public record Step(
       String place, EpochMessage.StepKind kind, int input, byte[] common, Map<Integer, byte[]> own)
       implements ToLeader {}
+
+  /** The input's one listing, which is to be recorded. */
+  public record Listed(ListingSummary summary, List<byte[]> pages) implements ToLeader {}
 
   /** What is to be recorded. */
   public record Loaded(List<InputTable.Loaded> inputs, Origin origin) implements ToLeader {}

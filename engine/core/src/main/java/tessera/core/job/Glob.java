@@ -1,9 +1,7 @@
 package tessera.core.job;
 
 import java.io.IOException;
-import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -39,34 +37,14 @@ public final class Glob {
   public static List<Entry> expand(
       FileStore files, String location, BiConsumer<String, List<Entry>> searched)
       throws IOException {
-    return expand(files, location, searched, (_, _) -> {});
-  }
-
-  /** The same. Also shows each match of the glob's first parts, with the parts that follow. */
-  static List<Entry> expand(
-      FileStore files,
-      String location,
-      BiConsumer<String, List<Entry>> searched,
-      BiConsumer<Entry, String> passed)
-      throws IOException {
-    return expand(files, location, searched, passed, /* skipsDenied= */ false);
-  }
-
-  private static List<Entry> expand(
-      FileStore files,
-      String location,
-      BiConsumer<String, List<Entry>> searched,
-      BiConsumer<Entry, String> passed,
-      boolean skipsDenied)
-      throws IOException {
     if (files.rules() == InputRules.FORMAT_5 && matchesOnlyDirectories(location)) {
-      return expand(files, location.replaceFirst("/+$", ""), searched, passed, skipsDenied);
+      return expand(files, location.replaceFirst("/+$", ""), searched);
     }
     Entry literal = files.describe(location).orElse(null);
     if (literal != null) {
       refuseIfAmbiguous(files, location);
       return matchesOnlyDirectories(location)
-          ? expand(files, location.replaceFirst("/+$", ""), searched, passed, skipsDenied)
+          ? expand(files, location.replaceFirst("/+$", ""), searched)
           : List.of(literal);
     }
     // An IPv6 address has brackets too.
@@ -80,12 +58,8 @@ public final class Glob {
     List<Entry> matches = List.of(new Entry(base, true, 0, ""));
     String[] parts = location.substring(slash + 1).split("/", -1);
     for (int i = 0; i < parts.length; i++) {
-      String rest = String.join("/", Arrays.copyOfRange(parts, i, parts.length));
-      matches.forEach(match -> passed.accept(match, rest));
       if (!parts[i].isEmpty()) {
-        matches =
-            children(
-                files, matches, parts[i], i == parts.length - 1, location, searched, skipsDenied);
+        matches = children(files, matches, parts[i], i == parts.length - 1, location, searched);
       }
     }
     if (location.endsWith("/")) {
@@ -138,43 +112,29 @@ public final class Glob {
     }
   }
 
-  /** A glob that matches only this path. */
-  static String quote(String path) {
-    return path.replaceAll("[*?\\[{}]", "[$0]");
-  }
-
   /**
-   * As {@link #expand}, but goes straight to a {@linkplain #quote quoted} path at the start, where
-   * that would list every directory on the way. Empty if the path does not exist. It passes over
-   * directories that it may not list.
+   * Whether what is read at a location can lie in a directory: that is on the way to a match, is
+   * one, or lies below one under no hidden name. Both are absolute paths.
    */
-  static List<Entry> expandQuoted(FileStore files, String location) throws IOException {
-    List<String> parts = List.of(location.split("/"));
-    List<String> quoted =
-        parts.stream().takeWhile(part -> quote(unquote(part)).equals(part)).toList();
-    String start = String.join("/", quoted);
-    if (unquote(start).equals(start) || files.describe(start).isPresent()) {
-      return expand(files, location, (_, _) -> {}, (_, _) -> {}, /* skipsDenied= */ true);
-    }
-    List<Entry> matches = files.describe(unquote(start)).stream().toList();
-    for (String part : parts.subList(quoted.size(), parts.size())) {
-      if (!part.isEmpty()) {
-        matches =
-            children(
-                files,
-                matches,
-                part,
-                /* isLast= */ true,
-                location,
-                (_, _) -> {},
-                /* skipsDenied= */ true);
+  public static boolean reaches(String location, String directory) {
+    List<String> parts = List.of(location.split("/+"));
+    List<String> names = List.of(directory.split("/+"));
+    for (int i = 0; i < names.size(); i++) {
+      if (i < parts.size() ? !matches(parts.get(i), names.get(i)) : isHidden(names.get(i))) {
+        return false;
       }
     }
-    return location.endsWith("/") ? matches.stream().filter(Entry::directory).toList() : matches;
+    return true;
   }
 
-  private static String unquote(String glob) {
-    return glob.replaceAll("\\[([*?\\[{}])]", "$1");
+  private static boolean matches(String part, String name) {
+    try {
+      return part.equals(name)
+          || (WILDCARD.matcher(part).find()
+              && Pattern.compile(toRegex(part), Pattern.DOTALL).matcher(name).matches());
+    } catch (PatternSyntaxException _) {
+      return false;
+    }
   }
 
   /** Whether the name marks a file that is not data, such as {@code _SUCCESS}. */
@@ -187,7 +147,7 @@ public final class Glob {
    * such files behind, and either reading would surprise somebody.
    */
   private static void refuseIfAmbiguous(FileStore files, String path) throws IOException {
-    if (files.rules() == InputRules.FORMAT_5 || files.listsAgain()) {
+    if (files.rules().isEarlier()) {
       return;
     }
     Matcher part = PART_WITH_ANY.matcher(path);
@@ -234,8 +194,7 @@ public final class Glob {
       String part,
       boolean isLast,
       String location,
-      BiConsumer<String, List<Entry>> searched,
-      boolean skipsDenied)
+      BiConsumer<String, List<Entry>> searched)
       throws IOException {
     Pattern pattern;
     try {
@@ -254,20 +213,12 @@ public final class Glob {
         continue;
       }
       parent.requireReadable();
-      List<Entry> children;
-      try {
-        children = files.list(parent.location());
-      } catch (AccessDeniedException e) {
-        if (skipsDenied) {
-          continue;
-        }
-        throw e;
-      }
+      List<Entry> children = files.list(parent.location());
       List<Entry> found =
           children.stream().filter(child -> pattern.matcher(child.name()).matches()).toList();
       if (!found.isEmpty()) {
         searched.accept(parent.location(), children);
-      } else if (children.stream().noneMatch(files::isOwnStaging)) {
+      } else {
         // Another job may be about to commit any name here, though Tessera commits no directory.
         searched.accept(
             parent.location(),

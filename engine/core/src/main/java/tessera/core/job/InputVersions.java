@@ -127,7 +127,7 @@ public final class InputVersions {
   private volatile boolean sameNames;
 
   /**
-   * @param listsAgain see {@link FileStore#listsAgain}. On a worker it is always so, since the
+   * @param listsAgain whether the input was loaded before. On a worker it is always so, since the
    *     driver lists first
    */
   public InputVersions(FileStore files, boolean listsAgain) {
@@ -149,8 +149,6 @@ public final class InputVersions {
               case "rules" -> rules;
               case "goesByChecksums" -> byChecksums;
               case "hasSameNames" -> sameNames;
-              case "listsAgain" -> listsAgain;
-              case "isOwnStaging" -> ((Entry) arguments[0]).name().equals(staging);
               default -> asRecorded(method.invoke(files, arguments));
             };
           } catch (InvocationTargetException e) {
@@ -162,6 +160,13 @@ public final class InputVersions {
         (FileStore) Proxy.newProxyInstance(FileStore.class.getClassLoader(), types, handler));
   }
 
+  /** What another job has begun to write since the first load is not part of the input. */
+  private boolean wasListed(Object listed) {
+    return !(listsAgain
+        && listed instanceof Entry entry
+        && entry.name().matches("_staging-.*|_temporary"));
+  }
+
   private @Nullable Object asRecorded(@Nullable Object result) {
     return switch (result) {
       case Entry entry when !aliases.isEmpty() -> {
@@ -169,7 +174,7 @@ public final class InputVersions {
         yield new Entry(entry.location(), entry.directory(), entry.bytes(), version);
       }
       case Optional<?> one -> one.map(this::asRecorded);
-      case List<?> all -> all.stream().map(this::asRecorded).toList();
+      case List<?> all -> all.stream().filter(this::wasListed).map(this::asRecorded).toList();
       case null, default -> result;
     };
   }

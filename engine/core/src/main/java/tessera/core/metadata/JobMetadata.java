@@ -118,6 +118,7 @@ public final class JobMetadata {
   public final MetadataEntry<Pins> pins;
   public final EventLog events;
   public final HistoryPages historyPages;
+  public final RecordedListing listing;
 
   private boolean hadAllCopies;
 
@@ -137,6 +138,7 @@ public final class JobMetadata {
     hadAllCopies = term.inherited(ALL_COPIES + id, byte[].class).isPresent();
     mostRoom = new MetadataEntry<>(term, "room-" + id, MostRoom.class);
     historyPages = new HistoryPages(term, "history-" + id + "-");
+    listing = new RecordedListing(term, id);
     events = new EventLog(term, scheduler, "events-" + id + "-", this::log);
   }
 
@@ -224,6 +226,7 @@ public final class JobMetadata {
     Stream.of(owners, mostRoom, inputs, pins, checkpoint, publication)
         .forEach(entry -> entry.clear(changes));
     historyPages.retain(List.of(), changes);
+    listing.strip(changes);
     if (hadAllCopies) {
       hadAllCopies = false;
       changes.delete(ALL_COPIES + id);
@@ -235,6 +238,7 @@ public final class JobMetadata {
   public void erase(Term.Changes changes) {
     strip(changes);
     context.clear(changes);
+    listing.erase(changes);
     events.erase(changes);
     changes.delete(SUBMITTED + id).delete("ending-" + id);
   }

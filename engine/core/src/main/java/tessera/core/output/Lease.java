@@ -9,6 +9,7 @@ import org.slf4j.LoggerFactory;
 import tessera.core.spi.FileStore;
 import tessera.core.task.Scope;
 import tessera.protocol.Failure;
+import tessera.protocol.Volumes;
 import tessera.protocol.spi.Scheduler;
 
 /**
@@ -26,14 +27,19 @@ public record Lease(Scope scope) {
   /**
    * Starts renewing the lease of a claim that has not begun to publish.
    *
+   * @param volumes without these the claim only seems to be gone
    * @param stamp differs from that of every other lease on this claim
    * @param onRevoked runs on the event loop if the claim is found to be gone
    */
   public static Lease start(
-      Scheduler scheduler, OutputDirectory output, long stamp, Consumer<Failure> onRevoked) {
+      Scheduler scheduler,
+      OutputDirectory output,
+      Volumes volumes,
+      long stamp,
+      Consumer<Failure> onRevoked) {
     Scope scope = new Scope(scheduler, onRevoked);
     String prefix = output.staging() + "/" + RENEWAL + Long.toHexString(stamp) + "-";
-    scope.start("lease", () -> keepRenewing(scope, output, prefix));
+    scope.start("lease", () -> keepRenewing(scope, output, volumes, prefix));
     return new Lease(scope);
   }
 
@@ -48,20 +54,16 @@ public record Lease(Scope scope) {
         .toList();
   }
 
-  private static void keepRenewing(Scope scope, OutputDirectory output, String prefix) {
+  private static void keepRenewing(
+      Scope scope, OutputDirectory output, Volumes volumes, String prefix) {
     FileStore files = output.files();
-    boolean seen = false;
     for (long renewal = 1; ; renewal++) {
       scope.sleep(PERIOD);
       try {
         if (files.describe(output.bin()).isEmpty()) {
-          // A machine that has just started may not have mounted the directory yet.
-          if (!seen && files.list(output.location()).isEmpty()) {
-            continue;
-          }
+          volumes.requireSame(output.location(), files.mounts());
           throw output.revoked();
         }
-        seen = true;
         files.write(prefix + renewal, new byte[0]);
         files.delete(prefix + (renewal - 1));
       } catch (IOException e) {

@@ -26,6 +26,7 @@ import tessera.core.job.Glob;
 import tessera.core.output.OutputFiles.Marker;
 import tessera.core.spi.FileStore;
 import tessera.protocol.Failure;
+import tessera.protocol.Volumes;
 import tessera.protocol.encoding.Bytes;
 
 /**
@@ -119,6 +120,13 @@ public record OutputDirectory(FileStore files, String location, long claim) {
             .map(entry -> entry.name() + "\n")
             .collect(Collectors.joining());
     files.write(staging() + "/" + REPLACED, names.getBytes(UTF_8));
+  }
+
+  /** Throws if the staging directory may be missing only because its file system is. */
+  public void requireMounted(Volumes volumes) throws IOException {
+    if (location.startsWith("/") && files.describe(staging()).isEmpty()) {
+      volumes.requireSame(location, files.mounts());
+    }
   }
 
   /** Whether the job may still stage files and prepare to publish them. */

@@ -44,7 +44,7 @@ public final class Permissions {
       case Request.DropTable _ -> Role.SUBMIT;
       // A backup holds a job's jar and arguments, and is written with the nodes' own permissions.
       case Request.OfBackups _ -> Role.SUBMIT;
-      case Request.OfWitness _, Request.SaveMark _, Request.FindFiles _ -> Role.NODE;
+      case Request.OfWitness _, Request.SaveMark _ -> Role.NODE;
       case Request.LocateShard _, Request.ReadShard _, Request.ReadRange _ -> Role.NODE;
     };
   }

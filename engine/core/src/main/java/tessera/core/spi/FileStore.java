@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.slf4j.LoggerFactory;
 import tessera.api.BadInputException;
+import tessera.internal.volume.Mounts;
 
 /**
  * Files on a local disk, HDFS or S3, named by absolute path or URI with {@code /} between parts.
@@ -85,22 +86,14 @@ public interface FileStore {
     return false;
   }
 
-  /**
-   * Whether the job has listed its input before. What it lists now is compared with that, so it no
-   * longer matters whether another job has files there that are yet to be committed.
-   */
-  default boolean listsAgain() {
-    return false;
+  /** The file systems that this machine has mounted now, at the store's absolute paths. */
+  default Mounts mounts() throws IOException {
+    return Mounts.NONE;
   }
 
-  /** Whether this is where the job that lists its input here stages its own output. */
-  default boolean isOwnStaging(Entry entry) {
-    return false;
-  }
-
-  /** The same for all the names that a file has by way of symbolic links, mounts or spelling. */
-  default String identityOf(Entry file) throws IOException {
-    return plainly(resolveLinks(file.location()));
+  /** What tells whether a file that has another name is this one. */
+  default Identity identityOf(Entry file) throws IOException {
+    return Identity.of(plainly(resolveLinks(file.location())));
   }
 
   /**
@@ -258,10 +251,27 @@ public interface FileStore {
     }
   }
 
+  /**
+   * A file apart from its name. Two are one file if their keys are equal. No key spans connectors,
+   * so files in different stores also count as one if their names, lengths and times are equal.
+   *
+   * @param key equal for all names that one connector has for it, by links, mounts or spelling
+   * @param store the connector and its server
+   * @param modifiedMillis 0 if it is unknown
+   */
+  record Identity(String key, String store, long modifiedMillis) {
+    public static Identity of(String key) {
+      return new Identity(key, "", 0);
+    }
+  }
+
   /** Where a block of a file ends, and the names and addresses of the machines that hold it. */
   record Block(long end, List<String> hosts) {
     /** Stands for all the blocks of a file that its writer has not closed. Its end is unknown. */
     public static final Block UNCLOSED = new Block(Long.MAX_VALUE, List.of());
+
+    /** Follows the blocks of a file that may be unclosed, when the store cannot tell. */
+    public static final Block MAYBE_UNCLOSED = new Block(Long.MAX_VALUE - 1, List.of());
   }
 
   /** A file being written. Closing it without {@link #commit} may leave any part of it behind. */

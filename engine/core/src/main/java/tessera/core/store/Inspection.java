@@ -54,6 +54,19 @@ public sealed interface Inspection {
     }
   }
 
+  /** Looks for the directory that a file is to be written in. */
+  record Presence(SavedFileName file) implements Inspection {
+    @Override
+    public int size() {
+      return 1;
+    }
+
+    @Override
+    public List<SavedFileName> findBad(DatasetDirectory directory) throws IOException {
+      return directory.mayLackItsMount() ? List.of(file) : List.of();
+    }
+  }
+
   /** Removes the directory of a job that has stopped for good. */
   record Removal() implements Inspection {
     @Override

@@ -5,7 +5,6 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.core.job.MountCheck;
 import tessera.core.process.LogFile;
 import tessera.core.published.ShardServer;
 import tessera.core.rpc.Peers;
@@ -155,13 +154,6 @@ public final class WorkerNode {
           } else {
             leader.accept(Reply.error("that process has ended"));
           }
-        }
-        case Message.ClientRequest(long id, Request.FindFiles question) -> {
-          heartbeats.keepConnections();
-          MountCheck.answer(
-              environment,
-              question,
-              reply -> Peers.reply(from, new Message.ClientReply(id, reply)));
         }
         case Message.ClientRequest(long id, Request.ReadJar read) ->
             formerCopies.answer(

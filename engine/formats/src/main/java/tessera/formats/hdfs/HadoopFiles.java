@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.BlockLocation;
 import org.apache.hadoop.fs.EtagSource;
@@ -22,6 +21,7 @@ import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FileUtil;
+import org.apache.hadoop.fs.LocatedFileStatus;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.StreamCapabilities;
@@ -79,28 +79,58 @@ public final class HadoopFiles implements FileStore {
     return at(location, (files, path) -> blocksAt(files, path, location));
   }
 
-  private static Map<String, List<Block>> blocksAt(FileSystem files, Path path, String location)
+  private Map<String, List<Block>> blocksAt(FileSystem files, Path path, String location)
       throws IOException {
     boolean directory = files.getFileStatus(path).isDirectory();
     Map<String, List<Block>> blocks = new HashMap<>();
     for (var listing = files.listLocatedStatus(path); listing.hasNext(); ) {
-      var file = listing.next();
+      LocatedFileStatus file = listing.next();
       if (file.isFile()) {
         String name = directory ? StoreUri.child(location, file.getPath().getName()) : location;
-        boolean unclosed =
-            file instanceof HdfsLocatedFileStatus inHdfs
-                && inHdfs.getLocatedBlocks() != null
-                && inHdfs.getLocatedBlocks().isUnderConstruction();
-        List<Block> its = unclosed ? List.of(Block.UNCLOSED) : blocksOf(file.getBlockLocations());
-        if (files instanceof WebHdfsFileSystem web
-            && WebHdfsLeases.isUnclosed(web, file.getPath())) {
-          // Serving jobs of earlier releases still cut the file at its blocks.
-          its = Stream.concat(its.stream(), Stream.of(Block.UNCLOSED)).toList();
-        }
-        blocks.put(name, its);
+        blocks.put(name, blocksOf(files, file, name));
       }
     }
     return blocks;
+  }
+
+  private List<Block> blocksOf(FileSystem files, LocatedFileStatus file, String location)
+      throws IOException {
+    String behind = behindView(files, location);
+    if (!behind.equals(location) && !behind.startsWith("/")) {
+      // A view hides whether the file is closed.
+      return blocksAt(fileSystem(behind), path(behind), behind).getOrDefault(behind, List.of());
+    }
+    if (file instanceof HdfsLocatedFileStatus inHdfs
+        && inHdfs.getLocatedBlocks() != null
+        && inHdfs.getLocatedBlocks().isUnderConstruction()) {
+      return List.of(Block.UNCLOSED);
+    }
+    List<Block> blocks = blocksOf(file.getBlockLocations());
+    if (files instanceof WebHdfsFileSystem web) {
+      // After the others, since serving jobs of earlier releases still cut the file at its blocks.
+      WebHdfsLeases.doubtAbout(web, file.getPath()).ifPresent(blocks::add);
+    }
+    return blocks;
+  }
+
+  /** For a file in viewfs, the key is its location in the store behind that. */
+  @Override
+  public Identity identityOf(Entry file) throws IOException {
+    String location = at(file.location(), (files, _) -> behindView(files, file.location()));
+    if (!location.equals(file.location())) {
+      return Identity.of(location);
+    }
+    StoreUri address = StoreUri.of(location);
+    String store = scheme(location) + "://" + address.authority();
+    long modifiedMillis = Long.parseLong(file.version().replaceFirst("(?s)\\d+-(-?\\d+).*", "$1"));
+    return new Identity(store + "/" + address.path(), store, modifiedMillis);
+  }
+
+  /** Where an existing file lies, if it is in viewfs. */
+  private static String behindView(FileSystem files, String location) throws IOException {
+    return files instanceof ViewFileSystem view
+        ? view.resolvePath(path(location)).toString().replaceFirst("^file:", "")
+        : location;
   }
 
   private static List<Block> blocksOf(BlockLocation[] locations) throws IOException {

@@ -95,8 +95,9 @@ public final class HdfsFiles implements FileStore {
 
   /** The version has the file's number, which no name of it or of its NameNode changes. */
   @Override
-  public String identityOf(Entry file) {
-    return "hdfs:" + file.version() + "/" + file.name();
+  public Identity identityOf(Entry file) {
+    long modifiedMillis = Long.parseLong(file.version().replaceFirst(".*-", ""));
+    return new Identity("hdfs:" + file.version() + "/" + file.name(), "hdfs", modifiedMillis);
   }
 
   /** Asks the NameNode that a location names about a path. */

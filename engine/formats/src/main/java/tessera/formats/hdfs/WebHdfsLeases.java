@@ -9,6 +9,8 @@ import java.lang.reflect.Method;
 import java.net.HttpURLConnection;
 import java.net.URL;
 import java.nio.charset.StandardCharsets;
+import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.web.URLConnectionFactory;
@@ -17,6 +19,7 @@ import org.apache.hadoop.hdfs.web.resources.GetOpParam;
 import org.apache.hadoop.hdfs.web.resources.HttpOpParam;
 import org.apache.hadoop.hdfs.web.resources.LengthParam;
 import org.apache.hadoop.hdfs.web.resources.Param;
+import tessera.core.spi.FileStore.Block;
 
 /**
  * Asks WebHDFS whether a file's writer has closed it. The NameNode says so only in its answer to
@@ -24,24 +27,35 @@ import org.apache.hadoop.hdfs.web.resources.Param;
  * borrows the client's address and connections, which carry its credentials.
  */
 final class WebHdfsLeases {
-  private static final Pattern UNCLOSED = Pattern.compile("\"isUnderConstruction\"\\s*:\\s*true");
+  private static final Pattern STATE =
+      Pattern.compile("\"isUnderConstruction\"\\s*:\\s*(true|false)");
 
   private WebHdfsLeases() {}
 
-  /** False also if the server does not know the request, as older HttpFS gateways do not. */
-  static boolean isUnclosed(WebHdfsFileSystem files, Path file) throws IOException {
+  /**
+   * Empty only if the server shows that the file is closed. Older HttpFS gateways do not know the
+   * request.
+   */
+  static Optional<Block> doubtAbout(WebHdfsFileSystem files, Path file) throws IOException {
     HttpURLConnection request = requestBlocks(files, file);
     int status = request.getResponseCode();
     boolean failed = status >= HttpURLConnection.HTTP_BAD_REQUEST;
     try (InputStream body = failed ? request.getErrorStream() : request.getInputStream()) {
       return switch (status) {
         case HttpURLConnection.HTTP_OK ->
-            UNCLOSED.matcher(new String(body.readAllBytes(), StandardCharsets.UTF_8)).find();
-        case HttpURLConnection.HTTP_BAD_REQUEST -> false;
+            doubtIn(new String(body.readAllBytes(), StandardCharsets.UTF_8));
+        case HttpURLConnection.HTTP_BAD_REQUEST -> Optional.of(Block.MAYBE_UNCLOSED);
         case HttpURLConnection.HTTP_NOT_FOUND -> throw new FileNotFoundException(file.toString());
         default -> throw new IOException("status " + status + " for the blocks of " + file);
       };
     }
+  }
+
+  private static Optional<Block> doubtIn(String answer) {
+    Matcher state = STATE.matcher(answer);
+    return state.find()
+        ? Optional.of(Block.UNCLOSED).filter(_ -> state.group(1).equals("true"))
+        : Optional.of(Block.MAYBE_UNCLOSED);
   }
 
   private static HttpURLConnection requestBlocks(WebHdfsFileSystem files, Path file)

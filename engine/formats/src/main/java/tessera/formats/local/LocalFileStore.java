@@ -34,6 +34,8 @@ import java.util.stream.Stream;
 import tessera.core.job.Glob;
 import tessera.core.spi.FileStore;
 import tessera.formats.remote.StoreUri;
+import tessera.internal.volume.MountTable;
+import tessera.internal.volume.Mounts;
 
 /** Files at plain paths and {@code file:} URIs. A name is durable once its directory is synced. */
 public final class LocalFileStore implements FileStore {
@@ -195,14 +197,22 @@ public final class LocalFileStore implements FileStore {
 
   /** A directory is the same under each of its mounts. A hard link is a file of its own. */
   @Override
-  public String identityOf(Entry file) throws IOException {
+  public Identity identityOf(Entry file) throws IOException {
     Path real = Path.of(resolveLinks(path(file.location()).toString()));
     Object directory = Files.readAttributes(parent(real), BasicFileAttributes.class).fileKey();
-    return Objects.requireNonNullElse(directory, parent(real))
-        + "/"
-        + real.getFileName()
-        + "/"
-        + file.version();
+    String key =
+        Objects.requireNonNullElse(directory, parent(real))
+            + "/"
+            + real.getFileName()
+            + "/"
+            + file.version();
+    long nanos = file.isBrokenLink() ? 0 : Long.parseLong(file.version().replaceFirst("\\d+-", ""));
+    return new Identity(key, "file", TimeUnit.NANOSECONDS.toMillis(nanos));
+  }
+
+  @Override
+  public Mounts mounts() throws IOException {
+    return MountTable.read();
   }
 
   @Override

@@ -31,9 +31,7 @@ final class Splitter {
   private final long targetBytes;
   private final TableFormats tables;
   private final List<Split> splits = new ArrayList<>();
-
-  /** Each file's location in the input, by its {@linkplain FileStore#identityOf identity}. */
-  private final Map<String, String> added = new HashMap<>();
+  private final DistinctFiles added;
 
   Splitter(FileStore files, FileInput input, long targetBytes) {
     this.files = files;
@@ -41,6 +39,7 @@ final class Splitter {
     this.targetBytes = targetBytes;
     settings = input.withLocations(List.of());
     tables = new TableFormats(files);
+    added = new DistinctFiles(files);
   }
 
   List<Split> split(boolean mayBeEmpty) throws IOException {
@@ -118,28 +117,11 @@ final class Splitter {
 
   private void addFile(Entry file, Map<String, List<Block>> blocksByFile) throws IOException {
     String resolved = files.resolveLinks(file.location());
-    String earlier =
-        added.put(
-            files.rules() == InputRules.FORMAT_5 ? resolved : files.identityOf(file),
-            file.location());
-    if (earlier != null) {
-      throw new BadInputException(
-          earlier.equals(file.location())
-              ? earlier + ": more than one --input holds this file, which would count it twice"
-              : "%s and %s are one file, which would count twice; name inputs that hold it once"
-                  .formatted(earlier, file.location()));
-    }
+    added.add(file, resolved);
     if (!resolved.equals(file.location())) {
       tables.refuseIfInside(resolved);
     }
-    List<Block> blocks = blocksByFile.getOrDefault(file.location(), List.of());
-    if (blocks.contains(Block.UNCLOSED) && files.rules() == InputRules.FORMAT_5) {
-      blocks = blocks.stream().filter(block -> !block.equals(Block.UNCLOSED)).toList();
-    } else if (blocks.contains(Block.UNCLOSED)) {
-      throw new BadInputException(
-          file.location()
-              + ": its writer has not closed it, so its length is not known; let the writer finish, or if that has died, run hdfs debug recoverLease");
-    }
+    List<Block> blocks = closedBlocks(file, blocksByFile.getOrDefault(file.location(), List.of()));
     boolean parquet = file.name().endsWith(".parquet");
     boolean compressed = Compression.ofName(file.name()) != Compression.NONE;
     if (file.bytes() == 0
@@ -163,6 +145,24 @@ final class Splitter {
       start = end;
     }
     cut(file, start, file.bytes(), expansion, List.of());
+  }
+
+  /**
+   * Refuses a file that its store does not show to be closed, since its length may be too short.
+   */
+  private List<Block> closedBlocks(Entry file, List<Block> blocks) {
+    if (blocks.contains(Block.UNCLOSED) && files.rules() != InputRules.FORMAT_5) {
+      throw new BadInputException(
+          file.location()
+              + ": its writer has not closed it, so its length is not known; let the writer finish, or if that has died, run hdfs debug recoverLease");
+    } else if (blocks.contains(Block.MAYBE_UNCLOSED) && !files.rules().isEarlier()) {
+      throw new BadInputException(
+          file.location()
+              + ": this gateway cannot tell whether the file is still open, and would give only a part of it then; read it through hdfs://, a NameNode's webhdfs://, or an HttpFS that knows GET_BLOCK_LOCATIONS");
+    }
+    return blocks.stream()
+        .filter(block -> !block.equals(Block.UNCLOSED) && !block.equals(Block.MAYBE_UNCLOSED))
+        .toList();
   }
 
   private void cut(Entry file, long start, long end, int expansion, List<String> hosts) {

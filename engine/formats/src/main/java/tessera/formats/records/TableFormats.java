@@ -65,7 +65,7 @@ final class TableFormats {
   }
 
   void refuseIfUncommitted(String directory, List<Entry> children) {
-    if (files.listsAgain()) {
+    if (files.rules().isEarlier()) {
       return;
     }
     for (Entry child : children) {

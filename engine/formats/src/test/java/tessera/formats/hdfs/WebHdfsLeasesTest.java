@@ -9,25 +9,29 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.Optional;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.web.WebHdfsFileSystem;
 import org.junit.jupiter.api.Test;
+import tessera.core.spi.FileStore.Block;
 
 class WebHdfsLeasesTest {
   @Test
   void fileUnderConstructionIsUnclosed() throws IOException {
-    assertThat(isUnclosed(200, "{\"LocatedBlocks\":{\"isUnderConstruction\":true}}")).isTrue();
-    assertThat(isUnclosed(200, "{\"LocatedBlocks\":{\"isUnderConstruction\":false}}")).isFalse();
+    assertThat(doubt(200, "{\"LocatedBlocks\":{\"isUnderConstruction\":true}}"))
+        .contains(Block.UNCLOSED);
+    assertThat(doubt(200, "{\"LocatedBlocks\":{\"isUnderConstruction\":false}}")).isEmpty();
   }
 
   @Test
-  void gatewayMayNotKnowTheRequestButAFailureIsNoAnswer() throws IOException {
-    assertThat(isUnclosed(400, "{}")).isFalse();
-    assertThatThrownBy(() -> isUnclosed(503, "{}")).isInstanceOf(IOException.class);
+  void gatewayThatCannotTellLeavesADoubtAndAFailureIsNoAnswer() throws IOException {
+    assertThat(doubt(400, "{}")).contains(Block.MAYBE_UNCLOSED);
+    assertThat(doubt(200, "{}")).contains(Block.MAYBE_UNCLOSED);
+    assertThatThrownBy(() -> doubt(503, "{}")).isInstanceOf(IOException.class);
   }
 
-  private static boolean isUnclosed(int status, String answer) throws IOException {
+  private static Optional<Block> doubt(int status, String answer) throws IOException {
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     server.createContext(
@@ -43,7 +47,7 @@ class WebHdfsLeasesTest {
     try (WebHdfsFileSystem files = new WebHdfsFileSystem()) {
       URI address = URI.create("webhdfs://127.0.0.1:" + server.getAddress().getPort());
       files.initialize(address, new Configuration());
-      return WebHdfsLeases.isUnclosed(files, new Path("/links"));
+      return WebHdfsLeases.doubtAbout(files, new Path("/links"));
     } finally {
       server.stop(0);
     }

@@ -141,7 +141,12 @@ final class Epoch {
     checkpoints.epochBegan(barrier);
     history = checkpoints.restoredHistory();
     unreplayed.addAll(history.entries());
-    var start = new DriverEpoch.Start(metadata.inputs.get(), history.size());
+    var start =
+        new DriverEpoch.Start(
+            metadata.inputs.get(),
+            metadata.listing.pages(),
+            metadata.listing.isDoubted(),
+            history.size());
     send(new DriverMessage.RunEpoch(barrier.epoch, plan, start));
   }
 
@@ -187,6 +192,7 @@ final class Epoch {
       }
       case DriverMessage.OpenTable open ->
           send(new DriverMessage.TableOpened(tables.open(open.name(), open.latest())));
+      case DriverMessage.Listed listed -> metadata.listing.record(listed.summary(), listed.pages());
       case DriverMessage.Loaded loaded -> loaded(loaded);
       case DriverMessage.Restore _ ->
           restore(
@@ -226,8 +232,7 @@ final class Epoch {
       case DriverMessage.Failed failed -> {
         return Optional.of(new Failed(failed.failure()));
       }
-      case DriverMessage.FindOnWorkers _,
-          DriverMessage.MayRunFormerJar _,
+      case DriverMessage.MayRunFormerJar _,
           DriverMessage.FormerJarDiffers _,
           DriverMessage.Claiming _,
           DriverMessage.Admitted _ ->
@@ -325,6 +330,7 @@ final class Epoch {
   }
 
   private void loaded(DriverMessage.Loaded loaded) {
+    metadata.listing.setDoubted(false);
     List<InputTable.Loaded> inputs = loaded.inputs();
     var next = new JobMetadata.Inputs(barrier.epoch, inputs, Optional.of(loaded.origin()));
     Optional<JobMetadata.Inputs> recorded = metadata.inputs.get();

@@ -10,7 +10,6 @@ import java.util.function.Consumer;
 import tessera.core.coordinator.catalog.Catalog;
 import tessera.core.coordinator.checkpoint.SavedHistory;
 import tessera.core.health.Retries;
-import tessera.core.job.MountCheck;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.output.Lease;
@@ -24,6 +23,7 @@ import tessera.core.task.Scope;
 import tessera.core.task.Ticks;
 import tessera.protocol.Event.Field;
 import tessera.protocol.Failure;
+import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
 import tessera.protocol.TableInfo;
 
@@ -41,7 +41,6 @@ final class JobCompletion {
   private final Environment environment;
   private final Catalog catalog;
   private final StorageCleanup storageCleanup;
-  private final MountPoll mountPoll;
   private final JobMetadata metadata;
   private final Scope scope;
   private Optional<Lease> lease = Optional.empty();
@@ -59,13 +58,11 @@ final class JobCompletion {
       Environment environment,
       Catalog catalog,
       StorageCleanup storageCleanup,
-      MountPoll mountPoll,
       JobMetadata metadata,
       Dataset dataset) {
     this.environment = environment;
     this.catalog = catalog;
     this.storageCleanup = storageCleanup;
-    this.mountPoll = mountPoll;
     this.metadata = metadata;
     this.dataset = dataset;
     scope =
@@ -80,7 +77,10 @@ final class JobCompletion {
         && !metadata.job().output().isEmpty()
         && metadata.publication.get().isEmpty()) {
       long stamp = metadata.term.nextStamp();
-      lease = Optional.of(Lease.start(environment.scheduler(), output(), stamp, onRevoked));
+      lease =
+          Optional.of(
+              Lease.start(
+                  environment.scheduler(), output(), metadata.spec().volumes(), stamp, onRevoked));
     }
   }
 
@@ -148,6 +148,9 @@ final class JobCompletion {
     boolean resumable = state == JobState.FAILED;
     if (!resumable) {
       metadata.strip(changes);
+    } else if (metadata.inputs.get().isEmpty()) {
+      // Its input may be repaired before it is resumed.
+      metadata.listing.erase(changes);
     }
     if (!needsStaging() && !metadata.job().output().isEmpty()) {
       directories.add(output().staging());
@@ -189,11 +192,12 @@ final class JobCompletion {
   }
 
   /**
-   * Makes a batch job's directory in {@code --checkpoints} again, if a worker has missed it because
-   * it was deleted. Otherwise every worker would seem to lack the mount. A serving job waits
-   * instead, since its files may yet be put back.
+   * A worker has missed an input file or a directory, and only the leader's machine can tell
+   * whether it is gone. A batch job's directory in {@code --checkpoints} is then made again. A
+   * serving job waits instead, since its files may yet be put back.
    */
-  void remakeDeletedDirectory(String problem) {
+  void workerMissed(String problem) {
+    metadata.listing.setDoubted(true);
     Optional<DatasetDirectory> shared =
         DatasetDirectory.shared(environment.files(), metadata.spec());
     if (shared.isEmpty()
@@ -215,20 +219,15 @@ final class JobCompletion {
         });
   }
 
-  /** On a task. Only workers that see what the leader makes show that it has the mount. */
+  /** On a task. */
   private void remake(DatasetDirectory directory) throws IOException {
     FileStore files = directory.files();
-    if (!directory.mayLackItsMount() || files.describe(metadata.spec().checkpoints()).isEmpty()) {
+    JobSpec spec = metadata.spec();
+    if (!directory.mayLackItsMount() || files.describe(spec.checkpoints()).isEmpty()) {
       return;
     }
-    String probe = directory.location() + MountCheck.PROBE;
-    files.makeDirectory(probe + "/entry");
-    boolean wanted =
-        scope.<Boolean>call(
-            poll ->
-                mountPoll.ask(probe, seen -> poll.complete(seen && !stopping && ended.isEmpty())));
-    files.delete(probe);
-    if (wanted) {
+    spec.volumes().requireSame(directory.location(), files.mounts());
+    if (scope.<Boolean>call(wanted -> wanted.complete(!stopping && ended.isEmpty()))) {
       files.makeDirectory(directory.location());
       files.tryMakePrivate(directory.location());
     }
@@ -285,38 +284,28 @@ final class JobCompletion {
   }
 
   private void publish(Publication publication) throws IOException {
-    awaitMount();
+    awaitVolume();
     output().publishPatiently(publication, scope::sleep);
     scope.post(() -> stop(JobState.DONE, Optional.empty()));
   }
 
-  /**
-   * Without the output's mount, the commit would seem to have been revoked. After a loss of power
-   * no worker may have it yet either, so an output with no files at all is given some time anyway.
-   */
-  private void awaitMount() {
-    String staging = output().staging();
-    Retries retries = new Retries(false);
+  /** Without the output's file system, the commit would seem to have been revoked. */
+  private void awaitVolume() {
+    Retries retries = new Retries(metadata.job().serves());
     for (long tick = 0; ; tick += MOUNT_PAUSE_TICKS) {
-      Optional<String> gap = MountCheck.firstGap(environment.files(), staging);
-      boolean seen =
-          gap.isPresent() && scope.<Boolean>call(poll -> mountPoll.ask(gap.get(), poll::complete));
-      if (!seen && gap.filter(path -> !path.equals(staging)).isEmpty()) {
+      try {
+        output().requireMounted(metadata.spec().volumes());
         scope.post(() -> waitingFor = "");
         return;
+      } catch (IOException e) {
+        if (!retries.mayWait(tick, /* loaded= */ true)) {
+          throw new Failure.Expected(
+              "cannot finish the commit: %s. Resume the job once its files are there, or else run it again"
+                  .formatted(e.getMessage()));
+        }
+        scope.post(() -> waitingFor = "waiting for storage: " + e.getMessage());
+        scope.sleep(Ticks.LENGTH.multipliedBy(MOUNT_PAUSE_TICKS));
       }
-      String why =
-          seen
-              ? MountCheck.describe(gap.get())
-              : "the leading controller finds no files in %s, which was removed or is not mounted"
-                  .formatted(output().location());
-      if (!(seen && metadata.job().serves()) && !retries.mayWait(tick, seen)) {
-        throw new Failure.Expected(
-            "cannot finish the commit: %s. Resume the job once its files are there, or else run it again"
-                .formatted(why));
-      }
-      scope.post(() -> waitingFor = "waiting for storage: " + why);
-      scope.sleep(Ticks.LENGTH.multipliedBy(MOUNT_PAUSE_TICKS));
     }
   }
 

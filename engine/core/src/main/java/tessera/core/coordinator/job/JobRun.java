@@ -196,7 +196,7 @@ public final class JobRun implements Launcher.Listener {
         metadata.spec().savesOnWorkers() ? Optional.empty() : present.saveProblem();
     stuckSaveTicks = problem.isPresent() ? stuckSaveTicks + 1 : 0;
     if (problem.isPresent() && stuckSaveTicks % STUCK_SAVE_TICKS == 0) {
-      completion.remakeDeletedDirectory(problem.get());
+      completion.workerMissed(problem.get());
     }
   }
 
@@ -529,10 +529,8 @@ public final class JobRun implements Launcher.Listener {
     boolean avoidable = failure.kind() == Failure.Kind.STORAGE || canDoWithout(suspects.size());
     endEpoch();
     boolean everywhere = health.pardonIfOutage() || suspects.isEmpty();
-    // After a loss of power no machine may have the mount yet, but then no executor gets to
-    // restore.
-    if (restoring || (symptom == Symptom.UNKNOWN_STORE && !isInherited())) {
-      completion.remakeDeletedDirectory(failure.message());
+    if (restoring || symptom == Symptom.UNKNOWN_STORE) {
+      completion.workerMissed(failure.message());
     }
     if (restoring && failure.kind() == Failure.Kind.STORAGE) {
       checkpointOutOfReach(failure.message());

@@ -47,7 +47,6 @@ public final class Jobs {
   private final Catalog catalog;
   private final ShuffleSettings shuffleSettings;
   public final StorageCleanup storageCleanup;
-  public final MountPoll mountPoll;
   private final MemberRanks ranks = new MemberRanks();
   private final Map<String, JobRun> byName = new LinkedHashMap<>();
 
@@ -73,7 +72,6 @@ public final class Jobs {
     this.catalog = catalog;
     this.shuffleSettings = shuffleSettings;
     storageCleanup = new StorageCleanup(environment, term, store);
-    mountPoll = new MountPoll(failureDetector, peers.requests);
   }
 
   public void inherit() {
@@ -89,8 +87,7 @@ public final class Jobs {
    */
   public JobRun add(JobMetadata metadata, String cause) {
     Dataset dataset = store.dataset(metadata.id);
-    var completion =
-        new JobCompletion(environment, catalog, storageCleanup, mountPoll, metadata, dataset);
+    var completion = new JobCompletion(environment, catalog, storageCleanup, metadata, dataset);
     // Tests make the pages small, so that short histories have some too.
     int pageBytes = Math.clamp(shuffleSettings.inFlightBytes(), 64, SavedHistory.PAGE_BYTES);
     var checkpoints = new CheckpointCoordinator(environment, metadata, completion, pageBytes);

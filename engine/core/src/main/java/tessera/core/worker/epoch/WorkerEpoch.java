@@ -23,11 +23,11 @@ import tessera.core.checkpoint.RestoreStep;
 import tessera.core.input.LocalFile;
 import tessera.core.input.MemoryCheck;
 import tessera.core.job.Declarations;
-import tessera.core.job.MountCheck;
 import tessera.core.job.Outline;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.RoundRunner;
 import tessera.core.kernel.output.PartFactory;
+import tessera.core.listing.InputVolumes;
 import tessera.core.published.RowCollector;
 import tessera.core.published.WriteStep;
 import tessera.core.rpc.Peers;
@@ -328,7 +328,7 @@ public final class WorkerEpoch {
         case ROUND, QUIET_ROUND -> runner().round(command.common(), own);
         case SHARE -> runner().share(command.input(), command.common());
         case CHECK_INPUT -> Objects.requireNonNull(cached).versions().step(command.common(), own);
-        case CHECK_MOUNT -> MountCheck.step(environment.files(), command.common());
+        case COMPARE_VOLUMES -> InputVolumes.step(environment.files().mounts(), command.common());
         case FIND_SCHEMA -> published.orElseThrow().schemaStep();
         case WRITE_TABLE -> new WriteStep(published.orElseThrow(), checkpoints, command.common());
       };
@@ -360,7 +360,7 @@ public final class WorkerEpoch {
             case SEND_AHEAD, CONTINUE_REPORT -> "loading";
             case RESTORE -> "restoring";
             case ROUND, QUIET_ROUND, SHARE -> "starting";
-            case CHECK_INPUT, CHECK_MOUNT -> "checking input";
+            case CHECK_INPUT, COMPARE_VOLUMES -> "checking input";
             case FIND_SCHEMA, WRITE_TABLE -> "publishing";
           });
     }

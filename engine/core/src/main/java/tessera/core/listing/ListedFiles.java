@@ -1,0 +1,111 @@
+package tessera.core.listing;
+
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import tessera.api.Input;
+import tessera.core.input.Scan;
+import tessera.core.spi.FileStore;
+import tessera.protocol.Volumes;
+
+/**
+ * A store as it was when a job's input was listed, for the input tables in the driver. Files that
+ * came later are not in it. One that has changed or gone is found when it is opened.
+ */
+public final class ListedFiles extends ReadOnlyFiles {
+  private final InputListing listing;
+  private final Volumes volumes;
+  private final boolean loaded;
+
+  /** Replicas move, so these are asked for in each epoch. */
+  private final Map<String, Map<String, List<Block>>> blocks = new ConcurrentHashMap<>();
+
+  /**
+   * Asks the store nothing yet.
+   *
+   * @param ofJob the identities that the job was admitted with
+   * @param loaded whether a load has accepted this listing, so that its files need no more checks
+   */
+  public ListedFiles(FileStore store, InputListing listing, Volumes ofJob, boolean loaded) {
+    super(store);
+    this.listing = listing;
+    this.loaded = loaded;
+    volumes = ofJob.with(listing.volumes());
+  }
+
+  @Override
+  public Optional<Entry> describe(String location) throws IOException {
+    Optional<Optional<Entry>> listed = listing.find(location);
+    return listed.isPresent() ? listed.get() : store.describe(location);
+  }
+
+  @Override
+  public List<Entry> list(String directory) throws IOException {
+    List<Entry> listed = listing.children().get(InputListing.keyOf(directory));
+    return listed != null ? listed : store.list(directory);
+  }
+
+  @Override
+  public Map<String, List<Block>> blocks(String location) throws IOException {
+    Map<String, List<Block>> known = blocks.get(location);
+    if (known == null) {
+      known = store.blocks(location);
+      blocks.put(location, known);
+    }
+    return known;
+  }
+
+  @Override
+  public String resolveLinks(String location) throws IOException {
+    return loaded ? location : store.resolveLinks(location);
+  }
+
+  @Override
+  public Identity identityOf(Entry file) throws IOException {
+    try {
+      return loaded ? Identity.of(file.location()) : store.identityOf(file);
+    } catch (NoSuchFileException e) {
+      requireUnchanged(file, Optional.empty());
+      throw e;
+    }
+  }
+
+  @Override
+  public Reader open(String location) throws IOException {
+    Optional<Entry> listed = listing.find(location).flatMap(entry -> entry);
+    if (listed.isPresent()) {
+      requireUnchanged(listed.get(), store.describe(location));
+    }
+    return store.open(location);
+  }
+
+  /**
+   * After a worker has missed a file, which it would also without its mount: throws if that is
+   * because files of these inputs are gone.
+   */
+  public void requireNoneGone(List<? extends Input<?>> inputs) throws IOException {
+    Lister then = new Lister(this, /* ownStaging= */ "");
+    Lister now = new Lister(store, /* ownStaging= */ "");
+    for (Input<?> input : inputs) {
+      for (Lister.Source source : Lister.Source.of(input)) {
+        // One request for each directory, and not for each file.
+        var _ = now.filesOf(source);
+        for (Entry file : then.filesOf(source)) {
+          if (!file.isBrokenLink()) {
+            requireUnchanged(file, now.describe(file.location()));
+          }
+        }
+      }
+    }
+  }
+
+  private void requireUnchanged(Entry listed, Optional<Entry> now) throws IOException {
+    if (now.filter(entry -> entry.version().equals(listed.version())).isEmpty()) {
+      volumes.requireSame(listed.location(), store.mounts());
+      throw now.isEmpty() ? Scan.missing(listed.location()) : Scan.changed(listed.location());
+    }
+  }
+}

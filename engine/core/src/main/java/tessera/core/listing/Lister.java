@@ -1,0 +1,125 @@
+package tessera.core.listing;
+
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import tessera.api.BadInputException;
+import tessera.api.Input;
+import tessera.core.job.Glob;
+import tessera.core.spi.FileStore;
+import tessera.protocol.Volumes;
+
+/**
+ * Expands an input's globs and walks its directories, asking the store about each place once. It
+ * refuses nothing: the input's table does that, from the listing. For one task.
+ */
+public final class Lister extends ReadOnlyFiles {
+  /** How far below an input's location its files may lie. */
+  public static final int DEEPEST_DIRECTORY = 16;
+
+  /**
+   * One location of an input table.
+   *
+   * @param manifestName see {@link Input#manifestName}
+   */
+  public record Source(String location, Optional<String> manifestName) {
+    /** Those of a table that name files. */
+    public static List<Source> of(Input<?> input) {
+      return input.locations().stream()
+          .filter(location -> !location.startsWith("generated:"))
+          .map(location -> new Source(location, input.manifestName()))
+          .toList();
+    }
+
+    /** Whether any of the tables is read from files. */
+    public static boolean anyIn(List<? extends Input<?>> inputs) {
+      return inputs.stream().anyMatch(input -> !of(input).isEmpty());
+    }
+  }
+
+  private final String ownStaging;
+  private final Map<String, List<Entry>> children = new TreeMap<>();
+  private final Map<String, Optional<Entry>> described = new TreeMap<>();
+
+  /**
+   * Lists nothing yet.
+   *
+   * @param ownStaging the name of the job's own staging directory, or empty
+   */
+  public Lister(FileStore store, String ownStaging) {
+    super(store);
+    this.ownStaging = ownStaging;
+  }
+
+  /** Lists a source, and returns its files. */
+  public List<Entry> filesOf(Source source) throws IOException {
+    List<Entry> files = new ArrayList<>();
+    try {
+      List<Entry> matches = Glob.expand(this, source.location);
+      for (Entry match : matches) {
+        boolean flat =
+            matches.size() == 1
+                && match.directory()
+                && source.manifestName.isPresent()
+                && describe(InputListing.keyOf(match.location()) + source.manifestName.get())
+                    .isPresent();
+        walk(match, flat ? DEEPEST_DIRECTORY : 0, flat, files);
+      }
+    } catch (BadInputException | AccessDeniedException _) {
+      // The table will say so.
+    }
+    return files;
+  }
+
+  private void walk(Entry entry, int depth, boolean flat, List<Entry> files) throws IOException {
+    if (!entry.directory()) {
+      files.add(entry);
+    } else if (depth <= DEEPEST_DIRECTORY) {
+      entry.requireReadable();
+      for (Entry child : list(entry.location())) {
+        if (!Glob.isHidden(child.name())) {
+          walk(child, depth + 1, flat, files);
+        }
+      }
+    } else if (!flat) {
+      throw new BadInputException(entry.location() + ": directories nest too deeply");
+    }
+  }
+
+  /** All that has been listed. */
+  public InputListing listing(Volumes volumes) {
+    return new InputListing(children, described, volumes);
+  }
+
+  @Override
+  public Optional<Entry> describe(String location) throws IOException {
+    Optional<Optional<Entry>> known = listing(Volumes.NONE).find(location);
+    if (known.isPresent()) {
+      return known.get();
+    }
+    Optional<Entry> entry = store.describe(location);
+    described.put(location, entry);
+    return entry;
+  }
+
+  @Override
+  public List<Entry> list(String directory) throws IOException {
+    List<Entry> entries = children.get(InputListing.keyOf(directory));
+    if (entries == null) {
+      entries =
+          store.list(directory).stream().sorted(Comparator.comparing(Entry::location)).toList();
+      if (entries.stream().anyMatch(entry -> entry.name().equals(ownStaging))
+          && entries.stream().allMatch(entry -> Glob.isHidden(entry.name()))) {
+        // The job's own output, which would pass for another job's unfinished one.
+        entries = List.of();
+      }
+      children.put(InputListing.keyOf(directory), entries);
+    }
+    return entries;
+  }
+}

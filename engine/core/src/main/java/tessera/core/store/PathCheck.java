@@ -1,0 +1,78 @@
+package tessera.core.store;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import tessera.core.task.Ticks;
+import tessera.protocol.Member;
+import tessera.protocol.SavedFileName;
+
+/**
+ * Shows that a directory which a restore has made on its machine's own disk, under a unique name,
+ * is every worker's. That holds on a single machine, and on the server of a network file system. It
+ * does not under a mount point with nothing mounted. Runs on the event loop.
+ */
+public final class PathCheck {
+  private final Store store;
+  private final FileCopier.Inspect look;
+  private final Set<Member> asked = new HashSet<>();
+  private final Set<String> finding = new HashSet<>();
+
+  /** A worker stays here until it finds the directory, however long it is away. */
+  private final TreeSet<String> missing = new TreeSet<>();
+
+  private long nextTick;
+
+  public PathCheck(Store store, String directory, SavedFileName anyFile) {
+    this.store = store;
+    look = new FileCopier.Inspect(directory, new Inspection.Presence(anyFile));
+  }
+
+  /** Asks the workers that have not found the directory. */
+  public void advance(long nowTick) {
+    if (nowTick >= nextTick) {
+      nextTick = nowTick + Ticks.PER_SECOND;
+      store.staying().stream()
+          .filter(worker -> !finding.contains(worker.name()) && asked.add(worker))
+          .forEach(this::ask);
+    }
+  }
+
+  public boolean isFoundByAll() {
+    return missing.isEmpty()
+        && store.staying().stream().allMatch(worker -> finding.contains(worker.name()));
+  }
+
+  public boolean isFoundByNone() {
+    return finding.isEmpty()
+        && !missing.isEmpty()
+        && store.staying().stream().allMatch(worker -> missing.contains(worker.name()));
+  }
+
+  /** What holds it up, for the command to show. */
+  public Optional<String> problem() {
+    return missing.stream()
+        .findFirst()
+        .map(
+            worker ->
+                "%s and the machine of this command see different directories at %s; mount the same one on all"
+                    .formatted(worker, look.location()));
+  }
+
+  private void ask(Member worker) {
+    store.scheduler.inspect(
+        worker,
+        look,
+        absent -> {
+          asked.remove(worker);
+          if (absent.filter(List::isEmpty).isPresent()) {
+            finding.add(worker.name());
+            missing.remove(worker.name());
+          } else if (absent.isPresent()) {
+            missing.add(worker.name());
+          }
+        });
+  }
+}
