@@ -23,7 +23,7 @@ The bugs that have a test are in [the README's known issues](../docs/known-issue
 - If a job that has lent memory then borrows from a third, the third's shortage fails the first borrower, even if that is steady.
 - A job whose glob searches a directory that it may not list exits with 1 and a stack trace, not with 2, if it first waited for a mount.
 - Workers that come back with a mount under new names may be outvoted by their own old answers for 150 s.
-- `cluster renew` cannot replace credentials that are damaged. `cancel` during a commit may exit with 0 although the job publishes.
+- `cluster renew` cannot replace credentials that are damaged.
 - The check for open files on WebHDFS bypasses Hadoop's failover, so one failed request costs a recovery.
 - `OverloadTest.jobThatKeepsLeavingOutWorkersBacksOff` passes with its own seed, but missed its limit of 1 s with two of twelve others.
 

@@ -59,19 +59,17 @@ class Job:
         return status
 
     def cancel(self) -> None:
-        """Returns once the job has stopped. A later job that has taken its name is left alone."""
-        for submission in reversed(self._submissions_to_cancel()):
+        """Returns once the job has stopped. A later job that has taken its name is left alone.
+
+        :raises Refused: if it is too late, because the job has begun to commit its result
+        """
+        for submission in [self._submission] if self._submission else reversed(self._submissions()):
             body = {"submission": submission}
             self._transport.change("POST", path_of("jobs", self.name, "cancel"), body)
 
     def resume(self) -> Job:
         """Continues the job from its checkpoint if it has failed."""
-        submissions = self._submissions()
-        if submissions is None:
-            self._refuse_if_replaced()
-            body = None
-        else:
-            body = {"submission": self._submission or submissions[-1]}
+        body = {"submission": self._submission or self._submissions()[-1]}
         self._transport.change("POST", path_of("jobs", self.name, "resume"), body)
         return self
 
@@ -79,26 +77,9 @@ class Job:
         """A table that the job serves while it runs. This sends no request."""
         return ServedTable(self._transport, self.name, name, self._submission)
 
-    def _submissions(self) -> list[str] | None:
-        """A request that names one of these can be repeated without reaching a later job.
-
-        ``None`` from a cluster of an earlier release, whose ``resume`` takes no submission either.
-        """
-        try:
-            return self._transport.read(path_of("jobs", self.name, "submissions"))["submissions"]
-        except errors.NotFound:
-            return None
-
-    def _submissions_to_cancel(self) -> list[str | None]:
-        if self._submission is not None:
-            return [self._submission]
-        submissions = self._submissions()
-        if submissions is not None:
-            return submissions
-        # An earlier release cannot tell the submission of a job that is still being admitted.
-        if any(job["name"] == self.name for job in self._transport.read(path_of("jobs"))["jobs"]):
-            return [self._transport.read(path_of("jobs", self.name, "submission"))["submission"]]
-        return [None]
+    def _submissions(self) -> list[str]:
+        """A request that names one of these can be repeated without reaching a later job."""
+        return self._transport.read(path_of("jobs", self.name, "submissions"))["submissions"]
 
     def _read_until(self, deadline: float, path: str) -> dict:
         while True:

@@ -51,10 +51,8 @@ class PublishedTable:
         """
         table = self.info()
         columns = table["columns"]
-        version = {"version": table["version"], "columns": ",".join(columns)}
-        # A cluster of an earlier release has none.
-        if "fingerprint" in table:
-            version["fingerprint"] = table["fingerprint"]
+        version = {key: table[key] for key in ("version", "fingerprint")}
+        version["columns"] = ",".join(columns)
         for shard, segments in enumerate(table["segments"] if table["rows"] else []):
             for segment in range(segments):
                 path = path_of("tables", self.name, "rows", shard=shard, segment=segment, **version)
@@ -143,10 +141,9 @@ class ServedTable:
         return self._send_to(later, updates, needs_stamp)
 
     def _look_up_job(self) -> dict:
-        """A cluster of an earlier release names no submission."""
         answer = self._transport.read(self._path_to("stamp"))
         self._stamp = (answer["stamp"], time.monotonic())
-        query = self._last_job = {key: answer[key] for key in answer.keys() & {"submission"}}
+        query = self._last_job = {"submission": answer["submission"]}
         return query
 
     def _send_to(self, query: dict, updates: list[dict], needs_stamp: bool) -> None:

@@ -1,6 +1,6 @@
 # Revoking a directory missed credentials that lay between two copies
 
-Date: 2027-01-07. Status: fixed in part.
+Date: 2027-01-07. Status: fixed.
 
 **Who found it.** A tester of [the fix for copied credentials](revoke-misses-credentials-replaced-by-copy.md).
 
@@ -14,5 +14,8 @@ Date: 2027-01-07. Status: fixed in part.
 
 **The cost.** It does so for any directory of an earlier build too.
 
-**What is left.** Credentials that were copied in, and then replaced by a copy with another name, leave no trace anywhere. `CredentialsTest.credentialsOfAnotherNameThatWereCopiedInAndReplacedAreStillHeld` is expected to fail.
-A tester of this fix found that a copy of a whole granted directory hides them too, since it brings its own note. The case `revoke-misses-credentials-before-whole-copy` is expected to fail; no fix was tried.
+**A copy of a whole directory** brought its own note, and so hid them too. `grant` now also notes a hash of the place where it wrote. A directory that is somewhere else is treated as one whose notes may be incomplete.
+`CredentialsTest.copyOfAWholeGrantedDirectoryHidesNoEarlierCredentialsOfItsName` shows it.
+
+**What cannot be fixed.** Credentials of another name that were copied in and then replaced leave no trace: the directory and the authority are the same, byte for byte, as if that had never happened.
+Any valid credentials might have been there, so the only safe rule would revoke them all. The manual therefore promises the credentials that are in a directory and those that were granted there.

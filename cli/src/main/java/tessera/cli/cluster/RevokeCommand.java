@@ -42,7 +42,7 @@ final class RevokeCommand implements Action {
       paramLabel = "WHICH",
       description =
           "A serial; a name, for all that have it and have not expired; or a directory that"
-              + " \"cluster grant\" wrote, for all that it has held. \"cluster credentials\" lists serials and names.")
+              + " \"cluster grant\" wrote, for those in it and all that were granted there. \"cluster credentials\" lists serials and names.")
   String which;
 
   @Option(names = "--force", description = "Even if nodes still use them, which shuts those out.")
@@ -131,7 +131,7 @@ final class RevokeCommand implements Action {
       throw new BadInputException(which + " is for another cluster");
     }
     List<Held> held = new ArrayList<>(cluster.heldBy(granted));
-    mayMissSome = cluster.authority().isEmpty() && !granted.hasNoteOfItsCredentials();
+    mayMissSome = cluster.authority().isEmpty() && !granted.wasGrantedInPlace();
     if (named.isEmpty()) {
       // Refuses credentials that cannot be read.
       held.add(new Held(granted.credentials().identity(), true));

@@ -31,7 +31,17 @@ public final class CancelCommand extends ClusterAction {
         status.jobs().stream().allMatch(each -> !each.name().equals(job) || each.state().stopped());
     if (recorded.isPresent() && allHadStopped) {
       explain(recorded.get().state(), status);
+    } else if (client.jobs().stream()
+        .anyMatch(each -> each.name().equals(job) && hasJustFinished(each, status))) {
+      throw new CommandFailure(
+          job + " finished before it could be cancelled, and its result is in place");
     }
+  }
+
+  private static boolean hasJustFinished(Status.Job now, Status before) {
+    return now.state() == JobState.DONE
+        && before.jobs().stream()
+            .noneMatch(each -> each.id() == now.id() && each.state().stopped());
   }
 
   /** A job without a name of its own gets a number once the usual name has been used. */

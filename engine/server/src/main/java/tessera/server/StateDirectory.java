@@ -52,8 +52,8 @@ final class StateDirectory implements Closeable {
   }
 
   /**
-   * Where the system says that a path leads. Earlier releases shortened {@code link/../x} by name,
-   * and a node that has its state there must not come back with an empty disk.
+   * Where the system says that a path leads. A node whose state lies where {@code link/../x} leads
+   * if it is shortened by name must not come back with an empty disk.
    */
   private static Path resolve(Path directory) throws IOException {
     Path byName = directory.toAbsolutePath().normalize();

@@ -34,7 +34,7 @@ public sealed interface Command {
    * @param date when to fetch the URL again, or {@link #NEVER}
    * @param stamp what the URL remembers this completion by
    * @param content the stamp under which an earlier try by the crawler would be remembered
-   * @param formerContent the same, for a try that stored format 5 or earlier remembers
+   * @param formerContent the same by a simpler hash, which saved URLs may also remember
    * @param hasOwnId whether the crawler named this fetch, so that the same words are surely a
    *     repeat
    */

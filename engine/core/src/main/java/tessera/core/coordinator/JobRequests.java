@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import tessera.core.coordinator.job.JobRun;
 import tessera.core.coordinator.job.Jobs;
 import tessera.core.metadata.EventLog;
+import tessera.core.metadata.JobMetadata;
 import tessera.protocol.Event;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
@@ -82,6 +83,13 @@ record JobRequests(Scheduler scheduler, Jobs jobs, Submissions submissions) {
       submissions.cancelFailedCommit(failedInCommit.get(), client);
       return;
     }
+    if (jobs.named(name)
+        .filter(job -> isMeant.test(job.metadata().spec()) && isCommitting(job))
+        .isPresent()) {
+      client.accept(
+          Reply.error(name + " has begun to commit its result, so it is too late to cancel it"));
+      return;
+    }
     // First, so that a resume which this interrupts finds the job cancelled.
     jobs.named(name).filter(job -> isMeant.test(job.metadata().spec())).ifPresent(JobRun::cancel);
     boolean wasUnrecorded = submissions.cancelUnrecorded(name, request.submission());
@@ -96,6 +104,17 @@ record JobRequests(Scheduler scheduler, Jobs jobs, Submissions submissions) {
           client,
           job -> client.accept(isDone.test(job) ? new Reply.Accepted() : new Reply.Busy()));
     }
+  }
+
+  /** Whether the program has returned, and the job has yet to stop. */
+  private static boolean isCommitting(JobRun job) {
+    JobMetadata metadata = job.metadata();
+    return !job.hasStopped()
+        && metadata
+            .ending
+            .get()
+            .map(end -> end.state() == JobState.DONE)
+            .orElse(metadata.publication.get().isPresent());
   }
 
   /** Answers once the job has events after the client's last, or has had none for a while. */

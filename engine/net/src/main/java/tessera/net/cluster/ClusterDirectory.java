@@ -1,6 +1,7 @@
 package tessera.net.cluster;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
 import tessera.protocol.Identity;
 import tessera.protocol.Role;
+import tessera.protocol.encoding.Bytes;
 
 /**
  * All that a process needs to find and join a cluster. Every machine and client has one.
@@ -39,6 +41,10 @@ public final class ClusterDirectory {
   private static final String CREDENTIALS = "credentials";
   private static final String AUTHORITY = "authority";
   private static final String REPLACED = "replaced";
+
+  /** Among the notes of a granted directory. */
+  private static final String GRANTED_AT = "granted-at";
+
   private static final String FORMAT = "1";
   private static final String NODES = "nodes";
   private static final int SECRET_BYTES = 32;
@@ -233,8 +239,14 @@ public final class ClusterDirectory {
     }
     // Noted now, since a copy of other credentials over these leaves no note.
     noteReplaced(output, List.of(new Held(grant.identity(), true)));
+    DurableFiles.write(output.resolve(REPLACED).resolve(GRANTED_AT), placeOf(output));
     writeSettings(output);
     return grant;
+  }
+
+  /** Tells a directory from its copies, and does not tell its holder where it was made. */
+  private static String placeOf(Path granted) throws IOException {
+    return Bytes.sha256(granted.toRealPath().toUri().toString().getBytes(StandardCharsets.UTF_8));
   }
 
   private static void noteReplaced(Path granted, List<Held> replaced) throws IOException {
@@ -256,8 +268,7 @@ public final class ClusterDirectory {
 
   /**
    * The credentials in a granted directory, and those that they replaced and that have not expired.
-   * If the present ones have no note, they were copied in or an earlier release granted them, and
-   * the notes may be incomplete.
+   * Unless {@code grant} wrote the present ones there, the notes may be incomplete.
    */
   public List<Held> heldBy(ClusterDirectory granted) throws IOException {
     List<Held> held = new ArrayList<>();
@@ -272,9 +283,7 @@ public final class ClusterDirectory {
       }
     }
     List<Long> noted = held.stream().map(each -> each.identity().serial()).toList();
-    if (current.isPresent()
-        && !noted.contains(current.get().getSerialNumber().longValue())
-        && authority().isPresent()) {
+    if (current.isPresent() && !granted.wasGrantedInPlace() && authority().isPresent()) {
       for (Identity namesake : requireAuthority().earlierNamesakes(current.get())) {
         if (!noted.contains(namesake.serial())) {
           held.add(new Held(namesake, false));
@@ -287,11 +296,14 @@ public final class ClusterDirectory {
   }
 
   /** Whether {@code grant} wrote the present credentials here, and so noted all before them. */
-  public boolean hasNoteOfItsCredentials() {
-    return readIfSound(path.resolve(CREDENTIALS).resolve(KeyMaterial.CERTIFICATE_FILE))
-        .flatMap(Certificates::identity)
-        .filter(own -> Files.exists(path.resolve(REPLACED).resolve(own.serialText())))
-        .isPresent();
+  public boolean wasGrantedInPlace() throws IOException {
+    Path place = path.resolve(REPLACED).resolve(GRANTED_AT);
+    return Files.exists(place)
+        && Files.readString(place).equals(placeOf(path))
+        && readIfSound(path.resolve(CREDENTIALS).resolve(KeyMaterial.CERTIFICATE_FILE))
+            .flatMap(Certificates::identity)
+            .filter(own -> Files.exists(path.resolve(REPLACED).resolve(own.serialText())))
+            .isPresent();
   }
 
   /** Granting again is how damaged credentials are repaired. */
@@ -369,7 +381,7 @@ public final class ClusterDirectory {
           "format " + format + " is not " + FORMAT + "; use the version of Tessera that made it");
     }
     String id = take(settings, "id");
-    // Earlier builds wrote this setting, which the addresses make needless.
+    // The addresses make this setting needless.
     settings.remove("local");
     String zooKeeper = take(settings, "zookeeper");
     List<ControllerPorts> ports = new ArrayList<>();

@@ -17,13 +17,11 @@ import java.security.cert.PKIXParameters;
 import java.security.cert.TrustAnchor;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.net.cluster.ClusterDirectory.Held;
@@ -92,6 +90,7 @@ class CredentialsTest {
         .containsExactly(new Held(second, true));
 
     Files.delete(billing.resolve("replaced").resolve(second.serialText()));
+    Files.delete(billing.resolve("replaced/granted-at"));
     Files.delete(billing.resolve("replaced"));
     Identity third = cluster.grant("renamed", Role.READ, DAY, billing).identity();
 
@@ -116,22 +115,17 @@ class CredentialsTest {
   }
 
   @Test
-  @Tag("known-bug")
-  void credentialsOfAnotherNameThatWereCopiedInAndReplacedAreStillHeld() throws IOException {
-    Path billing = work.resolve("billing");
-    var _ = cluster.grant("billing", Role.READ, DAY, billing);
-    List<Identity> copied = new ArrayList<>();
-    for (String name : List.of("billing-2027", "billing-2028")) {
-      copied.add(cluster.grant(name, Role.READ, DAY, work.resolve(name)).identity());
-      for (String file : List.of("credentials/certificate.pem", "credentials/key.pem")) {
-        Files.write(billing.resolve(file), Files.readAllBytes(work.resolve(name).resolve(file)));
-      }
-    }
+  void copyOfAWholeGrantedDirectoryHidesNoEarlierCredentialsOfItsName() throws IOException {
+    Identity first = cluster.grant("billing", Role.READ, DAY, work.resolve("billing")).identity();
+    Identity next = cluster.grant("billing", Role.READ, DAY, work.resolve("next")).identity();
+    assertThat(cluster.heldBy(ClusterDirectory.open(work.resolve("next"))))
+        .containsExactly(new Held(next, true));
 
-    assertThat(cluster.heldBy(ClusterDirectory.open(billing)))
-        .extracting(Held::identity)
-        .contains(copied.getLast())
-        .doesNotContain(copied.getFirst());
+    Files.move(work.resolve("billing"), work.resolve("discarded"));
+    Files.move(work.resolve("next"), work.resolve("billing"));
+
+    assertThat(cluster.heldBy(ClusterDirectory.open(work.resolve("billing"))))
+        .containsExactlyInAnyOrder(new Held(next, true), new Held(first, false));
   }
 
   @Test
@@ -145,6 +139,7 @@ class CredentialsTest {
               "authority.pem",
               "certificate.pem",
               "key.pem",
+              "granted-at",
               client.identity().serialText());
     }
     KeyMaterial own = client.current();

@@ -46,7 +46,7 @@ public final class ExistingEnsemble implements Ensemble {
   /** The digests that a server may be set to use for passwords. */
   private static final List<String> DIGESTS = List.of("SHA1", "SHA-256", "SHA3-256");
 
-  /** Earlier releases let the server also list how else the creator had authenticated. */
+  /** A stored ACL may also list how else its creator had authenticated. */
   private static final Set<String> CREATORS_SCHEMES = Set.of("x509", "sasl");
 
   private static final Duration LONGEST_SILENCE = Duration.ofSeconds(10);

@@ -224,7 +224,7 @@ final class CheckpointCoordinator implements Dataset.Owner {
     return changes;
   }
 
-  /** The restore of a backup leaves no note of that, and nor did earlier builds. */
+  /** The restore of a backup leaves no note of that. */
   private boolean hadAllCopies() {
     return metadata.hadAllCopies()
         || metadata.checkpoint.get().filter(CheckpointCoordinator::hasAllCopies).isPresent();
