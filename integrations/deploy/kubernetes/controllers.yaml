@@ -26,8 +26,8 @@ metadata:
   name: tessera-controller
 spec:
   serviceName: tessera
-  replicas: 3
-  # At first boot, and after all were down, each waits until it has heard from both others.
+  replicas: 5
+  # At first boot, and after all were down, each waits until it has heard from all the others.
   podManagementPolicy: Parallel
   # Time for a restarted one to catch up before the next is taken down.
   minReadySeconds: 30
@@ -68,7 +68,7 @@ spec:
         runAsNonRoot: true
         runAsUser: 7400
         fsGroup: 7400
-        # Otherwise each start changes every file, which the controller takes for a restored backup.
+        # Otherwise each start changes every file.
         fsGroupChangePolicy: OnRootMismatch
         # So would SELinux, which otherwise gives each new pod another level, and relabels its files.
         seLinuxOptions: { level: "s0:c740,c741" }

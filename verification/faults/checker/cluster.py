@@ -137,7 +137,7 @@ class Machine:
 class Cluster:
     """Isolated machines each have a network address and a disk of their own, which needs root."""
 
-    def __init__(self, package, directory, recorder, workers, isolated, controllers=3, rack_size=0):
+    def __init__(self, package, directory, recorder, workers, isolated, controllers=5, rack_size=0):
         self.commands = Commands(package, directory / "cluster")
         self.recorder = recorder
         self.tolerance = Tolerance(recorder)

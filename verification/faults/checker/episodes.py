@@ -1,7 +1,7 @@
 """Which faults strike when. An episode starts on a healthy cluster, and undoes all that it did.
 
 Episodes stay within what docs/reference/ tolerates: one destroys at most two workers' disks or
-one controller's, and does so first, once tolerance.py has seen the last such loss made good.
+a minority of the controllers', and does so first, once tolerance.py has seen the last such loss made good.
 """
 
 import random
@@ -62,7 +62,10 @@ class Episodes:
         self.storm(spared=(first, second), count=2)
 
     def lost_controller_disk(self):
-        with self._kill([self._leader_or_follower()], self._deal("controller damage", DAMAGES[:3])):
+        lost = [self._leader_or_follower()]
+        others = [each for each in self._cluster.controllers if each not in lost]
+        lost += self._draw.sample(others, len(others) // 2 - 1)
+        with self._kill(lost, self._deal("controller damage", DAMAGES[:3])):
             time.sleep(self._draw.uniform(0, 2))
         self.storm(spared=self._cluster.controllers, count=2)
 
@@ -149,14 +152,19 @@ class Episodes:
         hold(self.faults.cut("split", side, paths), self._draw.uniform(5, 9))
 
     def lagging_majority(self):
-        """A controller that has forgotten meets one that never knew, while the third is away."""
-        lagging, other = self._cluster.followers()
-        forgetful, keeper = self._draw.sample([self._cluster.leader, other], 2)
-        with self._fault("isolation", lagging):
+        """Controllers that have forgotten meet some that never knew, while the last is away."""
+        followers = self._cluster.followers()
+        minority = len(followers) // 2
+        lagging = followers[:minority]
+        keeper, *forgetful = self._draw.sample(
+            [self._cluster.leader, *followers[minority:]], minority + 1
+        )
+        paths = both_ways(paths_between(lagging, self._cluster.machines))
+        with self.faults.cut("isolation", lagging, paths):
             time.sleep(3)
             away = self._kill([keeper])
             away.__enter__()
-            hold(self._kill([forgetful], self._deal("lagging", DAMAGES[:2])), 0)
+            hold(self._kill(forgetful, self._deal("lagging", DAMAGES[:2])), 0)
         time.sleep(8)
         away.__exit__(None, None, None)
 

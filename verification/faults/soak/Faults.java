@@ -7,7 +7,7 @@ import java.util.function.BooleanSupplier;
  * restart would hide their leaks.
  */
 record Faults(Cluster cluster, Random random) {
-  static final int CONTROLLERS = 3;
+  static final int CONTROLLERS = 5;
   static final int WORKERS = 4;
   static final List<String> MEASURED = List.of("controller-0", "worker-0");
 

@@ -14,17 +14,20 @@ from ..references.pagerank import PageRank
 SECONDS_UNTIL_GIVEN_UP = 60 + 5
 
 
-def _beyond_tolerance(scenario):
+def _beyond_tolerance(scenario, controllers=5):
     """Gives it a cluster of four workers, and tells the verdict that jobs may fail there."""
 
     @functools.wraps(scenario)
     def run(setting):
         setting.recorder.add("beyond", scenario=scenario.__name__)
-        with setting.cluster(workers=4) as cluster:
+        with setting.cluster(workers=4, controllers=controllers) as cluster:
             cluster.expect_everyone()
             scenario(cluster, setting.files())
 
     return run
+
+
+_on_three_controllers = functools.partial(_beyond_tolerance, controllers=3)
 
 
 def _restart(machines, change=lambda disk: None):
@@ -76,7 +79,7 @@ def absent_holders(cluster, files):
     counters.expect_right("no-good-copy", "once the holders are back")
 
 
-@_beyond_tolerance
+@_on_three_controllers
 def two_lost_together(cluster, files):
     counters = Counters(cluster.commands, cluster.recorder)
     first, second = cluster.followers()
@@ -97,6 +100,23 @@ def two_lost_together(cluster, files):
     _expect_health(cluster, first, 200)
 
 
+@_beyond_tolerance
+def three_of_five_lost(cluster, files):
+    counters = Counters(cluster.commands, cluster.recorder)
+    *first, last = cluster.followers()[:3]
+    for machine in first:
+        machine.kill()
+    counters.expect_working("takeover", "with two of five lost")
+    last.kill()
+    counters.expect_no_saving("no-majority", "with three of five lost")
+    for machine in first:
+        machine.disk.make_empty()
+        machine.start()
+    counters.expect_nothing_wrong("no-majority", "with two of them back empty")
+    last.start()
+    counters.expect_working("no-majority", "once all five are running")
+
+
 def _expect_health(cluster, controller, expected):
     address = controller.host, cluster.dashboard_ports[cluster.controllers.index(controller)]
     held = wait_until(lambda: ports.status_of(address, "/health") == expected, 30, interval=0.5)
@@ -106,7 +126,7 @@ def _expect_health(cluster, controller, expected):
     )
 
 
-@_beyond_tolerance
+@_on_three_controllers
 def two_lost_in_turn(cluster, files):
     counters = Counters(cluster.commands, cluster.recorder)
     earlier, later = cluster.followers()
@@ -118,7 +138,7 @@ def two_lost_in_turn(cluster, files):
     counters.expect_working("no-majority", "once the later one is back")
 
 
-@_beyond_tolerance
+@_on_three_controllers
 def restart_after_long_silence(cluster, files):
     counters = Counters(cluster.commands, cluster.recorder)
     silent, restarted = cluster.followers()
@@ -129,7 +149,7 @@ def restart_after_long_silence(cluster, files):
     counters.expect_working("no-majority", "after a restart beside a long-silent controller")
 
 
-@_beyond_tolerance
+@_on_three_controllers
 def restart_after_short_silence(cluster, files):
     counters = Counters(cluster.commands, cluster.recorder)
     silent, restarted = cluster.followers()

@@ -104,8 +104,9 @@ def full_disk_and_a_restart(setting):
 
 
 def hung_disk_of_the_leader(setting):
+    """On three controllers, whose writes wait for every disk that is up."""
     """A worker dies meanwhile, which gives the leader something to log."""
-    with setting.cluster(workers=4, isolated=True) as cluster:
+    with setting.cluster(workers=4, isolated=True, controllers=3) as cluster:
         cluster.expect_everyone()
         draw, faults = random.Random(setting.seed), Faults(cluster)
         counters = Counters(cluster.commands, cluster.recorder)
@@ -115,24 +116,43 @@ def hung_disk_of_the_leader(setting):
 
 
 def two_controller_disks(setting):
-    """The third controller is behind: it slept through the last update, and never wakes."""
-    with setting.cluster(workers=3) as cluster:
+    """Two of five controllers slept through the last update. Two of the others lose their disks."""
+    _lose_two_controller_disks(setting, controllers=5, asleep=2)
+
+
+def two_of_three_controller_disks(setting):
+    _lose_two_controller_disks(setting, controllers=3, asleep=0)
+
+
+def only_two_controller_disks(setting):
+    """Of three controllers, the two that have the last update lose it. The cluster must stop."""
+    _lose_two_controller_disks(setting, controllers=3, asleep=1)
+
+
+def _lose_two_controller_disks(setting, controllers, asleep):
+    with setting.cluster(workers=3, controllers=controllers) as cluster:
         cluster.expect_everyone()
         draw, faults, commands = random.Random(setting.seed), Faults(cluster), cluster.commands
         counters, api = Counters(commands, cluster.recorder), commands.api()
-        behind = draw.choice(cluster.followers())
+        behind = draw.sample(cluster.followers(), asleep)
         address = cluster.addresses[cluster.controllers.index(cluster.leader)]
-        behind.pause()
+        lost = [cluster.leader, next(each for each in cluster.followers() if each not in behind)]
+        for machine in behind:
+            machine.pause()
         # By HTTP, since the workers would hear of the update while a command was still exiting.
         body = {"updates": [{"key": 99, "value": 1, "id": "last"}]}
         _, answer = api.call("POST", "jobs/counters/tables/counts/updates", body, 30, address)
-        with faults.kill([*cluster.workers, behind], draw):
-            lost = [each for each in cluster.controllers if each is not behind]
+        with faults.kill([each for each in cluster.machines if each not in lost], draw):
             hold(faults.kill(lost, draw, "empty"), 0)
-        cluster.recorder.claim("progress", answer.get("saved") == 1, f"it is saved: {answer}")
+        claim = cluster.recorder.claim
+        claim("progress", answer.get("saved") == 1, f"it is saved: {answer}")
         value = commands.get(99, 60)
-        cluster.recorder.claim("acknowledged-is-saved", value == 1, f"the update is there: {value}")
-        counters.expect_working("acknowledged-is-saved", "after two controllers' disks were lost")
+        if controllers - asleep < 3:
+            claim("controllers-forget", value is None, f"no older value is given: {value}")
+            counters.expect_no_saving("controllers-forget", "without the last update")
+        else:
+            claim("acknowledged-is-saved", value == 1, f"the update is there: {value}")
+            counters.expect_working("acknowledged-is-saved", "after two controllers' disks went")
 
 
 def two_disks_of_a_smaller_job(setting):

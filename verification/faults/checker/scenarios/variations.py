@@ -40,9 +40,18 @@ def five_controllers(setting):
         local.play(cluster, setting.seed, draw.sample(steps, len(steps)), (), others=True)
 
 
+def three_controllers(setting):
+    with setting.cluster(workers=5, isolated=True, controllers=3) as cluster:
+        episodes, draw = Episodes(cluster, setting.seed), random.Random(setting.seed)
+        steps = [episodes.storm, episodes.outlasted, episodes.lost_controller_disk] * 2
+        steps += [episodes.split, episodes.leaders_in_turn, episodes.blackout]
+        steps += [episodes.lagging_majority, episodes.lost_worker_disks, episodes.harmless_pause]
+        local.play(cluster, setting.seed, draw.sample(steps, len(steps)), (), shared=True)
+
+
 def outside_record_and_checkpoints(setting):
     """With --zookeeper and --checkpoints, none of the cluster's own disks matters."""
-    cluster = setting.cluster(workers=5, isolated=True)
+    cluster = setting.cluster(workers=5, isolated=True, controllers=3)
     with servers.zookeeper(cluster.commands, setting.directory / "zookeeper", CLIENT) as zookeeper:
         options = ("--zookeeper", f"{CLIENT}:{zookeeper.port}")
         cluster.commands.init(cluster.addresses, options=options)

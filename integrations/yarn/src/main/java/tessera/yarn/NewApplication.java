@@ -179,7 +179,10 @@ final class NewApplication {
                 node ->
                     chosen.stream().filter(c -> c.getRackName().equals(node.getRackName())).count())
             .thenComparingInt(machines::indexOf);
-    while (chosen.size() < (options.controllers > 0 ? options.controllers : 3)) {
+    // Five that share machines would take more memory than three, and survive no more.
+    long hosts = machines.stream().map(node -> node.getNodeId().getHost()).distinct().count();
+    int count = options.controllers > 0 ? options.controllers : hosts < 5 ? 3 : 5;
+    while (chosen.size() < count) {
       chosen.add(machines.stream().min(leastShared).orElseThrow());
     }
     return chosen.stream().map(node -> node.getNodeId().getHost()).toList();
