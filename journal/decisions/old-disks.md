@@ -74,7 +74,8 @@ controller at its address with an empty state directory ends the wait.
   its member back, so the model gives one to the forgetful member alone: 33.7 million states, 100 s.
 - Five members also rejoin a majority that is serving without them. A silent member might still be
   counting a forgotten promise, so that path first waits 6 s, longer than a candidacy lasts. This one
-  corner rests on timing and is not modelled. Three members have no such corner.
+  corner rested on timing and was not modelled. [The model for five](five-voters.md) showed the loss, and a rule
+  without timing has replaced the wait. Three members have no such corner.
 
 ## Evidence
 

@@ -1,6 +1,6 @@
 # A worker that has just been drained is awaited after two lost disks
 
-Date: 2027-01-07. Status: open.
+Date: 2027-01-07. Status: fixed, by [five voters](../../decisions/five-voters.md).
 
 **Who found it.** The independent check of 39fadd69.
 

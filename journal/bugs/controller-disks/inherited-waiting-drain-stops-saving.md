@@ -1,6 +1,6 @@
 # After a failover, adding a worker to end a drain stops all saving
 
-Date: 2027-01-07. Status: open.
+Date: 2027-01-07. Status: fixed, by [five voters](../../decisions/five-voters.md).
 
 **Who found it.** A tester of [the fix for drains that wait](waiting-drain-stops-saving-when-a-worker-is-added.md). It came with [the fix for links](drained-worker-was-the-only-link.md).
 
