@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
       UpCommand.class,
       DownCommand.class,
       InitCommand.class,
+      GrowCommand.class,
       GrantCommand.class,
       RenewCommand.class,
       RevokeCommand.class,

@@ -16,7 +16,7 @@ import tessera.net.cluster.ClusterDirectory;
     description = "Writes a cluster's addresses and credentials, to copy to its machines.",
     footer = {
       "%nWhoever can read DIR can run code on the cluster. Example:",
-      "  tessera cluster init prod --controllers a:7400,b:7400,c:7400",
+      "  tessera cluster init prod --controllers a:7400,b:7400,c:7400,d:7400,e:7400",
       "  tessera controller --cluster prod --state /var/lib/tessera/controller --id 0   # on a",
       "  tessera worker --cluster prod --state /var/lib/tessera/worker                  # on each"
     })
@@ -32,7 +32,8 @@ final class InitCommand implements Action {
       required = true,
       split = ",",
       paramLabel = "HOST:PORT",
-      description = "Where the controllers will listen. Three survive the loss of one.")
+      description =
+          "Where the controllers will listen: 1, 3 or 5. Five survive the loss of any two.")
   List<String> controllers;
 
   // Keeps the metadata off the controllers' disks; no gain in speed was measured. Off because the
@@ -51,8 +52,20 @@ final class InitCommand implements Action {
     ClusterDirectory.create(directory, controllers, zookeeper, validity.duration);
     if (!zookeeper.isEmpty()) {
       System.err.println("Set up TLS to ZooKeeper in " + directory.resolve("zookeeper.properties"));
+    } else {
+      System.err.println(durability(controllers.size()));
     }
     System.err.println("Copy " + directory + " to every machine, keeping its permissions.");
     System.err.println("Machines do not need authority/ in it, which issues credentials.");
+  }
+
+  private static String durability(int controllers) {
+    return switch (controllers) {
+      case 1 ->
+          "With one controller, the cluster's records survive no lost disk. Five survive any two.";
+      case 3 ->
+          "With three controllers, the cluster's records survive two lost disks while all three are up, and one while one is down. Five always survive two; see \"tessera cluster grow\".";
+      default -> "With five controllers, the cluster's records survive any two lost disks.";
+    };
   }
 }

@@ -43,7 +43,7 @@ final class UpCommand implements Action {
   @Option(
       names = "--controllers",
       paramLabel = "C",
-      description = "Default: 1. Three survive the loss of one.")
+      description = "1, 3 or 5. Default: 1. Three go on without one, and five without two.")
   int controllers;
 
   // As for init: see InitCommand, and journal/decisions/leadership.md.
@@ -85,7 +85,7 @@ final class UpCommand implements Action {
     cluster.credentials().requireNode();
     if (controllers > 0 && controllers != cluster.controllers().size()) {
       throw new BadInputException(
-          "%s was made with --controllers %d, and that cannot change"
+          "%s was made with --controllers %d; only \"tessera cluster grow\" changes that, from 3 to 5"
               .formatted(directory, cluster.controllers().size()));
     }
     if (!zookeeper.isEmpty() && !zookeeper.equals(cluster.zooKeeper())) {

@@ -88,6 +88,7 @@ public sealed interface Message {
   /**
    * A controller's heartbeat: to the others, and from a standby in answer to a heartbeat.
    *
+   * @param all every controller's address, for workers that started before the cluster grew
    * @param hears the addresses of the controllers whose heartbeats reach it
    * @param voting whether it is in touch with its ensemble, and so could be elected
    * @param listed whether it has caught up, or has a problem to report
@@ -97,6 +98,7 @@ public sealed interface Message {
    */
   record ControllerHeartbeat(
       Status.ControllerInfo controller,
+      List<String> all,
       List<String> hears,
       boolean voting,
       boolean listed,

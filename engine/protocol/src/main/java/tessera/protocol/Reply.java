@@ -6,10 +6,15 @@ import java.util.Optional;
 
 /** What a controller answers a client. */
 public sealed interface Reply {
-  /** Try another controller. The problem is why this one cannot lead, if it knows of a reason. */
-  record NotLeader(String problem) implements Reply {
+  /**
+   * Try another controller.
+   *
+   * @param problem why this one cannot lead, if it knows of a reason
+   * @param controllers every controller's address, or nothing. The cluster may have grown.
+   */
+  record NotLeader(String problem, List<String> controllers) implements Reply {
     public NotLeader() {
-      this("");
+      this("", List.of());
     }
   }
 

@@ -3,6 +3,7 @@ package tessera.server;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -142,6 +143,11 @@ public record ControllerProcess(
     @Override
     public boolean isVoting() {
       return ensemble.isVoting();
+    }
+
+    @Override
+    public List<String> controllers() {
+      return ensemble.controllers();
     }
 
     @Override

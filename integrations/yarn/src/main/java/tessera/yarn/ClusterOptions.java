@@ -45,7 +45,8 @@ public final class ClusterOptions {
   @Option(
       names = "--controllers",
       paramLabel = "C",
-      description = "1, 3 or 5. Default: 5, which survive the loss of any two; or 3 on fewer than five machines.")
+      description =
+          "1, 3 or 5. Default: 5, which survive the loss of any two; or 3 on fewer than five machines.")
   int controllers;
 
   @Option(

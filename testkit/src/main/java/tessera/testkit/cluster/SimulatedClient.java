@@ -136,7 +136,7 @@ public final class SimulatedClient implements Network.Receiver {
       return;
     }
     switch (answer.reply()) {
-      case Reply.NotLeader(String problem) -> {
+      case Reply.NotLeader(String problem, _) -> {
         lastProblem = problem.isEmpty() ? lastProblem : problem;
         turnFrom(attempt);
         retrySoon(attempt);

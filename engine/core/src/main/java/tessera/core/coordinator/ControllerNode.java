@@ -190,7 +190,7 @@ public final class ControllerNode {
     if (failureDetector.names().size() > shuffleSettings.mostHeardDirectly()) {
       silent.forEach(worker -> peers.hangUp(worker.address()));
       // It has no connection to most workers, and one may be slow to open.
-      peers.tick(settings.controllers());
+      peers.tick(controllers.addresses);
     }
     Message probe = new Message.HeartbeatProbe(environment.network().address());
     failureDetector.workersToProbe().forEach(worker -> peers.send(worker, probe));
@@ -236,6 +236,7 @@ public final class ControllerNode {
   private Message.ControllerHeartbeat controllerHeartbeat() {
     return new Message.ControllerHeartbeat(
         controllers.self(leader != null),
+        controllers.addresses,
         List.of(),
         quorumParticipant.isVoting(),
         true,
@@ -287,7 +288,7 @@ public final class ControllerNode {
           client,
           admitted -> held.add(() -> answerHeld(asker, request, admitted)));
     } else if (leader == null) {
-      client.accept(new Reply.NotLeader(controllers.problem()));
+      client.accept(new Reply.NotLeader(controllers.problem(), controllers.addresses));
     } else if (!asker.isNode() && leader.revocations.serials().contains(asker.serial())) {
       client.accept(replyToRevoked(from, asker));
     } else {
@@ -313,7 +314,7 @@ public final class ControllerNode {
 
   private void answerHeld(Identity asker, Request request, Consumer<Reply> client) {
     if (leader == null) {
-      client.accept(new Reply.NotLeader(controllers.problem()));
+      client.accept(new Reply.NotLeader(controllers.problem(), controllers.addresses));
     } else if (!asker.isNode() && leader.revocations.serials().contains(asker.serial())) {
       client.accept(new Reply.Busy());
     } else {

@@ -44,6 +44,10 @@ final class Controllers {
   private final QuorumParticipant quorumParticipant;
   private final Map<String, Heard> others = new TreeMap<>();
   private List<Object> sentOfJars = List.of();
+
+  /** Every controller's, this one's included. */
+  List<String> addresses;
+
   private boolean joined;
   private long tick;
 
@@ -51,6 +55,7 @@ final class Controllers {
     this.node = node;
     this.quorumParticipant = quorumParticipant;
     settings = node.settings;
+    addresses = settings.controllers();
     network = node.environment.network();
   }
 
@@ -61,6 +66,8 @@ final class Controllers {
   void tick(boolean leading, Optional<SidecarJobs> sidecars, Optional<JarsInUse> inUse) {
     List<String> hears = List.copyOf(others.keySet());
     tick++;
+    List<String> ofEnsemble = quorumParticipant.controllers();
+    addresses = ofEnsemble.isEmpty() ? addresses : ofEnsemble;
     others.values().removeIf(heard -> tick - heard.tick > ABSENT_TICKS);
     // Only a leader's heartbeat says which jars are in use.
     boolean hasJars =
@@ -74,6 +81,7 @@ final class Controllers {
     var heartbeat =
         new Message.ControllerHeartbeat(
             self(leading),
+            addresses,
             hears,
             voting,
             listed,
@@ -88,7 +96,7 @@ final class Controllers {
       return;
     }
     sentOfJars = ofJars;
-    for (String address : settings.controllers()) {
+    for (String address : addresses) {
       if (!address.equals(network.address())) {
         Heard other = others.get(address);
         if ((other == null || !other.hearsThis) && tick % RECONNECT_TICKS == 1) {
@@ -133,7 +141,7 @@ final class Controllers {
 
   /** How many it takes to survive the loss of two disks; all, if there are fewer. */
   int enoughDisks() {
-    return Math.min(Copies.ENOUGH, settings.controllers().size());
+    return Math.min(Copies.ENOUGH, addresses.size());
   }
 
   /** How many are answering, with this one. */
@@ -165,7 +173,7 @@ final class Controllers {
   }
 
   int majority() {
-    return settings.controllers().size() / 2 + 1;
+    return addresses.size() / 2 + 1;
   }
 
   void refused(String address) {

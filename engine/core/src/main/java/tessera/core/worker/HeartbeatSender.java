@@ -63,8 +63,21 @@ final class HeartbeatSender {
     this.peers = peers;
     this.heartbeatRelays = heartbeatRelays;
     leaderlessLimit = LEADERLESS_TICKS + Math.floorMod(self.incarnation(), LEADERLESS_TICKS / 2);
-    controllers.forEach(controller -> paths.put(controller, new DirectPath()));
+    learnOf(controllers);
     route = new Message.HeartbeatRoute(self, 0, true, List.of(), List.of());
+  }
+
+  /**
+   * Takes the controllers that the cluster has gained. Those that it knows keep their addresses.
+   */
+  void learnOf(List<String> controllers) {
+    controllers.stream()
+        .skip(paths.size())
+        .forEach(added -> paths.putIfAbsent(added, new DirectPath()));
+  }
+
+  List<String> controllers() {
+    return List.copyOf(paths.keySet());
   }
 
   /** Returns whether a heartbeat is due. */

@@ -78,7 +78,7 @@ public final class WorkerNode {
   }
 
   private void tick() {
-    peers.tick(settings.controllers());
+    peers.tick(heartbeats.controllers());
     peers.requests.tick();
     executors.tick();
     store.tick();
@@ -127,8 +127,10 @@ public final class WorkerNode {
         case Message.Directives(List<Message.Directive> directives) ->
             directives.forEach(heartbeatRelay::passOn);
         case Message.Heartbeat heartbeat -> heartbeatRelay.received(from, heartbeat);
-        case Message.ControllerHeartbeat controllerHeartbeat ->
-            heartbeats.heardFrom(controllerHeartbeat.controller().address());
+        case Message.ControllerHeartbeat standby -> {
+          heartbeats.learnOf(standby.all());
+          heartbeats.heardFrom(standby.controller().address());
+        }
         case Message.HeartbeatProbe(String controller) -> {
           heartbeats.probedBy(controller);
           heartbeat();

@@ -154,6 +154,48 @@ public final class ClusterDirectory {
     }
   }
 
+  /**
+   * Names five controllers in place of three. The addresses are the two new ones, with or without
+   * the first three. On loopback, none means free ports. Doing the same again changes nothing.
+   */
+  public ClusterDirectory grow(List<String> controllers) throws IOException {
+    if (!zooKeeper.isEmpty()) {
+      throw new BadInputException(
+          "this cluster's records are in %s, so more controllers would not make them safer"
+              .formatted(zooKeeper));
+    }
+    if (ports.size() < 3) {
+      throw new BadInputException(
+          "only a cluster of three controllers can grow; make a new one with five, and move tables and serving jobs there with backup and restore");
+    }
+    List<ControllerPorts> grown = new ArrayList<>(ports.subList(0, 3));
+    List<Address> added =
+        new ArrayList<>(controllers.stream().map(String::strip).map(Address::parse).toList());
+    grown.forEach(present -> added.remove(present.rpc()));
+    if (ports.size() == 5) {
+      if (!controllers.isEmpty()
+          && !added.equals(List.of(ports.get(3).rpc(), ports.get(4).rpc()))) {
+        throw new BadInputException("this cluster has five controllers already: " + controllers());
+      }
+      return this;
+    }
+    if (controllers.isEmpty() && onLoopback()) {
+      grown.addAll(freePorts(2));
+    } else if (added.size() != 2) {
+      throw new BadInputException(
+          "--controllers must name two controllers besides %s, not %d"
+              .formatted(controllers(), added.size()));
+    } else if (added.stream().anyMatch(address -> address.loopback() != onLoopback())) {
+      throw new BadInputException(
+          "all controllers or none must be on loopback, or some could not reach the others");
+    } else {
+      grown.addAll(ControllerPorts.derive(added, ports));
+    }
+    ClusterDirectory cluster = new ClusterDirectory(path, id, List.copyOf(grown), zooKeeper);
+    cluster.writeSettings(path);
+    return cluster;
+  }
+
   public Path path() {
     return path;
   }

@@ -27,13 +27,22 @@ public record ControllerPorts(Address rpc, Address quorum, Address election, Add
 
   /** Gives each controller three more ports near its own, all distinct on any one host. */
   public static List<ControllerPorts> derive(List<Address> addresses) {
+    return derive(addresses, List.of());
+  }
+
+  /** The same, beside controllers that have their ports already. */
+  static List<ControllerPorts> derive(List<Address> addresses, List<ControllerPorts> others) {
     Set<Address> taken = new HashSet<>();
+    others.forEach(other -> taken.addAll(other.all()));
     for (Address rpc : addresses) {
       if (rpc.port() == 0) {
         throw new BadInputException("controller " + rpc + " needs a fixed port");
       }
       if (!taken.add(rpc)) {
-        throw new BadInputException("controller " + rpc + " is listed twice");
+        throw new BadInputException(
+            "controller "
+                + rpc
+                + (others.isEmpty() ? " is listed twice" : " has an address that is in use"));
       }
     }
     List<ControllerPorts> derived = new ArrayList<>();

@@ -3,6 +3,7 @@ package tessera.server.ensemble;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.apache.zookeeper.util.ServiceUtils;
@@ -15,6 +16,7 @@ import tessera.net.NettyNetwork;
 import tessera.net.Tls;
 import tessera.net.cluster.Address;
 import tessera.net.cluster.ClusterDirectory;
+import tessera.net.cluster.ControllerPorts;
 import tessera.protocol.spi.Scheduler;
 import tessera.server.metadata.Ensemble;
 import tessera.server.metadata.Session;
@@ -30,12 +32,12 @@ public final class EmbeddedEnsemble implements Ensemble {
   private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
   private static final int FAILURES_OF_A_DAMAGED_DISK = 3;
 
-  private final ClusterDirectory cluster;
+  private volatile ClusterDirectory cluster;
   private final int id;
   private final String listenHost;
   private final DataDirectory data;
   private final VoteGuard guard;
-  private final Acknowledgements acknowledgements;
+  private volatile Acknowledgements acknowledgements;
   private volatile long formerDisk;
   private volatile @Nullable EnsembleMember member;
   private volatile boolean exitRequested;
@@ -74,9 +76,20 @@ public final class EmbeddedEnsemble implements Ensemble {
     Address address = cluster.ports().get(id).recovery();
     network.listen(address.withHost(listenHost), address.host());
     network.accept(new RecoveryResponder(guard));
-    scheduler.post(new RecoveryRequester(id, cluster.ports(), guard, scheduler, network)::tick);
+    var requester = new RecoveryRequester(id, cluster.ports(), guard, scheduler, network);
+    scheduler.post(requester::tick);
+    if (cluster.ports().size() == 3) {
+      scheduler.post(new Growth(cluster, scheduler, requester, this::changeOver)::watchDirectory);
+    }
     tls.watch(scheduler);
     watchHandshakes(scheduler);
+  }
+
+  private void changeOver(ClusterDirectory grown) {
+    synchronized (guard) {
+      cluster = grown;
+      guard.outgrow();
+    }
   }
 
   private void watchHandshakes(Scheduler scheduler) {
@@ -106,7 +119,8 @@ public final class EmbeddedEnsemble implements Ensemble {
 
   @Override
   public String problem() {
-    return data.writeProblem;
+    String awaited = guard.awaited();
+    return data.writeProblem.isEmpty() && !awaited.isEmpty() ? "is " + awaited : data.writeProblem;
   }
 
   @Override
@@ -120,6 +134,11 @@ public final class EmbeddedEnsemble implements Ensemble {
   @Override
   public Optional<Copies> copies() {
     return Optional.of(acknowledgements.copies());
+  }
+
+  @Override
+  public List<String> controllers() {
+    return cluster.controllers();
   }
 
   @Override
@@ -139,6 +158,9 @@ public final class EmbeddedEnsemble implements Ensemble {
         try {
           runUntilStopped();
           failedStarts = 0;
+          if (guard.isOutgrown()) {
+            continue;
+          }
           LOG.warn("ZooKeeper stopped, and starts again; is its disk full?");
         } catch (IOException | RuntimeException e) {
           LOG.warn("ZooKeeper cannot start, and tries again: {}", rootCause(e).toString());
@@ -158,15 +180,21 @@ public final class EmbeddedEnsemble implements Ensemble {
   private void runUntilStopped() throws IOException, InterruptedException {
     exitRequested = false;
     unreadable = false;
+    List<ControllerPorts> ports = cluster.ports();
+    if (ports.size() != guard.members()) {
+      LOG.info("ZooKeeper starts again, as one of {}", ports.size());
+      guard.growTo(ports.size());
+      acknowledgements = new Acknowledgements(ports.size());
+    }
     EnsembleMember started =
-        cluster.ports().size() == 1
+        ports.size() == 1
             ? new StandaloneMember()
-            : new QuorumMember(id, cluster.ports(), listenHost, guard, acknowledgements);
+            : new QuorumMember(id, ports, listenHost, guard, acknowledgements);
     try {
       formerDisk = FormerDisk.idIn(data.files);
       started.begin(data);
       member = started;
-      while (!exitRequested && started.tend()) {
+      while (!exitRequested && !guard.isOutgrown() && started.tend()) {
         purge();
         Thread.sleep(TEND_PERIOD);
       }

@@ -118,9 +118,10 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
     data.awaitWritable();
     quorumPort.awaitReserved();
     for (Duration wait = FIRST_REPORT; !guard.awaitRecoveryReplies(wait); wait = REPORT_PERIOD) {
-      LOG.warn(
-          "waiting for the other controllers, of ids {}, which may hold writes that this disk has lost; if one is gone for good, start it again at its address with an empty state directory",
-          guard.unheard());
+      LOG.warn("this controller is {}", guard.awaited());
+    }
+    if (guard.isOutgrown()) {
+      throw new IOException("the ensemble has grown");
     }
     // Starting reads the disk again, and must not replay it over what has been read.
     setZKDatabase(new ObservedDatabase(getTxnFactory()));

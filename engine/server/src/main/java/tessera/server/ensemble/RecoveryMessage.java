@@ -27,10 +27,17 @@ final class RecoveryMessage {
   /**
    * The reply to a {@link Request}.
    *
+   * @param members how many the ensemble has that the state is of
+   * @param planned how many the member's cluster directory names
    * @param memberState empty if the member cannot read its disk
    * @param held where the asker's quorum constraint starts, if the member holds one
    */
-  record Reply(long token, Optional<MemberState> memberState, Optional<LogPosition> held) {}
+  record Reply(
+      long token,
+      int members,
+      int planned,
+      Optional<MemberState> memberState,
+      Optional<LogPosition> held) {}
 
   static <T> void send(Network.Connection connection, Class<T> type, T message) {
     connection.send(ByteBuffer.wrap(Wire.encode(type, message)), ByteBuffer.allocate(0));

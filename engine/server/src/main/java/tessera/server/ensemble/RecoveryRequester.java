@@ -38,6 +38,7 @@ final class RecoveryRequester {
   private final Scheduler scheduler;
   private final Network network;
   private final List<Other> others = new ArrayList<>();
+  private int known;
 
   RecoveryRequester(
       int self,
@@ -49,11 +50,21 @@ final class RecoveryRequester {
     this.guard = guard;
     this.scheduler = scheduler;
     this.network = network;
-    for (int id = 0; id < ports.size(); id++) {
-      if (id != self) {
-        others.add(new Other(id, ports.get(id).recovery().toString()));
+    plan(ports);
+  }
+
+  /** Polls these members too, and has the others told that this member knows of them. */
+  void plan(List<ControllerPorts> ports) {
+    for (; known < ports.size(); known++) {
+      if (known != self) {
+        others.add(new Other(known, ports.get(known).recovery().toString()));
       }
     }
+    guard.planned = known;
+  }
+
+  boolean allPlanTheSame() {
+    return others.stream().allMatch(other -> other.planned == known);
   }
 
   void tick() {
@@ -62,7 +73,7 @@ final class RecoveryRequester {
   }
 
   private ConstraintAction actionFor(Other partner) {
-    if (others.size() != 2) {
+    if (guard.members() != 3 || partner.id >= 3) {
       return ConstraintAction.NOTHING;
     }
     Other third = others.get(1 - others.indexOf(partner));
@@ -93,6 +104,9 @@ final class RecoveryRequester {
     /** Whether its last answer, on a connection that is still open, included its state. */
     private boolean answering;
 
+    /** From its last answer on a connection that is still open, if its disk works; or 0. */
+    private int planned;
+
     /** Whether its last connection was refused. */
     private boolean refusing;
 
@@ -120,7 +134,7 @@ final class RecoveryRequester {
         askedNanos = scheduler.nowNanos();
         restartsWhenAsked = guard.restarts();
         RecoveryMessage.send(connection, RecoveryMessage.Request.class, asked);
-      } else if (answering && olderThan(ANSWER_TIMEOUT, askedNanos)) {
+      } else if ((answering || planned > 0) && olderThan(ANSWER_TIMEOUT, askedNanos)) {
         connection.close();
       }
     }
@@ -134,16 +148,16 @@ final class RecoveryRequester {
       asked = null;
       token = answer.token();
       refusing = false;
-      answering = answer.memberState().isPresent();
-      diskless = !answering;
-      // Before the state, which may be all that the guard still waits for.
-      answer.held().ifPresent(position -> guard.inherit(new QuorumConstraint(id, position)));
-      if (answering) {
-        heardNanos = scheduler.nowNanos();
-        synchronized (guard) {
-          if (guard.restarts() == restartsWhenAsked) {
-            guard.hear(id, answer.memberState().orElseThrow());
-          }
+      planned = answer.memberState().isPresent() ? answer.planned() : 0;
+      synchronized (guard) {
+        answering = answer.memberState().isPresent() && answer.members() == guard.members();
+        diskless = !answering;
+        answer.held().ifPresent(position -> guard.inherit(new QuorumConstraint(id, position)));
+        if (answering) {
+          heardNanos = scheduler.nowNanos();
+        }
+        if (answering && guard.restarts() == restartsWhenAsked) {
+          guard.hear(id, answer.memberState().orElseThrow());
         }
       }
     }
@@ -152,6 +166,7 @@ final class RecoveryRequester {
     public void closed(Network.Connection ended) {
       refusing = !answering && !olderThan(REFUSAL, askedNanos);
       answering = false;
+      planned = 0;
       connection = null;
       asked = null;
     }

@@ -47,9 +47,14 @@ final class RecoveryResponder implements Network.Receiver {
         LOG.info("the third controller is gone; vouching for controller-{} if it restarts", asker);
       }
     }
-    return new RecoveryMessage.Reply(
-        token,
-        guard.memberState().filter(_ -> !guard.diskHung),
-        Optional.ofNullable(constraints.get(asker)));
+    // The state must be one of an ensemble of that size.
+    synchronized (guard) {
+      return new RecoveryMessage.Reply(
+          token,
+          guard.members(),
+          guard.planned,
+          guard.memberState().filter(_ -> !guard.diskHung),
+          Optional.ofNullable(constraints.get(asker)));
+    }
   }
 }

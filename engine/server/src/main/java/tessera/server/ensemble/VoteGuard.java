@@ -37,13 +37,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class VoteGuard {
   private final int self;
-  private final int members;
+  private int members;
   private final Map<Integer, MemberState> heard = new TreeMap<>();
   private long restarts;
+  private boolean outgrown;
   private @Nullable MemberState own;
 
   /** The member then tells nobody its state, so that the others take it for absent. */
   volatile boolean diskHung;
+
+  /** How many members this one's cluster directory names; see {@link Growth}. */
+  volatile int planned;
 
   /** Whether this member has served since it started, and so can trust its own history. */
   private boolean caughtUp;
@@ -64,6 +68,19 @@ final class VoteGuard {
   VoteGuard(int self, int members) {
     this.self = self;
     this.members = members;
+    planned = members;
+  }
+
+  synchronized int members() {
+    return members;
+  }
+
+  /** Is called while the server is stopped. Only three members make constraints. */
+  synchronized void growTo(int count) {
+    members = count;
+    outgrown = false;
+    constraint = null;
+    restart();
   }
 
   /** The member has stopped, and will trust neither its disk nor what it heard before. */
@@ -100,7 +117,17 @@ final class VoteGuard {
   }
 
   synchronized boolean awaitRecoveryReplies(Duration patience) throws InterruptedException {
-    return await(patience, this::heardEnough);
+    return await(patience, () -> outgrown || heardEnough());
+  }
+
+  /** The member is to join a larger ensemble, and so waits for this one no longer. */
+  synchronized void outgrow() {
+    outgrown = true;
+    notifyAll();
+  }
+
+  synchronized boolean isOutgrown() {
+    return outgrown;
   }
 
   /** Waits a little for fresh answers, then says whether to act on the outcome of an election. */
@@ -117,11 +144,17 @@ final class VoteGuard {
         : heard.values().stream().mapToLong(MemberState::promisedEpoch).max().orElse(0);
   }
 
-  synchronized List<Integer> unheard() {
-    return IntStream.range(0, members)
-        .filter(id -> id != self && !heard.containsKey(id))
-        .boxed()
-        .toList();
+  /** Why it cannot vote yet, in words that follow "is"; or empty. */
+  synchronized String awaited() {
+    List<Integer> unheard =
+        IntStream.range(0, members)
+            .filter(id -> id != self && !heard.containsKey(id))
+            .boxed()
+            .toList();
+    return own == null || caughtUp || heardEnough()
+        ? ""
+        : "waiting for the other controllers, of ids %s, which may hold writes that this disk has lost. Each must run with the same cluster.properties; if one is gone for good, start it again at its address with an empty state directory"
+            .formatted(unheard);
   }
 
   /** Whether another member has answered, which it does only if it can read its disk. */
@@ -174,7 +207,8 @@ final class VoteGuard {
   /** Makes a quorum constraint, if this member and the partner are the ones serving together. */
   synchronized void constrainTo(int partner) {
     MemberState theirs = heard.get(partner);
-    if (constraint != null
+    if (members != 3
+        || constraint != null
         || own == null
         || theirs == null
         || !(own.serving() && theirs.serving() && own.promisedEpoch() == theirs.promisedEpoch())) {
@@ -192,7 +226,7 @@ final class VoteGuard {
 
   /** Adopts a constraint that the partner still holds from before this member restarted. */
   synchronized void inherit(QuorumConstraint earlier) {
-    if (constraint == null) {
+    if (members == 3 && constraint == null) {
       constraint = earlier;
       notifyAll();
     }

@@ -1,0 +1,76 @@
+package tessera.server.ensemble;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.api.BadInputException;
+import tessera.net.cluster.ClusterDirectory;
+import tessera.net.cluster.ControllerPorts;
+import tessera.protocol.spi.Scheduler;
+
+/**
+ * Takes a running member from an ensemble of three to one of five.
+ *
+ * <pre>
+ * one of three --its cluster directory names five--> planning --all five plan--> one of five
+ * </pre>
+ *
+ * <p>The last step restarts ZooKeeper's server, and is safe at any time. A member's {@link
+ * VoteGuard} hears only members of an ensemble of its own size. So the five elect nobody until all
+ * have changed over, and then one who has all that the three had. The step waits only so that the
+ * three do not stop for two that have not been started.
+ */
+final class Growth {
+  private static final Logger LOG = LoggerFactory.getLogger(Growth.class);
+  private static final Duration PERIOD = Duration.ofMillis(250);
+
+  private final ClusterDirectory cluster;
+  private final Scheduler scheduler;
+  private final RecoveryRequester requester;
+  private final Consumer<ClusterDirectory> changeOver;
+
+  Growth(
+      ClusterDirectory cluster,
+      Scheduler scheduler,
+      RecoveryRequester requester,
+      Consumer<ClusterDirectory> changeOver) {
+    this.cluster = cluster;
+    this.scheduler = scheduler;
+    this.requester = requester;
+    this.changeOver = changeOver;
+  }
+
+  void watchDirectory() {
+    scheduler.schedule(PERIOD, () -> scheduler.start("read-controllers", this::read));
+  }
+
+  private void read() {
+    try {
+      ClusterDirectory now = ClusterDirectory.open(cluster.path());
+      List<ControllerPorts> ports = now.ports();
+      int before = cluster.ports().size();
+      if (now.id().equals(cluster.id())
+          && ports.size() > before
+          && ports.subList(0, before).equals(cluster.ports())) {
+        LOG.info("the controllers become {} once all of those answer", now.controllers());
+        scheduler.post(() -> awaitAll(now));
+        return;
+      }
+    } catch (IOException | BadInputException e) {
+      LOG.debug("the cluster directory may be being copied: {}", e.toString());
+    }
+    scheduler.post(this::watchDirectory);
+  }
+
+  private void awaitAll(ClusterDirectory grown) {
+    requester.plan(grown.ports());
+    if (requester.allPlanTheSame()) {
+      changeOver.accept(grown);
+    } else {
+      scheduler.schedule(PERIOD, () -> awaitAll(grown));
+    }
+  }
+}
