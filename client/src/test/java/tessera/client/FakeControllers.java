@@ -47,8 +47,8 @@ final class FakeControllers implements Scheduler, Network {
                 : script.apply(request));
   }
 
-  void standsBy(String address) {
-    scripts.put(address, _ -> Optional.of(new Reply.NotLeader()));
+  void standsBy(String address, String... all) {
+    scripts.put(address, _ -> Optional.of(new Reply.NotLeader("", List.of(all))));
   }
 
   void pause(String address) {

@@ -79,6 +79,14 @@ class LeaderConnectionTest {
   }
 
   @Test
+  void aLeaderThatWasAddedSinceIsFoundThroughAStandby() {
+    cluster.standsBy("c", "a", "b", "c", "d", "e");
+    cluster.leads("e", _ -> Optional.of(SERVED));
+
+    assertThat(ask(Duration.ofSeconds(1))).isCompletedWithValue(SERVED);
+  }
+
+  @Test
   void aCutOffLeaderThatStillClaimsTheLeadIsLeftToo() {
     cluster.leads("a", _ -> Optional.empty());
     CompletableFuture<Reply> reply = ask(Duration.ofSeconds(1));

@@ -29,9 +29,6 @@ public sealed interface Message {
    * more often.
    *
    * @param beat counts this process's heartbeats, so that copies and late ones can be told
-   * @param disk tells this state directory from any other that has had the worker's name
-   * @param seenNoChange whether this process began on an empty disk, and has been told of at most
-   *     one version since
    */
   record Heartbeat(
       Member worker,
@@ -39,10 +36,8 @@ public sealed interface Message {
       long beat,
       long pid,
       String stateDirectory,
-      long disk,
       Processes processes,
       MetadataVersion seen,
-      boolean seenNoChange,
       List<JobProgress> jobs,
       List<ReplicaReport> replicaReports,
       String diskProblem)

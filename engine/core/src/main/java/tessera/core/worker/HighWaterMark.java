@@ -3,10 +3,8 @@ package tessera.core.worker;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,14 +19,12 @@ import tessera.protocol.Wire;
 
 /**
  * The latest version of the metadata store that a worker has seen, kept on its disk. With it the
- * worker ignores a deposed leader, and a leader learns that its store has been rolled back. The
- * disk's id is kept beside it, as the name of an empty file, which has no content to damage. Runs
- * on the event loop.
+ * worker ignores a deposed leader, and a leader learns that its store has been rolled back. Runs on
+ * the event loop.
  */
 public final class HighWaterMark {
   private static final Logger LOG = LoggerFactory.getLogger(HighWaterMark.class);
   private static final int WRITE_INTERVAL_TICKS = Ticks.PER_SECOND;
-  private static final String DISK = "disk=";
 
   /** The version and a checksum of it. */
   private record Stored(MetadataVersion version, long check) {
@@ -39,29 +35,19 @@ public final class HighWaterMark {
   }
 
   private final FileStore files;
-  private final String stateDirectory;
   private final String location;
   private final Scope scope;
   private final Runnable onProblem;
   private MetadataVersion seen = new MetadataVersion(0, 0, 0);
-  private boolean seenNoChange;
   private MetadataVersion saved = seen;
   private final List<Consumer<Reply>> awaitingWrite = new ArrayList<>();
   private boolean writing;
   private int restingTicks;
   private volatile String writeProblem = "";
-  private volatile long disk;
-  private volatile boolean diskIsSaved;
 
-  /**
-   * {@code newDisk} becomes the disk's id if it has none. {@code onProblem} runs when writes begin
-   * to fail.
-   */
-  public HighWaterMark(
-      Environment environment, String stateDirectory, long newDisk, Runnable onProblem) {
+  /** {@code onProblem} runs when writes begin to fail. */
+  public HighWaterMark(Environment environment, String stateDirectory, Runnable onProblem) {
     this.onProblem = onProblem;
-    this.stateDirectory = stateDirectory;
-    disk = newDisk;
     files = environment.files();
     location = stateDirectory + "/mark";
     scope =
@@ -81,42 +67,13 @@ public final class HighWaterMark {
             }
           } catch (NoSuchFileException _) {
             // A new disk has seen nothing.
-            scope.post(() -> seenNoChange = true);
-          } finally {
-            identifyDisk();
           }
         },
         then);
   }
 
-  private void identifyDisk() throws IOException {
-    if (diskIsSaved) {
-      return;
-    }
-    Optional<String> found =
-        files.list(stateDirectory).stream()
-            .map(FileStore.Entry::name)
-            .filter(name -> name.matches(DISK + "[0-9a-f]{16}"))
-            .min(String::compareTo);
-    if (found.isPresent()) {
-      disk = HexFormat.fromHexDigitsToLong(found.get().substring(DISK.length()));
-    } else {
-      files.write(stateDirectory + "/" + DISK + HexFormat.of().toHexDigits(disk), new byte[0]);
-    }
-    diskIsSaved = true;
-  }
-
-  public long disk() {
-    return disk;
-  }
-
   public MetadataVersion seen() {
     return seen;
-  }
-
-  /** Whether this process began on an empty disk, and has taken at most one version since. */
-  public boolean seenNoChange() {
-    return seenNoChange;
   }
 
   /** Why the file cannot be written, in words that follow the worker's name; or empty. */
@@ -129,8 +86,6 @@ public final class HighWaterMark {
     if (version.term() < seen.term() || version.revision() < seen.revision()) {
       return false;
     }
-    boolean moved = !version.equals(seen);
-    seenNoChange &= !moved || seen.term() == 0;
     seen = version;
     writeIfDue();
     return true;
@@ -168,7 +123,6 @@ public final class HighWaterMark {
         "mark",
         () -> {
           try {
-            identifyDisk();
             files.write(
                 location + ".new",
                 Wire.encode(Stored.class, new Stored(version, Stored.checkOf(version))));

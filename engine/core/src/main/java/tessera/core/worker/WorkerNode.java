@@ -52,12 +52,7 @@ public final class WorkerNode {
     store = new WorkerStore(environment, peers.requests, settings.stateDirectory());
     copier = new FileCopier(environment.scheduler(), store, settings.member().name());
     tables = new ShardServer(environment.scheduler(), store);
-    highWaterMark =
-        new HighWaterMark(
-            environment,
-            settings.stateDirectory(),
-            settings.member().incarnation(),
-            this::heartbeat);
+    highWaterMark = new HighWaterMark(environment, settings.stateDirectory(), this::heartbeat);
     formerCopies = new WitnessFiles(environment, settings.stateDirectory());
     log = new LogFile(environment, settings.stateDirectory());
     Network outbound = environment.network().withoutAddress();
@@ -97,10 +92,8 @@ public final class WorkerNode {
             ++beats,
             settings.pid(),
             settings.stateDirectory(),
-            highWaterMark.disk(),
             executors.processes(),
             highWaterMark.seen(),
-            highWaterMark.seenNoChange(),
             executors.progress(),
             Stream.concat(copier.reports().stream(), store.missing().stream()).toList(),
             store.readProblem().isEmpty() ? highWaterMark.writeProblem() : store.readProblem()));

@@ -74,10 +74,8 @@ class BrokenPathsTest {
             1,
             1,
             "",
-            1,
             processes,
             new Message.MetadataVersion(1, 1, 1),
-            false,
             List.of(progress),
             List.of(),
             ""));

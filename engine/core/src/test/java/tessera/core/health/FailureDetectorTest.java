@@ -75,10 +75,8 @@ class FailureDetectorTest {
         beat,
         1,
         "",
-        1,
         Processes.NONE,
         new Message.MetadataVersion(1, 1, 1),
-        false,
         List.of(),
         List.of(),
         "");

@@ -91,7 +91,6 @@ public final class FakeCluster {
             clock.now(),
             1,
             "",
-            1,
             new Processes(
                 List.of(),
                 0,
@@ -102,7 +101,6 @@ public final class FakeCluster {
                     new Processes.Report(
                         JOB, true, Optional.empty(), false, false, Optional.empty()))),
             new Message.MetadataVersion(1, 1, 1),
-            false,
             List.of(progress),
             List.of(),
             ""));

@@ -100,6 +100,22 @@ class VoteGuardTest {
   }
 
   @Test
+  void memberOfAGrownEnsembleForgetsItsConstraintAndMustHearAllFive() throws Exception {
+    guard.setState(following(1));
+    guard.inherit(new VoteGuard.QuorumConstraint(1, LogPosition.START));
+    guard.growTo(5);
+    guard.setState(atRest(1, 5));
+    guard.inherit(new VoteGuard.QuorumConstraint(1, LogPosition.START));
+    for (int member = 1; member < 4; member++) {
+      guard.hear(member, atRest(1, 5));
+    }
+    assertThat(consents(guard, 1)).isFalse();
+    assertThat(guard.awaited()).contains("of ids [4]");
+    guard.hear(4, atRest(0, 0));
+    assertThat(consents(guard, 1)).isTrue();
+  }
+
+  @Test
   void holdRequestArrivingAfterItsReleaseIsIgnored() {
     guard.setState(leading(1));
     RecoveryResponder responder = new RecoveryResponder(guard);
