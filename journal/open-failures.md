@@ -8,7 +8,6 @@ The bugs that have a test are in [the README's known issues](../docs/known-issue
 
 - An HttpFS gateway that cannot list a file's blocks [cannot show that the file is still open](bugs/stores/webhdfs-unclosed-file-is-read-in-part.md).
 - A Parquet file without its suffix that is cut to under four bytes [passes for text](bugs/input/parquet-cut-to-its-magic-is-read-as-text.md).
-- A bare mount point with [over 100 entries](bugs/mounts/marker-hides-missing-mount-within-input.md) is not taken for one. Nor is it if [only the leader's own machine answers](bugs/mounts/paused-workers-let-restore-pass-under-mount-point.md).
 - `restore --jar` [does not check a table's value codecs](bugs/old-builds/restore-jar-with-other-partitioner-hides-keys.md).
 
 ## Leads that could give a wrong answer
@@ -21,8 +20,6 @@ The bugs that have a test are in [the README's known issues](../docs/known-issue
 
 - A job that kept 1,400 MiB failed once on a worker of 2 GiB, beside two that kept 100 MiB each. What a job keeps may be overstated.
 - If a job that has lent memory then borrows from a third, the third's shortage fails the first borrower, even if that is steady.
-- A job whose glob searches a directory that it may not list exits with 1 and a stack trace, not with 2, if it first waited for a mount.
-- Workers that come back with a mount under new names may be outvoted by their own old answers for 150 s.
 - `cluster renew` cannot replace credentials that are damaged.
 - The check for open files on WebHDFS bypasses Hadoop's failover, so one failed request costs a recovery.
 - `OverloadTest.jobThatKeepsLeavingOutWorkersBacksOff` passes with its own seed, but missed its limit of 1 s with two of twelve others.

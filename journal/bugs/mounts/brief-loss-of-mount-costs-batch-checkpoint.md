@@ -1,6 +1,6 @@
 # On one machine, a brief loss of the mount can cost a batch job its checkpoint
 
-Date: 2027-01-07. Status: open.
+Date: 2027-01-07. Status: fixed by [recording the identity of file systems](../../decisions/file-system-identity.md).
 
 **Who found it.** A tester of [the fix for deleted checkpoint directories](../job-fate/deleted-checkpoint-directory-stops-checkpoints-and-drain.md), which caused it.
 

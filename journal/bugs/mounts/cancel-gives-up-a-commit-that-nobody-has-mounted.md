@@ -1,6 +1,6 @@
 # `cancel` accepts a failed commit while no machine has its mount
 
-Date: 2027-01-06. Status: open.
+Date: 2027-01-06. Status: fixed by [recording the identity of file systems](../../decisions/file-system-identity.md).
 
 **Found by** a developer, as what [an earlier fix](missing-mount-lets-cancel-give-up-a-commit.md) leaves. A job has failed in its commit, and no machine has mounted its output. `cancel` should refuse, but goes through, so the job cannot be resumed.
 

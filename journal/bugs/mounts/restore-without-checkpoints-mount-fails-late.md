@@ -1,6 +1,6 @@
 # A restore from a machine without the mount of `--checkpoints` fails late
 
-Date: 2027-01-06. Status: open.
+Date: 2027-01-06. Status: fixed by [recording the identity of file systems](../../decisions/file-system-identity.md).
 
 **Found by** reading the code, and shown by a tester.
 

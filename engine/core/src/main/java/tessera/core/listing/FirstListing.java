@@ -24,7 +24,7 @@ import tessera.protocol.Volumes;
  * @param steps run {@link InputVolumes#step}
  */
 public record FirstListing(FileStore store, Volumes ofJob, String ownStaging, Steps steps) {
-  /** The controllers keep it in memory. A million files take about a quarter of this. */
+  /** The controllers keep it in memory. A million files take a third to a half of this. */
   private static final int MOST_BYTES = 64 << 20;
 
   /** An automounter mounts what the first one walks into. */
