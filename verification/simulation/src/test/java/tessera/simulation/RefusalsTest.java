@@ -3,6 +3,7 @@ package tessera.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,25 +28,46 @@ class RefusalsTest {
       new SingleJobRun(
           PageRank::new, List.of("--input", LINKS, "--iterations", "100"), Map.of(LINKS, ring(1)));
 
+  /** The one split's rows are on one worker, and only its death has them read again. */
   @Test
-  void anInputThatChangedBeforeAReloadIsRefused() {
-    SingleJobRun.Ending ending =
-        job.run(
-            4,
-            8,
-            1,
-            stage ->
-                atRound(
-                    stage,
-                    5,
-                    cluster -> {
-                      cluster.world().shared().put(LINKS, ring(2));
-                      cluster.workers().getLast().kill();
-                    }));
+  void anInputThatChangedBeforeAReloadIsRefusedUnlessNoneOfItIsReadAgain() {
+    SingleJobRun.Ending undisturbed = job.run(4, 8, 1, _ -> {});
+    int refused = 0;
+    for (int victim = 0; victim < 4; victim++) {
+      SingleJobRun.Ending ending = changeInputAndKill(victim);
+      if (ending.failure().isPresent()) {
+        refused++;
+        assertThat(ending.failure().get().kind()).isEqualTo(Failure.Kind.BAD_INPUT);
+        assertThat(ending.failure().get().message()).contains("changed");
+        assertThat(ending.files()).isEmpty();
+      } else {
+        assertThat(linesOf(ending)).isNotEmpty().isEqualTo(linesOf(undisturbed));
+      }
+    }
+    assertThat(refused).isEqualTo(1);
+  }
 
-    assertThat(ending.failure().orElseThrow().kind()).isEqualTo(Failure.Kind.BAD_INPUT);
-    assertThat(ending.failure().orElseThrow().message()).contains("changed");
-    assertThat(ending.files()).isEmpty();
+  private SingleJobRun.Ending changeInputAndKill(int victim) {
+    return job.run(
+        4,
+        8,
+        1,
+        stage ->
+            atRound(
+                stage,
+                5,
+                cluster -> {
+                  cluster.world().shared().put(LINKS, ring(2));
+                  cluster.workers().get(victim).kill();
+                }));
+  }
+
+  private static List<String> linesOf(SingleJobRun.Ending ending) {
+    return ending.files().entrySet().stream()
+        .filter(file -> file.getKey().contains("part-"))
+        .flatMap(file -> new String(file.getValue(), StandardCharsets.UTF_8).lines())
+        .sorted()
+        .toList();
   }
 
   @Test

@@ -155,6 +155,13 @@ public final class LocalFile implements AutoCloseable {
     return block;
   }
 
+  /** A block of a whole array that is soon garbage, and is no part of the file. */
+  public <A> Block<A> wrap(A array) {
+    Block<A> block = new Block<>(Array.getLength(array));
+    block.onHeap = array;
+    return block;
+  }
+
   /** The bytes of all blocks, except those in the memory that temporary files share. */
   public synchronized long bytes() {
     return heapBytes + diskBytes;

@@ -3,7 +3,6 @@ package tessera.core.input;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -93,10 +92,6 @@ public final class Scan {
   private BadRecords badRecords = BadRecords.NONE;
   private boolean mustReadAll;
 
-  // The splits that were read before a fault in the first load, and the workers that hold them.
-  private final BitSet kept = new BitSet();
-  private final List<Integer> keepers = new ArrayList<>();
-
   private Scan(Source source, long splitBytes) throws IOException {
     this.splitBytes = splitBytes;
     List<List<Split>> inputs = source.split(splitBytes);
@@ -129,43 +124,6 @@ public final class Scan {
     long even = Math.ceilDiv(bytesOf(large.splits), (long) SPLITS_EACH * readers);
     long splitBytes = Math.max(even, minSplitBytes);
     return splitBytes >= MAX_SPLIT_BYTES ? large : new Scan(source, splitBytes);
-  }
-
-  /**
-   * As {@link #list}, and finds the splits that workers still hold of an interrupted first load.
-   * The command must make each run {@link ScanProgress#survey}.
-   */
-  public static Scan resume(Source source, Steps steps, byte[] command) throws IOException {
-    List<ScanProgress.Held> workers =
-        Wire.decode(ScanProgress.Report.class, steps.run(command, Map.of())).workers();
-    Scan scan =
-        workers.isEmpty()
-            ? list(source, steps.placement())
-            : new Scan(source, workers.getFirst().listing().splitBytes());
-    ScanProgress.Listing listing = scan.listing();
-    for (ScanProgress.Held held : workers) {
-      // A worker that missed an epoch may hold splits that others have read since.
-      if (held.listing().equals(listing)
-          && Arrays.stream(held.splits()).noneMatch(scan.kept::get)) {
-        Arrays.stream(held.splits()).forEach(scan.kept::set);
-        scan.keepers.add(held.worker());
-      }
-    }
-    if (!scan.kept.isEmpty()) {
-      steps.note(
-          "workers still hold %d of the input's %d splits"
-              .formatted(scan.kept.cardinality(), scan.splits.size()));
-    }
-    return scan;
-  }
-
-  /** What the read of a resumed scan must pass to {@link ScanProgress#continueWith}. */
-  public byte[] attempt() {
-    return Wire.encode(ScanProgress.Attempt.class, new ScanProgress.Attempt(listing(), keepers));
-  }
-
-  private ScanProgress.Listing listing() {
-    return new ScanProgress.Listing(splitBytes, hashOfFiles(splits));
   }
 
   /** Lists an input in the same splits as an earlier load, or says that it has changed. */
@@ -284,10 +242,7 @@ public final class Scan {
    * Has every split read exactly once. The command must make each worker run a {@link ScanStep}.
    */
   public Result read(Steps steps, byte[] command) {
-    return read(
-        steps,
-        command,
-        IntStream.range(0, splits.size()).filter(each -> !kept.get(each)).toArray());
+    return read(steps, command, IntStream.range(0, splits.size()).toArray());
   }
 
   /** The same for some splits, ascending. Each is read by whichever worker claims it first. */
@@ -338,8 +293,8 @@ public final class Scan {
       results.add(new SplitResult(done.split(), done.worker(), done.outcome().report()));
     }
     results.sort(Comparator.comparingInt(SplitResult::split));
-    int[] expected = IntStream.concat(Arrays.stream(wanted), kept.stream()).sorted().toArray();
-    if (!Arrays.equals(expected, results.stream().mapToInt(SplitResult::split).toArray())) {
+
+    if (!Arrays.equals(wanted, results.stream().mapToInt(SplitResult::split).toArray())) {
       throw new IllegalStateException("a split was not read exactly once");
     }
     badRecords = badRecords.with(found);

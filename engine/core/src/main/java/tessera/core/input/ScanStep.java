@@ -99,16 +99,11 @@ public abstract class ScanStep implements Step {
 
   private final int worker;
   private final SplitQueue queue;
-  private final List<Done> done;
+  private final List<Done> done = new ArrayList<>();
 
   /** The arguments are those of {@link tessera.core.step.InputTable#step}. */
   protected ScanStep(int worker, byte[] own) {
-    this(worker, own, new ScanProgress());
-  }
 
-  /** The same for a step that adds to the progress, and reports all of it. */
-  protected ScanStep(int worker, byte[] own, ScanProgress progress) {
-    done = progress.done;
     this.worker = worker;
     queue = new SplitQueue(worker, own);
   }

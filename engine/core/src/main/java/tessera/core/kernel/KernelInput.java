@@ -31,11 +31,6 @@ public interface KernelInput extends InputTable {
   /** Called on a worker at the start of each epoch, before any step. */
   default void connect(Nodes nodes) {}
 
-  /** Whether it holds only splits of an interrupted first load, which the next one can use. */
-  default boolean canResumeLoad() {
-    return false;
-  }
-
   /** Whether it is loaded again, between rounds of serving, when a published table changes. */
   default boolean followsLatest() {
     return false;

@@ -19,8 +19,8 @@ sealed interface Request {
 
   record Whole() implements Selection {}
 
-  /** The arguments of {@link Result#blocks(int, long, long)}. */
-  record Keys(int section, long first, long last) implements Selection {}
+  /** The arguments of {@link Result#blocks(int, long, long)}, from one of the step's stages. */
+  record Keys(int part, int section, long first, long last) implements Selection {}
 
   /** For {@link Work#select}, of one of the step's stages. */
   record Question(int part, byte[] question) implements Selection {}

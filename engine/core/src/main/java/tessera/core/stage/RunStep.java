@@ -70,7 +70,10 @@ final class RunStep implements Step {
   public byte[] answer(byte[] request) {
     return switch (Wire.decode(Request.class, request)) {
       case Request.Fetch fetch ->
-          Transfer.answer(fetch, task -> select(fetch.stage(), task, fetch.selection()));
+          Transfer.answer(
+              fetch,
+              task -> select(fetch.stage(), task, fetch.selection()),
+              block -> trim(block, fetch.selection()));
       case Request.Steal steal -> backlog.answer(steal);
       case Request.BackUp backUp -> backlog.answer(backUp);
       case Request.Cancel cancel -> backlog.answer(cancel);
@@ -103,9 +106,16 @@ final class RunStep implements Step {
     Result result = results.get(stage, task);
     return switch (selection) {
       case Request.Whole _ -> result.blocks();
-      case Request.Keys(int section, long first, long last) -> result.blocks(section, first, last);
+      case Request.Keys(_, int section, long first, long last) ->
+          result.blocks(section, first, last);
       case Request.Question(int part, byte[] question) -> works.get(part).select(result, question);
     };
+  }
+
+  private Optional<Block> trim(Block block, Request.Selection selection) {
+    return selection instanceof Request.Keys keys
+        ? works.get(keys.part()).trim(block, keys.first(), keys.last())
+        : Optional.of(block);
   }
 
   private void runAll(Function<TaskThread, Optional<Backlog.Run>> source, TaskThread thread)
@@ -242,7 +252,7 @@ final class RunStep implements Step {
 
       @Override
       public List<Block> read(int input, int section, long first, long last) {
-        return gather(input, new Request.Keys(section, first, last));
+        return gather(input, new Request.Keys(entry.part(), section, first, last));
       }
 
       @Override

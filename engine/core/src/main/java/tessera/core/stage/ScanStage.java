@@ -119,7 +119,12 @@ public final class ScanStage {
       Scan.Fingerprint recorded,
       String location)
       throws IOException {
-    Scan scan = Scan.listAgain(source, recorded, location);
+    return again(stages, kind, command, Scan.listAgain(source, recorded, location), recorded);
+  }
+
+  /** The same, for an input that has been listed again already. */
+  public static ScanStage again(
+      Stages stages, String kind, byte[] command, Scan scan, Scan.Fingerprint recorded) {
     return new ScanStage(stages, Stage.of(kind, command, 0), scan, recorded);
   }
 

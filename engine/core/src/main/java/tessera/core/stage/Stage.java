@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.api.Partitioner;
 import tessera.protocol.Placement;
@@ -41,6 +42,9 @@ public final class Stage {
   private final int tasks;
   private long identity;
 
+  /** A hash of the digests that it expects. */
+  private long digested;
+
   // Set only on a copy that is about to be returned.
   List<Input> inputs = List.of();
   IntFunction<byte[]> arguments = _ -> new byte[0];
@@ -64,9 +68,14 @@ public final class Stage {
     return new Stage(kind, command, tasks, hash(hash(tasks, kind), command));
   }
 
-  /** A hash of the kind, the command, the number of tasks, and the identities of the inputs. */
+  /** A hash of the kind, the command, the number of tasks, and the inputs' versions. */
   public long identity() {
     return identity;
+  }
+
+  /** As the identity, but it also covers what was read of outside files, once that is settled. */
+  public long version() {
+    return hash(identity, digested);
   }
 
   public int tasks() {
@@ -116,7 +125,11 @@ public final class Stage {
 
   /** Results with another {@linkplain Result.Writer#digest digest} do not count. */
   Stage expecting(IntToLongFunction digestOfTask) {
-    return with(copy -> copy.digests = Optional.of(digestOfTask));
+    return with(
+        copy -> {
+          copy.digests = Optional.of(digestOfTask);
+          copy.digested = IntStream.range(0, tasks).mapToLong(digestOfTask).reduce(0, Stage::hash);
+        });
   }
 
   /** Adds a number to a hash. */
@@ -139,7 +152,7 @@ public final class Stage {
   }
 
   private Stage reading(Input input) {
-    return identifiedBy(input.stage.identity)
+    return identifiedBy(input.stage.version())
         .with(copy -> copy.inputs = Stream.concat(inputs.stream(), Stream.of(input)).toList());
   }
 
@@ -150,6 +163,7 @@ public final class Stage {
     copy.costs = costs;
     copy.dealer = dealer;
     copy.digests = digests;
+    copy.digested = digested;
     change.accept(copy);
     return copy;
   }

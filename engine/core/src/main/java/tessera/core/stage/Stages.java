@@ -42,6 +42,7 @@ public final class Stages {
 
   private final Steps steps;
   private final Holdings holdings = new Holdings();
+  private final boolean resumed;
   private final Map<Long, Command.Decision> decisions = new HashMap<>();
 
   /** The stages that this epoch has asked for, and all that they read. */
@@ -52,6 +53,7 @@ public final class Stages {
     this.steps = steps;
     Command.Report held = run(new Command.Survey(), Map.of());
     holdings.addAll(held.holdings());
+    resumed = !held.holdings().isEmpty();
     // A decision that reached only some workers may have been made again without them.
     Comparator<Command.Decision> byKeepers =
         Comparator.comparingInt(Command.Decision::keepers)
@@ -63,6 +65,11 @@ public final class Stages {
 
   public Placement placement() {
     return steps.placement();
+  }
+
+  /** Whether workers held any result when this epoch began. */
+  public boolean isResumed() {
+    return resumed;
   }
 
   /** See {@link Steps#note}. */
@@ -190,6 +197,13 @@ public final class Stages {
     drop(stage -> !used.contains(stage));
   }
 
+  /** Counts a stage, and all that it reads, as used by this epoch. */
+  public void use(Stage stage) {
+    if (used.add(stage.identity())) {
+      stage.inputs.forEach(input -> use(input.stage()));
+    }
+  }
+
   private void drop(LongPredicate which) {
     long[] stages = holdings.stages().stream().mapToLong(Long::longValue).filter(which).toArray();
     if (stages.length > 0) {
@@ -201,12 +215,6 @@ public final class Stages {
   private Lineage lineage(Stage... stages) {
     Arrays.stream(stages).forEach(this::use);
     return new Lineage(holdings, placement());
-  }
-
-  private void use(Stage stage) {
-    if (used.add(stage.identity())) {
-      stage.inputs.forEach(input -> use(input.stage()));
-    }
   }
 
   private void run(Lineage lineage) {

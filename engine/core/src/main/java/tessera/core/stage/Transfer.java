@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import tessera.core.input.LocalFile;
 import tessera.core.step.TaskThread;
@@ -79,7 +80,10 @@ final class Transfer {
   }
 
   /** The holder's side, given the selected blocks of each task. */
-  static byte[] answer(Request.Fetch request, IntFunction<List<Block>> selected) {
+  static byte[] answer(
+      Request.Fetch request,
+      IntFunction<List<Block>> selected,
+      Function<Block, Optional<Block>> trimmed) {
     List<Block> chosen = new ArrayList<>();
     int bytes = 0;
     int tasksDone = 0;
@@ -87,8 +91,9 @@ final class Transfer {
     while (tasksDone < request.tasks().length && bytes < request.maxBytes()) {
       List<Block> blocks = selected.apply(request.tasks()[tasksDone]);
       for (; sent < blocks.size() && bytes < request.maxBytes(); sent++) {
-        chosen.add(blocks.get(sent));
-        bytes += HEADER_BYTES + blocks.get(sent).bytes().length();
+        Optional<Block> block = trimmed.apply(blocks.get(sent));
+        block.ifPresent(chosen::add);
+        bytes += block.map(each -> HEADER_BYTES + each.bytes().length()).orElse(0);
       }
       if (sent == blocks.size()) {
         tasksDone++;

@@ -2,6 +2,7 @@ package tessera.core.stage;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 
 /** What the tasks of a stage do. A worker makes one for each step in which the stage runs. */
 @FunctionalInterface
@@ -26,6 +27,14 @@ public interface Work {
     throw new UnsupportedOperationException("this stage reads by section and key");
   }
 
+  /**
+   * May replace a block of an input that this worker is about to send for another's {@link
+   * Task#read} by one without the keys that are not wanted, or by none.
+   */
+  default Optional<Block> trim(Block block, long first, long last) {
+    return Optional.of(block);
+  }
+
   /** The same tasks, on at most so many threads. */
   default Work atMost(int threads) {
     Work all = this;
@@ -38,6 +47,11 @@ public interface Work {
       @Override
       public List<Block> select(Result result, byte[] question) {
         return all.select(result, question);
+      }
+
+      @Override
+      public Optional<Block> trim(Block block, long first, long last) {
+        return all.trim(block, first, last);
       }
 
       @Override

@@ -19,7 +19,7 @@ public interface InputTable {
    *
    * @param recorded what this returned before, if that was recorded. The table must then come out
    *     exactly as it did, or {@link tessera.api.BadInputException} must say that the input
-   *     changed. If there is none, workers may use only splits that they have parsed
+   *     changed. If there is none, what they hold may be of other files, or cut otherwise
    */
   Loaded load(Steps steps, Optional<Loaded> recorded) throws IOException;
 

@@ -3,19 +3,27 @@ package tessera.graph.build;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
+import java.util.BitSet;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import tessera.core.input.LocalFile;
+import tessera.core.step.Aborted;
 import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
+import tessera.core.task.Scope;
 import tessera.graph.GraphInput;
 import tessera.graph.ids.Bits;
 import tessera.graph.ids.Partitioning;
@@ -40,8 +48,11 @@ import tessera.graph.rows.StoredRows;
  * Builds the edge layout of the partitions that a worker loads together, a <em>group</em>, from
  * their rows: a draft at first, which {@link KeyExchange} completes. The package comment lists the
  * stages. Their classes fill its fields, from several threads.
+ *
+ * <p>The end of an epoch only pauses it. Its loops stop between items, or between blocks of rows,
+ * and the next epoch goes on from there.
  */
-public final class GroupBuilder {
+final class GroupBuilder {
   private static final int SAMPLED_TARGETS = 1 << 16;
   private static final int REPORTED_TARGETS = 8;
 
@@ -71,7 +82,6 @@ public final class GroupBuilder {
   /** Targets are listed for sending values, and to find sinks. An undirected graph has none. */
   final boolean needsTargets;
 
-  final GroupFiles files;
   final LocalFile temporary;
   final List<PartitionDraft> partitions = new ArrayList<>();
   final List<PopularTarget> popular = new ArrayList<>();
@@ -90,88 +100,210 @@ public final class GroupBuilder {
   /** A sum, so that the order in which threads add keys does not matter. */
   private long keyFingerprint;
 
-  /** Makes the draft. The rows are in the order of their partitions, and can be read no more. */
-  public GroupBuilder(
+  /** The partitions that the worker still owns. The others' edges are carried along. */
+  final BitSet owned = new BitSet();
+
+  /** By partition, those whose vertices have their indexes. */
+  final Map<Integer, EdgePartition> numbered = new ConcurrentSkipListMap<>();
+
+  /** By the number of a route, a bit for each of its keys that is a sink. */
+  final Map<Integer, long[]> sinks = new ConcurrentHashMap<>();
+
+  /** Whether every owner of its keys has replied. */
+  boolean hasAllSinks;
+
+  private final List<StoredRows> rows;
+  private final Sources[] sources;
+  private @Nullable GroupFiles files;
+  private @Nullable SecondPass secondPass;
+  private boolean hasRuns;
+  private final Map<Integer, List<TargetBlock>> targetBlocks = new ConcurrentSkipListMap<>();
+
+  /** The heap that its blocks are expected to take, which later drafts leave to it. */
+  private long claimedBytes;
+
+  /** The items that each loop has finished. */
+  private final Map<Loop, Set<Integer>> finished = new EnumMap<>(Loop.class);
+
+  /** Whether anything but the end of an epoch has stopped it, perhaps halfway through a change. */
+  private volatile boolean broken;
+
+  private enum Loop {
+    SOURCES,
+    SOURCE_BLOCKS,
+    KEYS,
+    TARGET_BLOCKS
+  }
+
+  /** Each builder takes one partition after another, on whichever thread runs it. */
+  private record SecondPass(
+      TargetBuckets buckets, @Nullable SourceBlockBuilder[] builders, AtomicInteger begun) {}
+
+  /** Nothing is built yet. The rows are in the order of their partitions. */
+  GroupBuilder(
       GraphInput input,
       boolean hasWeights,
       BlockSizes sizes,
       LocalGraph graph,
-      List<StoredRows> rows,
-      TaskThreads threads)
-      throws IOException {
+      List<StoredRows> rows) {
     this.input = input;
     this.hasWeights = hasWeights;
     this.sizes = sizes;
     this.graph = graph;
+    this.rows = rows;
     sendsAlong = input.use().sendsAlong();
     weighs = sendsAlong && hasWeights;
     needsTargets = sendsAlong || !input.undirected();
     temporary = graph.createTemporaryFile();
-    Runnable discard = temporary::close;
+    sources = new Sources[rows.size()];
+    rows.forEach(each -> owned.set(each.partition()));
+    Arrays.stream(Loop.values()).forEach(loop -> finished.put(loop, ConcurrentHashMap.newKeySet()));
+  }
+
+  /** Makes the draft, or what is left of it. The others are the worker's earlier drafts. */
+  void draft(List<GroupBuilder> others, TaskThreads threads) throws IOException {
+    guarded(
+        () -> {
+          resume(
+              Loop.SOURCES,
+              threads,
+              sources.length,
+              (thread, item) -> sources[item] = findSources(rows.get(item), thread));
+          if (files == null) {
+            files = createFiles(others, threads);
+            for (int item = 0; item < sources.length; item++) {
+              partitions.add(emptyDraft(rows.get(item).partition(), sources[item]));
+            }
+          }
+          if (!hasRuns) {
+            buildSourceBlocks(threads);
+          }
+          Map<Integer, TargetBlockBuilder> finders = new ConcurrentHashMap<>();
+          resume(
+              Loop.KEYS,
+              threads,
+              runs.size(),
+              (thread, run) -> builderOf(thread, finders).findKeys(runs.get(run)));
+        });
+  }
+
+  GroupFiles files() {
+    return Objects.requireNonNull(files);
+  }
+
+  /** Forgets the other partitions, and says whether to go on with it. */
+  boolean keepOnly(IntPredicate kept) {
+    rows.stream().mapToInt(StoredRows::partition).filter(kept.negate()).forEach(owned::clear);
+    long keptEdges =
+        rows.stream()
+            .filter(each -> owned.get(each.partition()))
+            .mapToLong(StoredRows::edges)
+            .sum();
+    return !broken && !owned.isEmpty() && PartitionGroup.isWorthKeeping(keptEdges, edges());
+  }
+
+  /** The owned partitions that are numbered. */
+  List<EdgePartition> members() {
+    return numbered.values().stream().filter(each -> owned.get(each.partition())).toList();
+  }
+
+  /** Grows as the work goes on. */
+  long progress() {
+    return finished.values().stream().mapToLong(Set::size).sum()
+        + partitions.stream().mapToLong(each -> each.blocks().size()).sum()
+        + numbered.size();
+  }
+
+  private long edges() {
+    return rows.stream().mapToLong(StoredRows::edges).sum();
+  }
+
+  /** Runs the items that no earlier epoch has finished. */
+  private void resume(Loop loop, TaskThreads threads, int items, TaskThreads.Work work)
+      throws IOException {
+    Set<Integer> done = Objects.requireNonNull(finished.get(loop));
+    int[] left = IntStream.range(0, items).filter(item -> !done.contains(item)).toArray();
+    threads.forEach(
+        left.length,
+        (thread, at) ->
+            guarded(
+                () -> {
+                  work.run(thread, left[at]);
+                  done.add(left[at]);
+                }));
+  }
+
+  private void guarded(Scope.Body change) throws IOException {
     try {
-      Sources[] sources = new Sources[rows.size()];
-      threads.forEach(
-          sources.length, (thread, item) -> sources[item] = findSources(rows.get(item), thread));
-      files = createFiles(sources, threads);
-      discard = this::discard;
-      fill(rows, sources, threads);
-      discard = () -> {};
-    } finally {
-      discard.run();
+      change.run();
+    } catch (IOException | RuntimeException | Error e) {
+      if (!(e instanceof Aborted)) {
+        broken = true;
+      }
+      throw e;
     }
   }
 
-  private Sources findSources(StoredRows rows, TaskThread thread) throws IOException {
-    return new Sources(
-        rows.open(StoredRows.Reading.WITHOUT_TARGETS, thread),
-        Math.clamp(rows.edges(), 1, sizes.blockVertices()),
-        hasWeights,
-        temporary,
-        degreeHistogram,
-        thread::checkAborted);
+  private TargetBlockBuilder builderOf(TaskThread thread, Map<Integer, TargetBlockBuilder> all) {
+    return all.computeIfAbsent(thread.index(), _ -> new TargetBlockBuilder(this));
   }
 
-  private GroupFiles createFiles(Sources[] sources, TaskThreads threads) {
-    long edges = Arrays.stream(sources).mapToLong(each -> each.edges).sum();
-    int forms = input.use() == GraphInput.Use.BOTH ? 2 : 1;
-    long room = graph.makeRoom(Arrays.stream(sources).mapToLong(s -> s.count).sum());
+  private Sources findSources(StoredRows partition, TaskThread thread) throws IOException {
+    return new Sources(
+        partition.open(false, thread::checkAborted),
+        Math.clamp(partition.edges(), 1, sizes.blockVertices()),
+        hasWeights,
+        temporary,
+        degreeHistogram);
+  }
+
+  private GroupFiles createFiles(List<GroupBuilder> others, TaskThreads threads) {
+    long newSources =
+        others.stream()
+            .flatMap(group -> group.partitions.stream().map(PartitionDraft::sources))
+            .mapToLong(each -> each.count)
+            .sum();
+    newSources += Arrays.stream(sources).mapToLong(each -> each.count).sum();
+    long room = graph.makeRoom(newSources);
     // The other half of the heap is for the rows, the temporary file and the buckets' chunks.
     long sorting = threads.count() * sizes.sortBytes();
     long besideSorting = graph.budget().heapBytes() / 2 - EXECUTOR_BYTES - sorting;
-    return GroupFiles.create(
-        graph.files(),
-        forms * edges * (EDGE_BYTES + (hasWeights ? Double.BYTES : 0)),
+    long allowed =
         Math.min(
-            room, Math.max(besideSorting, (long) (MIN_LAYOUT_HEAP * graph.budget().heapBytes()))));
+            room, Math.max(besideSorting, (long) (MIN_LAYOUT_HEAP * graph.budget().heapBytes())));
+    allowed = Math.max(0, allowed - others.stream().mapToLong(each -> each.claimedBytes).sum());
+    int forms = input.use() == GraphInput.Use.BOTH ? 2 : 1;
+    long expected = forms * edges() * (EDGE_BYTES + (hasWeights ? Double.BYTES : 0));
+    claimedBytes = Math.min(allowed, 2 * expected);
+    return GroupFiles.create(graph.files(), expected, allowed);
   }
 
-  private void fill(List<StoredRows> rows, Sources[] sources, TaskThreads threads)
-      throws IOException {
-
-    for (int item = 0; item < sources.length; item++) {
-      partitions.add(emptyDraft(rows.get(item).partition(), sources[item]));
+  private void buildSourceBlocks(TaskThreads threads) throws IOException {
+    if (secondPass == null) {
+      var builders = new SourceBlockBuilder[Math.min(threads.count(), partitions.size())];
+      secondPass = new SecondPass(cutBuckets(threads), builders, new AtomicInteger());
     }
-    TargetBuckets buckets = cutBuckets(rows, threads);
-    int hubDegree = leastHubDegree();
-    @Nullable SourceBlockBuilder[] builders = new SourceBlockBuilder[threads.count()];
-    threads.forEach(
-        partitions.size(),
+    SecondPass pass = secondPass;
+    resume(
+        Loop.SOURCE_BLOCKS,
+        threads,
+        pass.builders.length,
         (thread, item) -> {
-          SourceBlockBuilder builder = builders[thread.index()];
+          SourceBlockBuilder builder = pass.builders[item];
           if (builder == null) {
-            builder = new SourceBlockBuilder(this, buckets, hubDegree, threads.count());
-            builders[thread.index()] = builder;
+            builder = new SourceBlockBuilder(this, pass.buckets, leastHubDegree(), threads.count());
+            pass.builders[item] = builder;
           }
-          builder.build(partitions.get(item), rows.get(item), thread);
+          builder.proceed(thread);
+          for (int next; (next = pass.begun.getAndIncrement()) < partitions.size(); ) {
+            builder.begin(partitions.get(next), rows.get(next));
+            builder.proceed(thread);
+          }
+          builder.flush();
+          pass.builders[item] = null;
         });
-    List<SourceBlockBuilder> used = Arrays.stream(builders).filter(Objects::nonNull).toList();
-    threads.forEach(used.size(), (_, item) -> used.get(item).flush());
-    rows.forEach(StoredRows::releaseBuffers);
-    buckets.addTo(this);
-    List<TargetBlockBuilder> finders =
-        Stream.generate(() -> new TargetBlockBuilder(this)).limit(threads.count()).toList();
-    threads.forEach(
-        runs.size(), (thread, run) -> finders.get(thread.index()).findKeys(runs.get(run)));
+    pass.buckets.addTo(this);
+    hasRuns = true;
   }
 
   private PartitionDraft emptyDraft(int partition, Sources sources) {
@@ -184,14 +316,14 @@ public final class GroupBuilder {
         range < 0 ? 0 : partitioning.mostIn(range),
         sources,
         new ArrayList<>(),
-        input.use().follows() ? graph.createCsrEdges(partition, files.edges(), hasWeights) : null);
+        input.use().follows()
+            ? graph.createCsrEdges(partition, files().edges(), hasWeights)
+            : null);
   }
 
   /** Samples the targets, which also shows the popular ones. */
-  private TargetBuckets cutBuckets(List<StoredRows> rows, TaskThreads threads) throws IOException {
-    long edges = partitions.stream().mapToLong(each -> each.sources().edges).sum();
-    // The sample is drawn from all stored rows, of which changes may replace nearly all.
-    long stride = Math.max(1, rows.stream().mapToLong(StoredRows::edges).sum() / SAMPLED_TARGETS);
+  private TargetBuckets cutBuckets(TaskThreads threads) throws IOException {
+    long stride = Math.max(1, edges() / SAMPLED_TARGETS);
     long[][] samples = new long[rows.size()][];
     threads.forEach(
         samples.length, (_, item) -> samples[item] = rows.get(item).sampleTargets(stride));
@@ -205,7 +337,7 @@ public final class GroupBuilder {
       }
     }
     long[] all = Bits.sortUnsigned(Arrays.stream(samples).flatMapToLong(Arrays::stream).toArray());
-    popular.addAll(PopularTarget.among(all, edges, REPORTED_TARGETS));
+    popular.addAll(PopularTarget.among(all, edges(), REPORTED_TARGETS));
     return new TargetBuckets(this, Bits.sortUnsigned(external.build().toArray()), stride);
   }
 
@@ -222,16 +354,16 @@ public final class GroupBuilder {
   }
 
   /** See {@link PartitionGroup#identity}. */
-  public synchronized long identity() {
+  synchronized long identity() {
     return partitions.stream()
         .mapToLong(PartitionDraft::partition)
         .reduce(keyFingerprint, Bits::fold);
   }
 
   /** Deletes the files of a draft that will not be completed. */
-  public void discard() {
+  void discard() {
     temporary.close();
-    files.close();
+    Optional.ofNullable(files).ifPresent(GroupFiles::close);
   }
 
   /** Cuts ascending ids into blocks of keys, which become the group's, and returns those. */
@@ -247,7 +379,7 @@ public final class GroupBuilder {
       while (end < limit && Long.compareUnsigned(ids[end], last) <= 0) {
         end++;
       }
-      IdBlock packed = IdBlock.write(ids, first, end, files.seldomRead());
+      IdBlock packed = IdBlock.write(ids, first, end, files().seldomRead());
       int route = routeNumbers.getAsInt();
       blocks.add(new KeyBlock(ranges.partition(range), route, packed));
       CRC32C checksum = new CRC32C();
@@ -261,27 +393,27 @@ public final class GroupBuilder {
     return blocks;
   }
 
-  /**
-   * The last stage.
-   *
-   * @param sinks by the number of a route, a bit for each of its keys
-   */
-  PartitionGroup complete(
-      List<EdgePartition> members, Map<Integer, long[]> sinks, TaskThreads threads)
-      throws IOException {
-    List<TargetBlockBuilder> builders =
-        Stream.generate(() -> new TargetBlockBuilder(this)).limit(threads.count()).toList();
-    List<List<TargetBlock>> byRun = new ArrayList<>(Collections.nCopies(runs.size(), List.of()));
-    threads.forEach(
+  /** The last stage, once it has all sinks. */
+  void buildTargetBlocks(TaskThreads threads) throws IOException {
+    Map<Integer, TargetBlockBuilder> builders = new ConcurrentHashMap<>();
+    resume(
+        Loop.TARGET_BLOCKS,
+        threads,
         sendsAlong ? runs.size() : 0,
-        (thread, run) -> byRun.set(run, builders.get(thread.index()).build(runs.get(run), sinks)));
-    List<TargetBlock> blocks = byRun.stream().flatMap(List::stream).toList();
+        (thread, run) ->
+            targetBlocks.put(run, builderOf(thread, builders).build(runs.get(run), sinks)));
+  }
+
+  /** What it has built. It cannot be used afterwards. */
+  PartitionGroup complete() {
+    temporary.close();
+    List<TargetBlock> blocks = targetBlocks.values().stream().flatMap(List::stream).toList();
     return new PartitionGroup(
         identity(),
-        members,
-        members.stream().mapToLong(EdgePartition::edges).sum(),
+        members(),
+        edges(),
         new ExternalEdges(tiles.get(), hubs.get(), blocks, popularRoutes, keys, popular),
-        files);
+        files());
   }
 
   /**

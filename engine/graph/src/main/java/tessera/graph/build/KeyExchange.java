@@ -6,18 +6,16 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import tessera.core.input.LocalFile;
 import tessera.core.step.Step;
 import tessera.core.step.TaskThread;
@@ -45,8 +43,8 @@ import tessera.protocol.Wire;
  * replies: the owners tell new groups which of their keys are sinks. Those make their target blocks
  * </pre>
  *
- * <p>The worker's {@link LocalGraph} changes only at the very end of the second step. If the epoch
- * ends before that, {@link #discard} deletes what was built.
+ * <p>Each partition keeps its vertices and routes as soon as it has them, and each draft its
+ * replies and target blocks. If the epoch ends, the next repeats only what is still lacking.
  */
 public final class KeyExchange {
   private static final int NO_REPLY = -1;
@@ -60,48 +58,40 @@ public final class KeyExchange {
    */
   public record Command(long[] groups, long[] newGroups, int[] newPartitions) {}
 
-  /** The report of the second step: what the workers hold in all. */
-  public record Report(long vertices, long edges) {}
-
   /** A message of the first step. {@code replyTo} is a worker, or {@link #NO_REPLY}. */
   private record Keys(long group, int replyTo, KeyBlock block) {}
 
   /** A message of the second step, with a bit for each key. */
-  private record Reply(int worker, int route, long[] sinks) {}
+  private record Reply(int worker, long group, int route, long[] sinks) {}
 
   private final GraphInput input;
   private final LocalGraph graph;
-  private @Nullable GroupBuilder draft;
+  private final List<GroupBuilder> drafts;
   private final Placement placement;
   private final int worker;
   private final Command command;
   private final LocalFile receivedIds;
 
-  // By partition.
+  /** By partition. */
   private final Map<Integer, List<Keys>> received = new TreeMap<>();
-  private final Map<Integer, EdgePartition> completed = new ConcurrentSkipListMap<>();
-  private final Map<Integer, List<RoutingTable.Entry>> routes = new ConcurrentSkipListMap<>();
 
   private final Queue<Reply> replies = new ConcurrentLinkedQueue<>();
 
-  /** By the number of a route. */
-  private final Map<Integer, long[]> sinks = new ConcurrentHashMap<>();
+  /** The drafts that lack replies, by their identities. */
+  private final Map<Long, GroupBuilder> asking = new HashMap<>();
 
-  /** Takes over the draft, if the worker has new partitions. */
-  public KeyExchange(
-      GraphInput input,
-      LocalGraph graph,
-      Optional<GroupBuilder> draft,
-      Placement placement,
-      int worker,
-      Command command) {
-    this.input = input;
-    this.graph = graph;
-    this.draft = draft.orElse(null);
+  /** For one epoch, once the builder's drafts have their keys. */
+  public KeyExchange(GraphBuilder builder, Placement placement, int worker, Command command) {
+    input = builder.input;
+    graph = builder.graph;
+    drafts = builder.drafts;
     this.placement = placement;
     this.worker = worker;
     this.command = command;
     receivedIds = graph.createTemporaryFile();
+    drafts.stream()
+        .filter(each -> !each.hasAllSinks)
+        .forEach(each -> asking.put(each.identity(), each));
   }
 
   /** The first step, whose report is empty. */
@@ -109,21 +99,20 @@ public final class KeyExchange {
     return new KeysStep();
   }
 
-  /** The second step, which gives a {@link Report}. */
-  public Step replies() {
-    return new RepliesStep();
+  /** The second step, which reports an {@link Inventory}. */
+  public Step replies(Supplier<Inventory> afterwards) {
+    return new RepliesStep(afterwards);
   }
 
-  /** Does nothing if the second step has finished. */
+  /** Deletes the keys of a first step that was aborted. */
   public void discard() {
     receivedIds.close();
-    Optional.ofNullable(draft).ifPresent(GroupBuilder::discard);
   }
 
   private TaskThreads building(TaskThreads threads) {
     long heapBytes = graph.budget().heapBytes();
     long sources =
-        Stream.ofNullable(draft)
+        drafts.stream()
             .flatMap(group -> group.partitions.stream())
             .mapToLong(each -> each.sources().count)
             .max()
@@ -153,20 +142,29 @@ public final class KeyExchange {
       Arrays.stream(command.newPartitions).forEach(newPartitions::set);
       List<Keys> wanted = new ArrayList<>();
       for (PartitionGroup group : graph.groups()) {
-        boolean toAll = Arrays.binarySearch(command.newGroups, group.identity()) >= 0;
-        group.external().keys().stream()
-            .filter(block -> toAll || newPartitions.get(block.partition()))
-            .forEach(block -> wanted.add(new Keys(group.identity(), NO_REPLY, block)));
+        addWanted(group.identity(), group.external().keys(), new BitSet(), newPartitions, wanted);
       }
-      if (draft != null) {
-        long identity = draft.identity();
-        BitSet inRuns = new BitSet();
-        draft.runs.forEach(run -> run.keys.forEach(block -> inRuns.set(block.route())));
-        for (KeyBlock block : draft.keys) {
-          wanted.add(new Keys(identity, inRuns.get(block.route()) ? worker : NO_REPLY, block));
+      for (GroupBuilder draft : drafts) {
+        BitSet asked = new BitSet();
+        if (!draft.hasAllSinks) {
+          draft.runs.forEach(run -> run.keys.forEach(block -> asked.set(block.route())));
         }
+        addWanted(draft.identity(), draft.keys, asked, newPartitions, wanted);
       }
       return wanted;
+    }
+
+    /** {@code asked} has the routes whose keys need a reply. */
+    private void addWanted(
+        long group, List<KeyBlock> blocks, BitSet asked, BitSet newPartitions, List<Keys> wanted) {
+      boolean toAll = Arrays.binarySearch(command.newGroups, group) >= 0;
+      for (KeyBlock block : blocks) {
+        if (asked.get(block.route())) {
+          wanted.add(new Keys(group, worker, block));
+        } else if (toAll || newPartitions.get(block.partition())) {
+          wanted.add(new Keys(group, NO_REPLY, block));
+        }
+      }
     }
 
     private int ownerOf(Keys keys) {
@@ -214,19 +212,13 @@ public final class KeyExchange {
       long sortBytes = graph.budget().heapBytes() / 4 / threads.count();
       List<VertexNumbering> numberings =
           Stream.generate(() -> new VertexNumbering(sortBytes)).limit(threads.count()).toList();
-      GroupBuilder group = draft;
-      if (group != null) {
+      for (GroupBuilder draft : drafts) {
+        List<PartitionDraft> owned =
+            draft.partitions.stream().filter(each -> draft.owned.get(each.partition())).toList();
         threads.forEach(
-            group.partitions.size(),
-            (thread, item) -> {
-              VertexNumbering numbering = numberings.get(thread.index());
-              PartitionDraft own = group.partitions.get(item);
-              List<IdBlock> keys =
-                  keysFor(own.partition()).stream().map(each -> each.block.ids()).toList();
-              EdgePartition partition = numbering.complete(own, group, keys, thread);
-              completed.put(partition.partition(), partition);
-              route(partition, numbering, group.files, thread);
-            });
+            owned.size(),
+            (thread, item) ->
+                numberAndRoute(owned.get(item), draft, numberings.get(thread.index()), thread));
       }
       for (PartitionGroup earlier : graph.groups()) {
         threads.forEach(
@@ -243,6 +235,18 @@ public final class KeyExchange {
       return new byte[0];
     }
 
+    private void numberAndRoute(
+        PartitionDraft own, GroupBuilder draft, VertexNumbering numbering, TaskThread thread) {
+      EdgePartition partition = draft.numbered.get(own.partition());
+      if (partition == null) {
+        List<IdBlock> keys =
+            keysFor(own.partition()).stream().map(each -> each.block.ids()).toList();
+        partition = numbering.complete(own, draft, keys, thread);
+        draft.numbered.put(own.partition(), partition);
+      }
+      route(partition, numbering, draft.files(), thread);
+    }
+
     private List<Keys> keysFor(int partition) {
       return received.getOrDefault(partition, List.of());
     }
@@ -256,6 +260,10 @@ public final class KeyExchange {
       for (Keys keys :
           input.use().sendsAlong() ? keysFor(partition.partition()) : List.<Keys>of()) {
         thread.checkAborted();
+        boolean isNew = Arrays.binarySearch(partition.routing().groups(), keys.group) < 0;
+        if (!isNew && keys.replyTo == NO_REPLY) {
+          continue;
+        }
         int count = keys.block.ids().count();
         int[] vertices = numbering.lookUp(keys.block.ids(), partition.vertices());
         long[] isSink = new long[Math.ceilDiv(count, Long.SIZE)];
@@ -267,14 +275,16 @@ public final class KeyExchange {
           isSink[key >>> 6] |= (long) sink << key;
           sinkCount += sink;
         }
-        entries.add(entry(keys, false, toSources, count - sinkCount, files.routes()));
-        entries.add(entry(keys, true, toSinks, sinkCount, files.seldomRead()));
+        if (isNew) {
+          entries.add(entry(keys, false, toSources, count - sinkCount, files.routes()));
+          entries.add(entry(keys, true, toSinks, sinkCount, files.seldomRead()));
+        }
         if (keys.replyTo != NO_REPLY) {
-          replies.add(new Reply(keys.replyTo, keys.block.route(), isSink));
+          replies.add(new Reply(keys.replyTo, keys.group, keys.block.route(), isSink));
         }
       }
       partition.vertices().dropDirectory();
-      routes.put(partition.partition(), entries);
+      partition.routing().update(entries, command.groups);
     }
 
     private static RoutingTable.Entry entry(
@@ -293,6 +303,12 @@ public final class KeyExchange {
   }
 
   private final class RepliesStep implements Step {
+    private final Supplier<Inventory> afterwards;
+
+    RepliesStep(Supplier<Inventory> afterwards) {
+      this.afterwards = afterwards;
+    }
+
     @Override
     public void run(TaskThreads threads) throws IOException {
       List<Reply> messages = inSendingOrder(List.copyOf(replies), Reply::worker);
@@ -300,9 +316,9 @@ public final class KeyExchange {
           messages.size(),
           (thread, item) -> {
             Reply reply = messages.get(item);
-            int bytes = Integer.BYTES + Long.BYTES * reply.sinks.length;
+            int bytes = Long.BYTES + Integer.BYTES + Long.BYTES * reply.sinks.length;
             ByteBuffer message = thread.message(reply.worker, bytes);
-            message.putInt(reply.route);
+            message.putLong(reply.group).putInt(reply.route);
             Arrays.stream(reply.sinks).forEach(message::putLong);
             thread.send();
           });
@@ -312,45 +328,29 @@ public final class KeyExchange {
     @Override
     public void receive(ByteBuffer message) {
 
+      GroupBuilder draft = Objects.requireNonNull(asking.get(message.getLong()));
       int route = message.getInt();
       long[] bits = new long[message.remaining() / Long.BYTES];
       message.asLongBuffer().get(bits);
-      sinks.put(route, bits);
+      draft.sinks.put(route, bits);
     }
 
     @Override
     public byte[] finish(TaskThreads allThreads) throws IOException {
-      TaskThreads threads = building(allThreads);
-      List<PartitionGroup> added = new ArrayList<>();
-      if (draft != null) {
-        List<EdgePartition> members =
-            draft.partitions.stream()
-                .map(each -> Objects.requireNonNull(completed.get(each.partition())))
-                .toList();
-        added.add(draft.complete(members, sinks, threads));
-        draft.temporary.close();
+      drafts.forEach(draft -> draft.hasAllSinks = true);
+      for (GroupBuilder draft : drafts) {
+        draft.buildTargetBlocks(building(allThreads));
       }
       // Nothing from here on can be aborted.
-      draft = null;
-      graph.update(added, routes, command.groups);
-      sinks.clear();
-      completed.clear();
-      routes.clear();
-      List<EdgePartition> all = graph.partitions();
-      return Wire.encode(
-          Report.class,
-          new Report(
-              all.stream().mapToLong(partition -> partition.vertices().count()).sum(),
-              all.stream().mapToLong(EdgePartition::edges).sum()));
+      List<GroupBuilder> built = List.copyOf(drafts);
+      drafts.clear();
+      graph.add(built.stream().map(GroupBuilder::complete).toList());
+      return Wire.encode(Inventory.class, afterwards.get());
     }
 
     @Override
     public byte[] combine(byte[] report, byte[] other) {
-      return Wire.combine(
-          Report.class,
-          report,
-          other,
-          (a, b) -> new Report(a.vertices + b.vertices, a.edges + b.edges));
+      return Wire.combine(Inventory.class, report, other, Inventory::with);
     }
   }
 }

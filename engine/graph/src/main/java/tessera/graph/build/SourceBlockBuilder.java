@@ -5,14 +5,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tessera.core.step.TaskThread;
-import tessera.graph.GraphInput;
 import tessera.graph.build.GroupBuilder.PartitionDraft;
 import tessera.graph.ids.Bits;
 import tessera.graph.ids.IdCounts;
 import tessera.graph.ids.IdIndex;
 import tessera.graph.layout.BlockSizes;
+import tessera.graph.layout.CsrEdges;
 import tessera.graph.layout.IdBlock;
 import tessera.graph.layout.KeyBlock;
 import tessera.graph.layout.Mirror;
@@ -21,7 +22,6 @@ import tessera.graph.layout.SourceBlock;
 import tessera.graph.rows.RowBatch;
 import tessera.graph.rows.RowCursor;
 import tessera.graph.rows.StoredRows;
-import tessera.graph.rows.StoredRows.Reading;
 
 /**
  * The second pass over a partition's rows, on one thread. It gives each edge its source's slot, and
@@ -89,6 +89,11 @@ final class SourceBlockBuilder {
   private int[] rowCells = new int[0];
   private int[] isSink = new int[0];
 
+  /** Where it is in a partition, if in any. */
+  private @Nullable Position position;
+
+  private record Position(RowCursor rows, Block block) {}
+
   SourceBlockBuilder(GroupBuilder group, TargetBuckets buckets, int hubDegree, int threads) {
     this.group = group;
     this.buckets = buckets;
@@ -110,27 +115,33 @@ final class SourceBlockBuilder {
     handles = new int[Math.clamp(edges, 1, sizes.blockVertices())];
   }
 
-  /** Adds the blocks to a draft. */
-  void build(PartitionDraft partition, StoredRows rows, TaskThread thread) throws IOException {
-    if (partition.sources().count == 0) {
-      return;
+  /** Turns to the next partition. {@link #proceed} adds its blocks to the draft. */
+  void begin(PartitionDraft partition, StoredRows rows) {
+    if (partition.sources().count > 0) {
+      // Only edges that values are sent along are kept apart by whether they lead to sinks.
+      IdIndex sources =
+          group.sendsAlong ? partition.sources().index() : new IdIndex(new long[0], 0);
+      position = new Position(rows.open(true, () -> {}), new Block(partition, sources));
     }
-    // Only edges that values are sent along are kept apart by whether they lead to sinks.
-    IdIndex sources = group.sendsAlong ? partition.sources().index() : new IdIndex(new long[0], 0);
-    Block block = new Block(partition, sources);
-    boolean saved = group.input.use() == GraphInput.Use.SAVE;
-    for (RowCursor cursor = rows.open(saved ? Reading.ALL : Reading.LAST_TIME, thread);
-        cursor.next(); ) {
+  }
+
+  /** Goes on to the partition's end. If the epoch ends first, the next can call this again. */
+  void proceed(TaskThread thread) throws IOException {
+    for (Position at = position; at != null; at = position) {
       thread.checkAborted();
-      RowBatch batch = cursor.batch();
-      for (int row = block.add(batch, 0); row < batch.rows; row = block.add(batch, row)) {
+      Block block = at.block;
+      if (at.rows.next()) {
+        RowBatch batch = at.rows.batch();
+        for (int row = block.add(batch, 0); row < batch.rows; row = block.add(batch, row)) {
+          block.finish();
+          block = new Block(block.partition, block.sourceIds);
+        }
+        position = new Position(at.rows, block);
+      } else {
         block.finish();
-        block = new Block(partition, sources);
+        Optional.ofNullable(block.partition.adjacency()).ifPresent(CsrEdges::flush);
+        position = null;
       }
-    }
-    block.finish();
-    if (partition.adjacency() != null) {
-      partition.adjacency().flush();
     }
   }
 
@@ -344,7 +355,7 @@ final class SourceBlockBuilder {
         internalRows.add(
             new PartitionDraft.Rows(
                 IdBlock.write(rowIds, from, to, group.temporary),
-                group.sendsAlong ? sorter.write(from, to, group.files.forEdges(toSinks)) : null,
+                group.sendsAlong ? sorter.write(from, to, group.files().forEdges(toSinks)) : null,
                 toSinks));
       }
     }
@@ -396,7 +407,7 @@ final class SourceBlockBuilder {
           buckets.popularUsed.accumulateAndGet(1L << number, (one, other) -> one | other);
         }
       }
-      built.popularRows().add(sorter.write(0, rows, group.files.edges()));
+      built.popularRows().add(sorter.write(0, rows, group.files().edges()));
       popular.count = 0;
     }
 

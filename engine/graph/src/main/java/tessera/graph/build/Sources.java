@@ -40,22 +40,22 @@ final class Sources {
   int count;
   long edges;
 
-  /** Writes blocks of so many sources, and adds to a histogram that all partitions share. */
+  /**
+   * Writes blocks of so many sources, and at last adds to a histogram that all partitions share.
+   */
   Sources(
-      RowCursor cursor,
-      int capacity,
-      boolean hasWeights,
-      LocalFile file,
-      long[] degreeHistogram,
-      Runnable checkAborted)
+      RowCursor cursor, int capacity, boolean hasWeights, LocalFile file, long[] degreeHistogram)
       throws IOException {
-    Scan scan = new Scan(capacity, hasWeights, file, degreeHistogram);
+    Scan scan = new Scan(capacity, hasWeights, file);
     while (cursor.next()) {
-      checkAborted.run();
+
       scan.add(cursor.batch());
     }
     scan.writeSources();
     scan.writeListed();
+    synchronized (degreeHistogram) {
+      Arrays.setAll(degreeHistogram, degree -> degreeHistogram[degree] + scan.histogram[degree]);
+    }
   }
 
   /** It takes up to 20 bytes for each source. */
@@ -72,15 +72,14 @@ final class Sources {
     private final LocalFile file;
     private final long[] ids;
     private final long[] degrees;
-    private final long[] degreeHistogram;
+    private final long[] histogram = new long[GREATEST_DEGREE + 1];
     private final double @Nullable [] largestWeights;
     private int held;
     private final long[] listedIds = new long[KeyBlock.MAX_KEYS];
     private int heldListed;
 
-    Scan(int capacity, boolean hasWeights, LocalFile file, long[] degreeHistogram) {
+    Scan(int capacity, boolean hasWeights, LocalFile file) {
       this.file = file;
-      this.degreeHistogram = degreeHistogram;
       ids = new long[capacity];
       degrees = new long[capacity];
       largestWeights = hasWeights ? new double[capacity] : null;
@@ -134,10 +133,8 @@ final class Sources {
               file.append(clamped, 0, held),
               Map.copyOf(huge),
               largestWeights == null ? null : file.append(largestWeights, 0, held)));
-      synchronized (degreeHistogram) {
-        for (int degree : clamped) {
-          degreeHistogram[Math.min(degree, GREATEST_DEGREE)]++;
-        }
+      for (int degree : clamped) {
+        histogram[Math.min(degree, GREATEST_DEGREE)]++;
       }
       Arrays.fill(degrees, 0);
       if (largestWeights != null) {

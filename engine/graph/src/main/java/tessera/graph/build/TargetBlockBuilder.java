@@ -197,7 +197,7 @@ final class TargetBlockBuilder {
   }
 
   private TargetBlock write(List<Route> routes, int[] starts, int firstPair) {
-    LocalFile file = group.files.forEdges(routes.getFirst().toSinks());
+    LocalFile file = group.files().forEdges(routes.getFirst().toSinks());
     int firstTile = firstPair + sizes.hubBlocks();
     int from = starts[firstTile];
     int[] tileStarts = new int[group.tiles.get() + 1];

@@ -146,7 +146,7 @@ final class TargetBuckets {
   /** The popular targets, from 1. */
   final long[] popularIds;
 
-  /** A bit for each of those that an edge does point at: the sample may be of replaced rows. */
+  /** A bit for each of those that an edge does point at: the sample may be of mirrors' edges. */
   final AtomicLong popularUsed = new AtomicLong();
 
   /** A hash table without collisions: the number of a popular target, or 0. */

@@ -42,7 +42,7 @@ final class VertexNumbering {
     maxSortedIds = Math.clamp(sortBytes / BYTES_PER_SORTED_ID, 1 << 10, 1 << 28);
   }
 
-  /** Completes a draft, which cannot be used again, with the keys of all groups. */
+  /** Completes a draft with the keys of all groups. */
   EdgePartition complete(
       PartitionDraft draft, GroupBuilder group, List<IdBlock> keys, TaskThread thread) {
     List<IdBlock> lists = new ArrayList<>(keys);
@@ -64,7 +64,7 @@ final class VertexNumbering {
       int endVertex = placeSources(draft.sources().blocks.get(i), block, index, outWeights);
       if (group.sendsAlong) {
         List<EdgePartition.InternalRows> internal =
-            block.internal().stream().map(rows -> withTargets(rows, index, group.files)).toList();
+            block.internal().stream().map(rows -> withTargets(rows, index, group.files())).toList();
         blocks.add(new EdgePartition.Block(endVertex, block.sources(), internal));
       }
     }

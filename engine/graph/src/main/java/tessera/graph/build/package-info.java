@@ -14,5 +14,6 @@
  * </ol>
  *
  * <p>{@code GroupBuilder} drives the first three stages, and {@code KeyExchange} the other two.
+ * {@code GraphBuilder} keeps what they have done from one epoch to the next.
  */
 package tessera.graph.build;

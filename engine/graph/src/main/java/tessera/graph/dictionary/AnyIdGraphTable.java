@@ -2,6 +2,7 @@ package tessera.graph.dictionary;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -9,7 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import tessera.api.BadInputException;
@@ -22,6 +23,10 @@ import tessera.core.input.Split;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.view.KernelRun;
 import tessera.core.spi.FileStore;
+import tessera.core.stage.Stage;
+import tessera.core.stage.StageRunner;
+import tessera.core.stage.Stages;
+import tessera.core.stage.Work;
 import tessera.core.step.Step;
 import tessera.core.step.Steps;
 import tessera.core.step.TaskThread;
@@ -41,7 +46,9 @@ import tessera.graph.load.GraphFiles;
 import tessera.graph.load.GraphTable;
 import tessera.graph.load.LoadLayout;
 import tessera.graph.load.RowSource;
-import tessera.graph.rows.RowStore;
+import tessera.graph.load.RowStage;
+import tessera.graph.rows.RowOutput;
+import tessera.graph.rows.RowWriter;
 import tessera.graph.saved.SavedGraph;
 import tessera.graph.values.ListedIds;
 import tessera.protocol.HotKey;
@@ -73,7 +80,8 @@ public final class AnyIdGraphTable implements KernelInput {
   private static final byte DICTIONARY_STEP = -1;
   private static final byte GROUPS_STEP = -2;
   private static final byte PAGES_STEP = -3;
-  private static final byte SAVED_ROWS = -4;
+
+  private static final String TRANSLATE = "numbering rows";
 
   /** {@code pages} is the load of the graph that {@link Groups} starts from. */
   private record Recorded(
@@ -250,11 +258,6 @@ public final class AnyIdGraphTable implements KernelInput {
   }
 
   @Override
-  public boolean canResumeLoad() {
-    return kind == Kind.NUMBERS && edges.canResumeLoad();
-  }
-
-  @Override
   public long bytes() {
     return edges.bytes();
   }
@@ -361,10 +364,9 @@ public final class AnyIdGraphTable implements KernelInput {
       DictionaryLoader loader = loader(input.location(), false, SavedNames.NONE);
       loader.collect(
           ofPages.loadId(), () -> grouping.lookUp(steps.tagged(GROUPS_STEP)), ofPages.keys());
-      Loaded loaded =
-          loadEdges(
-              Kind.GROUPS,
-              new Rows(files, ~ofPages.loadId(), ofPages.badRecords(), new double[0], false));
+      Rows rows = new Rows(files, ~ofPages.loadId(), ofPages.badRecords(), new double[0], false);
+      rows.ofGroups = true;
+      Loaded loaded = loadEdges(Kind.GROUPS, rows);
       loader.finish(false);
       return loaded;
     }
@@ -415,8 +417,8 @@ public final class AnyIdGraphTable implements KernelInput {
   }
 
   /**
-   * Gives the graph's loader rows with the dictionary's ids: those of the chunks or the groups, in
-   * a step whose command is empty, and then any of a saved graph. Its fields are for the driver.
+   * Gives the graph's loader rows with the dictionary's ids: those of the chunks or the groups, and
+   * then any of a saved graph. Its fields are for the driver.
    */
   private final class Rows implements RowSource {
     private final long fingerprint;
@@ -424,6 +426,7 @@ public final class AnyIdGraphTable implements KernelInput {
     private final double[] speeds;
     private final boolean fromSavedGraph;
     private final FileRows numbered;
+    private boolean ofGroups;
 
     Rows(
         GraphFiles files,
@@ -435,6 +438,7 @@ public final class AnyIdGraphTable implements KernelInput {
           new FileRows(
               input,
               files.edgesAlone(),
+              fingerprint,
               rows -> {
                 if (kind == Kind.TEXT) {
                   dictionary.function().addTo(rows);
@@ -447,39 +451,72 @@ public final class AnyIdGraphTable implements KernelInput {
     }
 
     @Override
-    public Scanned scan(Steps steps) throws IOException {
-      Findings found = Findings.of(steps, new byte[0]);
-      long skipped = badRecords + groups.map(each -> each.checkBadRecords(found, steps)).orElse(0L);
+    public Scanned scan(Stages stages) throws IOException {
+      Stage translated = translate(stages);
+      long skipped =
+          badRecords
+              + groups
+                  .map(each -> each.checkBadRecords(stages.summaries(translated), stages))
+                  .orElse(0L);
       Map<String, Long> counts = Map.of("bad_records", skipped);
+      List<RowStage> rows = new ArrayList<>(List.of(new RowStage(translated, List.of())));
       if (!fromSavedGraph) {
-        return new Scanned(new byte[0], fingerprint, counts, speeds);
+        return new Scanned(rows, new byte[0], counts, speeds);
       }
-      Scanned saved = numbered.scan(steps.tagged(SAVED_ROWS));
+      Scanned saved = numbered.scan(stages);
+      rows.addAll(saved.rows());
       return new Scanned(
-          saved.recorded(), fingerprint, counts, speeds.length > 0 ? speeds : saved.speeds());
+          rows, saved.recorded(), counts, speeds.length > 0 ? speeds : saved.speeds());
     }
 
     @Override
-    public void rescan(Steps steps, byte[] recorded, Predicate<RowStore.Extent> wanted)
-        throws IOException {
+    public List<RowStage> again(Stages stages, byte[] recorded) throws IOException {
       // A chunk's sites lie all over the order of the ids, so any chunk may feed any partition.
-      Findings.of(steps, new byte[0]);
+      List<RowStage> rows = new ArrayList<>(List.of(new RowStage(translate(stages), List.of())));
       if (fromSavedGraph) {
-        numbered.rescan(steps.tagged(SAVED_ROWS), recorded, wanted);
+        rows.addAll(numbered.again(stages, recorded));
       }
+      return rows;
     }
 
     @Override
-    public Step step(Placement placement, int worker, byte[] common, byte[] own, RowStore rows) {
-      return switch (kind) {
-        case NUMBERS, NUMBERED_NAMES -> numbered.step(placement, worker, common, own, rows);
-        case TEXT ->
-            common.length == 0
-                ? dictionary.translate(rows)
-                : numbered.step(
-                    placement, worker, Arrays.copyOfRange(common, 1, common.length), own, rows);
-        case GROUPS -> groups.orElseThrow().translate(placement, worker, rows);
-      };
+    public void define(StageRunner runner, Function<Placement.Machine, RowOutput> outputs) {
+      numbered.define(runner, outputs);
+      runner.define(
+          TRANSLATE,
+          (command, machine) -> {
+            int lanes = Wire.decode(Integer.class, command);
+            RowOutput output = outputs.apply(machine);
+            Work work =
+                task -> {
+                  RowWriter writer = output.writer(task);
+                  long skipped = 0;
+                  if (kind == Kind.GROUPS) {
+                    skipped = groups.orElseThrow().translate(task.index(), writer, task.thread());
+                  } else {
+                    dictionary.translate(task.index() % lanes, lanes, writer, input.weighted());
+                  }
+                  writer.finish();
+                  return Wire.encode(Long.class, skipped);
+                };
+            return work.atMost(output.maxThreads());
+          });
+    }
+
+    /** Its tasks read what their workers hold in this epoch, so earlier results are of no use. */
+    private Stage translate(Stages stages) {
+      Placement placement = stages.placement();
+      int lanes =
+          placement.machines().stream().mapToInt(Placement.Machine::threads).max().orElse(1);
+      IntUnaryOperator workerOf = ofGroups ? placement::ownerOf : task -> task / lanes;
+      int tasks = ofGroups ? placement.partitions() : lanes * placement.workers();
+      Stage stage =
+          Stage.of(TRANSLATE, Wire.encode(Integer.class, lanes), tasks)
+              .identifiedBy(fingerprint)
+              .preferring(workerOf);
+      stages.drop(stage);
+      stages.place(stage, workerOf);
+      return stage;
     }
   }
 

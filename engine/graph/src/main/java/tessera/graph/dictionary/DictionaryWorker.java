@@ -26,6 +26,7 @@ import tessera.core.input.LocalFile;
 import tessera.core.input.LocalFiles;
 import tessera.core.input.ScanStep;
 import tessera.core.spi.FileStore;
+import tessera.core.stage.Task;
 import tessera.core.step.Step;
 import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
@@ -34,7 +35,9 @@ import tessera.graph.dictionary.DictionaryLoader.Command;
 import tessera.graph.dictionary.Findings.Batch;
 import tessera.graph.dictionary.Findings.Finding;
 import tessera.graph.dictionary.Findings.Merged;
-import tessera.graph.rows.RowStore;
+import tessera.graph.rows.RowBatch;
+import tessera.graph.rows.RowBlocks;
+import tessera.graph.rows.RowWriter;
 import tessera.graph.rows.StoredBlock;
 import tessera.protocol.Placement;
 import tessera.protocol.Wire;
@@ -149,22 +152,19 @@ final class DictionaryWorker {
     };
   }
 
-  /** Once resolved: gives the rows of this worker's chunks, with their ids, to the loader. */
-  Step translate(RowStore rows) {
+  /** Once resolved: writes the rows of one in so many of this worker's chunks, with their ids. */
+  void translate(int lane, int lanes, RowWriter writer, boolean weighted) {
     List<List<StoredBlock>> own =
         batches.values().stream().flatMap(batch -> batch.rows.stream()).toList();
-    return Findings.step(
-        (threads, _) ->
-            threads
-                .atMost(rows.maxThreads())
-                .forEach(
-                    own.size(),
-                    (thread, item) -> {
-                      RowStore.Writer writer =
-                          rows.writer(own.get(item).getFirst().precedence(), thread);
-                      own.get(item).forEach(writer::addBlock);
-                      writer.finish();
-                    }));
+    RowBlocks codec = new RowBlocks();
+    RowBatch batch = new RowBatch(weighted);
+    for (int chunk = lane; chunk < own.size(); chunk += lanes) {
+      for (StoredBlock block : own.get(chunk)) {
+        writer.precedence(block.precedence());
+        block.read(codec, batch);
+        writer.addRows(batch);
+      }
+    }
   }
 
   /** Once fetched: what to add to a saved graph's numbers, or the groups of pages. */

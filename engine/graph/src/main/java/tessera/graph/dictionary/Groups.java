@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
 import tessera.api.BadRecordException;
 import tessera.api.ByteSlice;
-import tessera.core.step.Step;
+import tessera.core.stage.Stages;
 import tessera.core.step.Steps;
 import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
@@ -27,8 +27,8 @@ import tessera.graph.dictionary.Findings.Merged;
 import tessera.graph.dictionary.Findings.Rejected;
 import tessera.graph.rows.RowBatch;
 import tessera.graph.rows.RowCursor;
-import tessera.graph.rows.RowStore;
-import tessera.protocol.Placement;
+import tessera.graph.rows.RowWriter;
+import tessera.protocol.Wire;
 
 /**
  * Applies {@code --by host} to a saved graph, or to one with changes. A reader cannot group those,
@@ -75,9 +75,11 @@ final class Groups {
     return parts.only(Merged.class);
   }
 
-  /** On the driver: takes the report of Translate, and returns how many rows and edges were bad. */
-  long checkBadRecords(Findings report, Steps steps) {
-    long count = report.only(Rejected.class).stream().mapToLong(Rejected::count).sum();
+  /**
+   * On the driver: takes the summaries of Translate, and returns how many rows and edges were bad.
+   */
+  long checkBadRecords(List<byte[]> summaries, Stages steps) {
+    long count = summaries.stream().mapToLong(each -> Wire.decode(Long.class, each)).sum();
     String problem =
         "%,d pages and links have an id without a group: %s".formatted(count, rejected);
     if (count > input.files().maxBadRecords()) {
@@ -98,20 +100,9 @@ final class Groups {
             runs.put(shards.get(item), scan(shards.get(item), writers.apply(thread), thread)));
   }
 
-  Step translate(Placement placement, int worker, RowStore store) {
-    int[] partitions = placement.partitionsOf(worker);
-    return Findings.step(
-        (threads, report) ->
-            threads
-                .atMost(store.maxThreads())
-                .forEach(
-                    partitions.length,
-                    (thread, item) -> report.accept(translate(partitions[item], store, thread))));
-  }
-
-  private Rejected translate(int partition, RowStore store, TaskThread thread) throws IOException {
-    RowStore.Writer writer = store.writer(0, thread);
-    RowBatch grouped = new RowBatch(store.weighted());
+  /** Returns how many pages and edges had an id without a group. */
+  long translate(int partition, RowWriter writer, TaskThread thread) throws IOException {
+    RowBatch grouped = new RowBatch(input.weighted());
     long skipped = 0;
     long previous = -1;
     for (RowCursor rows = pages.edges().rowsOf(partition).open(thread); rows.next(); ) {
@@ -119,8 +110,7 @@ final class Groups {
       previous = rows.batch().sources[rows.batch().rows - 1];
       writer.addRows(grouped);
     }
-    writer.finish();
-    return new Rejected(skipped, "");
+    return skipped;
   }
 
   private Runs scan(int shard, ChunkWriter writer, TaskThread thread) {

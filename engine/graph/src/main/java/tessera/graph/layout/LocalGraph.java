@@ -3,13 +3,13 @@ package tessera.graph.layout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import tessera.core.input.LocalFile;
 import tessera.core.input.LocalFiles;
+import tessera.core.stage.StageRunner;
 import tessera.graph.Graph;
 import tessera.graph.ids.Bits;
 import tessera.graph.ids.Partitioning;
@@ -31,6 +31,10 @@ public final class LocalGraph {
   private final Partitioning partitioning;
   private final Ranges ranges;
   private final LocalFiles files;
+
+  /** The results of the load's tasks, which keep the heap that nothing else wants. */
+  private final StageRunner results;
+
   private final long heapBytes;
   private final Graph.Reservation reservation;
   private final long tableBytesPerVertex;
@@ -39,7 +43,7 @@ public final class LocalGraph {
   private final List<PartitionGroup> groups = new ArrayList<>();
   private final List<LocalFile> roundFiles = new ArrayList<>();
   private @Nullable LocalFile derivedFile;
-  private long[] knownGroups = new long[0];
+
   private volatile long bytes;
   private volatile List<PopularTarget> popular = List.of();
 
@@ -48,12 +52,14 @@ public final class LocalGraph {
       Partitioning partitioning,
       int partitions,
       LocalFiles files,
+      StageRunner results,
       long heapBytes,
       Graph.Reservation reservation,
       long tableBytesPerVertex) {
     this.reservation = reservation;
     edgeCache = CsrEdges.newCache(heapBytes);
     this.files = files;
+    this.results = results;
     this.partitioning = partitioning;
     this.heapBytes = heapBytes;
     this.tableBytesPerVertex = tableBytesPerVertex;
@@ -75,7 +81,8 @@ public final class LocalGraph {
 
   /** A file for a stage of a load, which must close it. */
   public LocalFile createTemporaryFile() {
-    return files.createTemporary(MemoryBudget.temporaryBytes(heapBytes, bytes));
+    return files.createTemporary(
+        MemoryBudget.temporaryBytes(heapBytes, bytes + results.heapBytes()));
   }
 
   /** An empty partition's edges, to be appended to the file. */
@@ -94,7 +101,7 @@ public final class LocalGraph {
 
   /** What the budget has left beside the layout, or else a little of its reserve. */
   public long unusedBytes() {
-    return Math.max(heapBytes / 16, budget().spareBytes() - residentBytes());
+    return Math.max(heapBytes / 16, budget().spareBytes() - residentBytes() - results.heapBytes());
   }
 
   /** What a partition needs on the heap, apart from the tables of numbers on its vertices. */
@@ -139,11 +146,6 @@ public final class LocalGraph {
         .orElseThrow(() -> new IllegalArgumentException("the partition is on another worker"));
   }
 
-  /** The groups, of any worker, whose keys every partition here has. Ascending. */
-  public long[] knownGroups() {
-    return knownGroups;
-  }
-
   /** Drops the other partitions, and deletes the files of groups that are not worth keeping. */
   public void keepOnly(IntPredicate partitions) {
     deleteRoundFiles();
@@ -156,20 +158,10 @@ public final class LocalGraph {
     refresh();
   }
 
-  /**
-   * Takes in the result of an exchange of keys.
-   *
-   * @param routes by partition, old and new
-   * @param live all groups that there are now, ascending
-   */
-  public void update(
-      List<PartitionGroup> added, Map<Integer, List<RoutingTable.Entry>> routes, long[] live) {
+  /** Takes in groups that are complete. */
+  public void add(List<PartitionGroup> added) {
     groups.addAll(added);
-    for (EdgePartition each : partitions()) {
-      each.routing().update(routes.getOrDefault(each.partition(), List.of()), live);
-    }
-    knownGroups = live;
-    makeRoom(0);
+    results.limitHeap(makeRoom(0));
     refresh();
   }
 

@@ -25,12 +25,16 @@ public record PartitionGroup(
     return new PartitionGroup(identity, kept, edges, external, files);
   }
 
-  /**
-   * Whether carrying the edges of partitions that have left costs less than loading the rest again.
-   * It takes most of them, so no two workers keep groups of one identity that have any keys.
-   */
   boolean isWorthKeeping() {
     return !members.isEmpty()
-        && 3 * members.stream().mapToLong(EdgePartition::edges).sum() >= 2 * edges;
+        && isWorthKeeping(members.stream().mapToLong(EdgePartition::edges).sum(), edges);
+  }
+
+  /**
+   * Whether carrying the edges of partitions that have left costs less than building the rest
+   * again. It takes most of them, so no two workers keep groups of one identity that have any keys.
+   */
+  public static boolean isWorthKeeping(long keptEdges, long allEdges) {
+    return 3 * keptEdges >= 2 * allEdges;
   }
 }

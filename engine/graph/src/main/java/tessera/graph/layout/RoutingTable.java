@@ -19,18 +19,26 @@ public final class RoutingTable {
 
   private final Map<Long, List<Entry>> byRoute = new HashMap<>();
 
+  private long[] groups = {};
+
+  /** The groups, of any worker, whose keys it has. Ascending. */
+  public long[] groups() {
+    return groups;
+  }
+
   /** One entry, except for a mirror's route, which has any number. */
   public List<Entry> entriesOf(long route) {
     return Objects.requireNonNull(byRoute.get(route), "values arrived on an unknown route");
   }
 
   /** Replaces the routes that were sent again, and drops those of groups that are not live. */
-  void update(List<Entry> added, long[] ascendingLiveGroups) {
+  public void update(List<Entry> added, long[] ascendingLiveGroups) {
     added.forEach(entry -> byRoute.remove(entry.route));
     added.forEach(
         entry -> byRoute.computeIfAbsent(entry.route, _ -> new ArrayList<>(1)).add(entry));
     byRoute
         .values()
         .removeIf(each -> Arrays.binarySearch(ascendingLiveGroups, each.getFirst().group) < 0);
+    groups = ascendingLiveGroups;
   }
 }

@@ -1,120 +1,127 @@
 package tessera.graph.load;
 
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
+import java.util.function.Function;
 import tessera.api.BadInputException;
 import tessera.core.input.Scan;
-import tessera.core.input.ScanProgress;
 import tessera.core.input.ScanStep;
-import tessera.core.step.Step;
-import tessera.core.step.Steps;
-import tessera.core.step.TaskThread;
+import tessera.core.stage.ScanStage;
+import tessera.core.stage.Stage;
+import tessera.core.stage.StageRunner;
+import tessera.core.stage.Stages;
 import tessera.formats.edges.EdgeReader;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.edges.ReadSummary;
 import tessera.graph.GraphInput;
+import tessera.graph.rows.Extent;
 import tessera.graph.rows.RowBatch;
-import tessera.graph.rows.RowStore;
+import tessera.graph.rows.RowOutput;
+import tessera.graph.rows.RowWriter;
 import tessera.graph.saved.SavedGraph;
 import tessera.protocol.Placement;
 import tessera.protocol.Wire;
 
-/**
- * The rows in files whose ids are numbers: one scan, in which each split has a writer of its own.
- */
+/** The rows in files whose ids are numbers: one stage, whose tasks each read some splits. */
 public final class FileRows implements RowSource {
-  /** What was in a split. */
-  private record Found(RowStore.Extent extent, ReadSummary summary) {}
+  private static final String KIND = "reading input";
 
-  /** Enough to tell which splits a lost partition came from, and that they are unchanged. */
-  record Recorded(Scan.Fingerprint fingerprint, List<RowStore.Extent> extents) {}
+  /** Enough to tell which tasks a lost partition came from, and that their splits are unchanged. */
+  record Recorded(Scan.Fingerprint fingerprint, List<Extent> extents) {}
 
-  // A step's command is one of these, or else the attempt of a scan that resumes.
-  private static final byte[] READ = {};
-  private static final byte[] SURVEY = {0};
-
-  private static final Consumer<RowBatch> SAME_IDS = _ -> {};
+  /** What the first read of all splits settles. */
+  private record Settled(Recorded recorded, Map<String, Long> counts) {}
 
   private final GraphInput input;
   private final GraphFiles files;
+  private final long numbering;
   private final Consumer<RowBatch> renumber;
 
   public FileRows(GraphInput input, GraphFiles files) {
-    this(input, files, SAME_IDS);
+    this(input, files, 0, _ -> {});
   }
 
-  /** {@code renumber} may change each batch of a saved graph's rows, but must keep their order. */
-  public FileRows(GraphInput input, GraphFiles files, Consumer<RowBatch> renumber) {
-    this.renumber = renumber;
+  /**
+   * @param numbering in the driver, a hash of how workers renumber
+   * @param renumber may change each batch of a saved graph's rows, but must keep their order
+   */
+  public FileRows(GraphInput input, GraphFiles files, long numbering, Consumer<RowBatch> renumber) {
     this.input = input;
     this.files = files;
-  }
-
-  /** Other ids may differ from one attempt to the next. */
-  @Override
-  public boolean resumes() {
-    return renumber == SAME_IDS;
+    this.numbering = numbering;
+    this.renumber = renumber;
   }
 
   @Override
-  public Scanned scan(Steps steps) throws IOException {
-    Scan scan = resumes() ? Scan.resume(files, steps, SURVEY) : Scan.list(files, steps.placement());
-    Scan.Result read = scan.read(steps, resumes() ? scan.attempt() : READ);
-    List<Found> found =
-        read.splits().stream().map(split -> Wire.decode(Found.class, split.report())).toList();
-    ReadSummary ofSaved = files.saved().map(SavedGraph::summary).orElse(ReadSummary.EMPTY);
-    ReadSummary summary = found.stream().map(Found::summary).reduce(ofSaved, ReadSummary::with);
-    summary.check();
-    summary.notes().forEach(steps::note);
-    Recorded recorded =
-        new Recorded(scan.fingerprint(), found.stream().map(Found::extent).toList());
-    Map<String, Long> counts = new TreeMap<>(summary.counts());
-    counts.put("bad_records", scan.badRecords().count());
+  public Scanned scan(Stages stages) throws IOException {
+    ScanStage scan = ScanStage.first(stages, KIND, command(), files);
+    Settled settled =
+        stages.decide("rows", scan.stage().identity(), Settled.class, () -> settle(scan, stages));
+    Stage stage = scan.verifiedBy(settled.recorded.fingerprint).stage();
     return new Scanned(
-        Wire.encode(Recorded.class, recorded), recorded.fingerprint.files(), counts, read.speeds());
+        List.of(new RowStage(stage, settled.recorded.extents)),
+        Wire.encode(Recorded.class, settled.recorded),
+        settled.counts,
+        stages.speeds(stage));
   }
 
   @Override
-  public void rescan(Steps steps, byte[] recorded, Predicate<RowStore.Extent> wanted)
-      throws IOException {
+  public List<RowStage> again(Stages stages, byte[] recorded) throws IOException {
     Recorded first = Wire.decode(Recorded.class, recorded);
     Scan scan =
         Scan.listAgain(files, first.fingerprint, input.location(), files.store().goesByChecksums());
-    int[] splits =
-        IntStream.range(0, first.extents.size())
-            .filter(split -> scan.mustReadAll() || wanted.test(first.extents.get(split)))
-            .toArray();
-    scan.read(steps, READ, splits);
+    Stage stage = ScanStage.again(stages, KIND, command(), scan, first.fingerprint).stage();
+    return List.of(new RowStage(stage, scan.mustReadAll() ? List.of() : first.extents));
   }
 
   @Override
-  public Step step(Placement placement, int worker, byte[] common, byte[] own, RowStore store) {
-    if (Arrays.equals(common, SURVEY)) {
-      return store.progress().survey(worker);
-    }
-    boolean resumed = !Arrays.equals(common, READ);
-    if (resumed && !store.progress().continueWith(common, worker)) {
-      store.clear();
-    }
-    return new ScanStep(worker, own, resumed ? store.progress() : new ScanProgress()) {
+  public void define(StageRunner runner, Function<Placement.Machine, RowOutput> outputs) {
+    runner.define(
+        KIND,
+        (_, machine) -> {
+          RowOutput output = outputs.apply(machine);
+          return ScanStage.work(task -> readerInto(output.writer(task)))
+              .atMost(output.maxThreads());
+        });
+  }
+
+  private byte[] command() {
+    return Wire.encode(Long.class, numbering);
+  }
+
+  private Settled settle(ScanStage scan, Stages stages) throws IOException {
+    ScanStage.Found found = scan.read();
+    ReadSummary summary =
+        found.reports().stream()
+            .map(report -> Wire.decode(ReadSummary.class, report))
+            .reduce(
+                files.saved().map(SavedGraph::summary).orElse(ReadSummary.EMPTY),
+                ReadSummary::with);
+    summary.check();
+    summary.notes().forEach(stages::note);
+    Map<String, Long> counts = new TreeMap<>(summary.counts());
+    counts.put("bad_records", found.badRecords());
+    List<Extent> extents =
+        found.summaries().stream().map(each -> Wire.decode(Extent.class, each)).toList();
+    return new Settled(new Recorded(found.fingerprint(), extents), counts);
+  }
+
+  private ScanStage.Reader readerInto(RowWriter writer) {
+    return new ScanStage.Reader() {
       @Override
-      protected int maxThreads() {
-        return store.maxThreads();
+      public ScanStep.Outcome read(ScanStep.Task split) throws IOException {
+        writer.precedence(GraphFiles.precedenceOf(split.input()));
+        ReadSummary summary = FileRows.this.read(split, writer);
+        byte[] report = Wire.encode(ReadSummary.class, summary.withoutBadRecords());
+        return new ScanStep.Outcome(summary.checksum(), summary.badRecords(), report);
       }
 
       @Override
-      protected Outcome read(Task task, TaskThread thread) throws IOException {
-        RowStore.Writer writer = store.writer(GraphFiles.precedenceOf(task.input()), thread);
-        ReadSummary summary = FileRows.this.read(task, writer);
-        byte[] report =
-            Wire.encode(Found.class, new Found(writer.finish(), summary.withoutBadRecords()));
-        return new Outcome(summary.checksum(), summary.badRecords(), report);
+      public byte[] finish() {
+        return Wire.encode(Extent.class, writer.finish());
       }
     };
   }
@@ -133,7 +140,7 @@ public final class FileRows implements RowSource {
     }
   }
 
-  private ReadSummary read(ScanStep.Task task, RowStore.Writer rows) throws IOException {
+  private ReadSummary read(ScanStep.Task task, RowWriter rows) throws IOException {
     if (GraphFiles.isSaved(task.input())) {
       // Its checksum is its version, which is part of the scan's fingerprint.
       Consumer<RowBatch> check = this::requireUsableWeights;

@@ -1,22 +1,22 @@
 package tessera.graph.load;
 
 import java.io.IOException;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.function.LongPredicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Row;
-import tessera.core.input.LocalFile;
 import tessera.core.input.LocalFiles;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.view.KernelRun;
+import tessera.core.stage.Result;
+import tessera.core.stage.StageRunner;
+import tessera.core.stage.Stages;
 import tessera.core.step.Step;
 import tessera.core.step.Steps;
 import tessera.core.step.TaskThreads;
@@ -25,32 +25,28 @@ import tessera.core.table.OwnedTables;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
 import tessera.graph.VertexIds;
-import tessera.graph.build.GroupBuilder;
+import tessera.graph.build.GraphBuilder;
+import tessera.graph.build.Inventory;
 import tessera.graph.build.KeyExchange;
 import tessera.graph.ids.Partitioning;
-import tessera.graph.ids.Ranges;
 import tessera.graph.layout.BlockSizes;
 import tessera.graph.layout.LocalGraph;
-import tessera.graph.layout.MemoryBudget;
 import tessera.graph.layout.Vertices;
 import tessera.graph.load.Loader.Command;
-import tessera.graph.load.Loader.Inventory;
-import tessera.graph.ranges.RowSummary;
-import tessera.graph.rows.RowBlocks;
-import tessera.graph.rows.RowCursor;
 import tessera.graph.rows.RowLimits;
-import tessera.graph.rows.RowStore;
+import tessera.graph.rows.RowOutput;
 import tessera.graph.rows.StoredRows;
 import tessera.graph.view.GraphViews;
 import tessera.graph.view.NumericIds;
+import tessera.protocol.Activity;
 import tessera.protocol.HotKey;
 import tessera.protocol.Placement;
 import tessera.protocol.Wire;
 
 /**
  * A job's graph in one process. In the driver it runs the {@link Loader}, and holds no edges. In an
- * executor it makes the {@link #step} for each of the loader's commands, keeps what the steps
- * leave, and gives kernels their views.
+ * executor it makes the {@link #step} for each of the loader's commands, keeps what the steps and
+ * tasks leave, and gives kernels their views.
  */
 public final class GraphTable implements KernelInput, KeyRanges {
   private final Graph handle;
@@ -60,18 +56,14 @@ public final class GraphTable implements KernelInput, KeyRanges {
   private final LocalFiles files;
 
   private final long tableBytesPerVertex;
-  private volatile @Nullable LocalGraph graph;
+  private final StageRunner runner;
+  private volatile @Nullable GraphBuilder builder;
   private volatile Row.Type idType = Row.Type.UINT64;
-
-  /** What has been read and not yet built. */
-  private @Nullable RowStore store;
-
   private final Map<Integer, StoredRows> rowsToSave = new ConcurrentHashMap<>();
-
-  /** What the shuffle has built, until the exchange takes it over. */
-  private Optional<GroupBuilder> draft = Optional.empty();
-
   private @Nullable KeyExchange exchange;
+
+  /** How many partitions the latest step had. */
+  private int partitions = 1;
 
   /** The job's tables on the vertices take so many bytes for each, which the graph leaves free. */
   public GraphTable(
@@ -87,10 +79,23 @@ public final class GraphTable implements KernelInput, KeyRanges {
     this.source = source;
     this.files = files;
     this.tableBytesPerVertex = tableBytesPerVertex;
+    runner = new StageRunner(files);
+    boolean reverses = input.undirected() && !Loader.reversesLast(input);
+    source.define(runner, machine -> rowOutput(machine, reverses));
+    PartitionStages.define(runner, input.weighted(), machine -> rowOutput(machine, true));
+  }
+
+  /** In the driver: asks what the workers' {@link #runner}s hold, given the steps of this table. */
+  public static Stages stagesOf(Steps steps) {
+    return new Stages(steps.wrapping(command -> Loader.encode(new Command.OfStages(command))));
+  }
+
+  public StageRunner runner() {
+    return runner;
   }
 
   public LocalGraph local() {
-    return Objects.requireNonNull(graph, "the graph has not been loaded");
+    return builder().graph();
   }
 
   /** Only if the graph was loaded to be saved. */
@@ -100,64 +105,43 @@ public final class GraphTable implements KernelInput, KeyRanges {
 
   @Override
   public Loaded load(Steps steps, Optional<Loaded> recorded) throws IOException {
-    Loader loader = new Loader(handle.reservation(), input, source, steps, tableBytesPerVertex);
+    return load(steps, stagesOf(steps), recorded);
+  }
+
+  /** The same, for a caller that has stages of its own. */
+  public Loaded load(Steps steps, Stages stages, Optional<Loaded> recorded) throws IOException {
+    Loader loader =
+        new Loader(handle.reservation(), input, source, steps, stages, tableBytesPerVertex);
     return recorded.isEmpty() ? loader.load() : loader.reload(recorded.get());
   }
 
   @Override
   public Step step(Placement placement, int worker, byte[] common, byte[] own) throws IOException {
-    Placement.Machine machine = placement.machines().get(worker);
+    partitions = placement.partitions();
+    int[] owned = placement.partitionsOf(worker);
     return switch (Wire.decode(Command.class, common)) {
-      case Command.Read read -> {
-        if (read.first()) {
-          dropGraph();
-          dropUnfinished(read.resumes() && canResumeLoad());
-        }
-        yield source.step(placement, worker, read.command(), own, store(machine, null));
-      }
-      case Command.Summarise(RowSummary.Detail detail) -> {
-        RowStore rows = store(machine, null);
-        yield summarise(rows, RowSummary.of(rows, placement, worker, detail), detail);
+      case Command.OfStages(byte[] command) -> {
+        // Every epoch begins with one of these.
+        Optional.ofNullable(exchange).ifPresent(KeyExchange::discard);
+        exchange = null;
+        yield runner.step(placement, worker, command, own);
       }
       case Command.Survey survey -> {
-        dropUnfinished(false);
-        LocalGraph kept = under(survey.partitioning(), placement, machine);
-        kept.keepOnly(partition -> placement.ownerOf(partition) == worker);
-        Inventory held = Inventory.of(kept, placement.partitionsOf(worker));
-        yield Step.reporting(Inventory.class, held, Inventory::with);
+        idType = survey.idType();
+        under(survey.partitioning(), placement.machines().get(worker))
+            .keepOnly(partition -> placement.ownerOf(partition) == worker);
+        yield Step.reporting(Inventory.class, inventory(owned), Inventory::with);
       }
-      case Command.Reread reread -> {
-        Ranges ranges = local().ranges();
-        BitSet wanted = ranges.rangesOf(reread.wanted());
-        RowStore rows = store(machine, id -> wanted.get(ranges.rangeOf(id)));
-        yield source.step(placement, worker, reread.command(), own, rows);
-      }
-      case Command.Reverse(Partitioning partitioning) ->
-          shuffleAll(
-              partitioning,
-              placement,
-              worker,
-              (partitions, threads) -> addReverses(partitions, machine, threads));
-      case Command.FindWeights(Partitioning partitioning) ->
-          shuffleAll(partitioning, placement, worker, GraphTable::findWeights);
-      case Command.Shuffle shuffle -> {
-        RowStore rows = store(machine, null);
-        Ranges ranges = under(shuffle.partitioning(), placement, machine).ranges();
-        yield new ShuffleAndBuildStep(
-            rows,
-            ranges,
-            shuffle.wanted(),
-            placement,
-            worker,
-            (partitions, threads) -> build(partitions, shuffle, threads));
-      }
-      case Command.ExchangeKeys keys -> {
-        idType = keys.idType();
-        exchange = new KeyExchange(input, local(), draft, placement, worker, keys.command());
-        draft = Optional.empty();
+      case Command.Draft draft -> new DraftStep(draft, owned);
+      case Command.ExchangeKeys(KeyExchange.Command command) -> {
+        exchange = new KeyExchange(builder(), placement, worker, command);
         yield exchange.keys();
       }
-      case Command.ReplyToKeys _ -> Objects.requireNonNull(exchange).replies();
+      case Command.ReplyToKeys _ -> {
+        Step replies = Objects.requireNonNull(exchange).replies(() -> inventory(owned));
+        exchange = null;
+        yield replies;
+      }
     };
   }
 
@@ -193,180 +177,98 @@ public final class GraphTable implements KernelInput, KeyRanges {
   }
 
   @Override
-  public boolean canResumeLoad() {
-    return store != null && store.resume();
-  }
-
-  @Override
   public String name() {
     return handle.name();
   }
 
   @Override
   public List<HotKey> hotKeys() {
-    return Stream.ofNullable(graph)
-        .flatMap(held -> held.popular().stream())
+    return Stream.ofNullable(builder)
+        .flatMap(held -> held.graph().popular().stream())
         .map(each -> new HotKey(name(), Long.toUnsignedString(each.id()), each.edges()))
         .toList();
   }
 
   @Override
   public long bytes() {
-    LocalGraph held = graph;
-    return held == null ? 0 : held.bytes();
+    GraphBuilder held = builder;
+    return held == null ? 0 : held.graph().bytes();
   }
 
-  private static Step summarise(RowStore rows, RowSummary seen, RowSummary.Detail detail) {
-    return new Step() {
-      @Override
-      public void run(TaskThreads threads) {}
-
-      @Override
-      public byte[] finish(TaskThreads threads) throws IOException {
-        return Wire.encode(
-            RowSummary.class,
-            seen.isSparserThan(detail) ? seen.resampled(rows, detail, threads) : seen);
-      }
-
-      @Override
-      public byte[] combine(byte[] report, byte[] other) {
-        return Wire.combine(RowSummary.class, report, other, (one, two) -> one.with(two, detail));
-      }
-    };
+  private GraphBuilder builder() {
+    return Objects.requireNonNull(builder, "the graph has not been loaded");
   }
 
-  private long[] build(List<StoredRows> partitions, Command.Shuffle command, TaskThreads threads)
-      throws IOException {
-    if (input.use() == GraphInput.Use.SAVE) {
-      keep(partitions, threads);
+  private RowOutput rowOutput(Placement.Machine machine, boolean addsReverses) {
+    return new RowOutput(RowLimits.of(machine), input.weighted(), addsReverses, partitions);
+  }
+
+  private Inventory inventory(int[] owned) {
+    long kept = runner.diskBytes();
+    return builder().inventory(owned, kept > 0 && kept > files.freeBytes());
+  }
+
+  /** A worker may hold edges of other files, or that were cut otherwise. */
+  private GraphBuilder under(Partitioning partitioning, Placement.Machine machine) {
+    GraphBuilder held = builder;
+    if (held != null && held.graph().partitioning().sameAs(partitioning)) {
+      return held;
     }
-    if (!partitions.isEmpty()) {
-      BlockSizes bounded = sizes.within(local().budget().heapBytes() / 4 / threads.count());
-      draft =
-          Optional.of(
-              new GroupBuilder(input, command.hasWeights(), bounded, local(), partitions, threads));
-    }
-    dropRows();
-    return draft.stream().mapToLong(GroupBuilder::identity).toArray();
-  }
-
-  /** Moves rows to a file that stays until the job ends. A kernel will read them. */
-  private void keep(List<StoredRows> partitions, TaskThreads threads) throws IOException {
-    LocalFile file = files.createTemporary(Objects.requireNonNull(store).limits().residentBytes());
-    try {
-      threads.forEach(
-          partitions.size(), (thread, item) -> partitions.get(item).moveTo(file, thread));
-    } catch (IOException | RuntimeException e) {
-      file.close();
-      throw e;
-    }
-    partitions.forEach(rows -> rowsToSave.put(rows.partition(), rows));
-    dropRows();
-  }
-
-  private Step shuffleAll(
-      Partitioning partitioning, Placement placement, int worker, ShuffleAndBuildStep.Next next) {
-    RowStore rows = store(placement.machines().get(worker), null);
-    int[] all = IntStream.range(0, placement.partitions()).toArray();
-    return new ShuffleAndBuildStep(rows, partitioning.ranges(), all, placement, worker, next);
-  }
-
-  private static long[] findWeights(List<StoredRows> partitions, TaskThreads threads)
-      throws IOException {
-    boolean[] found = new boolean[partitions.size()];
-    threads.forEach(
-        found.length,
-        (thread, item) -> {
-          RowCursor rows = partitions.get(item).open(StoredRows.Reading.WITHOUT_TARGETS, thread);
-          while (!found[item] && rows.next()) {
-            found[item] = RowBlocks.hasWeights(rows.batch());
-          }
-        });
-    return IntStream.range(0, found.length)
-        .filter(item -> found[item])
-        .mapToLong(item -> partitions.get(item).partition())
-        .toArray();
-  }
-
-  private long[] addReverses(
-      List<StoredRows> partitions, Placement.Machine machine, TaskThreads threads)
-      throws IOException {
-    try (RowStore _ = store) {
-      RowStore bothWays = new RowStore(files, limits(machine), input.weighted(), true, null);
-      store = bothWays;
-      threads.forEach(
-          partitions.size(),
-          (thread, item) -> {
-            RowStore.Writer writer = bothWays.writer(0, thread);
-            for (RowCursor rows = partitions.get(item).open(StoredRows.Reading.LAST_TIME, thread);
-                rows.next(); ) {
-              writer.addRows(rows.batch());
-            }
-            writer.finish();
-          });
-    }
-    return new long[0];
-  }
-
-  /** The store of this load, which its first step makes. */
-  private RowStore store(Placement.Machine machine, @Nullable LongPredicate wanted) {
-    if (store == null) {
-      boolean reverses = input.undirected() && !Loader.reversesLast(input);
-      store = new RowStore(files, limits(machine), input.weighted(), reverses, wanted);
-    }
-    return store;
-  }
-
-  private RowLimits limits(Placement.Machine machine) {
-    long resident = MemoryBudget.temporaryBytes(machine.heapBytes(), bytes());
-    // Rows that are to be saved stay until the job ends.
-    return RowLimits.of(machine, input.use() == GraphInput.Use.SAVE ? resident / 2 : resident);
-  }
-
-  /** Every load begins with this, as the one before may have been aborted. */
-  private void dropUnfinished(boolean keepsRows) {
-    draft.ifPresent(GroupBuilder::discard);
-    draft = Optional.empty();
-    if (exchange != null) {
-      exchange.discard();
-      exchange = null;
-    }
-    if (!keepsRows) {
-      dropRows();
-    }
-  }
-
-  private void dropGraph() {
-    LocalGraph held = graph;
-    graph = null;
+    builder = null;
     if (held != null) {
       held.keepOnly(_ -> false);
     }
-  }
-
-  private void dropRows() {
-    if (store != null) {
-      store.close();
-      store = null;
-    }
-  }
-
-  /** A worker that missed epochs may hold edges from a load that was never recorded. */
-  private LocalGraph under(
-      Partitioning partitioning, Placement placement, Placement.Machine machine) {
-    LocalGraph held = graph;
-    if (held == null || !held.partitioning().sameAs(partitioning)) {
-      dropGraph();
-      held =
-          new LocalGraph(
-              partitioning,
-              placement.partitions(),
-              files,
-              machine.heapBytes(),
-              handle.reservation(),
-              tableBytesPerVertex);
-      graph = held;
-    }
+    LocalGraph graph =
+        new LocalGraph(
+            partitioning,
+            partitions,
+            files,
+            runner,
+            machine.heapBytes(),
+            handle.reservation(),
+            tableBytesPerVertex);
+    held = new GraphBuilder(input, sizes, graph);
+    builder = held;
     return held;
+  }
+
+  private final class DraftStep implements Step {
+    private final Command.Draft command;
+    private final int[] owned;
+
+    DraftStep(Command.Draft command, int[] owned) {
+      this.command = command;
+      this.owned = owned;
+    }
+
+    @Override
+    public void run(TaskThreads threads) throws IOException {
+      List<StoredRows> added =
+          Arrays.stream(builder().missing(owned)).mapToObj(this::rowsOf).toList();
+      if (input.use() == GraphInput.Use.SAVE) {
+        added.forEach(rows -> rowsToSave.put(rows.partition(), rows));
+      }
+      builder().draft(added, command.hasWeights(), threads);
+    }
+
+    private StoredRows rowsOf(int partition) {
+      Result built = runner.result(command.built(), partition).orElseThrow();
+      return new StoredRows(partition, built, input.weighted());
+    }
+
+    @Override
+    public byte[] finish(TaskThreads threads) {
+      return Wire.encode(Inventory.class, inventory(owned));
+    }
+
+    @Override
+    public byte[] combine(byte[] report, byte[] other) {
+      return Wire.combine(Inventory.class, report, other, Inventory::with);
+    }
+
+    @Override
+    public Optional<Activity> activity() {
+      return Optional.of(Activity.of(Loader.LAYING_OUT));
+    }
   }
 }

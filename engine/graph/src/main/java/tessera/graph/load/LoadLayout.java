@@ -3,12 +3,13 @@ package tessera.graph.load;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import tessera.core.input.Scan;
 import tessera.core.input.ScanStep;
 import tessera.core.input.Split;
 import tessera.graph.ids.Bits;
 import tessera.graph.ids.Partitioning;
-import tessera.graph.rows.RowStore;
+import tessera.graph.rows.Extent;
 import tessera.protocol.Wire;
 
 /**
@@ -25,14 +26,15 @@ public record LoadLayout(
   /** What {@link Loader} would have recorded, except that any split may feed any partition. */
   public byte[] upgrade(GraphFiles files) throws IOException {
     Scan.Fingerprint fingerprint = fingerprint(files, files);
-    var extents = Collections.nCopies(fingerprint.checksums().length, new RowStore.Extent(0, -1));
+    var extents = Collections.nCopies(fingerprint.checksums().length, Extent.ALL);
     return upgrade(
         Wire.encode(FileRows.Recorded.class, new FileRows.Recorded(fingerprint, extents)));
   }
 
   /** The same, for rows whose source records this. */
   public byte[] upgrade(byte[] source) {
-    return Wire.encode(Loader.Layout.class, new Loader.Layout(partitioning, hasWeights, source));
+    return Wire.encode(
+        Loader.Layout.class, new Loader.Layout(partitioning, hasWeights, source, Optional.empty()));
   }
 
   /**

@@ -1,49 +1,57 @@
 package tessera.graph.load;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.api.Row;
 import tessera.core.input.MemoryCheck;
 import tessera.core.input.Scan;
+import tessera.core.stage.Stage;
+import tessera.core.stage.Stages;
 import tessera.core.step.InputTable;
 import tessera.core.step.Steps;
 import tessera.formats.edges.ReadSummary;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
+import tessera.graph.build.Inventory;
 import tessera.graph.build.KeyExchange;
 import tessera.graph.ids.Bits;
 import tessera.graph.ids.Partitioning;
-import tessera.graph.ids.Ranges;
-import tessera.graph.layout.LocalGraph;
-import tessera.graph.layout.PartitionGroup;
 import tessera.graph.ranges.RangePartitioner;
 import tessera.graph.ranges.RowSummary;
 import tessera.protocol.Placement;
+import tessera.protocol.Since;
 import tessera.protocol.Wire;
 
 /**
- * Directs the loading of a graph in one epoch. Each line is a step, or several, on all workers.
+ * Directs the loading of a graph. Every epoch runs this from the top, and finds done whatever the
+ * workers still hold. A recovery is the same load with most of it present.
  *
  * <pre>
- * the first time                        in later epochs
- *   read every split into rows            survey what the workers still hold
- *   summarise them, and choose ranges     read again the splits that fed lost partitions
- *   shuffle the rows, and build           shuffle their rows, and build
- *   exchange keys                         exchange the keys that are new
+ * tasks, on any worker    the {@link RowSource}'s stages write rows
+ *                         samples of them are summarised, and the ranges of ids are decided
+ * tasks, on the owners    each partition gathers and merges its rows
+ * steps, on the owners    the layout is drafted, keys are exchanged, and replies complete it
  * </pre>
  *
- * <p>Each step is a {@link Command}. {@link GraphTable#step} shows which class carries it out.
+ * <p>{@link PartitionStages} has the tasks, and {@link GraphTable#step} shows which class carries
+ * out each {@link Command}.
  *
  * <p>An undirected graph's reverse edges are added while reading. But if it has changes, they must
- * be the reverses of what the changes leave, so its rows are shuffled twice.
+ * be the reverses of what the changes leave, so its partitions are built twice.
  */
 final class Loader {
+  /** What users are told of the steps that follow the tasks. */
+  static final String LAYING_OUT = "laying out edges";
+
   /** The name, among a load's counts, of the number of vertices. */
   private static final String VERTICES = "vertices";
 
@@ -64,13 +72,24 @@ final class Loader {
   /** A vertex's id, degree and entry in the directory, while its partition is numbered. */
   private static final int NUMBERING_BYTES = 20;
 
+  /** A worker that is at least this fast counts as usual, so that like machines are cut alike. */
+  private static final double USUAL_SPEED = 0.8;
+
   /**
    * What is recorded of a load, so that it can be repeated. It is not the layout of the edges.
    *
    * @param hasWeights whether weights are wanted, and any is not 1
    * @param source what the {@link RowSource} recorded
+   * @param beforeReversing the ranges under which changes were applied, if they are not the same
    */
-  record Layout(Partitioning partitioning, boolean hasWeights, byte[] source) {}
+  record Layout(
+      Partitioning partitioning,
+      boolean hasWeights,
+      byte[] source,
+      @Since(9) Optional<Partitioning> beforeReversing) {}
+
+  /** {@code hasWeights} counts rows that changes replace. */
+  private record Plan(RangePartitioner.Cut cut, boolean hasWeights) {}
 
   private final GraphInput input;
   private final RowSource source;
@@ -78,14 +97,16 @@ final class Loader {
   private final Placement placement;
   private final Graph.Reservation reservation;
   private final long tableBytesPerVertex;
-  private boolean begun;
+  private final Stages stages;
 
   Loader(
       Graph.Reservation reservation,
       GraphInput input,
       RowSource source,
       Steps steps,
+      Stages stages,
       long tableBytesPerVertex) {
+    this.stages = stages;
     this.tableBytesPerVertex = tableBytesPerVertex;
     this.reservation = reservation;
     this.input = input;
@@ -95,55 +116,52 @@ final class Loader {
   }
 
   InputTable.Loaded load() throws IOException {
-    RowSource.Scanned scanned = source.scan(steps.wrapping(this::readCommand));
-    RowSummary rows = summarise(RowSummary.Detail.COUNT);
+    RowSource.Scanned scanned = source.scan(stages);
+    double[] speeds =
+        Arrays.stream(scanned.speeds()).map(each -> each < USUAL_SPEED ? each : 1).toArray();
+    List<RowStage> rows = scanned.rows();
+    Optional<Partitioning> beforeReversing = Optional.empty();
     if (reversesLast(input)) {
-      Partitioning first =
-          RangePartitioner.cut(rows, placement, scanned.speeds(), 0, Optional.empty())
-              .partitioning();
-      run(new Command.Reverse(first), long[].class);
-      rows = summarise(RowSummary.Detail.COUNT);
+      beforeReversing = Optional.of(plan(rows, speeds, false).cut.partitioning());
+      rows = withReverses(rows, beforeReversing.get());
     }
-    Optional<double[]> maxVertices = checkMemory(rows);
-    if (maxVertices.isPresent()) {
-      rows = summarise(detailFor(rows.vertices(), maxVertices.get()));
-    }
-    RangePartitioner.Cut cut =
-        RangePartitioner.cut(rows, placement, scanned.speeds(), scanned.fingerprint(), maxVertices);
+    Plan plan = plan(rows, speeds, true);
+    Partitioning partitioning = plan.cut.partitioning();
+    Stage built = PartitionStages.build(rows, partitioning, placement.partitions());
+    stages.use(built);
     // Weighted sums are rounded differently, so weights that changes have replaced must not count.
     boolean hasWeights =
-        rows.hasWeights()
-            && (input.changes().locations().isEmpty()
-                || run(new Command.FindWeights(cut.partitioning()), long[].class).length > 0);
-    Layout layout = new Layout(cut.partitioning(), hasWeights, scanned.recorded());
+        plan.hasWeights && (input.changes().locations().isEmpty() || hasWeights(built));
+    Layout layout = new Layout(partitioning, hasWeights, scanned.recorded(), beforeReversing);
 
-    int[] all = IntStream.range(0, placement.partitions()).toArray();
-    long[] groups = build(all, layout);
-    Row.Type idType = ReadSummary.idTypeIn(scanned.counts());
-    Map<String, Long> counts = exchangeKeys(new KeyExchange.Command(groups, groups, all), idType);
+    Inventory held = survey(layout, scanned.counts());
+    Map<String, Long> counts = countsOf(held.isComplete() ? held : finish(held, layout, rows));
+    stages.dropUnused();
     if (counts.getOrDefault(VERTICES, 0L) == 0) {
       throw noLinks();
     }
     counts.putAll(scanned.counts());
-    return new InputTable.Loaded(counts, Wire.encode(Layout.class, layout), cut.sizes());
+    return new InputTable.Loaded(counts, Wire.encode(Layout.class, layout), plan.cut.sizes());
   }
 
-  /** Brings back what was lost of an earlier load. */
+  /** Brings back what was lost of a recorded load. The input is listed only if rows are lacking. */
   InputTable.Loaded reload(InputTable.Loaded recorded) throws IOException {
     Layout layout = Wire.decode(Layout.class, recorded.layout());
-    Inventory held = run(new Command.Survey(layout.partitioning()), Inventory.class);
-    int[] missing = Arrays.stream(held.missing()).sorted().toArray();
-    long[] rebuilt = missing.length == 0 ? new long[0] : rebuild(missing, layout);
-    long[] groups = Arrays.stream(Bits.concatenate(held.groups(), rebuilt)).sorted().toArray();
-    long[] newGroups = Arrays.stream(groups).filter(group -> !held.isKnown(group)).toArray();
-    if (missing.length == 0 && newGroups.length == 0) {
+    Inventory held = survey(layout, recorded.counts());
+    if (held.isComplete()) {
       return recorded;
     }
-    Map<String, Long> counts =
-        exchangeKeys(
-            new KeyExchange.Command(groups, newGroups, missing),
-            ReadSummary.idTypeIn(recorded.counts()));
-    if (!recorded.counts().entrySet().containsAll(counts.entrySet())) {
+    List<RowStage> rows = List.of();
+    if (held.missing().length > 0) {
+      rows = source.again(stages, layout.source);
+      if (reversesLast(input)) {
+        rows = withReverses(rows, layout.beforeReversing.orElse(layout.partitioning));
+      }
+    }
+    if (!recorded
+        .counts()
+        .entrySet()
+        .containsAll(countsOf(finish(held, layout, rows)).entrySet())) {
       throw Scan.changed(input.location());
     }
     return recorded;
@@ -209,49 +227,115 @@ final class Loader {
         : RowSummary.Detail.toDivide(vertices, placement.workers());
   }
 
-  private RowSummary summarise(RowSummary.Detail detail) {
-    RowSummary rows = run(new Command.Summarise(detail), RowSummary.class);
-    if (rows.isEmpty()) {
+  /**
+   * Cuts the ranges once for these rows and this number of partitions.
+   *
+   * @param last whether tables will be made on them
+   */
+  private Plan plan(List<RowStage> rows, double[] speeds, boolean last) throws IOException {
+    long version = rows.stream().mapToLong(each -> each.stage().version()).reduce(0, Stage::hash);
+    return stages.decide(
+        "ranges",
+        Stage.hash(version, placement.partitions()),
+        Plan.class,
+        () -> {
+          List<int[]> writers = writersOf(rows, speeds);
+          RowSummary summary = summarise(rows, writers, RowSummary.Detail.COUNT);
+          Optional<double[]> maxVertices = last ? checkMemory(summary) : Optional.empty();
+          if (maxVertices.isPresent()) {
+            summary = summarise(rows, writers, detailFor(summary.vertices(), maxVertices.get()));
+          }
+          return new Plan(
+              RangePartitioner.cut(summary, placement, speeds, version, maxVertices),
+              summary.hasWeights());
+        });
+  }
+
+  /**
+   * For whom each task's rows count, so that few must move. Which tasks are stolen differs from run
+   * to run. So it is for whoever was meant to write them, unless a slow worker or a fault has put
+   * many elsewhere.
+   */
+  private List<int[]> writersOf(List<RowStage> rows, double[] speeds) {
+    stages.require(rows.stream().map(RowStage::stage).toArray(Stage[]::new));
+    boolean asPlanned = !stages.isResumed() && Arrays.stream(speeds).allMatch(speed -> speed == 1);
+    return rows.stream()
+        .map(RowStage::stage)
+        .map(stage -> asPlanned ? stages.plannedWorkers(stage) : stages.holders(stage))
+        .toList();
+  }
+
+  private RowSummary summarise(List<RowStage> rows, List<int[]> writers, RowSummary.Detail detail) {
+    Stage samples = PartitionStages.sample(rows, writers, placement, detail);
+    // Tasks that wrote the same rows may have divided them otherwise in an earlier epoch.
+    stages.drop(samples);
+    List<RowSummary> parts = new ArrayList<>();
+    long[] sampled = {0};
+    stages.forEachSummary(
+        samples,
+        (bytes, _) -> {
+          parts.add(Wire.decode(RowSummary.class, bytes));
+          sampled[0] += parts.getLast().vertexSample().length;
+          if (sampled[0] > 2L * detail.maxVertices()) {
+            RowSummary joined = RowSummary.join(parts, detail);
+            parts.clear();
+            parts.add(joined);
+            sampled[0] = 0;
+          }
+        });
+    RowSummary all = RowSummary.join(parts, detail);
+    if (all.isEmpty()) {
       throw noLinks();
     }
-    return rows;
+    return all;
   }
 
   private BadInputException noLinks() {
     return new BadInputException(input.location() + ": holds no links");
   }
 
-  private byte[] readCommand(byte[] command) {
-    boolean first = !begun;
-    begun = true;
-    return encode(new Command.Read(first, source.resumes(), command));
+  private List<RowStage> withReverses(List<RowStage> rows, Partitioning partitioning) {
+    Stage built = PartitionStages.build(rows, partitioning, placement.partitions());
+    return List.of(PartitionStages.reverse(built.preferring(placement::ownerOf), placement));
   }
 
-  /** Has the rows of these partitions read again, and returns the groups that they are now in. */
-  private long[] rebuild(int[] missing, Layout layout) throws IOException {
-    int[] read =
-        reversesLast(input) ? IntStream.range(0, placement.partitions()).toArray() : missing;
-    Ranges ranges = layout.partitioning().ranges();
-    BitSet wanted = ranges.rangesOf(read);
-    source.rescan(
-        steps.wrapping(command -> encode(new Command.Reread(read, command))),
-        layout.source(),
-        extent -> ranges.anyAmong(wanted, extent.first(), extent.last()));
-    if (reversesLast(input)) {
-      run(new Command.Reverse(layout.partitioning()), long[].class);
+  private boolean hasWeights(Stage built) throws IOException {
+    return stages.decide(
+        "weights",
+        built.identity(),
+        Boolean.class,
+        () -> {
+          stages.place(built, placement::ownerOf);
+          return stages.summaries(PartitionStages.weigh(built)).stream()
+              .anyMatch(found -> Wire.decode(Boolean.class, found));
+        });
+  }
+
+  private Inventory survey(Layout layout, Map<String, Long> counts) {
+    Inventory held = run(new Command.Survey(layout.partitioning, ReadSummary.idTypeIn(counts)));
+    steps.progressed(held.progress());
+    return held;
+  }
+
+  /** Builds all that the owners lack. The rows are needed only if a partition is missing. */
+  private Inventory finish(Inventory held, Layout layout, List<RowStage> rows) {
+    Stage built = PartitionStages.build(rows, layout.partitioning, placement.partitions());
+    BitSet missing = new BitSet();
+    Arrays.stream(held.missing()).forEach(missing::set);
+    stages.place(built, each -> missing.get(each) ? placement.ownerOf(each) : Stages.NOBODY);
+    steps.doing(LAYING_OUT);
+    Inventory drafted = run(new Command.Draft(built.identity(), layout.hasWeights));
+    steps.run(encode(new Command.ExchangeKeys(drafted.exchange())), Map.of());
+    Inventory complete = run(new Command.ReplyToKeys());
+    // The rows are kept only to spare a recovery the parsing, unless they are to be saved.
+    if (complete.shortOfDisk()) {
+      Stream<Stage> spare = input.use() == GraphInput.Use.SAVE ? Stream.of() : Stream.of(built);
+      stages.drop(Stream.concat(rows.stream().map(RowStage::stage), spare).toArray(Stage[]::new));
     }
-    return build(missing, layout);
+    return complete;
   }
 
-  /** Brings ascending partitions their rows, and returns the new groups, ascending. */
-  private long[] build(int[] partitions, Layout layout) {
-    Command command = new Command.Shuffle(layout.partitioning(), partitions, layout.hasWeights());
-    return Arrays.stream(run(command, long[].class)).sorted().toArray();
-  }
-
-  private Map<String, Long> exchangeKeys(KeyExchange.Command command, Row.Type idType) {
-    steps.run(encode(new Command.ExchangeKeys(command, idType)), Map.of());
-    KeyExchange.Report held = run(new Command.ReplyToKeys(), KeyExchange.Report.class);
+  private static Map<String, Long> countsOf(Inventory held) {
     Map<String, Long> counts = new TreeMap<>();
     counts.put(VERTICES, held.vertices());
     counts.put(EDGES, held.edges());
@@ -261,88 +345,38 @@ final class Loader {
     return counts;
   }
 
-  private <T> T run(Command command, Class<T> report) {
-    return Wire.decode(report, steps.run(encode(command), Map.of()));
+  private Inventory run(Command command) {
+    return Wire.decode(Inventory.class, steps.run(encode(command), Map.of()));
   }
 
-  private static byte[] encode(Command command) {
+  static byte[] encode(Command command) {
     return Wire.encode(Command.class, command);
   }
 
-  /** What every worker is told about a step of loading. {@link Loader} gives their sequence. */
+  /** What every worker is told about a step of loading. The last three report an inventory. */
   sealed interface Command {
-    /**
-     * Do a step of the {@link RowSource}.
-     *
-     * @param first whether it begins a first load, so that you must forget everything
-     * @param resumes whether you may still keep the rows of an interrupted scan
-     */
-    record Read(boolean first, boolean resumes, byte[] command) implements Command {}
+    /** Do a step of the {@link Stages}. */
+    record OfStages(byte[] command) implements Command {}
 
-    /** Summarise the rows that you have read. */
-    record Summarise(RowSummary.Detail detail) implements Command {}
-
-    /** Keep what you own of what was loaded under this partitioning, and say what you lack. */
-    record Survey(Partitioning partitioning) implements Command {}
-
-    /** As {@link Read}, but keep only the rows of these ascending partitions. */
-    record Reread(int[] wanted, byte[] command) implements Command {}
+    /** Begin the {@link KeyExchange}: send your groups' keys to the partitions that lack them. */
+    record ExchangeKeys(KeyExchange.Command command) implements Command {}
 
     /**
-     * Send all rows to their owners, and replace your own by the changed ones and their reverses.
-     */
-    record Reverse(Partitioning partitioning) implements Command {}
-
-    /**
-     * Send all rows to their owners, and report the partitions in which changes leave any weights.
-     */
-    record FindWeights(Partitioning partitioning) implements Command {}
-
-    /**
-     * Send the wanted partitions' rows to their owners, and draft a group of those that you own.
-     *
-     * @param wanted ascending
-     * @param hasWeights whether weights are wanted, and any is not 1
-     */
-    record Shuffle(Partitioning partitioning, int[] wanted, boolean hasWeights)
-        implements Command {}
-
-    /**
-     * Begin the {@link KeyExchange}: send your groups' keys to the partitions that lack them.
+     * Keep what you own of what was built under this partitioning.
      *
      * @param idType the type in which ids came, and are to be written
      */
-    record ExchangeKeys(KeyExchange.Command command, Row.Type idType) implements Command {}
+    record Survey(Partitioning partitioning, Row.Type idType) implements Command {}
 
-    /** End it: reply to the keys, and complete your drafts. */
+    /**
+     * Go on with your drafts, and draft a group of the partitions that you lack.
+     *
+     * @param built the stage whose results those are
+     * @param hasWeights whether weights are wanted, and any is not 1
+     */
+    record Draft(long built, boolean hasWeights) implements Command {}
+
+    /** Reply to the keys, and complete your drafts. */
     record ReplyToKeys() implements Command {}
-  }
-
-  /**
-   * What some workers hold at the start of a later epoch.
-   *
-   * @param missing the partitions whose owners lack them
-   * @param known the groups whose keys every other partition has, if there is such a partition
-   */
-  record Inventory(int[] missing, long[] groups, Optional<long[]> known) {
-    static Inventory of(LocalGraph graph, int[] ownPartitions) {
-      return new Inventory(
-          Arrays.stream(ownPartitions).filter(partition -> !graph.holds(partition)).toArray(),
-          graph.groups().stream().mapToLong(PartitionGroup::identity).toArray(),
-          graph.groups().isEmpty() ? Optional.empty() : Optional.of(graph.knownGroups()));
-    }
-
-    Inventory with(Inventory other) {
-      return new Inventory(
-          IntStream.concat(Arrays.stream(missing), Arrays.stream(other.missing)).toArray(),
-          Bits.concatenate(groups, other.groups),
-          known.isEmpty()
-              ? other.known
-              : known.map(own -> Arrays.stream(own).filter(other::isKnown).toArray()));
-    }
-
-    boolean isKnown(long group) {
-      return known.isEmpty() || Arrays.binarySearch(known.get(), group) >= 0;
-    }
   }
 }

@@ -1,24 +1,22 @@
 package tessera.graph.ranges;
 
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import tessera.core.step.TaskThreads;
+import tessera.core.step.TaskThread;
 import tessera.graph.ids.Bits;
+import tessera.graph.rows.Extent;
 import tessera.graph.rows.RowBatch;
 import tessera.graph.rows.RowBlocks;
 import tessera.graph.rows.RowSample;
-import tessera.graph.rows.RowStore;
 import tessera.graph.rows.StoredBlock;
-import tessera.protocol.Placement;
 
 /**
- * What the driver learns of the rows that some workers hold. Its size is bounded for any input, and
- * for up to a thousand workers.
+ * What the driver learns of the rows that some workers were given to write. Its size is bounded for
+ * any input, and for up to a thousand workers.
  *
  * @param least the lowest id; above {@code most} if there are no rows
  * @param hasWeights whether any edge weighs other than 1
@@ -52,7 +50,7 @@ public record RowSummary(
   /**
    * How many vertices to sample at most, and at what rate at most: one in {@code 1 << minShift}.
    *
-   * @param rereads whether a worker whose threads kept a sparser sample reads its rows again
+   * @param rereads whether rows whose tasks kept a sparser sample are read again
    */
   public record Detail(int maxVertices, int minShift, boolean rereads) {
     /** Half as many at least are sampled, so a worker's count has an error of about 2%. */
@@ -80,19 +78,25 @@ public record RowSummary(
    * What one worker holds.
    *
    * @param points the quantiles of their cost: ids, each of which stands for {@code pointCost}
-   * @param firstSources where each of its splits begins
+   * @param firstSources where the rows of each of its tasks begin
    */
   public record Held(int worker, long pointCost, long[] points, long[] firstSources) {}
 
-  public static RowSummary of(RowStore store, Placement placement, int worker, Detail detail) {
-    List<RowSample> samples = store.samples();
+  /** Of the tasks of one of so many workers, whose rows are to be cut into so many partitions. */
+  public static RowSummary of(
+      List<RowSample> samples, int worker, int workers, int partitions, Detail detail) {
     int shift = samples.stream().mapToInt(RowSample::vertexShift).max().orElse(0);
     Map<Long, Long> vertices = new HashMap<>();
-    samples.forEach(sample -> vertices.putAll(sample.vertices()));
-    vertices.keySet().removeIf(id -> !RowSample.isSampled(id, shift));
+    for (RowSample sample : samples) {
+      for (int i = 0; i < sample.vertices().length; i++) {
+        if (RowSample.isSampled(sample.vertices()[i], shift)) {
+          vertices.put(sample.vertices()[i], sample.mentionedBy()[i]);
+        }
+      }
+    }
 
     List<CostHistogram.Points> points = new ArrayList<>();
-    double width = idsSpanned(samples) * placement.workers() / placement.partitions();
+    double width = idsSpanned(samples) * workers / partitions;
     for (RowSample sample : samples) {
       long edges = 1L << sample.edgeShift();
       points.add(new CostHistogram.Points(sample.sources(), edges));
@@ -104,18 +108,18 @@ public record RowSummary(
             .mapToLong(Long::longValue)
             .toArray();
     points.add(new CostHistogram.Points(mentions, (long) MENTION_COST << shift));
-    long size = store.blocks().stream().mapToLong(StoredBlock::size).sum();
-    int count =
-        Math.clamp(Math.min(size / SIZE_PER_POINT, POINTS_IN_ALL / placement.workers()), 256, 4096);
+    long size = samples.stream().mapToLong(each -> each.rows() + each.edges()).sum();
+    int count = Math.clamp(Math.min(size / SIZE_PER_POINT, POINTS_IN_ALL / workers), 256, 4096);
     CostHistogram.Points quantiles = new CostHistogram(points).quantiles(count, worker);
 
-    Held held = new Held(worker, quantiles.cost(), quantiles.ids(), store.firstSources());
-    long least = samples.stream().mapToLong(each -> each.least).reduce(-1, Bits::minUnsigned);
-    long most = samples.stream().mapToLong(each -> each.most).reduce(0, Bits::maxUnsigned);
-    boolean hasWeights = samples.stream().anyMatch(each -> each.hasWeights);
+    long[] firstSources =
+        samples.stream().flatMap(each -> each.firstSource().stream()).mapToLong(id -> id).toArray();
+    Held held = new Held(worker, quantiles.cost(), quantiles.ids(), firstSources);
+    Extent all = samples.stream().map(RowSample::ids).reduce(Extent.EMPTY, Extent::with);
+    boolean hasWeights = samples.stream().anyMatch(RowSample::hasWeights);
     long[] ids = vertices.keySet().stream().mapToLong(Long::longValue).toArray();
-    long edges = store.blocks().stream().mapToLong(StoredBlock::edges).sum();
-    return new RowSummary(List.of(held), least, most, edges, hasWeights, shift, ids)
+    long edges = samples.stream().mapToLong(RowSample::edges).sum();
+    return new RowSummary(List.of(held), all.first(), all.last(), edges, hasWeights, shift, ids)
         .thinned(Math.max(shift, detail.minShift), detail);
   }
 
@@ -124,40 +128,35 @@ public record RowSummary(
     return detail.rereads && vertexShift > detail.minShift;
   }
 
-  /** The same with a sample of the vertices that is drawn anew from a worker's rows. */
-  public RowSummary resampled(RowStore store, Detail detail, TaskThreads all) throws IOException {
-    TaskThreads threads = all.atMost(store.maxThreads());
-    List<StoredBlock> blocks = store.blocks();
-    List<Sampler> samplers = Stream.generate(Sampler::new).limit(threads.count()).toList();
-    List<RowBatch> batches =
-        Stream.generate(() -> new RowBatch(store.weighted())).limit(threads.count()).toList();
-    threads.forEach(
-        blocks.size(),
-        (thread, item) -> {
-          thread.checkAborted();
-          if (blocks.get(item).precedence() != StoredBlock.REMOVAL) {
-            Sampler sampler = samplers.get(thread.index());
-            RowBatch batch = batches.get(thread.index());
-            blocks.get(item).read(sampler.codec, batch);
-            sampler.add(batch.sources, batch.rows, detail.minShift);
-            sampler.add(batch.targets, batch.edges(), detail.minShift);
-          }
-        });
-    long[] ids = samplers.stream().flatMapToLong(s -> Arrays.stream(s.ids, 0, s.count)).toArray();
+  /** The same with a sample of the vertices that is drawn anew from the rows. */
+  public RowSummary resampled(List<StoredBlock> blocks, Detail detail, TaskThread thread) {
+    Sampler sampler = new Sampler();
+    RowBlocks codec = new RowBlocks();
+    RowBatch batch = new RowBatch(false);
+    for (StoredBlock block : blocks) {
+      thread.checkAborted();
+      if (block.precedence() != StoredBlock.REMOVAL) {
+        block.read(codec, batch);
+        sampler.add(batch.sources, batch.rows, detail.minShift);
+        sampler.add(batch.targets, batch.edges(), detail.minShift);
+      }
+    }
+    long[] ids = Arrays.copyOf(sampler.ids, sampler.count);
     return new RowSummary(workers, least, most, edges, hasWeights, detail.minShift, ids)
         .thinned(detail.minShift, detail);
   }
 
-  public RowSummary with(RowSummary other, Detail detail) {
+  /** Of one or more. It is the same however they were joined before. */
+  public static RowSummary join(List<RowSummary> parts, Detail detail) {
     return new RowSummary(
-            Stream.concat(workers.stream(), other.workers.stream()).toList(),
-            Bits.minUnsigned(least, other.least),
-            Bits.maxUnsigned(most, other.most),
-            edges + other.edges,
-            hasWeights || other.hasWeights,
-            vertexShift,
-            Bits.concatenate(vertexSample, other.vertexSample))
-        .thinned(Math.max(vertexShift, other.vertexShift), detail);
+            parts.stream().flatMap(part -> part.workers.stream()).toList(),
+            parts.stream().mapToLong(RowSummary::least).reduce(-1, Bits::minUnsigned),
+            parts.stream().mapToLong(RowSummary::most).reduce(0, Bits::maxUnsigned),
+            parts.stream().mapToLong(RowSummary::edges).sum(),
+            parts.stream().anyMatch(RowSummary::hasWeights),
+            0,
+            parts.stream().flatMapToLong(part -> Arrays.stream(part.vertexSample)).toArray())
+        .thinned(parts.stream().mapToInt(RowSummary::vertexShift).max().orElseThrow(), detail);
   }
 
   public boolean isEmpty() {
@@ -205,9 +204,8 @@ public record RowSummary(
     return distinct;
   }
 
-  /** The sampled ids that one thread has seen. It drops repeated ones whenever it is full. */
+  /** The sampled ids. It drops repeated ones whenever it is full. */
   private static final class Sampler {
-    final RowBlocks codec = new RowBlocks();
     long[] ids = new long[1024];
     int count;
 

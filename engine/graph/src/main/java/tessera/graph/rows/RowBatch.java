@@ -31,6 +31,11 @@ public final class RowBatch {
     return rows + edges();
   }
 
+  /** That of a sorted batch that has rows. */
+  Extent extent() {
+    return new Extent(sources[0], sources[rows - 1]);
+  }
+
   public void clear() {
     rows = 0;
   }
@@ -154,5 +159,10 @@ public final class RowBatch {
   /** In a sorted batch, the first row from {@code fromRow} on whose source is above the id. */
   public int firstRowAbove(long id, int fromRow) {
     return Bits.firstAbove(sources, fromRow, rows, id);
+  }
+
+  /** In a sorted batch, the first row whose source is not below the id. */
+  int firstRowFrom(long id) {
+    return id == 0 ? 0 : firstRowAbove(id - 1, 0);
   }
 }

@@ -8,10 +8,9 @@ import tessera.protocol.Placement;
  * RowBatch#size}.
  *
  * @param sortSize how much is sorted at once
- * @param residentBytes how many bytes of blocks may stay in memory
  * @param threads how many may write or merge rows at once
  */
-public record RowLimits(int sortSize, long residentBytes, int threads) {
+public record RowLimits(int sortSize, int threads) {
   /**
    * A merge needs the most: its last window takes all that is open, so it holds {@link #mergeSize}
    * three times, with weights and room to grow.
@@ -22,11 +21,10 @@ public record RowLimits(int sortSize, long residentBytes, int threads) {
   private static final int MAX_SORT_SIZE = 1 << 21;
 
   /** The buffers of all threads take at most a quarter of the heap. */
-  public static RowLimits of(Placement.Machine machine, long residentBytes) {
+  public static RowLimits of(Placement.Machine machine) {
     int threads = Math.min(machine.threads(), MemoryBudget.loadingThreads(machine.heapBytes()));
     long bytes = machine.heapBytes() / 4 / threads;
-    return new RowLimits(
-        Math.clamp(bytes / BYTES_PER_UNIT, 256, MAX_SORT_SIZE), residentBytes, threads);
+    return new RowLimits(Math.clamp(bytes / BYTES_PER_UNIT, 256, MAX_SORT_SIZE), threads);
   }
 
   /** The size of a block of a run. */

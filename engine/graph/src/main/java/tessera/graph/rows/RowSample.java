@@ -1,168 +1,56 @@
 package tessera.graph.rows;
 
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
+import tessera.core.stage.Task;
 import tessera.graph.ids.Bits;
+import tessera.protocol.Wire;
 
 /**
- * What one thread has seen of the rows, from which the ranges of ids are chosen. Both samples halve
- * their rate whenever they are full, so the size of the input need not be known.
+ * What one task has seen of the rows, from which the ranges of ids are chosen.
+ *
+ * @param ids the lowest and the highest of all ids
+ * @param firstSource the lowest source, if it was given edges of precedence 0
+ * @param sources with {@code targets}, one edge in every {@code 1 << edgeShift}
+ * @param vertices one in every {@code 1 << vertexShift}. They are chosen by a hash of the id, so
+ *     all tasks choose the same ones, and a hub is as likely as any other
+ * @param mentionedBy for each of those, the source of any one row that mentions it
  */
-public final class RowSample {
-  private static final int CAPACITY = 1 << 13;
-
-  /** Few vertices with many edges would otherwise all be in the sample, and looked up for each. */
-  private static final int MAX_SHIFT_DIFFERENCE = 2;
-
-  /** The lowest and the highest of all ids. */
-  public long least = -1;
-
-  public long most;
-  public boolean hasWeights;
-
-  /** One edge in every {@code 1 << edgeShift}. */
-  private final long[] sources = new long[CAPACITY];
-
-  private final long[] targets = new long[CAPACITY];
-  private int edgeCount;
-  private int edgeShift;
-  private long edgesToSkip;
-
-  /**
-   * One vertex in every {@code 1 << vertexShift}, with the source of any one row that mentions it.
-   * They are chosen by a hash of the id, so all threads choose the same ones, and a hub is as
-   * likely as any other.
-   */
-  private final Map<Long, Long> vertices = new HashMap<>();
-
-  private int vertexShift;
-
-  /**
-   * A direct-mapped cache of ids and their sources' ranks, which spares most updates of the map.
-   */
-  private final long[] cachedIds = new long[CAPACITY];
-
-  private final long[] cachedRanks = new long[CAPACITY];
-
-  RowSample() {
-    Arrays.fill(cachedRanks, Long.MAX_VALUE);
-  }
-
+public record RowSample(
+    Extent ids,
+    Optional<Long> firstSource,
+    long rows,
+    long edges,
+    boolean hasWeights,
+    int edgeShift,
+    long[] sources,
+    long[] targets,
+    int vertexShift,
+    long[] vertices,
+    long[] mentionedBy) {
   /** A vertex is in a sample if its hash has as many leading zeros as the sample's shift. */
   public static boolean isSampled(long id, int shift) {
     return Long.numberOfLeadingZeros(hash(id)) >= shift;
   }
 
-  private static long hash(long id) {
+  static long hash(long id) {
     long bits = (id + 1) * Bits.GOLDEN;
     return (bits ^ bits >>> 32) * Bits.GOLDEN;
   }
 
-  public long[] sources() {
-    return Arrays.copyOf(sources, edgeCount);
+  /** Those of the results that a task reads of an input. */
+  public static List<RowSample> readBy(Task task, int input) {
+    return task.read(input, RowWriter.SAMPLE).stream()
+        .map(block -> Wire.decode(RowSample.class, block.bytes().read(new byte[0])))
+        .toList();
   }
 
   /** The sources of those sampled edges whose ends are further apart than this. */
   public long[] sourcesOfLongEdges(double distance) {
-    return IntStream.range(0, edgeCount)
+    return IntStream.range(0, sources.length)
         .filter(i -> Math.abs((double) (targets[i] - sources[i])) > distance)
         .mapToLong(i -> sources[i])
         .toArray();
-  }
-
-  public int edgeShift() {
-    return edgeShift;
-  }
-
-  public Map<Long, Long> vertices() {
-    return vertices;
-  }
-
-  public int vertexShift() {
-    return vertexShift;
-  }
-
-  /** Takes a sorted batch. Ids that are to be removed need not be vertices, and are not sampled. */
-  void add(RowBatch batch, int precedence) {
-    int edges = batch.edges();
-    least = Bits.minUnsigned(least, batch.sources[0]);
-    least = Bits.minUnsigned(least, Bits.minUnsigned(batch.targets, 0, edges));
-    most = Bits.maxUnsigned(most, batch.sources[batch.rows - 1]);
-    most = Bits.maxUnsigned(most, Bits.maxUnsigned(batch.targets, 0, edges));
-    hasWeights = hasWeights || RowBlocks.hasWeights(batch);
-    if (precedence == StoredBlock.REMOVAL) {
-      return;
-    }
-
-    long edge = edgesToSkip;
-    for (; edge < edges; edge += stepToNextEdge()) {
-      addEdge(sourceOf(batch, (int) edge), batch.targets[(int) edge]);
-    }
-    edgesToSkip = edge - edges;
-    for (int i = 0; (i = nextSampled(batch.sources, i, batch.rows)) < batch.rows; i++) {
-      addVertex(batch.sources[i], batch.sources[i]);
-    }
-    for (int i = 0; (i = nextSampled(batch.targets, i, edges)) < edges; i++) {
-      addVertex(batch.targets[i], sourceOf(batch, i));
-    }
-  }
-
-  /**
-   * The step varies a little, so that runs of equal length are not all sampled at the same places.
-   */
-  private long stepToNextEdge() {
-    long step = 1L << edgeShift;
-    return step - step / 4 + Long.remainderUnsigned(hash(edgeCount), step / 4 * 2 + 1);
-  }
-
-  private int nextSampled(long[] ids, int from, int to) {
-    long mustBeZero = ~(-1L >>> vertexShift);
-    int i = from;
-    while (i < to && (hash(ids[i]) & mustBeZero) != 0) {
-      i++;
-    }
-    return i;
-  }
-
-  private void addEdge(long source, long target) {
-    targets[edgeCount] = target;
-    sources[edgeCount++] = source;
-    if (edgeCount == CAPACITY) {
-      edgeCount /= 2;
-      edgeShift++;
-      for (int i = 0; i < edgeCount; i++) {
-        sources[i] = sources[2 * i + 1];
-        targets[i] = targets[2 * i + 1];
-      }
-    }
-  }
-
-  private void addVertex(long id, long source) {
-    int slot = (int) id & (CAPACITY - 1);
-    long rank = hash(source ^ id);
-    if ((cachedIds[slot] != id || rank <= cachedRanks[slot]) && isSampled(id, vertexShift)) {
-      cachedIds[slot] = id;
-      cachedRanks[slot] = rank;
-      vertices.merge(id, source, (one, other) -> hash(one ^ id) <= hash(other ^ id) ? one : other);
-    }
-    while (vertices.size() > CAPACITY || vertexShift < edgeShift - MAX_SHIFT_DIFFERENCE) {
-      vertexShift++;
-      vertices.keySet().removeIf(each -> !isSampled(each, vertexShift));
-    }
-  }
-
-  private static long sourceOf(RowBatch batch, int edge) {
-    int low = 0;
-    for (int high = batch.rows - 1; low < high; ) {
-      int middle = (low + high + 1) >>> 1;
-      if (batch.starts[middle] <= edge) {
-        low = middle;
-      } else {
-        high = middle - 1;
-      }
-    }
-    return batch.sources[low];
   }
 }

@@ -1,6 +1,14 @@
 package tessera.graph.rows;
 
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import tessera.core.input.LocalFile;
+import tessera.core.stage.Block;
+import tessera.core.stage.Result;
+import tessera.core.stage.Task;
+import tessera.graph.ids.Bits;
 
 /**
  * A block of sorted rows in a local file, with what is needed to place it without reading it.
@@ -13,6 +21,78 @@ public record StoredBlock(
     LocalFile.Block<byte[]> bytes, long first, long last, int rows, int edges, int precedence) {
   /** The precedence of rows that remove their sources' other rows, and are no rows themselves. */
   public static final int REMOVAL = Integer.MAX_VALUE;
+
+  /** The section of a task's result that holds rows. Its keys are their sources. */
+  static final int SECTION = -1;
+
+  /** The rows in the results that a task reads of an input, if any may have a source there. */
+  public static List<StoredBlock> readBy(Task task, int input, Extent sources) {
+    return of(task.read(input, SECTION, sources.first(), sources.last()));
+  }
+
+  static List<StoredBlock> of(List<Block> blocks) {
+    return blocks.stream()
+        .map(
+            each ->
+                new StoredBlock(
+                    each.bytes(),
+                    each.first(),
+                    each.last(),
+                    (char) (each.tag() >>> Character.SIZE),
+                    (char) each.tag(),
+                    (int) (each.tag() >>> Integer.SIZE)))
+        .toList();
+  }
+
+  /** Adds a sorted batch, of a size below 2^16, to a result. */
+  static void write(RowBatch batch, int precedence, RowBlocks codec, Result.Writer result) {
+    int length = codec.encode(batch, false) + RowBlocks.PADDING;
+    long tag = tag(batch.rows, batch.edges(), precedence);
+    Extent extent = batch.extent();
+    result.add(SECTION, extent.first(), extent.last(), tag, codec.encoded(), 0, length);
+  }
+
+  /**
+   * A block of a result with only the rows of some sources, if it has any. If that would save less
+   * than about half, it stays as it is.
+   */
+  public static Optional<Block> trim(Block whole, Extent sources, boolean weighted) {
+    long first = Bits.maxUnsigned(whole.first(), sources.first());
+    long last = Bits.minUnsigned(whole.last(), sources.last());
+    if (Long.compareUnsigned(last - first, (whole.last() - whole.first()) >>> 1) >= 0) {
+      return Optional.of(whole);
+    }
+    StoredBlock block = of(List.of(whole)).getFirst();
+    RowBlocks codec = new RowBlocks();
+    RowBatch rows = new RowBatch(weighted);
+    block.read(codec, rows);
+    int from = rows.firstRowFrom(first);
+    int to = rows.firstRowAbove(last, from);
+    if (from == to) {
+      return Optional.empty();
+    }
+    RowBatch piece = new RowBatch(weighted);
+    piece.addRows(rows, from, to);
+    int length = codec.encode(piece, false) + RowBlocks.PADDING;
+    return Optional.of(
+        new Block(
+            whole.task(),
+            SECTION,
+            piece.extent().first(),
+            piece.extent().last(),
+            tag(piece.rows, piece.edges(), block.precedence),
+            whole.bytes().file().wrap(Arrays.copyOf(codec.encoded(), length))));
+  }
+
+  /** Adds this block to a result, without reading it if it is on this worker. */
+  void addTo(Result.Writer result) {
+    result.add(SECTION, first, last, tag(rows, edges, precedence), bytes);
+  }
+
+  private static long tag(int rows, int edges, int precedence) {
+    Objects.checkIndex(rows | edges, 1 << Character.SIZE);
+    return (long) precedence << Integer.SIZE | (long) rows << Character.SIZE | edges;
+  }
 
   /** Appends a sorted batch to a file. */
   public static StoredBlock write(RowBatch batch, int precedence, RowBlocks codec, LocalFile file) {

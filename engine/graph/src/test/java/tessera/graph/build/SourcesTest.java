@@ -60,6 +60,6 @@ class SourcesTest {
             return batch;
           }
         };
-    return new Sources(cursor, 4, false, files.create(), histogram, () -> {});
+    return new Sources(cursor, 4, false, files.create(), histogram);
   }
 }

@@ -41,8 +41,10 @@ import tessera.graph.dictionary.DictionaryLoader.Recorded;
 import tessera.graph.rows.RowBatch;
 import tessera.graph.rows.RowBlocks;
 import tessera.graph.rows.RowLimits;
-import tessera.graph.rows.RowStore;
+import tessera.graph.rows.RowOutput;
+import tessera.graph.rows.RowWriter;
 import tessera.graph.rows.StoredBlock;
+import tessera.graph.rows.WrittenRows;
 import tessera.graph.view.FakeSteps;
 
 /** The dictionary's protocol, on workers that take turns on one thread. */
@@ -291,15 +293,18 @@ class DictionaryLoaderTest {
 
   private List<Edge> translatedEdges() {
     List<Edge> found = new ArrayList<>();
-    try (RowStore store = new RowStore(files, new RowLimits(1 << 16, 0, 1), false, false, null)) {
-      steps(
-              workers.stream()
-                  .<FakeSteps.Participant>map(
-                      each -> (_, _, _, _) -> each.dictionary.translate(store))
-                  .toList())
-          .run(new byte[0], Map.of());
+    for (var each : workers) {
+      List<StoredBlock> blocks =
+          new WrittenRows(files)
+              .of(
+                  task -> {
+                    RowWriter writer =
+                        new RowOutput(new RowLimits(1 << 16, 1), false, false, 1).writer(task);
+                    each.dictionary.translate(0, 1, writer, false);
+                    writer.finish();
+                  });
       RowBatch batch = new RowBatch(false);
-      for (StoredBlock block : store.blocks()) {
+      for (StoredBlock block : blocks) {
         block.read(new RowBlocks(), batch);
         for (int row = 0; row < batch.rows; row++) {
           for (int edge = batch.starts[row]; edge < batch.starts[row + 1]; edge++) {

@@ -15,7 +15,7 @@ class RowLimitsTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 32, 1024})
   void mergesFitAQuarterOfTheHeapAndBlocksStayLargeWithAnyNumberOfThreads(int threads) {
-    RowLimits limits = RowLimits.of(new Placement.Machine("host", threads, HEAP_BYTES), 0);
+    RowLimits limits = RowLimits.of(new Placement.Machine("host", threads, HEAP_BYTES));
     assertThat(limits.threads() * limits.mergeSize() * MERGED_EDGE_BYTES)
         .isLessThan(HEAP_BYTES / 4);
     // The heap lists every block.

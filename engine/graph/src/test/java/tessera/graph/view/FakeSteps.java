@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import tessera.core.input.ScanStep;
+import tessera.core.stage.Requests;
 import tessera.core.step.Aborted;
 import tessera.core.step.Step;
 import tessera.core.step.Steps;
@@ -35,6 +36,10 @@ public final class FakeSteps implements Steps {
   final List<GraphTable> workers;
   public long heapBytes = 1L << 32;
   public long itemsLeft = Long.MAX_VALUE;
+
+  /** The epoch also ends, in the middle of an item, after so many checks. */
+  long checksLeft = Long.MAX_VALUE;
+
   long remoteBytes;
 
   /** Whether workers answer thieves. They run in turn, so the first steals all that it may. */
@@ -148,10 +153,11 @@ public final class FakeSteps implements Steps {
 
     @Override
     public CompletableFuture<byte[]> ask(int other, byte[] request) {
-      return CompletableFuture.completedFuture(
-          stealing || !(steps.get(other) instanceof ScanStep)
-              ? steps.get(other).answer(request)
-              : new byte[0]);
+      Step step = steps.get(other);
+      boolean forTask = step instanceof ScanStep || Requests.isForTask(step, request);
+      byte[] answer = stealing || !forTask ? step.answer(request) : new byte[0];
+      remoteBytes += forTask || other == worker ? 0 : answer.length;
+      return CompletableFuture.completedFuture(answer);
     }
 
     @Override
@@ -165,6 +171,10 @@ public final class FakeSteps implements Steps {
     }
 
     @Override
-    public void checkAborted() {}
+    public void checkAborted() {
+      if (checksLeft-- <= 0) {
+        throw new Aborted();
+      }
+    }
   }
 }

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -81,6 +82,7 @@ class GraphTableTest {
     GraphTable[] owners = new GraphTable[1 + random.nextInt(20)];
     Arrays.setAll(owners, partition -> all.get(partition * all.size() / owners.length));
     Optional<Loaded> recorded = Optional.empty();
+    Random ends = new Random(seed);
     for (int epoch = 0; epoch < 14; epoch++) {
       FakeSteps steps = disturb(all, owners);
       steps.stealing = seed % 2 == 1;
@@ -89,9 +91,15 @@ class GraphTableTest {
           epoch < 13 && random.nextBoolean()
               ? random.nextInt(1 + random.nextInt(400))
               : Long.MAX_VALUE;
+      // Others end in the middle of an item.
+      steps.checksLeft =
+          epoch < 13 && ends.nextInt(3) == 0
+              ? ends.nextInt(1 + ends.nextInt(3000))
+              : Long.MAX_VALUE;
       try {
         Loaded loaded = table().load(steps, recorded);
         steps.itemsLeft = Long.MAX_VALUE;
+        steps.checksLeft = Long.MAX_VALUE;
         assertThat(loaded.counts()).containsEntry("vertices", probe.vertices());
         probe.check(steps);
         recorded = recorded.isPresent() || random.nextInt(3) > 0 ? Optional.of(loaded) : recorded;
@@ -99,6 +107,86 @@ class GraphTableTest {
         // The next epoch must cope with whatever this one left.
       }
     }
+  }
+
+  /** No epoch is a twentieth as long as the load, so none of its stages could be done in one. */
+  @ParameterizedTest
+  @CsvSource({"true, SEND_ALONG", "false, SEND_ALONG", "false, BOTH"})
+  void loadEndsAlthoughEveryEpochIsCutShort(boolean sorted, Use use) throws IOException {
+    input = new GraphInput("links", Optional.empty(), false, use == Use.BOTH, use);
+    sizes = new BlockSizes(4000, 30_000, 1, 1 << 18, 1);
+    for (int i = 0; i < 400_000; i++) {
+      source.add(sorted ? i / 40 : random.nextInt(10_000), random.nextInt(12_000));
+    }
+    FakeSteps whole = new FakeSteps(workers(3), evenly(24, 3), random);
+    whole.heapBytes = 1 << 20;
+    table().load(whole, Optional.empty());
+    long checks = Long.MAX_VALUE - whole.checksLeft;
+
+    List<GraphTable> workers = workers(3);
+    for (int epoch = 0; ; epoch++) {
+      assertThat(epoch).isLessThan(40);
+      FakeSteps steps = new FakeSteps(workers, evenly(24, 3), random);
+      steps.heapBytes = whole.heapBytes;
+      steps.checksLeft = checks / 20;
+      try {
+        table().load(steps, Optional.empty());
+      } catch (Aborted _) {
+        continue;
+      }
+      steps.checksLeft = Long.MAX_VALUE;
+      new Probe(source, input).check(steps);
+      assertThat(workers).allMatch(each -> each.local().groups().size() == 1);
+      return;
+    }
+  }
+
+  @Test
+  void partitionThatMovesIsAdoptedWithoutParsing() throws IOException {
+    for (int i = 0; i < 60_000; i++) {
+      source.add(random.nextInt(6_000), random.nextInt(6_000));
+    }
+    List<GraphTable> workers = workers(4);
+    Loaded loaded =
+        table().load(new FakeSteps(workers.subList(0, 2), evenly(8, 2), random), Optional.empty());
+
+    source.edgesRead = 0;
+    FakeSteps steps = new FakeSteps(workers, evenly(8, 4), random);
+    table().load(steps, Optional.of(loaded));
+    assertThat(source.edgesRead).isZero();
+    new Probe(source, input).check(steps);
+  }
+
+  @Test
+  void deathRereadsOnlyTheDeadWorkersSplitsOfShuffledEdges() throws IOException {
+    for (int i = 0; i < 60_000; i++) {
+      source.add(random.nextInt(6_000), random.nextInt(6_000));
+    }
+    List<GraphTable> workers = workers(4);
+    Loaded loaded = table().load(new FakeSteps(workers, evenly(12, 4), random), Optional.empty());
+
+    source.edgesRead = 0;
+    FakeSteps steps =
+        new FakeSteps(
+            workers.subList(0, 3), new int[] {0, 0, 0, 1, 1, 1, 2, 2, 2, 0, 1, 2}, random);
+    table().load(steps, Optional.of(loaded));
+    assertThat(source.edgesRead).isBetween(13_000L, 17_000L);
+    new Probe(source, input).check(steps);
+  }
+
+  @Test
+  void partitionsAreTheSameWhoeverStoleTasks() throws IOException {
+    for (int i = 0; i < 200_000; i++) {
+      source.add(i / 10, random.nextInt(40_000));
+    }
+    FakeSteps stealing = new FakeSteps(workers(3), evenly(12, 3), random);
+    stealing.stealing = true;
+
+    assertThat(table().load(stealing, Optional.empty()).layout())
+        .isEqualTo(
+            table()
+                .load(new FakeSteps(workers(3), evenly(12, 3), random), Optional.empty())
+                .layout());
   }
 
   @Test

@@ -34,6 +34,11 @@ public final class Assignment {
   /** From this size even an idle spare takes only one at a time, so that they load side by side. */
   private static final int SPREADING_CLUSTER = 32;
 
+  /**
+   * In even shares: a worker with more than this gives up partitions that it has begun to build.
+   */
+  private static final double MAX_LOADING_SHARE = 1.15;
+
   private Assignment() {}
 
   /**
@@ -59,9 +64,10 @@ public final class Assignment {
       boolean moving,
       ToDoubleFunction<Member> pace,
       ToDoubleFunction<Member> room) {
-    // Before anything is loaded, the partitions can be assigned afresh at no cost.
-    if (metadata.owners.get().isEmpty() || metadata.inputs.get().isEmpty()) {
+    if (metadata.owners.get().isEmpty()) {
       return first(members, metadata.spec().partitions());
+    } else if (metadata.inputs.get().isEmpty()) {
+      return whileLoading(metadata.owners.get().get(), members, metadata.spec().partitions());
     }
     Owners before = metadata.owners.get().get();
     double[] sizes = sizes(metadata.inputs.get().get(), before.owners().length);
@@ -71,6 +77,27 @@ public final class Assignment {
     // A worker with less memory than most gets less. Those with more do no more work.
     double median = members.stream().mapToDouble(room).sorted().toArray()[members.size() / 2];
     return spread(before, members, worker -> Math.min(median, room.applyAsDouble(worker)));
+  }
+
+  /**
+   * For a first load that goes on. Survivors keep what they are building, unless the shares would
+   * be far from even. A job that has grown by half gets more partitions: those are built anew, from
+   * the rows that have been read.
+   */
+  static Owners whileLoading(Owners before, List<Member> members, int requestedPartitions) {
+    Owners fresh = first(members, requestedPartitions);
+    int partitions = before.owners().length;
+    if (members.size() > before.members().size() && 2 * fresh.owners().length > 3 * partitions) {
+      return fresh;
+    }
+    double[] sizes = new double[partitions];
+    Arrays.fill(sizes, 1);
+    Owners kept = next(before, members, false, _ -> 1, sizes);
+    int[] counts = new int[members.size()];
+    Arrays.stream(kept.owners()).forEach(owner -> counts[owner]++);
+    int most = Arrays.stream(counts).max().orElseThrow();
+    boolean even = most <= MAX_LOADING_SHARE * partitions / members.size();
+    return even ? kept : spread(before, members, _ -> 1);
   }
 
   /** Gives each member partitions in proportion to its weight, moving as few as it can. */

@@ -38,6 +38,9 @@ final class Rebalancing {
   /** However much newcomers would add, they first show for this many set-ups that they stay. */
   private static final int SET_UPS_OF_PROOF = 4;
 
+  /** A load takes newcomers in once they are more than one for so many members. */
+  private static final int MEMBERS_PER_HELPER = 6;
+
   private record PendingMove(String cause, long sinceTick, List<Member> slow) {}
 
   private final HealthLedger ledger;
@@ -71,6 +74,9 @@ final class Rebalancing {
   private @Nullable PendingMove move;
   private long noMoveBeforeTick;
   private long newcomersSinceTick;
+
+  /** How many newcomers a load could have taken in at the last tick. */
+  private int helpers;
 
   Rebalancing(
       HealthLedger ledger,
@@ -228,7 +234,8 @@ final class Rebalancing {
         ? leavers()
             .or(() -> newcomers(health.chooseAgain(available, least)))
             .map(cause -> new PendingMove(cause, now, List.of()))
-        : Optional.empty();
+        : helpWithLoad(health.choose(available, least))
+            .map(cause -> new PendingMove(cause, now, List.of()));
   }
 
   /** Those that a new epoch would do without. */
@@ -267,6 +274,22 @@ final class Rebalancing {
       return Optional.of(Epoch.names(newcomers) + " joined");
     }
     return Optional.empty();
+  }
+
+  /** A first load goes on in the next epoch, which costs only the tasks that are running. */
+  private Optional<String> helpWithLoad(List<Member> chosen) {
+    List<Member> newcomers = new ArrayList<>(chosen);
+    newcomers.removeAll(Set.copyOf(members));
+    boolean wanted =
+        metadata.inputs.get().isEmpty()
+            && MEMBERS_PER_HELPER * newcomers.size() > members.size()
+            && chosen.containsAll(members);
+    // Workers often come together, so it waits until no more have come for a moment.
+    newcomersSinceTick = wanted && newcomers.size() == helpers ? newcomersSinceTick : now;
+    helpers = newcomers.size();
+    return now - newcomersSinceTick >= Ticks.PER_SECOND
+        ? Optional.of(Epoch.names(newcomers) + " joined")
+        : Optional.empty();
   }
 
   /**

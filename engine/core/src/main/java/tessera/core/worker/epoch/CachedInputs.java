@@ -40,7 +40,8 @@ public record CachedInputs(
       return earlier.get();
     } else if (earlier.isPresent()
         && plan.loadEpoch() == epoch
-        && earlier.get().holdsOnlySplits()) {
+        && earlier.get().localFiles.failure().isEmpty()) {
+      // No load is recorded yet, and this one goes on from whatever earlier ones left.
       CachedInputs kept = earlier.get();
       return new CachedInputs(
           kept.job, epoch, kept.inputs, kept.localFiles, kept.versions, kept.written);
@@ -63,11 +64,6 @@ public record CachedInputs(
 
   boolean canBeKeptFor(EpochPlan plan) {
     return loadEpoch == plan.loadEpoch() && localFiles.failure().isEmpty();
-  }
-
-  /** Inputs load in turn, so if the first is still being read, the others are untouched. */
-  private boolean holdsOnlySplits() {
-    return !inputs.isEmpty() && inputs.getFirst().canResumeLoad() && localFiles.failure().isEmpty();
   }
 
   /** Frees the inputs' memory and deletes their files, once no task can touch them. */

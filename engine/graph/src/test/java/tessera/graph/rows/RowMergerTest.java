@@ -18,21 +18,13 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tessera.core.input.LocalFiles;
-import tessera.core.step.TaskThread;
+import tessera.core.spi.LocalDisk;
 import tessera.formats.Storage;
 import tessera.graph.ids.Bits;
 
 /** The external sort against a map, with buffers far smaller than the input and than one row. */
-class StoredRowsTest {
-  private static final RowLimits LIMITS = new RowLimits(256, 200_000, 1);
-
-  /** It is only asked whether to stop. */
-  private static final TaskThread THREAD =
-      (TaskThread)
-          Proxy.newProxyInstance(
-              TaskThread.class.getClassLoader(),
-              new Class<?>[] {TaskThread.class},
-              (_, _, _) -> 0L);
+class RowMergerTest {
+  private static final RowLimits LIMITS = new RowLimits(256, 1);
 
   private record Edge(long target, double weight) {}
 
@@ -46,19 +38,30 @@ class StoredRowsTest {
       throws IOException {
     Random random = new Random(seed);
     try (LocalFiles files = new LocalFiles(Storage.localDisk(directory))) {
-      RowStore store = new RowStore(files, LIMITS, true, false, null);
+      WrittenRows tasks = new WrittenRows(files);
+      List<StoredBlock> blocks = new ArrayList<>();
       Map<Long, List<Edge>> expected = new TreeMap<>(Long::compareUnsigned);
       for (int precedence : List.of(0, 1, 2, StoredBlock.REMOVAL).subList(0, 1 + seed % 4)) {
-        Map<Long, List<Edge>> level = write(store.writer(precedence, THREAD), seed, random);
+        Map<Long, List<Edge>> level = new TreeMap<>();
+        blocks.addAll(
+            tasks.of(
+                task -> {
+                  RowWriter writer = new RowOutput(LIMITS, true, false, 1).writer(task);
+                  writer.precedence(precedence);
+                  level.putAll(write(writer, seed, random));
+                }));
         expected.putAll(level);
         expected.keySet().removeAll(precedence == StoredBlock.REMOVAL ? level.keySet() : List.of());
       }
 
       Map<Long, List<Edge>> found = new TreeMap<>(Long::compareUnsigned);
       long previous = 0;
-      RowCursor rows =
-          new StoredRows(0, store.blocks(), store, THREAD)
-              .open(StoredRows.Reading.LAST_TIME, THREAD);
+      // The ends of the range cut through blocks.
+      Extent wanted = seed < 12 ? Extent.ALL : new Extent(700, seed % 3 == 2 ? -1L << 62 : 2100);
+      expected.keySet().removeIf(id -> !wanted.equals(wanted.with(new Extent(id, id))));
+      List<StoredBlock> merged =
+          tasks.of(task -> new RowMerger(LIMITS, true).merge(blocks, wanted, task));
+      RowCursor rows = new StoredRows(0, merged, true).open(true, () -> {});
       while (rows.next()) {
         RowBatch batch = rows.batch();
         assertThat(batch.size()).isBetween(1, 10_000);
@@ -84,29 +87,31 @@ class StoredRowsTest {
       throws IOException {
     int pages = 400_000;
     Random random = new Random(1);
-    try (LocalFiles files = new LocalFiles(Storage.localDisk(directory))) {
-      RowStore store = new RowStore(files, new RowLimits(256, 0, 1), false, false, null);
-      RowStore.Writer writer = store.writer(0, THREAD);
-      for (long page = 0; page < pages; page++) {
-        long source = page % 100 == 0 ? random.nextInt(pages) : page;
-        writer.addEdges(new long[] {source}, new long[] {page}, new double[0], 1);
-      }
-      writer.finish();
-      long inputBytes = store.blocks().stream().mapToLong(block -> block.bytes().length()).sum();
-      TaskThread watched =
-          (TaskThread)
-              Proxy.newProxyInstance(
-                  TaskThread.class.getClassLoader(),
-                  new Class<?>[] {TaskThread.class},
-                  (_, _, _) -> assertThat(store.spillFile().bytes()).isLessThan(3 * inputBytes));
+    try (LocalFiles files = new LocalFiles(withoutHeap(Storage.localDisk(directory)))) {
+      WrittenRows tasks = new WrittenRows(files);
+      List<StoredBlock> blocks =
+          tasks.of(
+              task -> {
+                RowWriter writer = new RowOutput(LIMITS, false, false, 1).writer(task);
+                for (long page = 0; page < pages; page++) {
+                  long source = page % 100 == 0 ? random.nextInt(pages) : page;
+                  writer.addEdges(new long[] {source}, new long[] {page}, new double[0], 1);
+                }
+                writer.finish();
+              });
+      long inputBytes = blocks.stream().mapToLong(block -> block.bytes().length()).sum();
+      List<StoredBlock> merged =
+          tasks.of(
+              task -> {
+                new RowMerger(LIMITS, false).merge(blocks, Extent.ALL, task);
+                assertThat(task.temporaryFile().bytes()).isLessThan(3 * inputBytes);
+              });
+      assertThat(RowMerge.overlap(merged)).isLessThanOrEqualTo(LIMITS.mergeSize());
+      StoredRows sorted = new StoredRows(0, merged, false);
 
-      StoredRows sorted = new StoredRows(0, store.blocks(), store, watched);
-
-      assertThat(StoredRows.RowMerge.overlap(sorted.blocks()))
-          .isLessThanOrEqualTo(store.limits().mergeSize());
       BitSet targets = new BitSet();
       long previous = 0;
-      for (RowCursor rows = sorted.open(THREAD); rows.next(); ) {
+      for (RowCursor rows = sorted.open(true, () -> {}); rows.next(); ) {
         RowBatch batch = rows.batch();
         assertThat(batch.sources[0]).isGreaterThanOrEqualTo(previous);
         previous = batch.sources[batch.rows - 1];
@@ -119,7 +124,7 @@ class StoredRowsTest {
   /**
    * Sorted or not, with dense or scattered ids, short or long rows, and one row of 20,000 edges.
    */
-  private static Map<Long, List<Edge>> write(RowStore.Writer writer, int seed, Random random) {
+  private static Map<Long, List<Edge>> write(RowWriter writer, int seed, Random random) {
     Map<Long, List<Edge>> written = new TreeMap<>();
     int giant = random.nextInt(2000);
     for (int i = 0; i < 2000; i++) {
@@ -139,5 +144,17 @@ class StoredRowsTest {
     }
     writer.finish();
     return written;
+  }
+
+  /** Every block then counts among its file's bytes. */
+  private static LocalDisk withoutHeap(LocalDisk disk) {
+    return (LocalDisk)
+        Proxy.newProxyInstance(
+            LocalDisk.class.getClassLoader(),
+            new Class<?>[] {LocalDisk.class},
+            (_, method, arguments) ->
+                method.getName().equals("maxHeapBytes")
+                    ? (Object) 0L
+                    : method.invoke(disk, arguments));
   }
 }

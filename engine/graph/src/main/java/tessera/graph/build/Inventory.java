@@ -1,0 +1,64 @@
+package tessera.graph.build;
+
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import tessera.graph.ids.Bits;
+
+/**
+ * How far some workers are with the layouts of their partitions.
+ *
+ * @param missing the partitions that are in no group or draft of their owners
+ * @param unnumbered those in drafts that have yet to learn their vertices
+ * @param groups the identities of the complete groups, and of drafts that have their keys
+ * @param known the groups whose keys every numbered partition has, if there is such a partition
+ * @param drafts how many groups are not complete
+ * @param progress how much of those is done
+ * @param vertices those of the complete groups
+ * @param shortOfDisk whether the results of tasks take more of some worker's disk than is free
+ */
+public record Inventory(
+    int[] missing,
+    int[] unnumbered,
+    long[] groups,
+    Optional<long[]> known,
+    int drafts,
+    long progress,
+    long vertices,
+    long edges,
+    boolean shortOfDisk) {
+  public Inventory with(Inventory other) {
+    return new Inventory(
+        both(missing, other.missing),
+        both(unnumbered, other.unnumbered),
+        Bits.concatenate(groups, other.groups),
+        known.isEmpty()
+            ? other.known
+            : known.map(own -> Arrays.stream(own).filter(other::isKnown).toArray()),
+        drafts + other.drafts,
+        progress + other.progress,
+        vertices + other.vertices,
+        edges + other.edges,
+        shortOfDisk || other.shortOfDisk);
+  }
+
+  /** Whether rounds can run. */
+  public boolean isComplete() {
+    return missing.length == 0 && drafts == 0 && Arrays.stream(groups).allMatch(this::isKnown);
+  }
+
+  /** What is left to exchange, once every draft has its keys. */
+  public KeyExchange.Command exchange() {
+    long[] all = Arrays.stream(groups).sorted().toArray();
+    return new KeyExchange.Command(
+        all, Arrays.stream(all).filter(group -> !isKnown(group)).toArray(), unnumbered);
+  }
+
+  private boolean isKnown(long group) {
+    return known.isEmpty() || Arrays.binarySearch(known.get(), group) >= 0;
+  }
+
+  private static int[] both(int[] one, int[] other) {
+    return IntStream.concat(Arrays.stream(one), Arrays.stream(other)).toArray();
+  }
+}

@@ -1,0 +1,42 @@
+package tessera.graph.load;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tessera.core.stage.Stage;
+import tessera.graph.ids.Ranges;
+import tessera.graph.rows.Extent;
+
+/**
+ * A stage each of whose tasks writes rows through a {@link tessera.graph.rows.RowWriter}.
+ *
+ * @param extents what each task's writer returned; or none, if any may have any source
+ */
+public record RowStage(Stage stage, List<Extent> extents) {
+  /** If the lists would have more entries in all, every partition asks every task instead. */
+  private static final int MAX_LISTED = 1 << 21;
+
+  /** Makes this an input of a stage that has a task for each partition. */
+  Stage feed(Stage partitions, Ranges ranges) {
+    long listed = extents.stream().mapToLong(extent -> spanned(extent, ranges)).sum();
+    if (extents.isEmpty() || listed > MAX_LISTED) {
+      return partitions.reading(stage);
+    }
+    List<IntStream.Builder> feeders =
+        Stream.generate(IntStream::builder).limit(partitions.tasks()).toList();
+    for (int task = 0; task < extents.size(); task++) {
+      int first = ranges.rangeOf(extents.get(task).first());
+      for (int range = spanned(extents.get(task), ranges) - 1; range >= 0; range--) {
+        feeders.get(ranges.partition(first + range)).add(task);
+      }
+    }
+    List<int[]> byPartition = feeders.stream().map(each -> each.build().toArray()).toList();
+    return partitions.reading(stage, byPartition::get);
+  }
+
+  private static int spanned(Extent extent, Ranges ranges) {
+    return extent.isEmpty()
+        ? 0
+        : ranges.rangeOf(extent.last()) - ranges.rangeOf(extent.first()) + 1;
+  }
+}

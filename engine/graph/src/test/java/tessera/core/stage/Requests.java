@@ -1,0 +1,15 @@
+package tessera.core.stage;
+
+import tessera.core.step.Step;
+import tessera.protocol.Wire;
+
+/** Lets tests in other packages tell the requests of workers apart. */
+public final class Requests {
+  private Requests() {}
+
+  /** Whether a step is being asked for a task, rather than for data. */
+  public static boolean isForTask(Step step, byte[] request) {
+    return step instanceof RunStep
+        && !(Wire.decode(Request.class, request) instanceof Request.Fetch);
+  }
+}
