@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
  * @param serial rises through a job's events, also across a change of leader
  */
 public record Event(long serial, String kind, List<Field> fields) {
-  /** A named value: text, or a number as JSON writes it. */
+  /** A named value: text, or a number or an object as JSON writes it. */
   public record Field(String name, String value, boolean text) {
     public static Field of(String name, String value) {
       return new Field(name, value, true);

@@ -14,7 +14,7 @@ import tessera.api.Violation;
  * <p>Both texts are a job's own, of any length, and they are sent with every heartbeat and stored
  * in the metadata store. So the middle of a very long one is cut out.
  */
-public record Failure(Kind kind, String message, String stack) {
+public record Failure(Kind kind, String message, String stack, @Since(9) Fault fault) {
   private static final int MAX_MESSAGE_CHARS = 16 << 10;
   private static final int MAX_STACK_CHARS = 64 << 10;
   private static final String GAP = " [...] ";
@@ -24,7 +24,20 @@ public record Failure(Kind kind, String message, String stack) {
     stack = shortened(stack, MAX_STACK_CHARS);
   }
 
-  /** What follows from a failure. */
+  /** With the fault that its kind usually has. */
+  public Failure(Kind kind, String message, String stack) {
+    this(
+        kind,
+        message,
+        stack,
+        switch (kind) {
+          case BAD_INPUT, ERROR, VIOLATION -> new Fault.OfJob();
+          case STORAGE -> new Fault.Outage();
+          case MEMORY -> new Fault.NoRoom(false);
+        });
+  }
+
+  /** What follows if the job stops for it. Whether it does is a matter of its {@link Fault}. */
   public enum Kind {
     /** The job stops, and its command exits with 2. */
     BAD_INPUT,
@@ -32,7 +45,7 @@ public record Failure(Kind kind, String message, String stack) {
     ERROR,
     /** The job stops and cannot be resumed. */
     VIOLATION,
-    /** A disk or store failed. The job recovers, and stops only if this keeps happening. */
+    /** As an error: a disk or store kept failing. */
     STORAGE,
     /** As an error: the job outgrew its memory. */
     MEMORY
@@ -70,11 +83,18 @@ public record Failure(Kind kind, String message, String stack) {
   }
 
   public static Failure of(Throwable thrown) {
+    Failure shown = describe(thrown);
+    return shown.isViolation()
+        ? shown
+        : new Failure(shown.kind, shown.message, shown.stack, Fault.of(thrown));
+  }
+
+  private static Failure describe(Throwable thrown) {
     if (thrown.getCause() != null && thrown instanceof CompletionException) {
-      return of(thrown.getCause());
+      return describe(thrown.getCause());
     }
     if (thrown.getCause() != null && thrown instanceof At) {
-      Failure cause = of(thrown.getCause());
+      Failure cause = describe(thrown.getCause());
       return cause.kind == Kind.BAD_INPUT
           ? cause
           : new Failure(cause.kind, thrown.getMessage() + ": " + cause.message, cause.stack);

@@ -44,6 +44,7 @@ import tessera.jobs.counters.Counters;
 import tessera.jobs.ledger.Ledger;
 import tessera.protocol.Event;
 import tessera.protocol.Failure;
+import tessera.protocol.Fault;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
 import tessera.protocol.ProcessExit;
@@ -342,8 +343,12 @@ class JobFateTest {
               sleep(70 * SECOND);
               if (world.currentMachine().equals(cluster.workers().getLast())) {
                 switch (fault) {
-                  case "name" -> throw new BadInputException("hdfs://a: not a known NameNode: a");
-                  case "input" -> throw new BadInputException("/a: no such file or directory");
+                  case "name" ->
+                      throw new Fault.UnknownStore("hdfs://a")
+                          .tag(new BadInputException("hdfs://a: not a known NameNode: a"));
+                  case "input" ->
+                      throw new Fault.OfMachine()
+                          .tag(new BadInputException("/a: no such file or directory"));
                   default -> throw new UnsatisfiedLinkError("No space left on device");
                 }
               }
@@ -364,8 +369,12 @@ class JobFateTest {
           if (cluster.isWorker(world.currentMachine())) {
             switch (fault) {
               case "own" -> throw new UncheckedIOException(new IOException("my own"));
-              case "name" -> throw new BadInputException("hdfs://a: not a known NameNode: a");
-              case "input" -> throw new BadInputException("/a: no such file or directory");
+              case "name" ->
+                  throw new Fault.UnknownStore("hdfs://a")
+                      .tag(new BadInputException("hdfs://a: not a known NameNode: a"));
+              case "input" ->
+                  throw new Fault.OfMachine()
+                      .tag(new BadInputException("/a: no such file or directory"));
               default -> throw new UnsatisfiedLinkError("no such library");
             }
           }

@@ -1,5 +1,6 @@
 package tessera.core.coordinator;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +13,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tessera.core.coordinator.job.StorageCleanup;
 import tessera.core.driver.DriverMessage;
-import tessera.core.health.Retries;
+import tessera.core.health.Fate;
 import tessera.core.metadata.Term;
 import tessera.core.process.ProcessPool;
 import tessera.core.spi.Environment;
@@ -117,7 +118,7 @@ final class Admissions {
   private final class Attempt implements Launcher.Listener {
     private final JobSpec spec;
     private final Applicant applicant;
-    private final Retries retries = new Retries(false);
+    private final List<ProcessExit> exits = new ArrayList<>();
     private final long sinceNanos = environment.scheduler().nowNanos();
     private ProcessPool.Lease driver;
     private Optional<StorageCleanup.PendingClaim> claim = Optional.empty();
@@ -128,7 +129,7 @@ final class Admissions {
     /** Whether the driver is done with the new jar of a restore, and runs the backup's own. */
     private boolean inFormerJar;
 
-    private final Retries formerJarRetries = new Retries(false);
+    private final List<ProcessExit> formerJarCrashes = new ArrayList<>();
     private boolean formerJarExits;
     private Optional<String> formerJarMisfit = Optional.empty();
 
@@ -199,14 +200,18 @@ final class Admissions {
       if (inFormerJar && (crashed || exit.cause() == ProcessExit.Cause.EXITED)) {
         // As if it had thrown: it no longer runs. A kill or one crash says nothing about it, but
         // Runtime.halt(1) looks like a crash.
-        formerJarExits = !crashed || !formerJarRetries.mayRetry(exit.cause(), 0);
+        formerJarExits = !crashed || !mayRetry(formerJarCrashes, exit);
         driver = startDriver();
-      } else if (retries.mayRetry(exit.cause(), 0)) {
+      } else if (mayRetry(exits, exit)) {
         driver = startDriver();
       } else {
-        String description = Retries.describe("declare", "the driver", exit);
-        abort(JobState.FAILED, Retries.failure(description, exit));
+        abort(JobState.FAILED, exit.toFailure(exit.describe("declare", "the driver")));
       }
+    }
+
+    private static boolean mayRetry(List<ProcessExit> earlier, ProcessExit exit) {
+      earlier.add(exit);
+      return Fate.mayRestartDriver(earlier.stream().map(ProcessExit::cause).toList());
     }
 
     void abort(JobState state, Failure failure) {

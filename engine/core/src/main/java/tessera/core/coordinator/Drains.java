@@ -13,9 +13,18 @@ import tessera.core.metadata.Term;
 import tessera.core.store.Store;
 import tessera.protocol.Member;
 import tessera.protocol.Reply;
+import tessera.protocol.Since;
 
 /**
- * The drained worker processes. They are recorded, so that a new leader gives them no work.
+ * The drained worker processes, and the state of each drain. Both are recorded, so that a new
+ * leader goes on where the last one stopped. Runs on the event loop.
+ *
+ * <pre>
+ * requested --no job and no saved file needs the worker--> released
+ * </pre>
+ *
+ * <p>While a drain is only requested, a job that cannot do without the worker goes on using it. A
+ * released worker may be stopped and erased at any time, so nothing uses it again.
  *
  * <p>A drain ends with its process, and the leader may not yet know that a worker has restarted. So
  * a drain is confirmed only once the process has echoed a stamp that was made after the request.
@@ -26,7 +35,8 @@ final class Drains {
   /** Workers that were drained and never came back are forgotten, oldest first, beyond this. */
   private static final int MAX_REMEMBERED = 2000;
 
-  private record Listed(List<Member> workers) {}
+  /** Of the workers, those that are not requested are released. */
+  private record Listed(List<Member> workers, @Since(9) List<Member> requested) {}
 
   private record Unconfirmed(Member worker, long stamp, Consumer<Reply> client) {}
 
@@ -38,6 +48,7 @@ final class Drains {
   private final LongSupplier newStamp;
   private final List<Unconfirmed> unconfirmed = new ArrayList<>();
   private final List<Member> drained = new ArrayList<>();
+  private final List<Member> requested = new ArrayList<>();
 
   /** Workers must be sent each new stamp, which they echo in their heartbeats. */
   Drains(
@@ -57,11 +68,13 @@ final class Drains {
 
   /** Takes over the drains of earlier leaders. */
   void inherit() {
-    drained.addAll(term.inherited(KEY, Listed.class).map(Listed::workers).orElse(List.of()));
+    Listed listed = term.inherited(KEY, Listed.class).orElse(new Listed(List.of(), List.of()));
+    drained.addAll(listed.workers);
+    requested.addAll(listed.requested);
     drained.forEach(health::drain);
+    drained.stream().filter(each -> !requested.contains(each)).forEach(health::release);
   }
 
-  /** The write is ordered before any that confirms a reply to the client. */
   private void add(Member worker) {
     if (drained.contains(worker)) {
       return;
@@ -70,7 +83,24 @@ final class Drains {
     drained.removeIf(earlier -> earlier.name().equals(worker.name()));
     drained.add(worker);
     drained.subList(0, Math.max(0, drained.size() - MAX_REMEMBERED)).clear();
-    term.write(new Term.Changes().put(KEY, Listed.class, new Listed(drained)));
+    requested.add(worker);
+    requested.retainAll(drained);
+    record();
+  }
+
+  /** Returns who still needs the worker. If nobody does, it has been released. */
+  private Optional<String> tryRelease(Member worker) {
+    Optional<String> user = whoNeeds(worker);
+    if (user.isEmpty() && requested.remove(worker)) {
+      health.release(worker);
+      record();
+    }
+    return user;
+  }
+
+  /** The write is ordered before any that confirms a reply to the client. */
+  private void record() {
+    term.write(new Term.Changes().put(KEY, Listed.class, new Listed(drained, requested)));
   }
 
   /**
@@ -83,7 +113,7 @@ final class Drains {
     worker.ifPresent(this::add);
     if (worker.isEmpty()) {
       client.accept(Reply.badInput("no worker named " + name + " is answering; status lists them"));
-    } else if (whoNeeds(worker.get()).isPresent()) {
+    } else if (tryRelease(worker.get()).isPresent()) {
       client.accept(new Reply.Busy());
     } else {
       unconfirmed.add(new Unconfirmed(worker.get(), newStamp.getAsLong(), client));
@@ -95,7 +125,7 @@ final class Drains {
     if (!health.isDrained(worker)) {
       return Optional.empty();
     }
-    Optional<String> user = whoNeeds(worker);
+    Optional<String> user = tryRelease(worker);
     if (user.isPresent()) {
       return Optional.of("is being drained, but " + user.get() + " still needs it");
     }
@@ -104,13 +134,14 @@ final class Drains {
 
   private Optional<String> whoNeeds(Member worker) {
     return jobs.all().stream()
-        .filter(job -> job.hasMember(worker))
+        .filter(job -> job.needs(worker))
         .map(JobRun::name)
         .findFirst()
         .or(() -> store.whoNeeds(worker));
   }
 
   void tick() {
+    requested.stream().filter(failureDetector::isAlive).toList().forEach(this::tryRelease);
     for (Unconfirmed drain : List.copyOf(unconfirmed)) {
       boolean alive = failureDetector.isAlive(drain.worker);
       if (!alive || failureDetector.processes(drain.worker).followed() >= drain.stamp) {

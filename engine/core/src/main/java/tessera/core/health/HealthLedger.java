@@ -82,6 +82,7 @@ public final class HealthLedger {
     final double[] outlierSeconds = new double[Resource.values().length];
 
     boolean drained;
+    boolean released;
     boolean diskFails;
     boolean inEpoch;
     Sample sample = Sample.NONE;
@@ -174,6 +175,18 @@ public final class HealthLedger {
 
   public void drain(Member worker) {
     machine(worker).drained = true;
+  }
+
+  /** No job may use a drained worker any more, since it may be stopped and erased. */
+  public void release(Member worker) {
+    machine(worker).released = true;
+  }
+
+  /** Whether it is drained but not released, so that a job which cannot do without may use it. */
+  boolean isDraining(Member worker) {
+    return find(worker)
+        .filter(each -> each.drained && !each.released && !each.suspension.isActive(now()))
+        .isPresent();
   }
 
   public boolean isDrained(Member worker) {

@@ -39,14 +39,14 @@ public final class JobHealth {
   /** Room is left for buffers, for reloading, and for partitions that do not divide evenly. */
   private static final double MAX_MEMORY_SHARE = 0.7;
 
-  /** Two failures this close together, or with no new round between, point at their machine. */
+  /** Two failures this close together point at their machine. */
   private static final int REPEATED_TICKS = 60 * Ticks.PER_SECOND;
 
   /** Twice the longest pause that is not taken for a death, so that it takes several. */
   private static final double MAX_PAUSED_SECONDS = 6;
 
   /** After so many, a worker is left out even if that leaves few. */
-  private static final int FAILURES_OF_UNUSABLE = 2;
+  static final int FAILURES_OF_UNUSABLE = 2;
 
   private static final int BATCH_EXCLUSION_TICKS = 600 * Ticks.PER_SECOND;
 
@@ -79,9 +79,6 @@ public final class JobHealth {
     Evidence evidence = Evidence.EXIT;
     String reason = "";
     long lastTick = -REPEATED_TICKS;
-
-    /** Whether the job has reached no new round since the latest. */
-    boolean unanswered;
 
     /** Whether an epoch began without the machine for them, and no move has taken it back. */
     boolean stayingOut;
@@ -184,7 +181,7 @@ public final class JobHealth {
             .toList();
     for (Member worker : pausing) {
       pausedSeconds.remove(worker);
-      failedOn(worker, "it keeps pausing", Evidence.ABSENCE, true);
+      failedOn(new Decision.Blame(worker.name(), Evidence.ABSENCE, true), "it keeps pausing");
     }
     List<Member> kept = pausing.isEmpty() ? available : choose(available, least);
     return pausing.stream().filter(each -> !kept.contains(each)).toList();
@@ -284,13 +281,10 @@ public final class JobHealth {
     return named().stream().filter(each -> workers.contains(each) && !kept.contains(each)).toList();
   }
 
-  /**
-   * The job has failed on a worker, which may exclude the worker from it.
-   *
-   * @param conclusive whether one such failure is enough, or it may have an outside cause
-   */
-  public void failedOn(Member worker, String reason, Evidence evidence, boolean conclusive) {
-    Failures earlier = failures.computeIfAbsent(worker.name(), _ -> new Failures());
+  /** The job has failed on a worker, which may exclude the worker from it. */
+  public void failedOn(Decision.Blame blame, String reason) {
+    Evidence evidence = blame.evidence();
+    Failures earlier = failures.computeIfAbsent(blame.worker(), _ -> new Failures());
     // A death says nothing of a machine's disk or executors, nor they of its deaths.
     boolean absence = evidence == Evidence.ABSENCE;
     if (absence != (earlier.evidence == Evidence.ABSENCE)) {
@@ -298,13 +292,12 @@ public final class JobHealth {
         return;
       }
       earlier = new Failures();
-      failures.put(worker.name(), earlier);
+      failures.put(blame.worker(), earlier);
     }
-    boolean repeated = earlier.unanswered || ledger.now() - earlier.lastTick < REPEATED_TICKS;
+    boolean repeated = ledger.now() - earlier.lastTick < REPEATED_TICKS;
     earlier.lastTick = ledger.now();
-    earlier.unanswered = true;
     earlier.evidence = evidence;
-    if (conclusive || repeated) {
+    if (blame.conclusive() || repeated) {
       earlier.reason = reason;
       boolean lasting = evidence == Evidence.EXIT && !serves;
       earlier.exclusion.failed(
@@ -312,33 +305,9 @@ public final class JobHealth {
     }
   }
 
-  /** The job has reached a new round. */
-  public void progressed() {
-    failures.values().forEach(each -> each.unanswered = false);
-  }
-
-  /**
-   * Clears the record of machines that could not use a store, if they are most of them, or of those
-   * whose disks failed, if they are all. Returns whether it has.
-   */
-  public boolean pardonIfOutage() {
-    List<Member> all = eligible();
-    List<Member> cutOff = having(all, each -> each.unanswered && each.evidence == Evidence.STORE);
-    List<Member> diskless = having(all, each -> each.unanswered && each.evidence == Evidence.DISK);
-    List<Member> pardoned =
-        2 * cutOff.size() > all.size()
-            ? cutOff
-            : diskless.size() == all.size() ? diskless : List.of();
-    pardoned.forEach(worker -> failures.remove(worker.name()));
-    return !pardoned.isEmpty();
-  }
-
-  /**
-   * Whether the latest failure of these workers brings the job closer to doing without them. It
-   * then has other disks left to try. That holds only twice for each, and not after a pardon.
-   */
-  public boolean isRulingOut(List<Member> workers) {
-    return !having(workers, each -> each.exclusion.failures() <= FAILURES_OF_UNUSABLE).isEmpty();
+  /** Clears the record of a worker whose failures were an outage. */
+  public void pardon(String worker) {
+    failures.remove(worker);
   }
 
   /** Why the job would rather not run on a worker, if it has failed there. */
@@ -423,14 +392,22 @@ public final class JobHealth {
     return chosen;
   }
 
+  /** Whether the latest epoch began without some workers, and would not have had to. */
+  public boolean hasLeftAnyOut() {
+    return leftAnyOut && !needsEveryone;
+  }
+
   /**
-   * The job has run out of memory, which no estimate can rule out before its input is loaded.
-   * Returns whether workers were left out by choice, in which case none is from now on.
+   * The job has run out of memory, which no estimate can rule out before its input is loaded. No
+   * worker is left out by choice from now on.
    */
-  public boolean takeBackWorkers() {
-    boolean any = leftAnyOut && !needsEveryone;
-    needsEveryone |= any;
-    return any;
+  public void takeBackWorkers() {
+    needsEveryone = true;
+  }
+
+  /** The live workers whose drain has been requested, and has yet to release them. */
+  public List<Member> draining() {
+    return failureDetector.workers().stream().filter(ledger::isDraining).toList();
   }
 
   /** The live workers that are neither drained nor suspended. */

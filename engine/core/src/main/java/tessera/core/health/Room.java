@@ -34,9 +34,6 @@ public final class Room {
   private int tooFewWorkers;
   private long retryTick;
 
-  /** Whether the job has failed in nearly all its room, and has got no further since. */
-  private boolean outgrown;
-
   public Room(ToLongFunction<Member> heapBytes) {
     this.heapBytes = heapBytes;
   }
@@ -62,20 +59,18 @@ public final class Room {
   }
 
   /**
-   * Notes a lack of memory on these workers, and returns whether it is for want of others.
+   * Whether a lack of memory on these workers was in nearly all the room that the job has had.
    *
    * @param owners of each partition, as a position among the workers
    * @param full the workers on which that showed, if they are known
    * @param repeating whether the job was setting up, or doing again what it has done before
    */
-  public boolean isShort(List<Member> workers, int[] owners, List<Member> full, boolean repeating) {
-    outgrown |=
-        bytesOf(workers) >= mostBytes
-            || (!repeating
-                && bytesOf(workers) >= NEARLY_ALL * mostBytes
-                && full.stream()
-                    .noneMatch(each -> isOverloaded(each, workers.indexOf(each), owners)));
-    return !outgrown;
+  public boolean isNearlyAll(
+      List<Member> workers, int[] owners, List<Member> full, boolean repeating) {
+    return bytesOf(workers) >= mostBytes
+        || (!repeating
+            && bytesOf(workers) >= NEARLY_ALL * mostBytes
+            && full.stream().noneMatch(each -> isOverloaded(each, workers.indexOf(each), owners)));
   }
 
   /** Partitions are whole, so the loss of one worker in many can add half to another's load. */
@@ -104,10 +99,6 @@ public final class Room {
   /** How many those were, with the unknown ones. */
   public int mostCount() {
     return mostCount;
-  }
-
-  public void progressed() {
-    outgrown = false;
   }
 
   public void didNotFit(List<Member> workers, long nowTick) {

@@ -34,6 +34,9 @@ public final class EventLog {
 
   private record Page(List<Event> events) {}
 
+  /** Shares the events' clock, and is written with them. */
+  public final Phases phases;
+
   private final Term term;
   private final Scheduler scheduler;
   private final String prefix;
@@ -55,6 +58,7 @@ public final class EventLog {
     }
     pages.values().forEach(page -> page.forEach(this::count));
     restartClock();
+    phases = new Phases(term, "phases-of-" + prefix, this::elapsedNanos);
   }
 
   /** Lets the job's age go on from its last event, so that the time since then does not count. */
@@ -142,12 +146,14 @@ public final class EventLog {
       }
     }
     unwritten.clear();
+    phases.flush(changes);
     return changes;
   }
 
   void erase(Term.Changes changes) {
     unwritten.addAll(pages.keySet());
     pages.clear();
+    phases.erase(changes);
     flush(changes);
   }
 

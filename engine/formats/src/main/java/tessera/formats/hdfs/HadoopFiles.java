@@ -18,11 +18,13 @@ import org.apache.hadoop.fs.BlockLocation;
 import org.apache.hadoop.fs.EtagSource;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FileUtil;
 import org.apache.hadoop.fs.LocatedFileStatus;
 import org.apache.hadoop.fs.Options;
+import org.apache.hadoop.fs.ParentNotDirectoryException;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.StreamCapabilities;
 import org.apache.hadoop.fs.UnsupportedFileSystemException;
@@ -39,6 +41,7 @@ import tessera.formats.remote.InterruptibleCall;
 import tessera.formats.remote.Parallel;
 import tessera.formats.remote.ReadAhead;
 import tessera.formats.remote.StoreUri;
+import tessera.protocol.Fault;
 
 /**
  * Files in any file system that Hadoop's client has a connector for, such as {@code gs://}, {@code
@@ -403,6 +406,10 @@ public final class HadoopFiles implements FileStore {
       case AccessControlException _, AccessDeniedException _ ->
           new AccessDeniedException(location, null, firstLine(failure));
       case InterruptedIOException _ -> failure;
+      case ParentNotDirectoryException _,
+          FileAlreadyExistsException _,
+          UnsupportedFileSystemException _ ->
+          new Fault.Refused().tag(new IOException(location + ": " + firstLine(failure), failure));
       default -> new IOException(location + ": " + firstLine(failure), failure);
     };
   }

@@ -54,7 +54,8 @@ public final class LocalFileStore implements FileStore {
     Path path = path(location);
     BasicFileAttributes attributes;
     try {
-      attributes = Files.readAttributes(path, BasicFileAttributes.class);
+      attributes =
+          PathErrors.reading(path, () -> Files.readAttributes(path, BasicFileAttributes.class));
     } catch (NoSuchFileException _) {
       return Optional.empty();
     } catch (FileSystemException e) {
@@ -222,7 +223,7 @@ public final class LocalFileStore implements FileStore {
     while (!Files.exists(existing)) {
       existing = parent(existing);
     }
-    Files.createDirectories(path);
+    var _ = PathErrors.creating(path, () -> Files.createDirectories(path));
     for (Path made = path; !made.equals(existing); made = parent(made)) {
       if (Files.isReadable(parent(made))) {
         sync(parent(made));
@@ -242,7 +243,7 @@ public final class LocalFileStore implements FileStore {
   @Override
   public Writer create(String location) throws IOException {
     Path path = path(location);
-    FileChannel channel = FileChannel.open(path, CREATE, WRITE, TRUNCATE_EXISTING);
+    FileChannel channel = openToWrite(path);
     return new Writer() {
       @Override
       public void write(byte[] bytes, int offset, int length) throws IOException {
@@ -270,12 +271,18 @@ public final class LocalFileStore implements FileStore {
   @Override
   public Writer createUncached(String location) throws IOException {
     Path path = path(location);
-    return new DirectWriter(path, FileChannel.open(path, CREATE, WRITE, TRUNCATE_EXISTING));
+    return new DirectWriter(path, openToWrite(path));
+  }
+
+  private static FileChannel openToWrite(Path path) throws IOException {
+    return PathErrors.creating(
+        path, () -> FileChannel.open(path, CREATE, WRITE, TRUNCATE_EXISTING));
   }
 
   @Override
   public Reader open(String location) throws IOException {
-    FileChannel channel = FileChannel.open(path(location), READ);
+    Path path = path(location);
+    FileChannel channel = PathErrors.reading(path, () -> FileChannel.open(path, READ));
     return new Reader() {
       @Override
       public int read(long position, byte[] into, int offset, int length) throws IOException {
@@ -305,7 +312,9 @@ public final class LocalFileStore implements FileStore {
       Path source = path(move.getKey());
       Path target = path(move.getValue());
       try {
-        Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+        var _ =
+            PathErrors.creating(
+                target, () -> Files.move(source, target, StandardCopyOption.ATOMIC_MOVE));
       } catch (NoSuchFileException e) {
         if (!Files.exists(target)) {
           throw e;
@@ -348,7 +357,7 @@ public final class LocalFileStore implements FileStore {
   }
 
   private static List<Path> children(Path directory) throws IOException {
-    try (Stream<Path> children = Files.list(directory)) {
+    try (Stream<Path> children = PathErrors.reading(directory, () -> Files.list(directory))) {
       return children.toList();
     } catch (NoSuchFileException _) {
       return List.of();

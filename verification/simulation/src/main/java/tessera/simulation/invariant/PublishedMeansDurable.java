@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import tessera.core.store.Manifest;
 import tessera.protocol.Member;
+import tessera.protocol.Since;
 import tessera.protocol.TableInfo;
 import tessera.protocol.Wire;
 import tessera.simulation.fault.Damage;
@@ -25,7 +26,7 @@ import tessera.testkit.world.Observer;
 public final class PublishedMeansDurable extends Invariant implements Observer {
   static final String MANIFEST = "table-manifest-";
 
-  private record Drained(List<Member> workers) {}
+  private record Drained(List<Member> workers, @Since(9) List<Member> requested) {}
 
   private final Cluster cluster;
   private final Damage damage;

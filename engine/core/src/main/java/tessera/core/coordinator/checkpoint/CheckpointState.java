@@ -84,6 +84,8 @@ public final class CheckpointState {
   private long begunNanos;
   private long lastTookNanos;
   private int factor = USUAL_FACTOR;
+  private boolean nextRoundIsDue;
+  private boolean hadFault;
 
   public CheckpointState(int every, Dataset dataset) {
     this.every = every;
@@ -147,11 +149,21 @@ public final class CheckpointState {
   }
 
   /**
+   * The job has recovered from a fault. Its next round is saved whatever the interval, so that it
+   * advances however soon the next fault comes.
+   */
+  public void saveNextRound() {
+    nextRoundIsDue = true;
+    hadFault = true;
+  }
+
+  /**
    * Whether a checkpoint after the last round would be worth its cost. It would only compete with
    * the output, and is used only if a fault comes during that.
    */
   public boolean isWorthSavingLastRound(long nowNanos) {
-    return dataset.recorded().isEmpty()
+    return hadFault
+        || dataset.recorded().isEmpty()
         || nowNanos - begunNanos > LAST_ROUND_FACTOR * lastTookNanos;
   }
 
@@ -161,8 +173,12 @@ public final class CheckpointState {
    * @param numbered whether the barrier ended a round, rather than a pass that has no number
    */
   public boolean isDue(long round, boolean numbered, long nowNanos) {
-    if (every != JobSpec.AUTOMATIC) {
-      return every != JobSpec.NEVER && numbered && round % every == 0;
+    if (every == JobSpec.NEVER) {
+      return false;
+    } else if (numbered && nextRoundIsDue) {
+      return true;
+    } else if (every != JobSpec.AUTOMATIC) {
+      return numbered && round % every == 0;
     }
     long interval = Math.clamp(factor * lastTookNanos, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
     return nowNanos - begunNanos >= interval;
@@ -173,6 +189,7 @@ public final class CheckpointState {
     long id = dataset.beginWrite();
     saving = Optional.of(new Begun(id, round, history));
     begunNanos = nowNanos;
+    nextRoundIsDue &= round == base.round();
     return id;
   }
 

@@ -1,10 +1,14 @@
 package tessera.core.coordinator.job;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tessera.core.driver.EventFields;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.store.Manifest;
+import tessera.protocol.Event;
 import tessera.protocol.Event.Field;
 import tessera.protocol.spi.Scheduler;
 
@@ -19,6 +23,10 @@ final class Downtime {
   private final Scheduler scheduler;
   private final JobMetadata metadata;
   private @Nullable Interruption interruption;
+  private long epochEndedNanos;
+
+  /** For how much of the interruption the job has had no epoch. */
+  private long stoppedNanos;
 
   /** The cause says what interrupted the job, if it has run before. */
   Downtime(Scheduler scheduler, JobMetadata metadata, String cause) {
@@ -42,8 +50,20 @@ final class Downtime {
     return interruption != null && !interruption.fault;
   }
 
+  /** What to tell the user during a move. */
+  Optional<String> describeMove() {
+    return Optional.ofNullable(interruption)
+        .filter(each -> !each.fault)
+        .map(each -> "moving partitions: " + each.cause);
+  }
+
+  void epochBegan() {
+    stoppedNanos += isOn() ? scheduler.nowNanos() - epochEndedNanos : 0;
+  }
+
   /** An epoch has ended, by a fault or by choice. Of several faults, the first is the cause. */
   void began(String cause, boolean fault) {
+    epochEndedNanos = scheduler.nowNanos();
     if (fault) {
       metadata.events.add("fault", Field.of("cause", cause));
     }
@@ -54,6 +74,7 @@ final class Downtime {
 
   /** Attributes the whole interruption to this fault, whatever began it. */
   void blame(String cause) {
+    epochEndedNanos = interruption == null ? scheduler.nowNanos() : epochEndedNanos;
     long sinceNanos = interruption == null ? scheduler.nowNanos() : interruption.sinceNanos;
     interruption = new Interruption(cause, true, sinceNanos);
   }
@@ -61,14 +82,52 @@ final class Downtime {
   /** Rounds can run again. Emits an event with the length of the interruption. */
   void ended(String slowestWorker) {
     if (interruption != null) {
+      long round = metadata.checkpoint.get().map(Manifest::round).orElse(0L);
+      long nanos = scheduler.nowNanos() - interruption.sinceNanos;
+      List<Field> fields = new ArrayList<>();
+      fields.add(Field.of("from_round", round));
+      fields.add(Field.seconds("seconds", nanos));
+      fields.add(Field.of("cause", interruption.cause));
+      fields.add(Field.of("workers", metadata.owners.get().orElseThrow().members().size()));
+      if (interruption.fault) {
+        fields.add(Field.of("repeated_rounds", Math.max(0, roundReached() - round)));
+        // A serving job may have been idle since its last round.
+        fields.add(
+            Field.seconds("lost_seconds", metadata.job().serves() ? nanos : lostNanos(round)));
+      }
       metadata.events.add(
           interruption.fault ? "recovery" : "moved",
-          Field.of("from_round", metadata.checkpoint.get().map(Manifest::round).orElse(0L)),
-          Field.seconds("seconds", scheduler.nowNanos() - interruption.sinceNanos),
-          Field.of("cause", interruption.cause),
-          Field.of("workers", metadata.owners.get().orElseThrow().members().size()),
-          EventFields.slowest(slowestWorker));
+          EventFields.withSlowest(fields, slowestWorker));
     }
     interruption = null;
+    stoppedNanos = 0;
+  }
+
+  /** The last round that reached its barrier, under any leader. */
+  private long roundReached() {
+    return metadata.events.last(each -> roundOf(each) >= 0).map(Downtime::roundOf).orElse(0L);
+  }
+
+  /**
+   * How long ago the job was last where it is now. That covers the work that must be repeated, the
+   * detection of the fault, and the recovery. A first load keeps its work, and so has lost only the
+   * time in which it had no epoch.
+   */
+  private long lostNanos(long round) {
+    double keptSeconds =
+        metadata
+            .events
+            .last(each -> roundOf(each) == round || each.kind().equals("loaded"))
+            .flatMap(each -> each.get("at"))
+            .map(Double::parseDouble)
+            .orElse(0.0);
+    return Math.max(stoppedNanos, metadata.events.elapsedNanos() - (long) (keptSeconds * 1e9));
+  }
+
+  /** The round that the job was at when it had an event, or -1 if the event does not say. */
+  private static long roundOf(Event event) {
+    Optional<String> round =
+        event.kind().equals("round") ? event.get("round") : event.get("from_round");
+    return round.map(Long::parseLong).orElse(-1L);
   }
 }

@@ -123,6 +123,11 @@ final class EpochPublishedTables {
         });
   }
 
+  /** Whether the job has begun to write its table. */
+  boolean isWriting() {
+    return staged.isPresent() || stagedVersion.isPresent();
+  }
+
   /** Goes on with the copies of the table that is being written. */
   void tick() {
     if (writing.isEmpty()) {

@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import tessera.core.coordinator.catalog.Catalog;
 import tessera.core.coordinator.checkpoint.SavedHistory;
-import tessera.core.health.Retries;
+import tessera.core.health.Patience;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.output.Lease;
@@ -52,6 +52,7 @@ final class JobCompletion {
   private boolean stopping;
   private boolean recordingTable;
   private boolean remaking;
+  private List<String> failedOn = List.of();
   private String waitingFor = "";
 
   JobCompletion(
@@ -131,6 +132,12 @@ final class JobCompletion {
     stop(state, failure, new Term.Changes());
   }
 
+  /** The same for a failure, with the workers on which it showed. */
+  void fail(Failure failure, List<String> workers) {
+    failedOn = workers;
+    stop(JobState.FAILED, Optional.of(failure));
+  }
+
   private void stop(JobState state, Optional<Failure> failure, Term.Changes changes) {
     if (stopping) {
       return;
@@ -196,14 +203,11 @@ final class JobCompletion {
    * whether it is gone. A batch job's directory in {@code --checkpoints} is then made again. A
    * serving job waits instead, since its files may yet be put back.
    */
-  void workerMissed(String problem) {
+  void workerMissed() {
     metadata.listing.setDoubted(true);
     Optional<DatasetDirectory> shared =
         DatasetDirectory.shared(environment.files(), metadata.spec());
-    if (shared.isEmpty()
-        || metadata.job().serves()
-        || remaking
-        || !problem.contains(metadata.spec().checkpoints())) {
+    if (shared.isEmpty() || metadata.job().serves() || remaking) {
       return;
     }
     remaking = true;
@@ -273,7 +277,11 @@ final class JobCompletion {
       }
       fields.add(message);
       fields.add(Field.of("stack", failure.get().stack()));
+      if (!failedOn.isEmpty()) {
+        fields.add(Field.of("worker", String.join(", ", failedOn)));
+      }
     } else if (state == JobState.DONE) {
+      fields.add(metadata.events.phases.toField());
       metadata
           .events
           .last(event -> event.kind().equals("warning"))
@@ -291,14 +299,14 @@ final class JobCompletion {
 
   /** Without the output's file system, the commit would seem to have been revoked. */
   private void awaitVolume() {
-    Retries retries = new Retries(metadata.job().serves());
+    Patience patience = Patience.of(metadata.job().serves(), /* loaded= */ true, false);
     for (long tick = 0; ; tick += MOUNT_PAUSE_TICKS) {
       try {
         output().requireMounted(metadata.spec().volumes());
         scope.post(() -> waitingFor = "");
         return;
       } catch (IOException e) {
-        if (!retries.mayWait(tick, /* loaded= */ true)) {
+        if (tick >= patience.outageTicks()) {
           throw new Failure.Expected(
               "cannot finish the commit: %s. Resume the job once its files are there, or else run it again"
                   .formatted(e.getMessage()));

@@ -1,33 +1,20 @@
 package tessera.core.coordinator.job;
 
-import java.util.Arrays;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.core.checkpoint.RestorePlan;
-import tessera.core.coordinator.assignment.Assignment;
 import tessera.core.coordinator.assignment.MemberRanks;
 import tessera.core.coordinator.catalog.Catalog;
+import tessera.core.health.Decision;
 import tessera.core.health.HealthLedger;
 import tessera.core.health.JobHealth;
-import tessera.core.health.JobHealth.Evidence;
-import tessera.core.health.Judge;
-import tessera.core.health.Retries;
-import tessera.core.health.Room;
-import tessera.core.health.Symptom;
-import tessera.core.input.LocalFile;
-import tessera.core.input.MemoryCheck;
 import tessera.core.metadata.JobMetadata;
+import tessera.core.metadata.Phases.Phase;
 import tessera.core.metadata.Term;
 import tessera.core.output.Publication;
 import tessera.core.spi.Launcher;
-import tessera.core.spi.PeerHosts;
 import tessera.core.store.Dataset;
 import tessera.core.store.Manifest;
 import tessera.core.store.SegmentSearch;
@@ -57,12 +44,12 @@ import tessera.protocol.spi.Network.Connection;
  *       `---a death, an exit, a broken path, a storage failure, a missing checkpoint file, or a move
  * </pre>
  *
- * <p>A failure that ends the job, by the rules in {@link Retries}, or a cancel, leads from any
- * state to "over", and the rest is its {@link JobCompletion}. Every epoch starts from the job's
+ * <p>{@link Attempts} says whether a {@link Setback} ends the job. That, or a cancel, leads from
+ * any state to "over", and the rest is its {@link JobCompletion}. Every epoch starts from the job's
  * metadata, and needs nothing else from the last epoch, so a fault in the middle of a recovery is
  * just another fault, and a new leader simply starts between epochs.
  *
- * <p>A fault goes through {@link #epochFailed}, {@link #tryStartEpoch}, {@link #begin} and {@link
+ * <p>A fault goes through {@link #recoverOrFail}, {@link #tryStartEpoch}, {@link #begin} and {@link
  * #restored}, which appear below in that order, before what clients and workers see of the job.
  * Each epoch has a higher stamp than the last, and workers drop all messages of lower ones, so a
  * worker that was wrongly taken for dead can do no harm. {@link tessera.core.driver.DriverEpoch}
@@ -78,39 +65,21 @@ public final class JobRun implements Launcher.Listener {
   /** How long holders that were out of reach are given before the next attempt. */
   private static final int RESTORE_PAUSE_TICKS = 2 * Ticks.PER_SECOND;
 
-  /** On a large cluster an epoch outlives a storage failure by this long, to hear of others. */
-  private static final int GATHERING_TICKS = 2 * Ticks.PER_SECOND;
-
   /** How often the leader looks for the directory of a checkpoint that cannot be written. */
   private static final int STUCK_SAVE_TICKS = 5 * Ticks.PER_SECOND;
-
-  /** If storage fails on more than one worker in this many, the store may be at fault. */
-  private static final int WORKERS_PER_CULPRIT = 8;
 
   private final CheckpointCoordinator checkpoints;
   private final ExecutorAllocation executors;
   private final JobHealth health;
 
   private final TickClock clock;
-  private final MemberRanks ranks;
   private final JobMetadata metadata;
   private final JobCompletion completion;
   private final Downtime downtime;
   private final Readiness readiness;
   private final EpochFactory epochs;
-  private final Retries retries;
-  private final Room room;
-  private final Map<Member, Failure> storageFailures = new LinkedHashMap<>();
-  private long gatheredTick;
-  private long stuckSaveTicks;
-
-  /** The workers that the latest epoch began without, because the job fails on them, and why. */
-  private Map<Member, String> excluded = Map.of();
-
-  private Map<Member, Double> computeTimes = Map.of();
-
-  /** Whether it has run out of memory, so that every epoch spreads its partitions by memory. */
-  private boolean tight;
+  private final EpochMembers members;
+  private final Attempts attempts;
 
   private @Nullable Epoch epoch;
   private JobState state = JobState.WAITING;
@@ -127,6 +96,7 @@ public final class JobRun implements Launcher.Listener {
 
   private long lastEpochsRound;
   private long notBeforeTick;
+  private long stuckSaveTicks;
 
   JobRun(
       TickClock clock,
@@ -140,7 +110,6 @@ public final class JobRun implements Launcher.Listener {
       Readiness readiness,
       EpochFactory epochs) {
     this.clock = clock;
-    this.ranks = ranks;
     this.metadata = metadata;
     this.completion = completion;
     this.checkpoints = checkpoints;
@@ -149,24 +118,13 @@ public final class JobRun implements Launcher.Listener {
     this.downtime = downtime;
     this.readiness = readiness;
     this.epochs = epochs;
-    retries = new Retries(metadata.job().serves());
-    room = new Room(health::heapBytesOf);
-    metadata.owners.get().ifPresent(this::inheritRoom);
+    members = new EpochMembers(clock, ranks, metadata, executors, health);
+    attempts = new Attempts(clock, metadata, health, members);
     lastEpochsRound = metadata.lastRound();
     over = metadata.ending.get().isPresent();
     invalidateEpoch();
     checkpoints.onRecorded(this::checkpointRecorded);
     completion.start(this::failed);
-  }
-
-  private void inheritRoom(JobMetadata.Owners last) {
-    Optional<JobMetadata.MostRoom> most = metadata.mostRoom.get();
-    if (most.isPresent()) {
-      room.had(most.get().members(), most.get().mostWorkers());
-    } else {
-      int count = Math.max(last.mostWorkers(), metadata.spec().minWorkers());
-      room.inherit(last.members(), count, health.drained());
-    }
   }
 
   public void tick() {
@@ -178,16 +136,14 @@ public final class JobRun implements Launcher.Listener {
       checkpoints.calls.refuseAll(notRunning());
     }
     if (epoch != null) {
-      if (epoch.isIdle()) {
-        retries.progressed();
-        roomSufficed();
-      }
+      attempts.noteProgress(epoch);
       checkStuckSave(epoch);
       epoch.tick().ifPresent(this::handle);
-      failIfGathered();
+      epoch().flatMap(attempts::gatheredFailures).ifPresent(this::recoverOrFail);
     } else {
       tryStartEpoch();
     }
+    notePhase();
   }
 
   /** Workers retry a save for ever, but never make a directory in {@code --checkpoints}. */
@@ -196,7 +152,7 @@ public final class JobRun implements Launcher.Listener {
         metadata.spec().savesOnWorkers() ? Optional.empty() : present.saveProblem();
     stuckSaveTicks = problem.isPresent() ? stuckSaveTicks + 1 : 0;
     if (problem.isPresent() && stuckSaveTicks % STUCK_SAVE_TICKS == 0) {
-      completion.workerMissed(problem.get());
+      completion.workerMissed();
     }
   }
 
@@ -204,29 +160,76 @@ public final class JobRun implements Launcher.Listener {
   @Override
   public void received(byte[] message) {
     epoch().orElseThrow().received(message).ifPresent(this::handle);
+    notePhase();
   }
 
   private void handle(Epoch.Outcome outcome) {
     switch (outcome) {
       case Epoch.Restored(var result, String slowestWorker) -> restored(result, slowestWorker);
-      case Epoch.Deaths(var workers) -> died(workers);
+      case Epoch.Deaths(var workers) -> recoverOrFail(attempts.deaths(workers));
       case Epoch.Fault(String cause) -> epochFailed(cause);
       case Epoch.Move(String cause) -> replaceEpoch(cause, false);
-      case Epoch.ExecutorsExited(String place, var exits) -> executorsExited(place, exits);
+      case Epoch.ExecutorsExited(String place, var exits) ->
+          recoverOrFail(attempts.executorsExited(epoch().orElseThrow(), place, exits));
       case Epoch.Failed(Failure failure) -> failed(failure);
       case Epoch.Finished(var publication) -> finished(publication);
     }
   }
 
-  /** Deaths of many at once are no evidence against any of them. */
-  private void died(List<Member> workers) {
-    int members = epoch().orElseThrow().members().size();
-    endEpoch();
-    if (members - workers.size() >= Judge.fewestKept(members)) {
-      workers.forEach(
-          each -> health.failedOn(each, "it keeps dying or pausing", Evidence.ABSENCE, false));
+  /**
+   * A worker's heartbeat says that its part of an epoch failed. Of earlier epochs only violations
+   * count.
+   */
+  public void reported(Member worker, long failedEpoch, Failure failure) {
+    if (epoch != null && epoch.barrier.epoch == failedEpoch) {
+      attempts.workerFailed(epoch, worker, failure).ifPresent(this::recoverOrFail);
+    } else if (failure.isViolation() && !over) {
+      fail(failure, List.of(worker.name()));
     }
-    epochFailed(Epoch.names(workers) + " stopped answering");
+  }
+
+  @Override
+  public void exited(ProcessExit exit) {
+    recoverOrFail(attempts.driverExited(epoch().orElseThrow(), exit));
+  }
+
+  /** A failure in the driver or on the leader. */
+  private void failed(Failure failure) {
+    if (epoch != null) {
+      recoverOrFail(attempts.driverFailed(epoch, failure));
+    } else if (!over) {
+      fail(failure, List.of());
+    }
+  }
+
+  private void recoverOrFail(Setback setback) {
+    if (!(attempts.decide(epoch().orElseThrow(), setback) instanceof Decision.Retry retry)) {
+      fail(setback.failure(), setback.workers());
+      return;
+    }
+    endEpoch();
+    notBeforeTick = clock.now() + retry.pauseTicks();
+    if (setback.missesFiles()) {
+      completion.workerMissed();
+    }
+    String cause = setback.cause();
+    switch (retry.remedy()) {
+      case NONE -> {}
+      case WAIT_FOR_STORAGE -> waitingFor = "waiting for storage: " + cause;
+      case WAIT_FOR_DRIVER -> waitingFor = "waiting for its driver to start: " + cause;
+      case WAIT_FOR_CHECKPOINT -> awaitCheckpoint(cause);
+      case WAIT_FOR_MEMORY -> members.awaitMoreRoom();
+      case LEAVE_OUT_SMALL_WORKERS -> members.becomeTight();
+      case TAKE_BACK_WORKERS -> {
+        members.takeBackAll();
+        cause += "; taking back the workers that were left out";
+      }
+      case SPREAD_BY_MEMORY -> {
+        members.becomeTight();
+        cause += "; spreading its partitions by memory";
+      }
+    }
+    epochFailed(cause);
   }
 
   private void epochFailed(String cause) {
@@ -251,12 +254,11 @@ public final class JobRun implements Launcher.Listener {
       finished(metadata.publication.get());
       return;
     }
-    List<Member> eligible = health.eligible();
+    List<Member> candidates = members.candidates();
     Optional<String> waitReason =
         readiness
-            .waitReason(eligible.size(), !hadEpoch)
-            .or(() -> executors.lackOfMemory(eligible))
-            .or(() -> lackOfRoom(eligible));
+            .waitReason(candidates.size(), !hadEpoch)
+            .or(() -> members.lackOfMemory(candidates));
     blocked = waitReason.isPresent();
     if (blocked) {
       executors.suspend();
@@ -266,24 +268,12 @@ public final class JobRun implements Launcher.Listener {
       }
       waitingFor = waitReason.get();
     } else if (clock.now() >= notBeforeTick && !readiness.yieldsToServingJob()) {
-      List<Member> usable =
-          downtime.isRebalancing() || tight ? eligible : executors.withoutBusyNewcomers(eligible);
-      int least = Readiness.leastWorkers(metadata);
-      executors
-          .acquire(usable, health.choose(usable, least))
-          .filter(ready -> room.mayFit(health.choose(ready, least), clock.now()))
-          .ifPresentOrElse(this::begin, () -> waitingFor = executors.describeWait(eligible));
+      if (members.tryChoose(candidates, downtime.isRebalancing())) {
+        begin();
+      } else {
+        waitingFor = executors.describeWait(candidates);
+      }
     }
-  }
-
-  /** Without them the job cannot run, so it risks nothing in trying excluded workers again. */
-  private Optional<String> lackOfRoom(List<Member> eligible) {
-    int least = Readiness.leastWorkers(metadata);
-    if (!tight || room.mayFit(health.choose(eligible, least), clock.now())) {
-      return Optional.empty();
-    }
-    health.takeBack(health.chooseAgain(eligible, least));
-    return Optional.of(room.describeWait());
   }
 
   /** Whether it serves, has been interrupted, and is not waiting for workers or for memory. */
@@ -291,35 +281,15 @@ public final class JobRun implements Launcher.Listener {
     return metadata.job().serves() && !over && downtime.isOn() && !blocked;
   }
 
-  private void begin(List<Member> ready) {
-    List<Member> chosen = health.begin(ready, Readiness.leastWorkers(metadata));
-    noteExcluded(chosen);
-    List<Member> members =
-        ranks.rank(chosen, metadata.owners.get().map(JobMetadata.Owners::members));
-    JobMetadata.Owners owners =
-        Assignment.of(
-            metadata,
-            members,
-            downtime.isRebalancing(),
-            worker -> computeTimes.getOrDefault(worker, 1.0),
-            this::tableRoom);
-    room.had(members, members.size());
-    recordRoom();
-    metadata.term.write(metadata.owners.changeTo(tight ? spreadByMemory(owners) : owners));
+  private void begin() {
     state = downtime.isOn() ? JobState.RECOVERING : JobState.RUNNING;
     waitingFor = "";
     hadEpoch = true;
+    attempts.epochBegan();
+    downtime.epochBegan();
     epoch = epochs.create(this, this::failed);
     endedBefore = epoch.barrier.epoch;
     epoch.start();
-  }
-
-  private JobMetadata.Owners spreadByMemory(JobMetadata.Owners owners) {
-    return Assignment.spread(owners, owners.members(), this::tableRoom);
-  }
-
-  private double tableRoom(Member worker) {
-    return Math.max(1, MemoryCheck.room(health.heapBytesOf(worker), 2));
   }
 
   private void restored(RestorePlan.Result result, String slowestWorker) {
@@ -336,19 +306,24 @@ public final class JobRun implements Launcher.Listener {
               + " is missing or corrupt");
     } else if (!result.unavailable().isEmpty()) {
       String file = result.unavailable().getFirst().fileName();
-      checkpointOutOfReach("no good copy of checkpoint file " + file + " is within reach");
+      String why = "no good copy of checkpoint file " + file + " is within reach";
+      endEpoch();
+      awaitCheckpoint(why);
+      epochFailed(why);
     } else {
+      if (downtime.isOn() && !downtime.isRebalancing()) {
+        checkpoints.state.saveNextRound();
+      }
+      attempts.epochRestored();
       downtime.ended(slowestWorker);
       readiness.resetTimeout();
       state = JobState.RUNNING;
     }
   }
 
-  private void checkpointOutOfReach(String why) {
-    endEpoch();
+  private void awaitCheckpoint(String why) {
     waitingFor = "waiting for its checkpoint: " + why;
     notBeforeTick = clock.now() + (readiness.keepWaitingOrDiscard(why) ? RESTORE_PAUSE_TICKS : 0);
-    epochFailed(why);
   }
 
   private void checkpointLost(String why) {
@@ -356,7 +331,7 @@ public final class JobRun implements Launcher.Listener {
       String message =
           "the checkpoint cannot be restored, because %s. It holds acknowledged updates, so the job stops; put a copy back and resume it, or cancel it"
               .formatted(why);
-      failed(new Failure(Failure.Kind.ERROR, message, ""));
+      fail(new Failure(Failure.Kind.ERROR, message, ""), List.of());
     } else {
       endEpoch();
       readiness.discardCheckpoint(why);
@@ -368,6 +343,7 @@ public final class JobRun implements Launcher.Listener {
     Optional<Catalog.StagedVersion> table =
         epoch().flatMap(each -> each.tables.takeStagedVersion());
     checkpoints.calls.programReturned();
+    metadata.events.phases.enter(publication.isPresent() ? Phase.OUTPUT : phase());
     end();
     if (!checkpoints.calls.awaitsOutput()) {
       checkpoints.calls.refuseAll(notRunning());
@@ -375,235 +351,9 @@ public final class JobRun implements Launcher.Listener {
     completion.finish(publication, table);
   }
 
-  /**
-   * A worker's heartbeat says that its part of an epoch failed. Of earlier epochs only violations
-   * count.
-   */
-  public void reported(Member worker, long failedEpoch, Failure failure) {
-    boolean counts = (epoch != null && epoch.barrier.epoch == failedEpoch) || failure.isViolation();
-    if (!counts || over) {
-      return;
-    }
-    switch (Symptom.of(failure, true)) {
-      case OWN -> failed(failure);
-      case MEMORY -> {
-        if (!retryInMoreRoom(List.of(worker), failure.message())) {
-          stop(JobState.FAILED, Optional.of(failure));
-        }
-      }
-      case LOCAL_DISK, UNREACHABLE, UNKNOWN_STORE, REFUSED, OWN_IO -> {
-        if (storageFailures.isEmpty()) {
-          gatheredTick = clock.now() + (isLargeCluster() ? GATHERING_TICKS : 0);
-        }
-        storageFailures.putIfAbsent(worker, failure);
-        failIfGathered();
-      }
-    }
-  }
-
-  private void failIfGathered() {
-    if (!storageFailures.isEmpty() && clock.now() >= gatheredTick) {
-      Failure first = storageFailures.values().iterator().next();
-      storageFailed(first, Symptom.of(first, true));
-    }
-  }
-
-  private boolean isLargeCluster() {
-    return health.eligible().size() >= PeerHosts.WORKERS_WITH_ONE_TO_SPARE;
-  }
-
-  @Override
-  public void exited(ProcessExit exit) {
-    Epoch ended = epoch().orElseThrow();
-    String description = Retries.describe(ended.driverPlace(), "the driver", exit);
-    noteProgress();
-    if (!ended.hasDriverStarted() && mayWait()) {
-      retryLater("waiting for its driver to start", description);
-    } else if (isIdleCrash(exit) || retries.mayRetry(exit.cause(), round())) {
-      epochFailed(description);
-    } else {
-      stop(JobState.FAILED, Optional.of(Retries.failure(description, exit)));
-    }
-  }
-
-  /** Otherwise no other machine will get their partitions, and show whose fault it was. */
-  private boolean canDoWithout(int workers) {
-    return health.eligible().size() - workers >= Readiness.leastWorkers(metadata);
-  }
-
-  private boolean isIdleCrash(ProcessExit exit) {
-    return exit.cause() == ProcessExit.Cause.CRASHED && epoch().orElseThrow().isIdle();
-  }
-
-  /** A crash is first its machine's fault, and the job's if a second machine crashes alike. */
-  private void executorsExited(String place, Map<Member, ProcessExit> exits) {
-    var worst =
-        Collections.max(exits.entrySet(), Comparator.comparing(each -> each.getValue().cause()));
-    ProcessExit worstExit = worst.getValue();
-    String description =
-        Retries.describe(place, "the executor on " + worst.getKey().name(), worstExit);
-    noteProgress();
-    boolean fullHeap = worstExit.cause() == ProcessExit.Cause.FULL_HEAP;
-    if ((worstExit.cause() == ProcessExit.Cause.OUT_OF_MEMORY
-            || (fullHeap && !retries.hadFullHeap()))
-        && retryInMoreRoom(List.of(worst.getKey()), description)) {
-      return;
-    }
-    boolean idle = isIdleCrash(worstExit);
-    boolean sameMachines =
-        worstExit.cause() == ProcessExit.Cause.CRASHED
-            && retries.haveCrashedBefore(exits.keySet())
-            && epoch().orElseThrow().members().size() > exits.size()
-            && canDoWithout(exits.size());
-    boolean mayRetry = idle || sameMachines || retries.mayRetry(worstExit.cause(), round());
-    for (Member worker : exits.keySet()) {
-      ProcessExit exit = exits.get(worker);
-      if (exit.cause() == ProcessExit.Cause.RESIZED) {
-        continue;
-      }
-      boolean crashed = exit.cause() != ProcessExit.Cause.KILLED;
-      mayRetry &= idle || !(crashed && retries.isSecondMachine(worker, place + exit.description()));
-      health.failedOn(worker, "its executor " + exit.description(), Evidence.EXIT, crashed);
-    }
-    if (mayRetry) {
-      epochFailed(description);
-    } else {
-      stop(JobState.FAILED, Optional.of(Retries.failure(description, worstExit)));
-    }
-  }
-
-  /** A failure in the driver or on the leader, or one that is the job's own wherever it was. */
-  private void failed(Failure failure) {
-    if (over) {
-      return;
-    }
-    Symptom symptom = epoch == null ? Symptom.OWN : Symptom.of(failure, false);
-    if (symptom != Symptom.OWN && symptom != Symptom.MEMORY) {
-      storageFailed(failure, symptom);
-      return;
-    }
-    // The driver's own heap is the same on any workers, but its check of theirs has no stack.
-    boolean tooLarge = symptom == Symptom.MEMORY && failure.stack().isEmpty();
-    if (!(tooLarge && retryInMoreRoom(List.of(), failure.message()))) {
-      stop(JobState.FAILED, Optional.of(failure));
-    }
-  }
-
-  /**
-   * Workers have run out of memory. Ends the epoch and returns true, unless the job had all the
-   * room that it can hope for.
-   *
-   * @param full the workers on which that showed, if they are known
-   */
-  private boolean retryInMoreRoom(List<Member> full, String cause) {
-    JobMetadata.Owners owners = metadata.owners.get().orElseThrow();
-    List<Member> members = owners.members();
-    boolean repeating = state != JobState.RUNNING || retries.hasPassed(round());
-    noteProgress();
-    boolean uneven = !tight && !Arrays.equals(owners.owners(), spreadByMemory(owners).owners());
-    double largest = members.stream().mapToDouble(this::tableRoom).max().orElseThrow();
-    List<Member> small = full.stream().filter(each -> 2 * tableRoom(each) < largest).toList();
-    if (health.takeBackWorkers()) {
-      cause += "; taking back the workers that were left out";
-    } else if (uneven) {
-      cause += "; spreading its partitions by memory";
-    } else if (room.isShort(members, owners.owners(), full, repeating)) {
-      if (!mayWait()) {
-        return false;
-      }
-      room.didNotFit(members, clock.now());
-    } else if (!small.isEmpty() && retries.mayRetryStorage(round(), small)) {
-      small.forEach(each -> health.failedOn(each, "it has too little memory", Evidence.EXIT, true));
-    } else {
-      return false;
-    }
-    tight = true;
-    epochFailed(cause);
-    return true;
-  }
-
-  /** Storage has failed in the driver, or on the workers that have reported so. */
-  private void storageFailed(Failure failure, Symptom symptom) {
-    List<Member> suspects = List.copyOf(storageFailures.keySet());
-    boolean restoring = epoch().orElseThrow().isReadingSharedCheckpoint();
-    boolean avoidable = failure.kind() == Failure.Kind.STORAGE || canDoWithout(suspects.size());
-    endEpoch();
-    boolean everywhere = health.pardonIfOutage() || suspects.isEmpty();
-    if (restoring || symptom == Symptom.UNKNOWN_STORE) {
-      completion.workerMissed(failure.message());
-    }
-    if (restoring && failure.kind() == Failure.Kind.STORAGE) {
-      checkpointOutOfReach(failure.message());
-      return;
-    }
-    boolean attemptsLeft = retries.mayRetryStorage(round(), suspects);
-    boolean patient = mayWait();
-    boolean serves = metadata.job().serves();
-    boolean mayRetry =
-        switch (symptom) {
-          case LOCAL_DISK -> attemptsLeft || patient || health.isRulingOut(suspects);
-          case UNREACHABLE -> attemptsLeft || patient;
-          case UNKNOWN_STORE ->
-              (hasLoaded() || isInherited() || !everywhere) && (attemptsLeft || patient);
-          case REFUSED ->
-              (failure.kind() == Failure.Kind.STORAGE || !everywhere)
-                  && (attemptsLeft || (serves && avoidable));
-          case OWN_IO -> attemptsLeft;
-          case OWN, MEMORY -> false;
-        };
-    if (mayRetry) {
-      retryLater("waiting for storage", failure.message());
-    } else {
-      stop(JobState.FAILED, Optional.of(failure));
-    }
-  }
-
-  private void retryLater(String wait, String cause) {
-    endEpoch();
-    notBeforeTick = clock.now() + retries.nextPauseTicks();
-    waitingFor = wait + ": " + cause;
-    epochFailed(cause);
-  }
-
-  private boolean mayWait() {
-    return retries.mayWait(clock.now(), hasLoaded());
-  }
-
-  /** An earlier leader took it in, so the machines may have restarted, and have yet to mount. */
-  private boolean isInherited() {
-    return Term.of(metadata.id) < metadata.term.version().term();
-  }
-
-  private boolean hasLoaded() {
-    return metadata.inputs.get().isPresent() || metadata.checkpoint.get().isPresent();
-  }
-
-  private void noteProgress() {
-    if (retries.reached(round())) {
-      health.progressed();
-      roomSufficed();
-    }
-  }
-
-  private void roomSufficed() {
-    room.progressed();
-    if (epoch != null && state == JobState.RUNNING) {
-      room.ranOn(epoch.members(), health::isDrained);
-      recordRoom();
-    }
-  }
-
-  /** From the owners alone, a new leader could not tell a drained worker from a dead one. */
-  private void recordRoom() {
-    if (metadata.mostRoom.get().isPresent()
-        || room.mostWorkers().stream().anyMatch(health::isDrained)) {
-      metadata.noteMostRoom(room.mostWorkers(), room.mostCount());
-    }
-  }
-
-  private void stop(JobState ending, Optional<Failure> failure) {
+  private void fail(Failure failure, List<String> workers) {
     end(notRunning());
-    completion.stop(ending, failure);
+    completion.fail(failure, workers);
   }
 
   /** Ends the epoch, begins no other, and gives every open call this answer. */
@@ -640,22 +390,23 @@ public final class JobRun implements Launcher.Listener {
         Field.of("message", finding.measurement()));
   }
 
-  private void noteExcluded(List<Member> members) {
-    Set<Member> before = excluded.keySet();
-    excluded = new LinkedHashMap<>();
-    for (Member worker : health.eligible()) {
-      Optional<String> why = health.exclusionOf(worker).or(() -> executors.startProblem(worker));
-      if (why.isPresent() && !members.contains(worker)) {
-        excluded.put(worker, why.get());
-        if (!before.contains(worker)) {
-          metadata.events.add("note", Field.of("message", leftOut(worker)));
-        }
-      }
+  private void notePhase() {
+    if (!over) {
+      metadata.events.phases.enter(phase());
     }
   }
 
-  private String leftOut(Member worker) {
-    return worker.name() + " is left out: " + excluded.get(worker);
+  private Phase phase() {
+    if (epoch == null && (blocked || clock.now() < notBeforeTick || !downtime.isOn())) {
+      return Phase.WAITING;
+    } else if (epoch != null && metadata.inputs.get().isEmpty()) {
+      return Phase.LOAD;
+    } else if (epoch == null || downtime.isOn()) {
+      return downtime.isRebalancing() ? Phase.MOVES : Phase.RECOVERY;
+    }
+    return epoch.tables.isWriting()
+        ? Phase.PUBLISH
+        : epoch.rebalancing.isInPass() ? Phase.OUTPUT : Phase.ROUNDS;
   }
 
   private void checkpointRecorded() {
@@ -671,24 +422,12 @@ public final class JobRun implements Launcher.Listener {
       // Before the event that says why it ended.
       health.takeFindings().forEach(this::announce);
       lastEpochsRound = epoch.round();
-      computeTimes = epoch.relativeComputeTimes();
-      noteProgress();
-      boolean few =
-          storageFailures.size() <= Math.max(1, epoch.members().size() / WORKERS_PER_CULPRIT);
-      // On a small cluster the others had no time to fail too, so one failure proves little.
-      storageFailures.forEach((worker, failure) -> blame(worker, failure, few && isLargeCluster()));
-      storageFailures.clear();
+      attempts.noteProgress(epoch);
+      members.epochEnded(epoch);
       epoch.close(over);
       epoch = null;
       invalidateEpoch();
     }
-  }
-
-  private void blame(Member worker, Failure failure, boolean alone) {
-    String why = failure.message();
-    Evidence evidence =
-        Symptom.of(failure, true) == Symptom.LOCAL_DISK ? Evidence.DISK : Evidence.STORE;
-    health.failedOn(worker, why, evidence, alone || LocalFile.DiskException.isFailedWrite(why));
   }
 
   /** Nothing that an epoch has begun so far will be recorded. */
@@ -777,7 +516,8 @@ public final class JobRun implements Launcher.Listener {
   /** Stops the job, unless it is too late for that. A failed job gives up its checkpoint. */
   public void cancel() {
     if (!completion.isTooLateToCancel()) {
-      stop(JobState.CANCELLED, Optional.empty());
+      end(notRunning());
+      completion.stop(JobState.CANCELLED, Optional.empty());
     }
   }
 
@@ -791,14 +531,14 @@ public final class JobRun implements Launcher.Listener {
     completion.close();
   }
 
-  public boolean hasMember(Member worker) {
-    return epoch != null && epoch.has(worker);
+  /** Whether its epoch has the worker, or its next cannot do without it. */
+  public boolean needs(Member worker) {
+    return epoch != null ? epoch.has(worker) : !over && members.candidates().contains(worker);
   }
 
   /** Why the job does without a worker on which it has failed, in words that follow its name. */
   public Optional<String> exclusionOf(Member worker) {
-    return Optional.ofNullable(excluded.get(worker))
-        .map(why -> "is left out of " + name() + ": " + why);
+    return members.exclusionOf(worker).map(why -> "is left out of " + name() + ": " + why);
   }
 
   public int partitionsOf(Member worker) {
@@ -819,7 +559,7 @@ public final class JobRun implements Launcher.Listener {
   public Status.Job status() {
 
     return status(
-        epoch().map(Epoch::delay).orElse(waitingFor()),
+        epoch().filter(_ -> !downtime.isRebalancing()).map(Epoch::delay).orElse(waitingFor()),
         openStep(),
         epoch().map(each -> each.barrier.waitingFor()).orElse(List.of()),
         isStopping() ? List.of() : metadata.events.counts());
@@ -831,7 +571,9 @@ public final class JobRun implements Launcher.Listener {
   }
 
   private String waitingFor() {
-    return over ? completion.waitingFor() : waitingFor;
+    return over
+        ? completion.waitingFor()
+        : downtime.describeMove().filter(_ -> !blocked).orElse(waitingFor);
   }
 
   public Optional<Status.OpenStep> openStep() {
@@ -852,12 +594,9 @@ public final class JobRun implements Launcher.Listener {
         dataset().recorded().map(Manifest::round).orElse(0L),
         failure()
             .map(Failure::message)
-            .or(
-                () ->
-                    detail.isEmpty()
-                        ? excluded.keySet().stream().findFirst().map(this::leftOut)
-                        : Optional.empty())
-            .orElse(detail),
+            .or(() -> Optional.of(detail).filter(text -> !text.isEmpty()))
+            .or(members::anyExclusion)
+            .orElse(""),
         metadata.events.elapsedNanos() / 1_000_000,
         step,
         awaited,

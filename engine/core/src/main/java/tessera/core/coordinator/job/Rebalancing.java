@@ -108,6 +108,11 @@ final class Rebalancing {
     inPass = pass;
   }
 
+  /** Whether the latest round is a pass that writes output. */
+  boolean isInPass() {
+    return inPass;
+  }
+
   /**
    * Says how the epoch should end, if it should now.
    *

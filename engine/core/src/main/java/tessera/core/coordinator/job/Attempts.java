@@ -1,0 +1,216 @@
+package tessera.core.coordinator.job;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tessera.core.health.Attempt;
+import tessera.core.health.Decision;
+import tessera.core.health.Fate;
+import tessera.core.health.JobHealth;
+import tessera.core.health.Patience;
+import tessera.core.metadata.JobMetadata;
+import tessera.core.metadata.Term;
+import tessera.core.store.Manifest;
+import tessera.core.task.TickClock;
+import tessera.core.task.Ticks;
+import tessera.protocol.Failure;
+import tessera.protocol.Fault;
+import tessera.protocol.Member;
+import tessera.protocol.ProcessExit;
+import tessera.protocol.ProcessExit.Cause;
+
+/**
+ * A job's attempts since its last progress. It takes down the facts of each {@link Setback}, and
+ * has {@link Fate} decide. Runs on the event loop.
+ *
+ * <p>Progress is a round that no attempt has reached before, more of a load than any has had, or a
+ * serving job that has nothing left to do.
+ */
+final class Attempts {
+  /** On a large cluster an epoch outlives a machine's fault by this long, to hear of others. */
+  private static final int GATHERING_TICKS = 2 * Ticks.PER_SECOND;
+
+  /** A serving job may wait for an outage without end, and the oldest then add nothing. */
+  private static final int MAX_REMEMBERED = 2048;
+
+  private final TickClock clock;
+  private final JobMetadata metadata;
+  private final JobHealth health;
+  private final EpochMembers members;
+  private final List<Attempt> sinceProgress = new ArrayList<>();
+  private long furthestRound = -1;
+  private final OldFate old;
+
+  /** What the present epoch's workers have reported, and when that is to be acted on. */
+  private final Map<Member, Failure> gathered = new LinkedHashMap<>();
+
+  private long gatheredTick;
+  private Optional<Long> checkpointAtStart = Optional.empty();
+  private boolean restored;
+
+  Attempts(TickClock clock, JobMetadata metadata, JobHealth health, EpochMembers members) {
+    this.clock = clock;
+    this.metadata = metadata;
+    this.health = health;
+    this.members = members;
+    old = new OldFate(metadata.job().serves());
+  }
+
+  void epochBegan() {
+    gathered.clear();
+    checkpointAtStart = checkpoint();
+    restored = false;
+  }
+
+  /** The epoch is set up, and runs rounds. */
+  void epochRestored() {
+    restored = true;
+  }
+
+  /** Forgets the earlier attempts, if this epoch has got further. */
+  void noteProgress(Epoch epoch) {
+    if (epoch.round() > furthestRound || epoch.isIdle()) {
+      furthestRound = Math.max(furthestRound, epoch.round());
+      sinceProgress.clear();
+      old.progressed();
+      if (restored) {
+        members.sufficed(epoch.members());
+      }
+    }
+  }
+
+  /** Adds the epoch to the attempts. If the job is to go on, the blame has been laid on return. */
+  Decision decide(Epoch epoch, Setback setback) {
+    noteProgress(epoch);
+    List<String> eligible = health.eligible().stream().map(Member::name).toList();
+    int least = Readiness.leastWorkers(metadata);
+    sinceProgress.add(
+        new Attempt(clock.now(), epoch.members().size(), eligible, least, setback.end()));
+    if (sinceProgress.size() > MAX_REMEMBERED) {
+      sinceProgress.removeFirst();
+    }
+    Decision decision = Fate.decide(sinceProgress, patience());
+    old.compare(metadata, epoch, sinceProgress, patience(), setback, decision);
+    if (decision instanceof Decision.Retry retry) {
+      retry.pardoned().forEach(health::pardon);
+      boolean small = retry.remedy() == Decision.Remedy.LEAVE_OUT_SMALL_WORKERS;
+      Map<String, String> reasons = new LinkedHashMap<>();
+      setback.reasons().forEach((worker, reason) -> reasons.put(worker.name(), reason));
+      for (Decision.Blame blame : retry.blamed()) {
+        String reason = reasons.getOrDefault(blame.worker(), setback.cause());
+        health.failedOn(blame, small ? "it has too little memory" : reason);
+      }
+    }
+    return decision;
+  }
+
+  private Patience patience() {
+    return Patience.of(
+        metadata.job().serves(),
+        metadata.inputs.get().isPresent() || checkpoint().isPresent(),
+        Term.of(metadata.id) < metadata.term.version().term());
+  }
+
+  Setback deaths(List<Member> workers) {
+    String cause = Epoch.names(workers) + " stopped answering";
+    Map<Member, String> reasons = new LinkedHashMap<>();
+    workers.forEach(each -> reasons.put(each, "it keeps dying or pausing"));
+    return new Setback(
+        new Attempt.Deaths(workers.stream().map(Member::name).toList()),
+        cause,
+        new Failure(Failure.Kind.ERROR, cause, ""),
+        reasons);
+  }
+
+  Setback driverExited(Epoch epoch, ProcessExit exit) {
+    String place = epoch.driverPlace();
+    String cause = exit.describe(place, "the driver");
+    Attempt.End end =
+        epoch.hasDriverStarted()
+            ? exits(epoch, Map.of(Attempt.DRIVER, exit.cause()), place, Optional.empty())
+            : new Attempt.NoDriver();
+    return new Setback(end, cause, exit.toFailure(cause), Map.of());
+  }
+
+  Setback executorsExited(Epoch epoch, String place, Map<Member, ProcessExit> exits) {
+    Map.Entry<Member, ProcessExit> worst =
+        Collections.max(exits.entrySet(), Comparator.comparing(each -> each.getValue().cause()));
+    ProcessExit exit = worst.getValue();
+    String cause = exit.describe(place, "the executor on " + worst.getKey().name());
+    Map<String, Cause> causes = new LinkedHashMap<>();
+    Map<Member, String> reasons = new LinkedHashMap<>();
+    exits.forEach(
+        (worker, its) -> {
+          causes.put(worker.name(), its.cause());
+          reasons.put(worker, "its executor " + its.description());
+        });
+    Optional<Attempt.NoRoom> room =
+        exit.cause() == Cause.FULL_HEAP || exit.cause() == Cause.OUT_OF_MEMORY
+            ? Optional.of(noRoom(epoch, List.of(worst.getKey())))
+            : Optional.empty();
+    return new Setback(exits(epoch, causes, place, room), cause, exit.toFailure(cause), reasons);
+  }
+
+  private Attempt.Exits exits(
+      Epoch epoch, Map<String, Cause> causes, String place, Optional<Attempt.NoRoom> room) {
+    boolean saved = !checkpoint().equals(checkpointAtStart);
+    return new Attempt.Exits(causes, place, epoch.isIdle(), saved, room);
+  }
+
+  /** A failure in the driver, or in the epoch's tasks on the leader. */
+  Setback driverFailed(Epoch epoch, Failure failure) {
+    Attempt.End end =
+        failure.fault().equals(new Fault.NoRoom(/* estimated= */ true))
+            ? noRoom(epoch, List.of())
+            : new Attempt.Faults(
+                Map.of(Attempt.DRIVER, failure.fault()), epoch.isReadingSharedCheckpoint());
+    return new Setback(end, failure.message(), failure, Map.of());
+  }
+
+  /** A worker has reported a failure. Empty while others may be about to report the same. */
+  Optional<Setback> workerFailed(Epoch epoch, Member worker, Failure failure) {
+    Map<Member, String> reason = Map.of(worker, failure.message());
+    if (failure.fault() instanceof Fault.NoRoom) {
+      return Optional.of(
+          new Setback(noRoom(epoch, List.of(worker)), failure.message(), failure, reason));
+    }
+    if (Fate.isFinal(failure.fault(), /* inDriver= */ false)) {
+      gathered.clear();
+      gatheredTick = clock.now();
+    } else if (gathered.isEmpty()) {
+      gatheredTick = clock.now() + (Fate.isLarge(health.eligible().size()) ? GATHERING_TICKS : 0);
+    }
+    gathered.putIfAbsent(worker, failure);
+    return gatheredFailures(epoch);
+  }
+
+  /** The failures that workers have reported, once it is time to act on them. */
+  Optional<Setback> gatheredFailures(Epoch epoch) {
+    if (gathered.isEmpty() || clock.now() < gatheredTick) {
+      return Optional.empty();
+    }
+    Map<String, Fault> faults = new LinkedHashMap<>();
+    Map<Member, String> reasons = new LinkedHashMap<>();
+    gathered.forEach(
+        (worker, failure) -> {
+          faults.put(worker.name(), failure.fault());
+          reasons.put(worker, failure.message());
+        });
+    Failure first = gathered.values().iterator().next();
+    Attempt.End end = new Attempt.Faults(faults, epoch.isReadingSharedCheckpoint());
+    return Optional.of(new Setback(end, first.message(), first, reasons));
+  }
+
+  private Attempt.NoRoom noRoom(Epoch epoch, List<Member> full) {
+    noteProgress(epoch);
+    return members.lackedRoom(full, /* repeating= */ !restored || epoch.round() < furthestRound);
+  }
+
+  private Optional<Long> checkpoint() {
+    return metadata.checkpoint.get().map(Manifest::id);
+  }
+}

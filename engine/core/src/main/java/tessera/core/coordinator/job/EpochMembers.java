@@ -1,0 +1,216 @@
+package tessera.core.coordinator.job;
+
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import tessera.core.coordinator.assignment.Assignment;
+import tessera.core.coordinator.assignment.MemberRanks;
+import tessera.core.health.Attempt;
+import tessera.core.health.JobHealth;
+import tessera.core.health.Room;
+import tessera.core.input.MemoryCheck;
+import tessera.core.metadata.JobMetadata;
+import tessera.core.task.TickClock;
+import tessera.protocol.Event.Field;
+import tessera.protocol.Member;
+
+/**
+ * Chooses the members of a job's next epoch, and records which partitions each owns. Runs on the
+ * event loop.
+ *
+ * <p>Of the {@link #candidates}, it takes those that have an executor and that the job's {@link
+ * JobHealth} does not leave out. A job that has run out of memory is <em>tight</em>: from then on
+ * its partitions are spread by memory, and it begins no epoch in less {@link Room} than has failed.
+ */
+final class EpochMembers {
+  private final TickClock clock;
+  private final MemberRanks ranks;
+  private final JobMetadata metadata;
+  private final ExecutorAllocation executors;
+  private final JobHealth health;
+  private final Room room;
+
+  /** The workers that the latest epoch began without, because the job fails on them, and why. */
+  private Map<Member, String> excluded = Map.of();
+
+  private Map<Member, Double> computeTimes = Map.of();
+  private boolean tight;
+
+  EpochMembers(
+      TickClock clock,
+      MemberRanks ranks,
+      JobMetadata metadata,
+      ExecutorAllocation executors,
+      JobHealth health) {
+    this.clock = clock;
+    this.ranks = ranks;
+    this.metadata = metadata;
+    this.executors = executors;
+    this.health = health;
+    room = new Room(health::heapBytesOf);
+    metadata.owners.get().ifPresent(this::inheritRoom);
+  }
+
+  private void inheritRoom(JobMetadata.Owners last) {
+    Optional<JobMetadata.MostRoom> most = metadata.mostRoom.get();
+    if (most.isPresent()) {
+      room.had(most.get().members(), most.get().mostWorkers());
+    } else {
+      int count = Math.max(last.mostWorkers(), metadata.spec().minWorkers());
+      room.inherit(last.members(), count, health.drained());
+    }
+  }
+
+  /**
+   * The eligible workers. If those are too few for a job that has run before, then also some whose
+   * drain has been requested and has yet to release them.
+   */
+  List<Member> candidates() {
+    List<Member> eligible = health.eligible();
+    int lacking = metadata.owners.get().isEmpty() ? 0 : least() - eligible.size();
+    return lacking <= 0
+        ? eligible
+        : Stream.concat(eligible.stream(), health.draining().stream().limit(lacking)).toList();
+  }
+
+  /** What the job is waiting for, if the candidates have too little memory. */
+  Optional<String> lackOfMemory(List<Member> candidates) {
+    return executors.lackOfMemory(candidates).or(() -> lackOfRoom(candidates));
+  }
+
+  /** Without them the job cannot run, so it risks nothing in trying excluded workers again. */
+  private Optional<String> lackOfRoom(List<Member> candidates) {
+    if (!tight || room.mayFit(health.choose(candidates, least()), clock.now())) {
+      return Optional.empty();
+    }
+    health.takeBack(health.chooseAgain(candidates, least()));
+    return Optional.of(room.describeWait());
+  }
+
+  /**
+   * Asks for executors, and records the next epoch's members once enough have one. Returns whether
+   * it has.
+   *
+   * @param moving whether the last epoch ended by choice
+   */
+  boolean tryChoose(List<Member> candidates, boolean moving) {
+    List<Member> usable = moving || tight ? candidates : executors.withoutBusyNewcomers(candidates);
+    Optional<List<Member>> ready =
+        executors
+            .acquire(usable, health.choose(usable, least()))
+            .filter(some -> room.mayFit(health.choose(some, least()), clock.now()));
+    ready.ifPresent(some -> record(health.begin(some, least()), moving));
+    return ready.isPresent();
+  }
+
+  private void record(List<Member> chosen, boolean moving) {
+    noteExcluded(chosen);
+    List<Member> members =
+        ranks.rank(chosen, metadata.owners.get().map(JobMetadata.Owners::members));
+    JobMetadata.Owners owners =
+        Assignment.of(
+            metadata,
+            members,
+            moving,
+            worker -> computeTimes.getOrDefault(worker, 1.0),
+            this::tableRoom);
+    room.had(members, members.size());
+    recordRoom();
+    metadata.term.write(metadata.owners.changeTo(tight ? spreadByMemory(owners) : owners));
+  }
+
+  /** Partitions that lose their owner go to the members that were quick in the last epoch. */
+  void epochEnded(Epoch epoch) {
+    computeTimes = epoch.relativeComputeTimes();
+  }
+
+  /** The job has got further on these members. */
+  void sufficed(List<Member> members) {
+    room.ranOn(members, health::isDrained);
+    recordRoom();
+  }
+
+  /**
+   * The facts about a lack of memory on the present members.
+   *
+   * @param full the workers on which that showed, if they are known
+   * @param repeating whether the job was setting up, or doing again what it has done before
+   */
+  Attempt.NoRoom lackedRoom(List<Member> full, boolean repeating) {
+    JobMetadata.Owners owners = metadata.owners.get().orElseThrow();
+    double largest = owners.members().stream().mapToDouble(this::tableRoom).max().orElseThrow();
+    return new Attempt.NoRoom(
+        health.hasLeftAnyOut(),
+        !tight && !Arrays.equals(owners.owners(), spreadByMemory(owners).owners()),
+        room.isNearlyAll(owners.members(), owners.owners(), full, repeating),
+        full.stream().filter(each -> 2 * tableRoom(each) < largest).map(Member::name).toList());
+  }
+
+  void becomeTight() {
+    tight = true;
+  }
+
+  /** No worker is left out by choice from now on. */
+  void takeBackAll() {
+    becomeTight();
+    health.takeBackWorkers();
+  }
+
+  /** The last members had too little memory, so the next epoch waits for more. */
+  void awaitMoreRoom() {
+    becomeTight();
+    room.didNotFit(metadata.owners.get().orElseThrow().members(), clock.now());
+  }
+
+  /** Why the job does without a worker on which it has failed. */
+  Optional<String> exclusionOf(Member worker) {
+    return Optional.ofNullable(excluded.get(worker));
+  }
+
+  /** Names one such worker, and says why. */
+  Optional<String> anyExclusion() {
+    return excluded.keySet().stream().findFirst().map(this::leftOut);
+  }
+
+  private void noteExcluded(List<Member> members) {
+    Set<Member> before = excluded.keySet();
+    excluded = new LinkedHashMap<>();
+    for (Member worker : health.eligible()) {
+      Optional<String> why = health.exclusionOf(worker).or(() -> executors.startProblem(worker));
+      if (why.isPresent() && !members.contains(worker)) {
+        excluded.put(worker, why.get());
+        if (!before.contains(worker)) {
+          metadata.events.add("note", Field.of("message", leftOut(worker)));
+        }
+      }
+    }
+  }
+
+  private String leftOut(Member worker) {
+    return worker.name() + " is left out: " + excluded.get(worker);
+  }
+
+  /** From the owners alone, a new leader could not tell a drained worker from a dead one. */
+  private void recordRoom() {
+    if (metadata.mostRoom.get().isPresent()
+        || room.mostWorkers().stream().anyMatch(health::isDrained)) {
+      metadata.noteMostRoom(room.mostWorkers(), room.mostCount());
+    }
+  }
+
+  private JobMetadata.Owners spreadByMemory(JobMetadata.Owners owners) {
+    return Assignment.spread(owners, owners.members(), this::tableRoom);
+  }
+
+  private double tableRoom(Member worker) {
+    return Math.max(1, MemoryCheck.room(health.heapBytesOf(worker), 2));
+  }
+
+  private int least() {
+    return Readiness.leastWorkers(metadata);
+  }
+}

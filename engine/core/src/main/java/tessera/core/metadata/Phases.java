@@ -1,0 +1,86 @@
+package tessera.core.metadata;
+
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import tessera.protocol.Event.Field;
+
+/**
+ * Where a job's time has gone. Every instant of its age belongs to one phase. The sums are recorded
+ * now and then, so a new leader may count the last second before it took over in the wrong phase.
+ */
+public final class Phases {
+  /** What a job is doing. */
+  public enum Phase {
+    /** For workers, memory, its first executors, or the end of an outage. */
+    WAITING,
+    /** The first load, however many epochs it takes. */
+    LOAD,
+    /** Those that are repeated too. */
+    ROUNDS,
+    /** Writing and committing files. */
+    OUTPUT,
+    PUBLISH,
+    RECOVERY,
+    MOVES
+  }
+
+  /**
+   * The sums when the present phase began.
+   *
+   * @param nanos by the phases' positions
+   */
+  record Sums(long[] nanos, Phase present) {}
+
+  private final MetadataEntry<Sums> entry;
+  private final LongSupplier ageNanos;
+  private final long[] nanos;
+  private Phase present;
+  private boolean changed;
+
+  Phases(Term term, String key, LongSupplier ageNanos) {
+    this.ageNanos = ageNanos;
+    entry = new MetadataEntry<>(term, key, Sums.class);
+    Sums inherited = entry.get().orElse(new Sums(new long[0], Phase.WAITING));
+    nanos = Arrays.copyOf(inherited.nanos, Phase.values().length);
+    present = inherited.present;
+  }
+
+  /** The job is in this phase from now on. */
+  public void enter(Phase next) {
+    if (next != present) {
+      charge();
+      present = next;
+      changed = true;
+    }
+  }
+
+  private void charge() {
+    nanos[present.ordinal()] += Math.max(0, ageNanos.getAsLong() - Arrays.stream(nanos).sum());
+  }
+
+  /** An object of each phase's seconds, which add up to the job's age. */
+  public Field toField() {
+    charge();
+    String members =
+        Arrays.stream(Phase.values())
+            .map(each -> Field.seconds(each.name().toLowerCase(Locale.ROOT), nanos[each.ordinal()]))
+            .map(field -> "\"" + field.name() + "\":" + field.value())
+            .collect(Collectors.joining(",", "{", "}"));
+    return new Field("phases", members, /* text= */ false);
+  }
+
+  /** Adds the sums to a write, if the phase has changed since the last. */
+  void flush(Term.Changes changes) {
+    if (changed) {
+      changed = false;
+      entry.set(new Sums(nanos.clone(), present), changes);
+    }
+  }
+
+  void erase(Term.Changes changes) {
+    changed = false;
+    entry.clear(changes);
+  }
+}
