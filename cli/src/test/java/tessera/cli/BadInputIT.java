@@ -126,7 +126,7 @@ class BadInputIT {
           run --jar missing org.example.Labelled                     | missing
           run --jar good org.example.Labelled                        | jar
           plan --jar blank pagerank --input good                     | missing, empty
-          generate graph --shape ring --links 10 --output out        | web or crawl
+          generate graph --shape ring --links 10 --output out        | crawl or sites
           generate graph --shape web --links 10 --output occupied    | not empty
           generate graph --shape web --links 9 --output out --part 2/2 | I/N
           statsu                                                     | did you mean status?
