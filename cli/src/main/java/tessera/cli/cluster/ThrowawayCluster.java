@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import tessera.api.BadInputException;
 import tessera.client.ProtocolClient;
@@ -34,6 +35,8 @@ public final class ThrowawayCluster implements AutoCloseable {
 
   private static final int MOST_LIVES = 6;
   private static final Duration CANCEL_PATIENCE = Duration.ofSeconds(5);
+
+  private static final Duration COMMIT_POLL = Duration.ofMillis(100);
 
   /** Long enough for a controller that dies in a commit to be started again. */
   private static final Duration RESTART_PATIENCE = Duration.ofSeconds(60);
@@ -145,17 +148,20 @@ public final class ThrowawayCluster implements AutoCloseable {
   /** A commit that has begun cannot be cancelled, and is given as long as it takes. */
   private static void cancel(ProtocolClient client, String job, Runnable onWaiting) {
     ProtocolClient patient = client;
-    while (true) {
+    for (long attempt = 0; ; attempt++) {
       try {
         patient.cancel(job);
         return;
       } catch (RequestException e) {
-        if (e.reason().refused()
+        if (e.reason() == RequestException.Reason.BAD_REQUEST
             || patient.jobs().stream()
                 .noneMatch(each -> each.name().equals(job) && !each.state().stopped())) {
           return;
         }
-        onWaiting.run();
+        if (!e.reason().refused() || attempt % CANCEL_PATIENCE.dividedBy(COMMIT_POLL) == 0) {
+          onWaiting.run();
+        }
+        LockSupport.parkNanos(COMMIT_POLL.toNanos());
         patient = client.withTimeout(RESTART_PATIENCE);
       }
     }
