@@ -94,7 +94,9 @@ final class FilesByScheme implements FileStore {
   @Override
   public Optional<Entry> describe(String location) throws IOException {
     String target = unmounted(location);
-    return storeOf(target).describe(target).map(entry -> renamed(entry, location));
+    return storeOf(target)
+        .describe(target)
+        .map(entry -> target.equals(location) ? entry : renamed(entry, location));
   }
 
   @Override

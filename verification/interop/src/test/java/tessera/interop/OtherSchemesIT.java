@@ -36,6 +36,7 @@ class OtherSchemesIT {
   @Test
   void fileInHdfsCountsOnceThroughWebHdfsAndViewFs() throws Exception {
     String hdfs = Store.HDFS.freshDirectory();
+    FILES.makeDirectory(hdfs + "/in");
     Store.write(hdfs + "/in/links", "1 2\n".getBytes(UTF_8));
     String web = HdfsCluster.overHttp(hdfs);
 

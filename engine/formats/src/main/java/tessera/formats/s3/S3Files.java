@@ -1,8 +1,10 @@
 package tessera.formats.s3;
 
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -11,8 +13,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
+import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
@@ -37,15 +39,46 @@ public final class S3Files implements FileStore {
 
   private final Set<String> listedBuckets = ConcurrentHashMap.newKeySet();
 
+  /** By bucket, once that has been tried. */
+  private final Map<String, Boolean> deletesConditionally = new ConcurrentHashMap<>();
+
+  /** Of a delete that cannot be conditional. A commit that sends any then waits this long. */
+  private final Duration deleteLifetime;
+
+  public S3Files() {
+    this(Duration.ofSeconds(5));
+  }
+
+  S3Files(Duration deleteLifetime) {
+    this.deleteLifetime = deleteLifetime;
+  }
+
   @Override
   public Optional<Entry> describe(String location) throws IOException {
-    S3Key at = S3Key.of(location);
-    Optional<HeadObjectResponse> head = at.key().isEmpty() ? Optional.empty() : headOf(at);
+    Optional<Entry> found = describe(S3Key.of(location));
+    // Doubled slashes are most often a slip, but a key may have them.
+    int path = location.startsWith("//", location.indexOf(':') + 1) ? location.indexOf(':') + 3 : 0;
+    String literal = location.substring(0, path) + S3Key.escapeEmptyNames(location.substring(path));
+    return found.isPresent() || literal.equals(location) ? found : describe(S3Key.of(literal));
+  }
+
+  private Optional<Entry> describe(S3Key at) throws IOException {
+    String location = at.location();
+    Optional<HeadObjectResponse> head;
+    try {
+      head = at.key().isEmpty() ? Optional.empty() : headOf(at);
+    } catch (AccessDeniedException e) {
+      // A policy for "team/*" says nothing of the key "team".
+      if (hasKeysBelow(at) || isEdgeOfPolicy(at)) {
+        return Optional.of(directory(location));
+      }
+      throw e;
+    }
     // Some tools mark a directory by an empty object with its name.
     boolean surelyFile =
         head.isPresent() && head.get().contentLength() > 0 && !location.endsWith("/");
     try {
-      if (!surelyFile && (hasKeysBelow(at) || at.key().isEmpty())) {
+      if (!surelyFile && (hasKeysBelow(at) || at.isRoot())) {
         return Optional.of(directory(location));
       }
     } catch (NoSuchFileException _) {
@@ -59,6 +92,17 @@ public final class S3Files implements FileStore {
       return at.headIfPresent();
     } catch (S3Key.BucketDeniedException e) {
       throw unlessMistyped(at, e);
+    }
+  }
+
+  /** For a prefix that may be listed: whether the same without its slash may not. */
+  private boolean isEdgeOfPolicy(S3Key at) throws IOException {
+    try {
+      var _ =
+          sendListing(at, s3 -> s3.listObjectsV2(below(at).prefix(at.key()).maxKeys(1).build()));
+      return false;
+    } catch (AccessDeniedException _) {
+      return true;
     }
   }
 
@@ -129,7 +173,7 @@ public final class S3Files implements FileStore {
       }
       for (CommonPrefix child : page.commonPrefixes()) {
         String name = child.prefix().substring(at.prefix().length(), child.prefix().length() - 1);
-        entries.add(directory(StoreUri.child(directory, name)));
+        entries.add(directory(StoreUri.child(directory, name.isEmpty() ? S3Key.EMPTY_NAME : name)));
       }
     }
     Set<Entry> listed = new HashSet<>(entries);
@@ -147,7 +191,7 @@ public final class S3Files implements FileStore {
     S3Key at = S3Key.of(directory);
     if (!at.key().isEmpty()) {
       try {
-        at.withKey(at.prefix()).put(RequestBody.empty());
+        at.withKey(at.prefix()).put(Content.of(new byte[0]));
       } catch (S3Key.BucketDeniedException e) {
         throw unlessMistyped(at, e);
       }
@@ -186,7 +230,15 @@ public final class S3Files implements FileStore {
   @Override
   public void delete(String location) throws IOException {
     S3Key at = S3Key.of(location);
-    remove(at, keysBelow(at), S3Key::delete);
+    List<String> keys = keysBelow(at);
+    for (String bin :
+        keys.stream()
+            .flatMap(key -> Tombstone.binOf(at.withKey(key)).stream())
+            .distinct()
+            .toList()) {
+      new Tombstone(bin).close(deleteLifetime);
+    }
+    remove(at, keys, S3Key::delete);
     if (!at.key().isEmpty()) {
       at.delete();
     }
@@ -215,7 +267,20 @@ public final class S3Files implements FileStore {
         keysBelow(at).stream()
             .filter(key -> unwanted.contains(key.substring(at.prefix().length()).split("/", -1)[0]))
             .toList();
-    remove(at, keys, tombstone::bury);
+    if (keys.isEmpty()) {
+      return;
+    }
+    Boolean conditional = deletesConditionally.get(at.bucket());
+    if (conditional == null) {
+      conditional = tombstone.probeConditionalDelete();
+      deletesConditionally.put(at.bucket(), conditional);
+    }
+    if (conditional) {
+      remove(at, keys, tombstone::bury);
+    } else {
+      tombstone.announceExpiringDeletes();
+      remove(at, keys, key -> tombstone.deleteSoon(key, deleteLifetime));
+    }
   }
 
   @Override
@@ -287,7 +352,11 @@ public final class S3Files implements FileStore {
   }
 
   private static ListObjectsV2Request.Builder below(S3Key at) {
-    return ListObjectsV2Request.builder().bucket(at.bucket()).prefix(at.prefix());
+    // A key may hold characters that XML cannot.
+    return ListObjectsV2Request.builder()
+        .bucket(at.bucket())
+        .prefix(at.prefix())
+        .encodingType(EncodingType.URL);
   }
 
   private static Entry file(String location, long bytes, String tag) {

@@ -6,9 +6,13 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
-import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CopyObjectRequest;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
@@ -17,6 +21,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 import tessera.api.BadInputException;
 import tessera.formats.remote.InterruptibleCall;
 import tessera.formats.remote.StoreUri;
+import tessera.protocol.Fault;
 
 /** A place in a bucket, and the way to make requests about it. */
 record S3Key(String location, String bucket, String key) {
@@ -24,6 +29,19 @@ record S3Key(String location, String bucket, String key) {
   static final int NOT_FOUND = 404;
   private static final int RANGE_NOT_SATISFIABLE = 416;
   private static final int HEAD_ATTEMPTS = 3;
+  private static final Set<Integer> WRONG_SETTINGS = Set.of(301, 400, 401);
+
+  /** The buckets that have granted this process a request. */
+  private static final Set<String> ANSWERING = ConcurrentHashMap.newKeySet();
+
+  private static final Set<String> DAMAGED =
+      Set.of("BadDigest", "IncompleteBody", "RequestTimeout", "XAmzContentSHA256Mismatch");
+
+  /**
+   * Stands in a location for the empty name between two slashes of a key, since slashes that a user
+   * doubles mean one. It is half a surrogate pair, which no key can hold.
+   */
+  static final String EMPTY_NAME = "\udc2f";
 
   interface Request<T> {
     T send(S3Client client) throws IOException;
@@ -43,16 +61,30 @@ record S3Key(String location, String bucket, String key) {
     if (address.authority().isEmpty()) {
       throw new BadInputException(location + ": expected s3://bucket/path");
     }
-    return new S3Key(location, address.authority(), address.path());
+    String key =
+        Stream.of(address.path().split("/", -1))
+            .map(name -> name.equals(EMPTY_NAME) ? "" : name)
+            .collect(Collectors.joining("/"));
+    return new S3Key(location, address.authority(), key);
   }
 
   /** What the keys below this one begin with. */
   String prefix() {
-    return key.isEmpty() ? "" : key + "/";
+    return isRoot() ? "" : key + "/";
+  }
+
+  /** The directory with the empty name at the top of a bucket has an empty key too. */
+  boolean isRoot() {
+    return key.isEmpty() && !location.contains(EMPTY_NAME);
   }
 
   S3Key withKey(String other) {
-    return new S3Key("s3://" + bucket + "/" + other, bucket, other);
+    return new S3Key("s3://" + bucket + escapeEmptyNames("/" + other), bucket, other);
+  }
+
+  /** Keeps the doubled slashes of a path from meaning one. */
+  static String escapeEmptyNames(String path) {
+    return path.replaceAll("/(?=/)", "/" + EMPTY_NAME);
   }
 
   HeadObjectResponse head() throws IOException {
@@ -110,19 +142,48 @@ record S3Key(String location, String bucket, String key) {
   /** Sends a request, interruptibly, and fails as a file system would. */
   <T> T send(Request<T> request) throws IOException {
     try {
-      return InterruptibleCall.await(() -> request.send(S3Settings.client()));
+      T answer = InterruptibleCall.await(() -> request.send(S3Settings.client(bucket)));
+      ANSWERING.add(bucket);
+      return answer;
     } catch (S3Exception e) {
       if (e.awsErrorDetails() != null && "NoSuchBucket".equals(e.awsErrorDetails().errorCode())) {
         throw new BucketDeniedException(location + ": the store denies that the bucket exists", e);
       }
       throw switch (e.statusCode()) {
         case NOT_FOUND -> new NoSuchFileException(location, null, e.getMessage());
-        case FORBIDDEN -> new AccessDeniedException(location, null, e.getMessage());
-        default -> new IOException(location + ": " + e.getMessage(), e);
+        case FORBIDDEN -> new AccessDeniedException(location, null, whyForbidden(e));
+        default -> {
+          IOException failure = new IOException(location + ": " + e.getMessage(), e);
+          yield isAboutSettings(e) ? new Fault.OfMachine().tag(failure) : failure;
+        }
       };
     } catch (SdkException | UncheckedIOException e) {
-      throw new IOException(location + ": " + e.getMessage(), e);
+      // Without credentials, an outage is waited for only in a bucket that has proved public.
+      Optional<SdkClientException> lack =
+          S3Settings.CREDENTIALS.lack().filter(_ -> !ANSWERING.contains(bucket));
+      IOException failure =
+          new IOException(
+              location
+                  + ": "
+                  + e.getMessage()
+                  + lack.map(why -> "; " + why.getMessage()).orElse(""),
+              e);
+      throw lack.isPresent() ? new Fault.OfMachine().tag(failure) : failure;
     }
+  }
+
+  private static String whyForbidden(S3Exception answer) {
+    return S3Settings.CREDENTIALS
+        .lack()
+        .map(lack -> "it is not public, and there are no credentials: " + lack.getMessage())
+        .orElse(String.valueOf(answer.getMessage()));
+  }
+
+  /** A wrong region or expired credentials, and not an upload that was damaged on its way. */
+  private static boolean isAboutSettings(S3Exception answer) {
+    String code = answer.awsErrorDetails() == null ? null : answer.awsErrorDetails().errorCode();
+    return WRONG_SETTINGS.contains(answer.statusCode())
+        && (code == null || !DAMAGED.contains(code));
   }
 
   /** As {@link #send}, for a request to remove something that may be gone already. */
@@ -134,8 +195,9 @@ record S3Key(String location, String bucket, String key) {
     }
   }
 
-  void put(RequestBody content) throws IOException {
-    send(s3 -> s3.putObject(put -> put.bucket(bucket).key(key), content));
+  void put(Content content) throws IOException {
+    String md5 = content.md5For(bucket);
+    send(s3 -> s3.putObject(put -> put.bucket(bucket).key(key).contentMD5(md5), content.body()));
   }
 
   void delete() throws IOException {

@@ -2,7 +2,12 @@ package tessera.formats.s3;
 
 import java.io.IOException;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
@@ -15,20 +20,34 @@ import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
 import software.amazon.awssdk.regions.providers.AwsRegionProviderChain;
 import software.amazon.awssdk.regions.providers.SystemSettingsRegionProvider;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import tessera.formats.hdfs.HadoopSettings;
 
-/** Makes a client with credentials, region and endpoint from where the AWS tools take them. */
+/**
+ * Makes clients with credentials, region and endpoint from where the AWS tools take them. If those
+ * name no endpoint, and the site's settings for Hadoop do, that is used.
+ */
 final class S3Settings {
   private static final int ATTEMPTS = 8;
 
-  private static @Nullable S3Client client;
+  static final CredentialsIfAny CREDENTIALS =
+      new CredentialsIfAny(DefaultCredentialsProvider.builder().build());
+
+  private static final Map<String, S3Client> BY_BUCKET = new HashMap<>();
+  private static final Map<Optional<SiteSettings>, S3Client> BY_SETTINGS = new HashMap<>();
 
   private S3Settings() {}
 
-  /** The one client of this process, made on first use. */
-  static synchronized S3Client client() throws IOException {
+  /** This process's client for a bucket, made on first use. */
+  static synchronized S3Client client(String bucket) throws IOException {
+    S3Client client = BY_BUCKET.get(bucket);
     if (client == null) {
       try {
-        client = connect();
+        Optional<SiteSettings> site =
+            hasOwnEndpoint() || HadoopSettings.siteDirectory().isEmpty()
+                ? Optional.empty()
+                : SiteSettings.of(HadoopSettings.load(/* onlyForHdfs= */ true), bucket);
+        client = BY_SETTINGS.computeIfAbsent(site, S3Settings::connect);
       } catch (RuntimeException e) {
         // The SDK refuses a setting by many kinds of exception.
         throw new IOException(
@@ -36,19 +55,27 @@ final class S3Settings {
                 .formatted(e.getMessage()),
             e);
       }
+      BY_BUCKET.put(bucket, client);
     }
     return client;
   }
 
-  private static S3Client connect() {
-    // Other stores seldom have a host name for each bucket, or AWS's newer checksums.
-    boolean amazon = !hasOwnEndpoint();
+  private static S3Client connect(Optional<SiteSettings> site) {
+    boolean amazon = site.isEmpty() && !hasOwnEndpoint();
     var retries =
         AwsRetryStrategy.standardRetryStrategy().toBuilder().maxAttempts(ATTEMPTS).build();
-    return S3Client.builder()
-        .region(region())
+    S3ClientBuilder builder = S3Client.builder();
+    site.ifPresent(settings -> builder.endpointOverride(settings.endpoint()));
+    return builder
+        .region(site.flatMap(SiteSettings::region).orElseGet(S3Settings::region))
+        .credentialsProvider(
+            site.flatMap(SiteSettings::keys)
+                .<AwsCredentialsProvider>map(StaticCredentialsProvider::create)
+                .orElse(CREDENTIALS))
         .crossRegionAccessEnabled(amazon)
-        .forcePathStyle(!amazon)
+        // Other stores seldom have a host name for each bucket.
+        .forcePathStyle(site.map(SiteSettings::pathStyle).orElse(!amazon))
+        // Nor do they know AWS's newer checksums, so uploads carry an MD5: see Content.
         .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
         .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
         .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))

@@ -1,11 +1,9 @@
 package tessera.formats.s3;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.core.sync.RequestBody;
 import tessera.core.spi.FileStore;
 
 /** Writes an object, which appears whole at the commit or not at all. */
@@ -72,11 +70,8 @@ final class S3Writer extends FileStore.Writer {
     return started;
   }
 
-  private RequestBody body() {
-    byte[] bytes = part;
-    int length = filled;
-    return RequestBody.fromContentProvider(
-        () -> new ByteArrayInputStream(bytes, 0, length), length, "application/octet-stream");
+  private Content body() {
+    return new Content(part, filled);
   }
 
   private void requireOpen() throws IOException {

@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Map;
-import software.amazon.awssdk.core.sync.RequestBody;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -16,8 +18,18 @@ import tessera.formats.remote.InterruptibleCall;
  * What stands for a bin on S3, where a plain delete that comes late would remove whatever has the
  * name by then. An object is first replaced by a copy of the tombstone, which fails once the bin is
  * gone, and then deleted only if it still is that copy.
+ *
+ * <p>Some stores ignore that condition. There a delete expires soon after the tombstone was last
+ * seen, and whoever removes a bin that was used so waits for that before it goes on.
  */
 record Tombstone(String bin) {
+  private static final Pattern IN_BIN = Pattern.compile("(?s)(.*)/(tombstone|expiring-deletes)");
+  private static final String NO_TAG = "\"" + "0".repeat(32) + "\"";
+
+  /** For the clocks of the store's servers, which may differ a little. */
+  private static final Duration CLOCK_MARGIN = Duration.ofSeconds(1);
+
+  private static final int BAD_REQUEST = 400;
   private static final int PRECONDITION_FAILED = 412;
   private static final int NOT_IMPLEMENTED = 501;
   private static final String TEXT = "being removed by way of ";
@@ -31,7 +43,7 @@ record Tombstone(String bin) {
    */
   void make() throws IOException {
     try (Upload upload = Upload.start(at(), Map.of())) {
-      upload.addPart(RequestBody.fromString(TEXT + bin));
+      upload.addPart(Content.of((TEXT + bin).getBytes(UTF_8)));
       try {
         upload.complete();
       } catch (NoSuchFileException e) {
@@ -48,17 +60,82 @@ record Tombstone(String bin) {
         throw new IOException(
             at().location() + ": its upload has ended without an object: " + ended.getReason());
       }
-      InterruptibleCall.await(
-          () -> {
-            Thread.sleep(BETWEEN_LOOKS);
-            return true;
-          });
+      sleep(BETWEEN_LOOKS);
     }
   }
 
   void bury(S3Key target) throws IOException {
     String tag = at().copyTo(target, Map.of());
     target.sendRemoval(s3 -> deleteIf(s3, target, tag));
+  }
+
+  /** Whether the store refuses to delete an object that does not meet the condition. */
+  boolean probeConditionalDelete() throws IOException {
+    // A copy, since a plain PUT that came late would bring the bin back.
+    S3Key probe = S3Key.of(bin + "/probe");
+    var _ = at().copyTo(probe, Map.of());
+    return probe.send(
+        s3 -> {
+          try {
+            s3.deleteObject(
+                delete -> delete.bucket(probe.bucket()).key(probe.key()).ifMatch(NO_TAG));
+            return false;
+          } catch (S3Exception e) {
+            return switch (e.statusCode()) {
+              case PRECONDITION_FAILED -> true;
+              case BAD_REQUEST, S3Key.NOT_FOUND, NOT_IMPLEMENTED -> false;
+              default -> throw e;
+            };
+          }
+        });
+  }
+
+  /** Goes before {@link #deleteSoon}, and fails once the bin is gone. */
+  void announceExpiringDeletes() throws IOException {
+    var _ = at().copyTo(announcement(), Map.of());
+  }
+
+  /** Fails once the bin is gone, and does nothing if it reaches the store too late. */
+  void deleteSoon(S3Key target, Duration lifetime) throws IOException {
+    ExpiringRequest expiry = ExpiringRequest.after(at().head(), lifetime);
+    target.sendRemoval(
+        s3 ->
+            s3.deleteObject(
+                delete ->
+                    delete
+                        .bucket(target.bucket())
+                        .key(target.key())
+                        .overrideConfiguration(request -> request.addPlugin(expiry))));
+  }
+
+  /**
+   * Removes the tombstone, and returns once no delete that relied on it can take effect. The
+   * announcement goes last, so that if this is interrupted, the next to remove the bin waits too.
+   */
+  void close(Duration lifetime) throws IOException {
+    at().delete();
+    if (announcement().headIfPresent().isPresent()) {
+      sleep(lifetime.plus(CLOCK_MARGIN));
+      announcement().delete();
+    }
+  }
+
+  /** The bin that an object keeps from being gone, if it is a tombstone or an announcement. */
+  static Optional<String> binOf(S3Key object) {
+    Matcher inBin = IN_BIN.matcher(object.location());
+    return inBin.matches() ? Optional.of(inBin.group(1)) : Optional.empty();
+  }
+
+  private S3Key announcement() {
+    return S3Key.of(bin + "/expiring-deletes");
+  }
+
+  private static void sleep(Duration time) throws IOException {
+    InterruptibleCall.await(
+        () -> {
+          Thread.sleep(time);
+          return true;
+        });
   }
 
   /** A copy that was sent twice can be made again after its delete, until the bin is gone. */

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadRequest;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.ListMultipartUploadsRequest;
@@ -51,10 +50,16 @@ final class Upload implements AutoCloseable {
     }
   }
 
-  void addPart(RequestBody body) throws IOException {
+  void addPart(Content content) throws IOException {
+    String md5 = content.md5For(at.bucket());
     Consumer<UploadPartRequest.Builder> request =
-        part -> part.bucket(at.bucket()).key(at.key()).uploadId(id).partNumber(parts.size() + 1);
-    added(at.send(s3 -> s3.uploadPart(request, body)).eTag());
+        part ->
+            part.bucket(at.bucket())
+                .key(at.key())
+                .uploadId(id)
+                .partNumber(parts.size() + 1)
+                .contentMD5(md5);
+    added(at.send(s3 -> s3.uploadPart(request, content.body())).eTag());
   }
 
   void copyPart(S3Key source, long start, long end) throws IOException {

@@ -9,6 +9,10 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -17,6 +21,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executors;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** One bucket in memory, at which this JVM's client points. A fault may answer in its place. */
 final class FakeS3 {
@@ -44,12 +50,14 @@ final class FakeS3 {
   /** The last part of each upload that has not ended, by the upload's id. */
   final Map<String, byte[]> uploads = new ConcurrentSkipListMap<>();
 
+  volatile boolean honoursConditions = true;
   volatile Fault fault = (_, _) -> false;
 
   private FakeS3() {
     try {
       var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
       server.createContext("/", this::serve);
+      server.setExecutor(Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory()));
       server.start();
       System.setProperty("aws.endpointUrl", "http://127.0.0.1:" + server.getAddress().getPort());
       System.setProperty("aws.accessKeyId", "tester");
@@ -81,6 +89,12 @@ final class FakeS3 {
     Operation operation = operationOf(request.getRequestMethod(), query, source != null);
     if (fault.answers(operation, request)) {
       return;
+    } else if (operation == Operation.GET && query.containsKey("uploads")) {
+      answer(request, 200, "<Result><IsTruncated>false</IsTruncated></Result>");
+      return;
+    } else if (hasExpired(query)) {
+      answer(request, 403, "<Error><Code>AccessDenied</Code></Error>");
+      return;
     }
     byte[] found = objects.get(source == null ? key : source.replaceFirst("/?bucket/", ""));
     String upload = query.get("uploadId");
@@ -108,6 +122,11 @@ final class FakeS3 {
         answer(request, 200, "<Result><ETag>tag</ETag></Result>");
       }
       case PUT -> {
+        String md5 = request.getRequestHeaders().getFirst("Content-MD5");
+        if (!Md5Utils.md5AsBase64(body).equals(md5)) {
+          answer(request, 400, "<Error><Code>BadDigest</Code></Error>");
+          return;
+        }
         (upload == null ? objects : uploads).put(upload == null ? key : upload, body);
         answer(request, 200, "");
       }
@@ -121,10 +140,25 @@ final class FakeS3 {
         answer(request, 206, Arrays.copyOfRange(found, Integer.parseInt(range[1]), end));
       }
       case DELETE -> {
+        String condition = request.getRequestHeaders().getFirst("If-Match");
+        if (honoursConditions && condition != null && !condition.contains("tag")) {
+          answer(request, 412, "<Error><Code>PreconditionFailed</Code></Error>");
+          return;
+        }
         (upload == null ? objects : uploads).remove(upload == null ? key : upload);
         answer(request, 204, "");
       }
     }
+  }
+
+  private static boolean hasExpired(Map<String, String> query) {
+    String seconds = query.get("X-Amz-Expires");
+    return seconds != null
+        && OffsetDateTime.parse(
+                query.get("X-Amz-Date"), DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmssX"))
+            .toInstant()
+            .plusSeconds(Long.parseLong(seconds))
+            .isBefore(Instant.now());
   }
 
   private static Operation operationOf(String method, Map<String, String> query, boolean copies) {
@@ -146,11 +180,13 @@ final class FakeS3 {
             found.add(
                 slash < 0
                     ? "<Contents><Key>%s</Key><Size>%d</Size></Contents>"
-                        .formatted(key, bytes.length)
+                        .formatted(URLEncoder.encode(key, UTF_8), bytes.length)
                     : "<CommonPrefixes><Prefix>%s</Prefix></CommonPrefixes>"
-                        .formatted(key.substring(0, slash + 1)));
+                        .formatted(URLEncoder.encode(key.substring(0, slash + 1), UTF_8)));
           }
         });
-    return "<ListBucketResult>" + String.join("", found) + "</ListBucketResult>";
+    return "<ListBucketResult><EncodingType>url</EncodingType>"
+        + String.join("", found)
+        + "</ListBucketResult>";
   }
 }

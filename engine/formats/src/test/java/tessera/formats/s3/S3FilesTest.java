@@ -9,27 +9,40 @@ import static tessera.formats.s3.FakeS3.answer;
 import com.sun.net.httpserver.HttpHandler;
 import java.io.IOException;
 import java.net.URI;
+import java.net.URLDecoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.hadoop.conf.Configuration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.core.exception.SdkClientException;
+import tessera.api.FileInput;
+import tessera.core.input.Split;
 import tessera.core.job.Arguments;
 import tessera.core.job.Glob;
 import tessera.core.output.Claims;
 import tessera.core.output.OutputDirectory;
 import tessera.core.spi.FileStore;
+import tessera.formats.records.RecordFiles;
 import tessera.formats.s3.FakeS3.Operation;
+import tessera.protocol.Fault;
 
 @Execution(ExecutionMode.SAME_THREAD)
 class S3FilesTest {
@@ -42,6 +55,7 @@ class S3FilesTest {
   @BeforeEach
   void holdOneFile() {
     store.fault = (_, _) -> false;
+    store.honoursConditions = true;
     store.objects.clear();
     store.objects.put("directory/file", CONTENT);
   }
@@ -209,14 +223,6 @@ class S3FilesTest {
     store.objects.put("out/notes", "being removed by way of another bin".getBytes(UTF_8));
     store.fault =
         (operation, request) -> {
-          if (operation == Operation.GET
-              && request.getRequestURI().toString().contains("uploads")) {
-            answer(
-                request,
-                200,
-                "<ListMultipartUploadsResult><IsTruncated>false</IsTruncated></ListMultipartUploadsResult>");
-            return true;
-          }
           String key = request.getRequestURI().getPath().replace("/bucket/", "");
           if (operation == Operation.DELETE && key.endsWith("/tombstone")) {
             store.objects.computeIfAbsent("out/part-00007", _ -> store.objects.get(key));
@@ -348,6 +354,135 @@ class S3FilesTest {
           answer(request, 206, "567");
         });
     assertThatIOException().isThrownBy(() -> files.read(FILE, 4, 3));
+  }
+
+  @Test
+  void uploadThatTheStoreFindsDamagedFailsAndIsNoRefusal() throws IOException {
+    // The fake takes no upload without its checksum.
+    files.write("s3://bucket/large", new byte[9 << 20]);
+    assertThat(store.objects).containsKey("large");
+
+    always(Operation.PUT, request -> answer(request, 400, "<Error><Code>BadDigest</Code></Error>"));
+    assertThatIOException()
+        .isThrownBy(() -> files.write(FILE, CONTENT))
+        .satisfies(e -> assertThat(Fault.of(e)).isEqualTo(new Fault.Outage()));
+    always(
+        Operation.PUT, request -> answer(request, 400, "<Error><Code>ExpiredToken</Code></Error>"));
+    assertThatIOException()
+        .isThrownBy(() -> files.write(FILE, CONTENT))
+        .satisfies(e -> assertThat(Fault.of(e)).isEqualTo(new Fault.OfMachine()));
+  }
+
+  @Test
+  void prefixOfAPolicyIsADirectoryButADeniedObjectWithinItIsNotAbsent() throws IOException {
+    store.fault =
+        (_, request) -> {
+          String asked = URLDecoder.decode(request.getRequestURI().toString(), UTF_8);
+          boolean denied =
+              !asked.matches(".*(bucket/|prefix=)team/.*") || asked.contains("bucket/team/secret");
+          if (denied) {
+            answer(request, 403, "");
+          }
+          return denied;
+        };
+    assertThat(files.describe("s3://bucket/team").orElseThrow().directory()).isTrue();
+
+    files.write("s3://bucket/team/links", CONTENT);
+    assertThat(new RecordFiles(files).split(FileInput.of("s3://bucket/team"), 100)).hasSize(1);
+    assertThatThrownBy(() -> files.describe("s3://bucket/team/secret"))
+        .isInstanceOf(AccessDeniedException.class);
+    assertThatThrownBy(() -> files.describe("s3://bucket/directory"))
+        .isInstanceOf(AccessDeniedException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"a b+c%20d", "a//b", "/a", "a///b", "a\u0001b", "ü?#&=", "a\\b", "a /b ", "a:b"})
+  void anyKeyIsListedAndRead(String name) throws IOException {
+    store.objects.put("in/" + name, CONTENT);
+    store.objects.put("/" + name, CONTENT);
+
+    for (String input :
+        List.of("s3://bucket/in", "s3://bucket/in/" + name, "s3://bucket//" + name)) {
+      List<Split> splits = new RecordFiles(files).split(FileInput.of(input), 100);
+      assertThat(splits).hasSize(1);
+      assertThat(files.read(splits.getFirst().location(), 0, 100)).isEqualTo(CONTENT);
+    }
+    assertThat(files.describe("s3://bucket/directory//file")).isPresent();
+  }
+
+  /** The first attempt's delete is held up until a second attempt has finished the commit. */
+  @Test
+  void lateDeleteRemovesNothingFromAStoreThatIgnoresConditions() throws Exception {
+    store.honoursConditions = false;
+    store.objects.put("out/part-00007", CONTENT);
+    FileStore expiring = new S3Files(Duration.ofSeconds(2));
+    Claims claims = new Claims(expiring, new Claims.Known(Map.of(), List.of()), _ -> {});
+    long claim = claims.acquire("s3://bucket/out", true, "job", 1, _ -> {});
+    OutputDirectory output = new OutputDirectory(expiring, "s3://bucket/out", claim);
+    var publication =
+        output.prepare(Map.of("part-00000", output.stage("part-00000", CONTENT, 1)), true, 1);
+    CompletableFuture<Boolean> held = new CompletableFuture<>();
+    CompletableFuture<Boolean> released = new CompletableFuture<>();
+    store.fault =
+        (operation, request) ->
+            operation == Operation.DELETE
+                && request.getRequestURI().getPath().endsWith("/part-00007")
+                && held.complete(true)
+                && released.join();
+    FutureTask<Boolean> deposed =
+        new FutureTask<>(
+            () -> {
+              output.publish(publication);
+              return true;
+            });
+    Thread thread = Thread.ofPlatform().start(deposed);
+    held.join();
+
+    output.publish(publication);
+    assertThat(store.objects).containsKey("out/part-00000").doesNotContainKey("out/part-00007");
+    store.objects.put("out/part-00007", CONTENT);
+    released.complete(false);
+    thread.join();
+
+    assertThat(store.objects).containsKey("out/part-00007");
+  }
+
+  @Test
+  void settingsOfHadoopNameTheStoreAndABucketsOwnGoFirst() throws IOException {
+    Configuration site = new Configuration(false);
+    site.set("fs.s3a.access.key", "site");
+    site.set("fs.s3a.secret.key", "secret");
+    assertThat(SiteSettings.of(site, "crawl")).isEmpty();
+
+    site.set("fs.s3a.endpoint", "127.0.0.1:9000");
+    site.set("fs.s3a.bucket.crawl.connection.ssl.enabled", "false");
+    site.set("fs.s3a.bucket.crawl.access.key", "own");
+
+    SiteSettings own = SiteSettings.of(site, "crawl").orElseThrow();
+    assertThat(own.endpoint()).hasToString("http://127.0.0.1:9000");
+    assertThat(own.keys().orElseThrow().accessKeyId()).isEqualTo("own");
+    assertThat(SiteSettings.of(site, "other").orElseThrow().endpoint())
+        .hasToString("https://127.0.0.1:9000");
+  }
+
+  @Test
+  void requestsAreUnsignedOnlyIfThereNeverWereCredentials() {
+    AtomicBoolean present = new AtomicBoolean(false);
+    AwsCredentialsProvider usual =
+        () -> {
+          if (!present.get()) {
+            throw SdkClientException.create("none");
+          }
+          return AwsBasicCredentials.create("key", "secret");
+        };
+    assertThat(new CredentialsIfAny(usual).resolveCredentials().accessKeyId()).isNull();
+
+    present.set(true);
+    CredentialsIfAny credentials = new CredentialsIfAny(usual);
+    assertThat(credentials.resolveCredentials().accessKeyId()).isEqualTo("key");
+    present.set(false);
+    assertThatThrownBy(credentials::resolveCredentials).hasMessage("none");
   }
 
   private static HttpHandler truncatedPage(String token) {
