@@ -10,14 +10,17 @@ import tessera.core.job.Declarations;
 import tessera.core.kernel.InputEstimate;
 import tessera.core.kernel.InputProvider;
 import tessera.core.kernel.KernelInput;
+import tessera.core.saved.SavedForm;
 import tessera.core.spi.Environment;
 import tessera.core.spi.FileStore;
+import tessera.formats.parsed.RecordForm;
 import tessera.formats.parsed.RecordTable;
 import tessera.formats.records.RecordFiles;
+import tessera.formats.vectors.PointForm;
 import tessera.formats.vectors.PointTable;
 
 /** Implements {@link Records} and {@link Points}. */
-public final class FileInputs implements InputProvider {
+public final class FileInputs implements InputProvider, SavedForm.Provider {
   @Override
   public Optional<KernelInput> open(
       Input<?> handle, Declarations job, Environment environment, LocalFiles local) {
@@ -34,6 +37,15 @@ public final class FileInputs implements InputProvider {
     return switch (handle) {
       case Records<?> records -> Optional.of(RecordTable.estimate(records, new RecordFiles(store)));
       case Points points -> Optional.of(PointTable.estimate(points, store));
+      default -> Optional.empty();
+    };
+  }
+
+  @Override
+  public Optional<SavedForm> formOf(Input<?> handle, Declarations job) {
+    return switch (handle) {
+      case Records<?> records -> Optional.of(new RecordForm<>(records));
+      case Points points -> Optional.of(new PointForm(points));
       default -> Optional.empty();
     };
   }

@@ -266,6 +266,11 @@ public record GraphInput(
     return with(false, weighted, Use.SAVE, edgeOptions.ungrouped());
   }
 
+  /** For the engine: the edges before they are reversed, as a serving job saves them. */
+  public GraphInput toBeSaved() {
+    return with(false, weighted, Use.SAVE, edgeOptions);
+  }
+
   private GraphInput with(boolean undirected, boolean weighted, Use use, EdgeOptions options) {
     return new GraphInput(
         files, vertices, vertexColumn, undirected, weighted, use, ids, options, changes);

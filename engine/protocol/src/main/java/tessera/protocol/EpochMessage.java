@@ -34,14 +34,20 @@ public sealed interface EpochMessage {
     WRITE_TABLE,
     /** Sets one shared value, which is too large to go with its round's command. */
     SHARE,
-    /** Digests input files, or says which have a new version and the same content. */
-    CHECK_INPUT,
+    /** Parses a serving job's input, writes its parts, or opens them. */
+    SAVE_INPUT,
+    /** As {@link #RESTORE}, for the parts of a saved input that their owners lack. */
+    FETCH_INPUT,
     /** Says which file systems a worker has within the input that the driver has listed. */
     COMPARE_VOLUMES,
     /** Keep what you are told: it is the beginning of what the next other step tells you alone. */
     SEND_AHEAD,
     /** Report more of what the last step of loading found, which did not fit in its report. */
     CONTINUE_REPORT;
+
+    public boolean isLoad() {
+      return this == LOAD || this == SAVE_INPUT;
+    }
 
     public boolean isRound() {
       return this == ROUND || this == QUIET_ROUND;
@@ -89,7 +95,8 @@ public sealed interface EpochMessage {
    *
    * @param step the step of loading that is to answer it, or 0 for whichever step is running
    */
-  record RemoteRead(int from, int to, long step, long id, byte[] request) implements EpochMessage {}
+  record RemoteRead(int from, int to, long step, long id, boolean ofSavedInput, byte[] request)
+      implements EpochMessage {}
 
   /** The reply to a {@link RemoteRead}. */
   record RemoteReadReply(int to, long id, byte[] reply) implements EpochMessage {}

@@ -6,7 +6,8 @@ import java.util.List;
 /**
  * One epoch of a job: who takes part, and who owns what.
  *
- * @param firstRules whether the job finds and reads its input by the rules of release 0.1.0
+ * @param firstRules whether the paths in its arguments are resolved by name alone
+ * @param savesInput whether its checkpoints hold its input
  * @param staging the number of the job's claim on its output directory
  * @param controller the leader's address
  * @param executors the job's executor on each member
@@ -19,6 +20,7 @@ public record EpochPlan(
     long job,
     JobSpec spec,
     boolean firstRules,
+    boolean savesInput,
     long staging,
     String controller,
     List<Member> members,

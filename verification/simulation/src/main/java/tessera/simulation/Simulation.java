@@ -73,9 +73,16 @@ public final class Simulation {
   /** The same for {@link Fault#deposedLeader}, and every job publishes a table. */
   public static final long FIRST_DEPOSED_LEADER_SEED = 19_000_000_000L;
 
+  /** In the billion seeds from this one, jobs serve from input that is lost once they answer. */
+  public static final long FIRST_SAVED_INPUT_SEED = 23_000_000_000L;
+
+  /** The same, and half of the faults are {@link Fault#lostCopies}. */
+  public static final long FIRST_LOST_SAVED_INPUT_SEED = 24_000_000_000L;
+
   private static final Map<Long, List<Fault>> FAVOURED_FAULTS =
       Map.of(
           FIRST_LOST_COPIES_SEED, Fault.lostCopies(),
+          FIRST_LOST_SAVED_INPUT_SEED, Fault.lostCopies(),
           FIRST_FAILING_DISK_SEED, Fault.failingDisks(),
           FIRST_OUTAGE_SEED, Fault.outages(),
           FIRST_DEPOSED_LEADER_SEED, Fault.deposedLeader());
@@ -281,6 +288,14 @@ public final class Simulation {
         || (firstSeedOfRange == FIRST_OUTAGE_SEED && random.oneIn(4))
         || (firstSeedOfRange == FIRST_FAILING_DISK_SEED && random.oneIn(4))) {
       return new PublishingWorkload(cluster, name);
+    }
+    if (firstSeedOfRange == FIRST_SAVED_INPUT_SEED
+        || firstSeedOfRange == FIRST_LOST_SAVED_INPUT_SEED) {
+      Restorable workload = CountersWorkload.withInput(cluster, name);
+      if (firstSeedOfRange == FIRST_SAVED_INPUT_SEED && random.oneIn(3)) {
+        operators.put(workload, new BackupOperator(cluster, workload));
+      }
+      return workload;
     }
     if (firstSeedOfRange == FIRST_EXPIRING_ID_SEED) {
       return CountersWorkload.withExpiringIds(cluster, name);

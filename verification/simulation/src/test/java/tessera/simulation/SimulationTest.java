@@ -130,6 +130,16 @@ public class SimulationTest {
             "a damaged backup was refused");
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {Simulation.FIRST_SAVED_INPUT_SEED, Simulation.FIRST_LOST_SAVED_INPUT_SEED})
+  void servingJobsKeepTheirInputWhateverFails(long first) {
+    Seeds seeds = Seeds.run(first, first + 99, 5);
+
+    assertThat(seeds.failures().stream().map(Simulation.Result::describe)).isEmpty();
+    assertThat(seeds.reached())
+        .containsKeys("event: recovery", "files of a serving job's input lost or changed");
+  }
+
   @Test
   void updatesCountOnceWhileTheirIdsExpireWhateverFails() {
     long first = Simulation.FIRST_EXPIRING_ID_SEED;

@@ -54,7 +54,7 @@ public record BackupContents(Subject subject, Optional<Manifest> data) {
   BackupContents converted() {
     Subject now =
         switch (subject) {
-          case Job job -> new Job(job.spec, job.inputs.map(Format8::withOrigin), job.fixedTables);
+          case Job job -> new Job(job.spec, job.inputs.map(Format8::convert), job.fixedTables);
           case Table table ->
               new Table(
                   Format8.withColumnsAmong(table.files, table.info),

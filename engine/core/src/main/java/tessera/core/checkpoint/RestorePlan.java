@@ -40,11 +40,13 @@ public final class RestorePlan {
    */
   public record Result(
       List<BadCopy> bad, List<SavedFileName> lost, List<SavedFileName> unavailable) {
+    public static final Result WHOLE = new Result(List.of(), List.of(), List.of());
+
     public boolean isWhole() {
       return lost.isEmpty() && unavailable.isEmpty();
     }
 
-    Result plus(Result other) {
+    public Result plus(Result other) {
       return new Result(
           union(bad, other.bad), union(lost, other.lost), union(unavailable, other.unavailable));
     }
@@ -64,7 +66,7 @@ public final class RestorePlan {
   private final Map<Integer, Deque<Manifest.Chain>> left = new TreeMap<>();
   private final Map<String, String> addresses;
   private final boolean checksKeys;
-  private Result result = new Result(List.of(), List.of(), List.of());
+  private Result result = Result.WHOLE;
 
   /** The addresses are those of all live workers, by name, whether or not they are in the epoch. */
   public RestorePlan(

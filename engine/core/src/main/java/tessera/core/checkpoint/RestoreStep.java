@@ -36,6 +36,11 @@ import tessera.protocol.Wire;
 public final class RestoreStep implements Step {
   /** The tables that are to be filled. */
   public interface Target {
+    /** Whether a chain is needed at all. */
+    default boolean lacks(int table, int partition) {
+      return true;
+    }
+
     /** Takes the next segment of a chain, whose checksum was good. */
     void restore(int table, int partition, InputStream segment) throws IOException;
 
@@ -64,6 +69,7 @@ public final class RestoreStep implements Step {
   private final Scope scope;
   private final Target tables;
   private final RestorePlan.Command command;
+  private final List<Manifest.Chain> chains;
   private final SavedFileReader reader;
   private final Map<SavedFileName, Manifest.SavedFile> files = new HashMap<>();
   private final Map<Manifest.Segment, byte[]> readInRuns = new ConcurrentHashMap<>();
@@ -78,6 +84,10 @@ public final class RestoreStep implements Step {
         command.length == 0
             ? new RestorePlan.Command(List.of(), List.of(), Map.of(), /* checksKeys= */ false)
             : Wire.decode(RestorePlan.Command.class, command);
+    chains =
+        this.command.chains().stream()
+            .filter(chain -> tables.lacks(chain.table(), chain.partition()))
+            .toList();
     reader = SavedFileReader.inEpoch(context, store, this.command.addresses());
     this.command.files().forEach(file -> files.put(file.name(), file));
   }
@@ -88,7 +98,7 @@ public final class RestoreStep implements Step {
     if (!runs.isEmpty()) {
       threads.forEach(runs.size(), (_, item) -> readRun(runs.get(item)));
     }
-    var byPartition = command.chains().stream().collect(groupingBy(Manifest.Chain::partition));
+    var byPartition = chains.stream().collect(groupingBy(Manifest.Chain::partition));
     List<List<Manifest.Chain>> partitions = List.copyOf(byPartition.values());
     threads.forEach(partitions.size(), (_, item) -> restore(partitions.get(item)));
   }
@@ -106,7 +116,7 @@ public final class RestoreStep implements Step {
 
   private List<List<Manifest.Segment>> runsOfTinySegments() {
     List<Manifest.Segment> tiny =
-        command.chains().stream()
+        chains.stream()
             .flatMap(chain -> chain.segments().stream())
             .filter(segment -> segment.bytes() <= TINY_BYTES)
             .sorted(
@@ -138,9 +148,9 @@ public final class RestoreStep implements Step {
   }
 
   /** Stops at the first segment that is not found. */
-  private void restore(List<Manifest.Chain> chains) throws IOException {
+  private void restore(List<Manifest.Chain> ofPartition) throws IOException {
     Queue<Read> reads = new ArrayDeque<>();
-    for (Manifest.Chain chain : chains) {
+    for (Manifest.Chain chain : ofPartition) {
       for (Manifest.Segment segment : chain.segments()) {
         while (!hasRoom(reads, segment)) {
           if (!apply(reads.remove())) {
@@ -164,7 +174,7 @@ public final class RestoreStep implements Step {
       }
     }
     if (command.checksKeys()) {
-      chains.forEach(chain -> tables.checkKeys(chain.table(), chain.partition()));
+      ofPartition.forEach(chain -> tables.checkKeys(chain.table(), chain.partition()));
     }
   }
 

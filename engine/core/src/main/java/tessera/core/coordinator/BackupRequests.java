@@ -536,10 +536,11 @@ final class BackupRequests {
             }
           };
       boolean firstRules = job.inputs().filter(JobMetadata.Inputs::keepsFirstRules).isPresent();
+      var input = new DriverMessage.PastInput(firstRules, checkpoint.hasInput());
       var declared = new DriverMessage.Restoring(backup.outline(), request.formerJar());
       submissions.submit(
           job.spec(),
-          Optional.of(new Submissions.Restored(dataset.id(), declared, firstRules, state)),
+          Optional.of(new Submissions.Restored(dataset.id(), declared, input, state)),
           reply -> {
             writing = false;
             unpin.run();

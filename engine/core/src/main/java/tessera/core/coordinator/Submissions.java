@@ -32,6 +32,7 @@ import tessera.core.process.ProcessPool;
 import tessera.core.spi.Environment;
 import tessera.core.store.Store;
 import tessera.core.task.Scope;
+import tessera.core.upgrade.EarlierInput;
 import tessera.protocol.Event;
 import tessera.protocol.Failure;
 import tessera.protocol.JobSpec;
@@ -77,13 +78,12 @@ final class Submissions {
    * The saved state of a job from a backup, which is durable already.
    *
    * @param id a staged dataset, which the submitter releases once it is answered
-   * @param firstRules see {@link tessera.core.spi.FileStore#rules}
    * @param state adds that state to the write that records the job
    */
   record Restored(
       long id,
       DriverMessage.Restoring declared,
-      boolean firstRules,
+      DriverMessage.PastInput input,
       BiConsumer<JobMetadata, Term.Changes> state) {}
 
   private record Erased(String name, long submission) {}
@@ -270,7 +270,7 @@ final class Submissions {
           restored.map(Restored::declared),
           Optional.empty(),
           Optional.empty(),
-          restored.filter(Restored::firstRules).isPresent(),
+          restored.map(Restored::input).orElse(DriverMessage.PastInput.NONE),
           latest,
           record);
     }
@@ -341,6 +341,12 @@ final class Submissions {
           (again, changes) -> {
             metadata.submitted.set(again.job(), changes);
             metadata.ending.clear(changes);
+            metadata
+                .inputs
+                .get()
+                .filter(old -> old.earlier().length > 0)
+                .map(old -> old.withEarlier(EarlierInput.resumed(old.earlier())))
+                .ifPresent(next -> metadata.inputs.set(next, changes));
             metadata.events.restartClock();
             term.write(changes, () -> start(metadata, "it was resumed", client));
           };
@@ -350,7 +356,7 @@ final class Submissions {
           Optional.empty(),
           resumed,
           metadata.context.get(),
-          metadata.keepsFirstRules(),
+          new DriverMessage.PastInput(metadata.keepsFirstRules(), metadata.hasSavedInput()),
           refuse,
           record);
     }
@@ -425,7 +431,7 @@ final class Submissions {
       Optional<DriverMessage.Restoring> restored,
       Optional<DriverMessage.Resumed> resumed,
       Optional<JobMetadata.Context> context,
-      boolean firstRules,
+      DriverMessage.PastInput input,
       Consumer<Reply> client,
       BiConsumer<DriverMessage.Admitted, Term.Changes> then) {
     reserved.add(spec.name());
@@ -440,7 +446,7 @@ final class Submissions {
                 restored,
                 resumed,
                 context,
-                firstRules);
+                input);
     Consumer<Failure> refuse = why -> answer(spec, new Reply.Refused(why), client);
     BiConsumer<DriverMessage.Admitted, Term.Changes> record =
         (admitted, changes) -> {

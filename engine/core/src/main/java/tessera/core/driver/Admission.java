@@ -111,7 +111,7 @@ public record Admission(Environment environment) {
           claims.acquire(location, overwrite, spec.name(), seed + ((attempt - 1L) << 32), announce);
       // Under the claim, so that no other job can commit after this.
       replaced = overwrite ? OutputFiles.identify(environment.files(), location) : "";
-      if (!replaced.isEmpty()) {
+      if (!replaced.isEmpty() && !request.input().saved()) {
         refuseAliasedInput(job, new OutputDirectory(environment.files(), location, claim));
       }
     }
@@ -173,7 +173,7 @@ public record Admission(Environment environment) {
 
   private static Arguments argumentsOf(DriverMessage.Admit request) {
     JobSpec spec = request.spec();
-    return new Arguments(spec.arguments(), spec.directory(), request.firstRules());
+    return new Arguments(spec.arguments(), spec.directory(), request.input().firstRules());
   }
 
   /** Checks that a failed job can go on with the files that it has staged, or has published. */
@@ -255,7 +255,7 @@ public record Admission(Environment environment) {
     }
     Declarations job = Declarations.of(spec, environment.jobs(), arguments);
     FileStore files = environment.files();
-    for (Input<?> input : job.allInputs()) {
+    for (Input<?> input : request.input().saved() ? List.<Input<?>>of() : job.allInputs()) {
       if (!hasRun) {
         arguments.refuseIfSlashMatters(input.locations(), files);
       }

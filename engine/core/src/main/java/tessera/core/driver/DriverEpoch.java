@@ -17,12 +17,10 @@ import tessera.core.driver.program.Dispatch;
 import tessera.core.driver.program.History;
 import tessera.core.input.LocalFiles;
 import tessera.core.job.Declarations;
-import tessera.core.job.InputVersions;
 import tessera.core.job.Origin;
 import tessera.core.job.Outline;
 import tessera.core.job.RoundCommand;
 import tessera.core.job.RoundReport;
-import tessera.core.kernel.InputProvider;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.RoundResults;
 import tessera.core.listing.FirstListing;
@@ -33,9 +31,11 @@ import tessera.core.metadata.JobMetadata;
 import tessera.core.output.OutputDirectory;
 import tessera.core.output.Publication;
 import tessera.core.published.RowCollector;
+import tessera.core.saved.InputSaving;
 import tessera.core.spi.Environment;
 import tessera.core.spi.FileStore;
 import tessera.core.step.InputTable;
+import tessera.core.step.SavedInput;
 import tessera.core.step.Steps;
 import tessera.core.store.DatasetDirectory;
 import tessera.protocol.EpochMessage.Report;
@@ -65,11 +65,14 @@ public final class DriverEpoch {
    *
    * @param listing the pages of the recorded {@link InputListing}, if there is one
    * @param doubtsListing whether a worker has missed a file since the last load
+   * @param inputIsSaved whether the checkpoint holds the input
    */
   public record Start(
       Optional<JobMetadata.Inputs> inputs,
       List<byte[]> listing,
       boolean doubtsListing,
+      boolean hasCheckpoint,
+      boolean inputIsSaved,
       int historyEntries) {}
 
   /**
@@ -118,10 +121,17 @@ public final class DriverEpoch {
     if (output.isPresent()) {
       output.get().requireMounted(plan.spec().volumes());
     }
-    leader.tell(load(start));
+    start
+        .inputs
+        .flatMap(JobMetadata.Inputs::origin)
+        .ifPresent(earlier -> Outline.of(job).requireFits(earlier.outline()));
 
     RestorePlan.Result result =
-        ((DriverMessage.RestoreDone) leader.ask(new DriverMessage.Restore())).result();
+        start.inputIsSaved ? restore(new DriverMessage.FetchInput()) : RestorePlan.Result.WHOLE;
+    if (result.isWhole()) {
+      leader.tell(load(start));
+      result = result.plus(restore(new DriverMessage.Restore()));
+    }
     leader.tell(new DriverMessage.Restored(result));
     if (!result.isWhole()) {
       return;
@@ -136,11 +146,15 @@ public final class DriverEpoch {
     leader.tell(new DriverMessage.Finished(publication));
   }
 
+  private RestorePlan.Result restore(DriverMessage.ToLeader request) {
+    return ((DriverMessage.RestoreDone) leader.ask(request)).result();
+  }
+
   /** The store as it was when the input was listed, which the first epoch does here. */
   private FileStore asListed(FileStore store, Start start) throws IOException {
     Volumes volumes = plan.spec().volumes();
     List<Input<?>> declared = job.allInputs();
-    if (start.inputs.isPresent() && !job.allServices().isEmpty()) {
+    if (start.inputIsSaved) {
       return store;
     } else if (!start.listing.isEmpty()) {
       var files =
@@ -164,26 +178,34 @@ public final class DriverEpoch {
 
   /** Has workers read the input that they lack, and returns what is to be recorded. */
   private DriverMessage.Loaded load(Start start) throws IOException {
-    Optional<JobMetadata.Inputs> recorded = start.inputs;
-    Outline outline = Outline.of(job);
-    Optional<Origin> origin = recorded.flatMap(JobMetadata.Inputs::origin);
-    origin.ifPresent(earlier -> outline.requireFits(earlier.outline()));
+    FileStore files = asListed(environment.files(), start);
+    InputSaving saving = new InputSaving(job, plan, environment);
+    Steps savingSteps = stepsOf(StepKind.SAVE_INPUT, 0);
+    List<SavedInput> saved = savedInputs(saving, files, savingSteps, start);
+    saving.open(saved, savingSteps);
 
-    InputVersions versions = new InputVersions(environment.files(), recorded.isPresent());
-    Steps checking = stepsOf(StepKind.CHECK_INPUT, 0);
-    List<InputVersions.Digested> known = origin.map(Origin::files).orElse(List.of());
-    boolean firstRules = plan.firstRules();
-    versions.recognise(job, known, firstRules, checking);
-
-    LocalFiles localFiles = new LocalFiles(environment.disk());
-    FileStore files = asListed(versions.applyTo(environment, "").files(), start);
-    tables.addAll(InputProvider.openAll(job, environment.withFiles(files), localFiles));
+    tables.addAll(saving.tables(files, new LocalFiles(environment.disk())));
     for (InputTable table : tables) {
       int index = inputs.size();
-      inputs.add(table.load(stepsOf(index), recorded.map(all -> all.loaded().get(index))));
+      inputs.add(
+          saving.saves(index) && !start.inputIsSaved
+              ? saving.withCountsOfParsing(index, table.load(stepsOf(index), Optional.empty()))
+              : table.load(stepsOf(index), start.inputs.map(all -> all.loaded().get(index))));
     }
-    return new DriverMessage.Loaded(
-        inputs, new Origin(outline, versions.digestInputs(job, known, checking), firstRules));
+    return new DriverMessage.Loaded(inputs, new Origin(Outline.of(job), plan.firstRules()), saved);
+  }
+
+  /** Those that the checkpoint holds, or else those that workers are now made to write. */
+  private List<SavedInput> savedInputs(
+      InputSaving saving, FileStore files, Steps steps, Start start) throws IOException {
+    byte[] earlier = start.inputs.map(JobMetadata.Inputs::earlier).orElse(new byte[0]);
+    if (start.inputIsSaved) {
+      return start.inputs.orElseThrow().saved();
+    } else if (saving.savesAny() && start.hasCheckpoint && earlier.length > 0) {
+      return saving.convert(
+          files, steps, earlier, next -> leader.tell(new DriverMessage.EarlierInputRevised(next)));
+    }
+    return saving.parse(files, steps);
   }
 
   /** Runs a round, with waiting outside requests if it is one of serving. */

@@ -16,6 +16,7 @@ import tessera.core.output.Publication;
 import tessera.core.process.ProcessPool;
 import tessera.core.spi.Launcher;
 import tessera.core.step.InputTable;
+import tessera.core.step.SavedInput;
 import tessera.protocol.EpochMessage;
 import tessera.protocol.EpochPlan;
 import tessera.protocol.Failure;
@@ -30,8 +31,8 @@ import tessera.protocol.TableInfo;
  * <pre>
  * Admit    is answered by [MayRunFormerJar, [FormerJarDiffers...,]]
  *          [Claiming...,] Admitted.
- * RunEpoch is answered by Begin, [Step..., Listed,] Step..., Loaded, Restore, Restored, then for each round
- *          [TakeCalls,] [AboutToPass,] Step, Reached, and at last Finished.
+ * RunEpoch is answered by Begin, [Step..., Listed, | FetchInput,] Step..., Loaded, Restore, Restored,
+ *          then for each round [TakeCalls,] [AboutToPass,] Step, Reached, and at last Finished.
  * </pre>
  *
  * <p>The driver waits for a {@link StepDone} after Begin and each Step, and for {@link CallsTaken}
@@ -68,7 +69,6 @@ public final class DriverMessage {
    * @param restored present if it comes from a backup
    * @param resumed present if it has failed, and goes on with the files that it has staged
    * @param context present if it has failed
-   * @param firstRules see {@link tessera.core.spi.FileStore#rules}
    */
   public record Admit(
       JobSpec spec,
@@ -79,8 +79,18 @@ public final class DriverMessage {
       Optional<Restoring> restored,
       Optional<Resumed> resumed,
       Optional<JobMetadata.Context> context,
-      boolean firstRules)
+      PastInput input)
       implements ToDriver {}
+
+  /**
+   * What a job that has run before knows of its input.
+   *
+   * @param firstRules see {@link Origin#firstRules}
+   * @param saved whether its checkpoint holds the input, whose files may then be gone
+   */
+  public record PastInput(boolean firstRules, boolean saved) {
+    public static final PastInput NONE = new PastInput(false, false);
+  }
 
   /**
    * What a restored job had declared: the backup's word for it, or else the digest of a jar that is
@@ -152,7 +162,14 @@ public final class DriverMessage {
   public record Listed(ListingSummary summary, List<byte[]> pages) implements ToLeader {}
 
   /** What is to be recorded. */
-  public record Loaded(List<InputTable.Loaded> inputs, Origin origin) implements ToLeader {}
+  public record Loaded(List<InputTable.Loaded> inputs, Origin origin, List<SavedInput> saved)
+      implements ToLeader {}
+
+  /** As {@link Restore}, for the saved input. If that is not whole, {@link Restored} follows. */
+  public record FetchInput() implements ToLeader {}
+
+  /** Record this as {@link JobMetadata.Inputs#earlier}. */
+  public record EarlierInputRevised(byte[] earlier) implements ToLeader {}
 
   /** Fill the tables from the checkpoint. Its manifest may be large, and stays with the leader. */
   public record Restore() implements ToLeader {}

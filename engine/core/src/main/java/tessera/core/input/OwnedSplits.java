@@ -1,11 +1,8 @@
 package tessera.core.input;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
@@ -32,17 +29,12 @@ public final class OwnedSplits<T> {
    * @param description the table's own, for every worker
    */
   public record Layout(Scan.Fingerprint fingerprint, int[] partitions, byte[] description) {
-    /** Starts with a zero, as the layouts that release 0.1.0 recorded never do. */
     public byte[] encode() {
-      byte[] encoded = Wire.encode(Layout.class, this);
-      return ByteBuffer.allocate(1 + encoded.length).put(1, encoded).array();
+      return Wire.encode(Layout.class, this);
     }
 
-    /** Empty if release 0.1.0 recorded it. */
-    public static Optional<Layout> decode(byte[] recorded) {
-      return recorded[0] == 0
-          ? Optional.of(Wire.decode(Layout.class, Arrays.copyOfRange(recorded, 1, recorded.length)))
-          : Optional.empty();
+    public static Layout decode(byte[] recorded) {
+      return Wire.decode(Layout.class, recorded);
     }
   }
 

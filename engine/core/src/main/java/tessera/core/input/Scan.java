@@ -90,7 +90,6 @@ public final class Scan {
   private final List<Integer> inputOfSplit = new ArrayList<>();
   private final long[] checksums;
   private BadRecords badRecords = BadRecords.NONE;
-  private boolean mustReadAll;
 
   private Scan(Source source, long splitBytes) throws IOException {
     this.splitBytes = splitBytes;
@@ -129,41 +128,13 @@ public final class Scan {
   /** Lists an input in the same splits as an earlier load, or says that it has changed. */
   public static Scan listAgain(Source source, Fingerprint recorded, String location)
       throws IOException {
-    return listAgain(source, recorded, location, /* byChecksums= */ false);
-  }
-
-  /**
-   * The same, but if every split has a checksum, it may be left to the reads to notice a change:
-   * see {@link #mustReadAll}.
-   *
-   * @param byChecksums see {@link tessera.core.spi.FileStore#goesByChecksums}
-   */
-  public static Scan listAgain(
-      Source source, Fingerprint recorded, String location, boolean byChecksums)
-      throws IOException {
     Scan scan = new Scan(source, recorded.splitBytes);
-    boolean sameFiles =
-        hashOfFiles(scan.splits) == recorded.files
-            || hashOfFiles(scan.splits, false) == recorded.files;
-    // A read that takes no checksum, as on HDFS and S3, reports 0.
-    boolean verifiable =
-        Arrays.stream(recorded.checksums)
-            .allMatch(checksum -> checksum != 0 && checksum != ScanStep.UNKNOWN_CHECKSUM);
-    if (!(sameFiles || (byChecksums && verifiable))
+    if (hashOfFiles(scan.splits) != recorded.files
         || scan.splits.size() != recorded.checksums.length) {
       throw changed(location);
     }
     System.arraycopy(recorded.checksums, 0, scan.checksums, 0, scan.checksums.length);
-    scan.mustReadAll = !sameFiles;
     return scan;
-  }
-
-  /**
-   * Whether the files are known only by their checksums, so that every split must be read. One that
-   * is read alone may have its old checksum and yet other bounds, if its file has another length.
-   */
-  public boolean mustReadAll() {
-    return mustReadAll;
   }
 
   /** The error for an input, or one file of it, that is not as it was when the job began. */
@@ -183,18 +154,11 @@ public final class Scan {
 
   /** Depends neither on how the files were split, nor on where the store keeps their replicas. */
   public static long hashOfFiles(List<Split> splits) {
-    return hashOfFiles(splits, true);
-  }
-
-  /**
-   * @param everyVersion whether it covers the splits that have a version of their own, as a saved
-   *     graph's have. Stored format 5 and earlier covered only a file's first
-   */
-  private static long hashOfFiles(List<Split> splits, boolean everyVersion) {
     long hash = 0;
     String version = "";
     for (Split split : splits) {
-      if (split.start() == 0 || (everyVersion && !split.version().equals(version))) {
+      // A split of a saved graph has a version of its own.
+      if (split.start() == 0 || !split.version().equals(version)) {
         version = split.version();
         hash = Partitioner.mix(hash + Codec.STRING.hash(split.location() + '\n' + split.version()));
       }
@@ -224,8 +188,7 @@ public final class Scan {
 
   /** What the reader of a split is told. */
   public ScanStep.Task taskOf(int split, long checksum) {
-    return new ScanStep.Task(
-        split, inputOf(split), splits.get(split).forReader(mustReadAll), checksum);
+    return new ScanStep.Task(split, inputOf(split), splits.get(split).forReader(), checksum);
   }
 
   /** With the checksums of the splits that have been read so far. */

@@ -11,7 +11,6 @@ import tessera.api.FileInput;
  * @param version the file's version when it was split
  * @param hosts names and addresses of the machines that hold it, if the store knows
  * @param settings how to read it. Its locations are left out, since splits are sent to workers
- * @param unrecognised whether its file may have had another name or version at the first read
  */
 public record Split(
     String location,
@@ -20,34 +19,21 @@ public record Split(
     long bytes,
     String version,
     List<String> hosts,
-    FileInput settings,
-    boolean unrecognised) {
+    FileInput settings) {
 
   public boolean isCompressed() {
     return bytes > end - start;
   }
 
   /** As it is sent to a worker. */
-  Split forReader(boolean isUnrecognised) {
-    return new Split(location, start, end, bytes, version, List.of(), settings, isUnrecognised);
+  Split forReader() {
+    return new Split(location, start, end, bytes, version, List.of(), settings);
   }
 
   /** The same, to be read as CSV when and how another input is. */
   public Split withCsvOptionsOf(FileInput other) {
     FileInput its = settings.withSyntaxOf(other);
-    return new Split(location, start, end, bytes, version, hosts, its, unrecognised);
-  }
-
-  /** As it is listed. */
-  public Split(
-      String location,
-      long start,
-      long end,
-      long bytes,
-      String version,
-      List<String> hosts,
-      FileInput settings) {
-    this(location, start, end, bytes, version, hosts, settings, /* unrecognised= */ false);
+    return new Split(location, start, end, bytes, version, hosts, its);
   }
 
   /** With the default settings. */

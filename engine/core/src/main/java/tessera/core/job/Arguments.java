@@ -61,8 +61,8 @@ public final class Arguments implements Options {
   }
 
   /**
-   * @param firstRules whether paths are resolved as in release 0.1.0, for a job that {@linkplain
-   *     tessera.core.spi.FileStore#rules keeps its rules}
+   * @param firstRules whether paths are resolved by name alone, as for a job that began in stored
+   *     format 5, whose output must stay where it was
    */
   public Arguments(List<String> words, String directory, boolean firstRules) {
     this.firstRules = firstRules;

@@ -1,11 +1,8 @@
 package tessera.core.job;
 
-import java.util.List;
-
 /**
- * What a job's checkpoints were made from: its declarations, and the content of a serving job's
- * input files.
+ * What a job's checkpoints were made from.
  *
- * @param firstRules see {@link tessera.core.spi.FileStore#rules}
+ * @param firstRules see {@link Arguments#Arguments(java.util.List, String, boolean)}
  */
-public record Origin(Outline outline, List<InputVersions.Digested> files, boolean firstRules) {}
+public record Origin(Outline outline, boolean firstRules) {}

@@ -1,7 +1,6 @@
 package tessera.core.kernel;
 
 import java.io.IOException;
-import java.util.List;
 import java.util.Optional;
 import java.util.ServiceLoader;
 import tessera.api.Input;
@@ -28,15 +27,8 @@ public interface InputProvider {
     return ServiceLoader.load(InputProvider.class, InputProvider.class.getClassLoader());
   }
 
-  /** A job's input tables, as yet empty, in the order declared. */
-  static List<KernelInput> openAll(
-      Declarations job, Environment environment, LocalFiles localFiles) {
-    return job.allInputs().stream()
-        .map(handle -> find(handle, job, environment, localFiles))
-        .toList();
-  }
-
-  private static KernelInput find(
+  /** One of a job's input tables, as yet empty. */
+  static KernelInput openTable(
       Input<?> handle, Declarations job, Environment environment, LocalFiles localFiles) {
     for (InputProvider provider : installed()) {
       Optional<KernelInput> table = provider.open(handle, job, environment, localFiles);

@@ -5,10 +5,11 @@ import java.util.List;
 import java.util.Map;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.InputRules;
+import tessera.core.spi.ReadOnlyFileStore;
 import tessera.internal.volume.Mounts;
 
 /** A view of a store for those who list and read input. */
-abstract class ReadOnlyFiles implements FileStore {
+abstract class ReadOnlyFiles extends ReadOnlyFileStore {
   final FileStore store;
 
   ReadOnlyFiles(FileStore store) {
@@ -33,29 +34,5 @@ abstract class ReadOnlyFiles implements FileStore {
   @Override
   public Reader open(String location) throws IOException {
     return store.open(location);
-  }
-
-  @Override
-  public final void makeDirectory(String directory) {
-    throw readOnly();
-  }
-
-  @Override
-  public final Writer create(String location) {
-    throw readOnly();
-  }
-
-  @Override
-  public final void move(Map<String, String> targets) {
-    throw readOnly();
-  }
-
-  @Override
-  public final void delete(String location) {
-    throw readOnly();
-  }
-
-  private static UnsupportedOperationException readOnly() {
-    return new UnsupportedOperationException("input is only read");
   }
 }

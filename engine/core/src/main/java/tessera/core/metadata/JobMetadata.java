@@ -13,6 +13,7 @@ import tessera.core.job.Origin;
 import tessera.core.output.Publication;
 import tessera.core.spi.JobLoader;
 import tessera.core.step.InputTable;
+import tessera.core.step.SavedInput;
 import tessera.core.store.Manifest;
 import tessera.protocol.Event;
 import tessera.protocol.Failure;
@@ -69,16 +70,35 @@ public final class JobMetadata {
    */
   public record MostRoom(List<Member> members, int mostWorkers) {}
 
-  /** How the inputs were cut, and in which epoch. */
+  /**
+   * How the inputs were cut, and in which epoch.
+   *
+   * @param saved the inputs that a serving job saves. They count only once a checkpoint {@linkplain
+   *     Manifest#hasInput holds them}, and from then on never change
+   * @param earlier until then, what an earlier release recorded of the input on which the job's
+   *     checkpoint was made; or empty
+   */
   public record Inputs(
-      long epoch, List<InputTable.Loaded> loaded, @Since(9) Optional<Origin> origin) {
-    /** For a serving job: see {@link tessera.core.spi.FileStore#rules}. */
+      long epoch,
+      List<InputTable.Loaded> loaded,
+      @Since(9) Optional<Origin> origin,
+      @Since(9) List<SavedInput> saved,
+      @Since(9) byte[] earlier) {
+    /** For a serving job: see {@link Origin#firstRules}. */
     public boolean keepsFirstRules() {
       return origin.map(Origin::firstRules).orElse(!loaded.isEmpty());
     }
 
     public Inputs inEpoch(long other) {
-      return new Inputs(other, loaded, origin);
+      return new Inputs(other, loaded, origin, saved, earlier);
+    }
+
+    public Inputs withEarlier(byte[] other) {
+      return new Inputs(epoch, loaded, origin, saved, other);
+    }
+
+    private boolean areToBeSaved() {
+      return !saved.isEmpty() || earlier.length > 0;
     }
   }
 
@@ -203,7 +223,30 @@ public final class JobMetadata {
     }
   }
 
-  /** See {@link tessera.core.spi.FileStore#rules}. */
+  /**
+   * Whether the job saves its input. One that has begun to goes on, though its code no longer
+   * serves.
+   */
+  public boolean savesInput() {
+    return job().serves() || inputs.get().filter(Inputs::areToBeSaved).isPresent();
+  }
+
+  /** Whether the job's checkpoint holds its input, so that nothing may look at the files again. */
+  public boolean hasSavedInput() {
+    return checkpoint.get().filter(Manifest::hasInput).isPresent();
+  }
+
+  /** Whether the job has parsed an input that it is to save, and no checkpoint holds that. */
+  public boolean hasUnsavedInput() {
+    return inputs.get().filter(Inputs::areToBeSaved).isPresent() && !hasSavedInput();
+  }
+
+  /** The epoch whose load the next one builds on. An input that is not yet saved is read anew. */
+  public Optional<Long> loadEpoch() {
+    return inputs.get().filter(_ -> !hasUnsavedInput()).map(Inputs::epoch);
+  }
+
+  /** See {@link Origin#firstRules}. */
   public boolean keepsFirstRules() {
     return job().serves() && inputs.get().filter(Inputs::keepsFirstRules).isPresent();
   }

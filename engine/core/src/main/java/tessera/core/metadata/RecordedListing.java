@@ -64,7 +64,7 @@ public final class RecordedListing {
   }
 
   /** Keeps only the summary. */
-  void strip(Term.Changes changes) {
+  public void strip(Term.Changes changes) {
     pages.retain(List.of(), changes);
     summary().ifPresent(summary -> head.set(new Head(summary, List.of()), changes));
   }

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 import tessera.core.task.TaskQueue;
 import tessera.protocol.EpochMessage.RemoteRead;
 import tessera.protocol.EpochMessage.RemoteReadReply;
@@ -18,7 +18,7 @@ public final class RemoteReads {
   private final Grid grid;
 
   private final TaskQueue tasks;
-  private final UnaryOperator<byte[]> answerer;
+  private final Function<RemoteRead, byte[]> answerer;
   private final Map<Long, CompletableFuture<byte[]>> open = new HashMap<>();
   private final AtomicLong bytesReceived = new AtomicLong();
   private long nextId;
@@ -31,7 +31,7 @@ public final class RemoteReads {
   private final List<RemoteRead> early = new ArrayList<>();
 
   /** The answerer is called on tasks. */
-  public RemoteReads(EpochContext context, UnaryOperator<byte[]> answerer) {
+  public RemoteReads(EpochContext context, Function<RemoteRead, byte[]> answerer) {
     this.answerer = answerer;
     this.context = context;
     grid = Grid.of(context.plan());
@@ -55,15 +55,25 @@ public final class RemoteReads {
 
   /** From a task. */
   CompletableFuture<byte[]> ask(int worker, byte[] request) {
+    return ask(worker, /* ofSavedInput= */ false, request);
+  }
+
+  /** The same for a part of a saved input, which is read in any step. */
+  public CompletableFuture<byte[]> askForSavedInput(int worker, byte[] request) {
+    return ask(worker, /* ofSavedInput= */ true, request);
+  }
+
+  private CompletableFuture<byte[]> ask(int worker, boolean ofSavedInput, byte[] request) {
     Frames.checkSize("a read", request.length);
     CompletableFuture<byte[]> answer = new CompletableFuture<>();
-    context.scope().post(() -> send(worker, request, answer));
+    context.scope().post(() -> send(worker, ofSavedInput, request, answer));
     return answer;
   }
 
-  private void send(int worker, byte[] request, CompletableFuture<byte[]> answer) {
+  private void send(
+      int worker, boolean ofSavedInput, byte[] request, CompletableFuture<byte[]> answer) {
     open.put(++nextId, answer);
-    received(new RemoteRead(context.self(), worker, loadingStep, nextId, request));
+    received(new RemoteRead(context.self(), worker, loadingStep, nextId, ofSavedInput, request));
   }
 
   /** The bytes of the requests and replies that came for this worker since the last call. */
@@ -83,7 +93,7 @@ public final class RemoteReads {
     bytesReceived.addAndGet(read.request().length);
     tasks.add(
         _ -> {
-          byte[] answer = answerer.apply(read.request());
+          byte[] answer = answerer.apply(read);
           Frames.checkSize("the answer to a read", answer.length);
           context.scope().post(this::received, new RemoteReadReply(read.from(), read.id(), answer));
         });

@@ -70,22 +70,6 @@ public interface FileStore {
     return InputRules.CURRENT;
   }
 
-  /**
-   * Whether an input file with another version is to be read all the same, and known by the
-   * checksums of its first read. That is for a serving job which may have recorded no digests.
-   */
-  default boolean goesByChecksums() {
-    return false;
-  }
-
-  /**
-   * Whether the files of a job that {@link #goesByChecksums} are known to have kept their names. A
-   * checksum does not cover the name, which says how text is parsed.
-   */
-  default boolean hasSameNames() {
-    return false;
-  }
-
   /** The file systems that this machine has mounted now, at the store's absolute paths. */
   default Mounts mounts() throws IOException {
     return Mounts.NONE;

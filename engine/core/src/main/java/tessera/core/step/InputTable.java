@@ -9,7 +9,8 @@ import tessera.protocol.Placement;
 
 /**
  * A table that is read from the job's input and never changes. It is not part of checkpoints:
- * survivors keep their partitions of it through a recovery, and lost ones are read again.
+ * survivors keep their partitions of it through a recovery, and lost ones are read again. A serving
+ * job reads them from its saved input.
  */
 public interface InputTable {
   /**

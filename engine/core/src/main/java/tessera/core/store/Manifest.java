@@ -88,7 +88,12 @@ public record Manifest(
    * The segments that, applied in order, give one partition of one table. A <em>lasting</em> chain
    * is continued by the next epoch; any other is started afresh.
    */
-  public record Chain(int table, int partition, boolean lasting, List<Segment> segments) {}
+  public record Chain(int table, int partition, boolean lasting, List<Segment> segments) {
+    /** Whether it is a part of a serving job's saved input, which never changes. */
+    public boolean isInput() {
+      return table >= FIRST_INPUT_TABLE;
+    }
+  }
 
   /** A byte range of a checkpoint file, with its CRC-32C. */
   public record Segment(SavedFileName file, long offset, long bytes, int crc) {
@@ -135,6 +140,9 @@ public record Manifest(
     }
   }
 
+  /** The table of a saved input's chains is this, plus the input's index. */
+  public static final int FIRST_INPUT_TABLE = 1 << 20;
+
   /** What a job's first checkpoint builds on. */
   public static final Manifest EMPTY = new Manifest(0, 0, new byte[0], List.of(), List.of(), 0);
 
@@ -145,8 +153,18 @@ public record Manifest(
 
   /** What the first checkpoint of an epoch that restored this one builds on. */
   public Manifest lastingPart() {
-    List<Chain> lasting = chains.stream().filter(Chain::lasting).toList();
-    return new Manifest(id, round, history, neededBy(lasting, files), lasting, 0);
+    return only(Chain::lasting);
+  }
+
+  /** Some of the chains, and their files. */
+  public Manifest only(Predicate<Chain> wanted) {
+    List<Chain> kept = chains.stream().filter(wanted).toList();
+    return new Manifest(id, round, history, neededBy(kept, files), kept, 0);
+  }
+
+  /** Whether it holds a serving job's input. It then holds all of that. */
+  public boolean hasInput() {
+    return chains.stream().anyMatch(Chain::isInput);
   }
 
   /** The checkpoint that follows this one, from what the workers saved. */

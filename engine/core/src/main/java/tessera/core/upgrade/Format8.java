@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import tessera.api.Column;
 import tessera.core.job.Origin;
+import tessera.core.job.Outline;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.step.InputTable.Loaded;
 import tessera.protocol.TableInfo;
@@ -25,15 +26,34 @@ public final class Format8 {
 
   private Format8() {}
 
-  /** A job's origin was the layout of one more input table, after a signature. */
-  public static JobMetadata.Inputs withOrigin(JobMetadata.Inputs old) {
+  /** A job's origin, which was the layout of one more input table, after a signature. */
+  record StoredOrigin(Outline outline, List<EarlierInput.Digested> files, boolean firstRules) {}
+
+  /** Of a serving job. What it recorded of its input is set aside, for the load that saves that. */
+  public static JobMetadata.Inputs convert(JobMetadata.Inputs old) {
     List<Loaded> all = old.loaded();
-    byte[] last = all.isEmpty() ? new byte[0] : all.getLast().layout();
-    if (!Arrays.equals(Arrays.copyOf(last, ORIGIN.length), ORIGIN)) {
+    if (all.isEmpty() || old.origin().isPresent() || old.earlier().length > 0) {
       return old;
     }
-    Origin origin = Wire.decode(Origin.class, Arrays.copyOfRange(last, ORIGIN.length, last.length));
-    return new JobMetadata.Inputs(old.epoch(), all.subList(0, all.size() - 1), Optional.of(origin));
+    byte[] last = all.getLast().layout();
+    Optional<StoredOrigin> origin =
+        Optional.of(last)
+            .filter(_ -> Arrays.equals(Arrays.copyOf(last, ORIGIN.length), ORIGIN))
+            .map(_ -> Arrays.copyOfRange(last, ORIGIN.length, last.length))
+            .map(bytes -> Wire.decode(StoredOrigin.class, bytes));
+    List<Loaded> loaded = all.subList(0, all.size() - (origin.isPresent() ? 1 : 0));
+    var earlier =
+        new EarlierInput(
+            loaded,
+            origin.map(StoredOrigin::files).orElse(List.of()),
+            origin.map(StoredOrigin::firstRules).orElse(true),
+            EarlierInput.Names.UNASKED);
+    return new JobMetadata.Inputs(
+        old.epoch(),
+        loaded,
+        origin.map(each -> new Origin(each.outline, each.firstRules)),
+        List.of(),
+        loaded.isEmpty() ? new byte[0] : earlier.encode());
   }
 
   /** A published table's columns were one more of its files, with a line for each. */

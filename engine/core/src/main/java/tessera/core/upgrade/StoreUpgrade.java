@@ -57,7 +57,7 @@ public final class StoreUpgrade {
               changes.delete(mostRoom);
             });
     if (job.job().serves()) {
-      job.inputs.get().ifPresent(old -> job.inputs.set(Format8.withOrigin(old), changes));
+      job.inputs.get().ifPresent(old -> job.inputs.set(Format8.convert(old), changes));
     } else {
       startAgain(job, changes);
     }

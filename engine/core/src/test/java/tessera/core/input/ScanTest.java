@@ -195,13 +195,6 @@ class ScanTest {
     assertThat(Scan.list(source, placement(2)).splits()).hasSize(1 << 17);
   }
 
-  @Test
-  void fingerprintOfAnEarlierFormatWhichCoveredOnlyFirstVersionsStillMatches() throws IOException {
-    Scan.Fingerprint earlier = scanOf(frames("1", "1")).fingerprint();
-
-    assertThat(Scan.listAgain(_ -> List.of(frames("1", "2")), earlier, "in").splits()).hasSize(2);
-  }
-
   private static List<Split> frames(String first, String second) {
     return List.of(
         new Split("rows", 0, 10, 10, first, List.of()),

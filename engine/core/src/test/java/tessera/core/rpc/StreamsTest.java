@@ -21,7 +21,8 @@ class StreamsTest {
   private static final long EPOCH = 7;
 
   private final EpochPlan plan =
-      new EpochPlan(1, null, false, 0, "leader:1", List.of(), List.of(), new int[0], 0, 1, 1, 1);
+      new EpochPlan(
+          1, null, false, false, 0, "leader:1", List.of(), List.of(), new int[0], 0, 1, 1, 1);
   private final List<EpochMessage> delivered = new ArrayList<>();
   private final FakeConnection live = new FakeConnection();
   private final FakeConnection dead = new FakeConnection();

@@ -58,8 +58,6 @@ abstract sealed class EdgeRecords implements RecordSink {
   /** Whether the current row's source has been handed over, with an edge or alone. */
   private boolean listed;
 
-  private boolean hasReadName;
-
   private EdgeRecords(Split split, Columns kind, EdgeOptions options) {
     this.split = split;
     this.kind = kind;
@@ -172,15 +170,7 @@ abstract sealed class EdgeRecords implements RecordSink {
         listed = true;
       }
     }
-    for (BatchFields view : views) {
-      hasReadName |= view.fileWasRead();
-    }
     flush(batch);
-  }
-
-  @Override
-  public final boolean hasReadName() {
-    return hasReadName;
   }
 
   /** As {@link TextEdgeBuilder#takeRejectedTarget}. */
@@ -296,23 +286,6 @@ abstract sealed class EdgeRecords implements RecordSink {
                   seen,
                   log))
           : Optional.empty();
-    }
-
-    /** Only a source's first word counts, as {@link NumericLines} ends an id at a blank or a #. */
-    @Override
-    public void validate(RecordBatch batch) {
-      RecordBatch.Column ids = batch.column(0);
-      byte[] text = batch.bytes();
-      for (int record = 0; record < batch.count(); record++) {
-        int at = ids.starts[record];
-        while (at < ids.ends[record] && (Digits.isDigit(text[at]) || text[at] == '-')) {
-          at++;
-        }
-        boolean bad = at < ids.ends[record] && text[at] > ' ' && text[at] != '#';
-        if (bad && !batch.continuesRow(record)) {
-          batch.reject(record, 0, "an id");
-        }
-      }
     }
 
     private NumericLines.EmptyFields emptyFields(Separators separators) {

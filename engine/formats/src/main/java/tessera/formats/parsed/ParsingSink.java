@@ -15,13 +15,11 @@ import tessera.formats.records.Selection;
 import tessera.formats.records.ValueType;
 
 /** Passes the records of one split through a job's parser, and on to a visitor. */
-final class ParsingSink<T> implements RecordSink {
+class ParsingSink<T> implements RecordSink {
   private final Records.Source<T> source;
   private final Runnable beforeBatch;
   private final Consumer<? super T> visitor;
-  private String file = "";
-  private List<String> names = List.of();
-  private boolean hasReadName;
+  private RecordForm.Header header = new RecordForm.Header("", List.of());
 
   ParsingSink(Records.Source<T> source, Runnable beforeBatch, Consumer<? super T> visitor) {
     this.source = source;
@@ -47,13 +45,21 @@ final class ParsingSink<T> implements RecordSink {
                 .formatted(schema.location(), schema.nameOf(column), schema));
       }
     }
-    file = schema.location();
-    names = columns.stream().map(schema::nameOf).toList();
+    begin(new RecordForm.Header(schema.location(), columns.stream().map(schema::nameOf).toList()));
     int fields = schema.hasNames() ? schema.fields().size() : Collections.max(columns) + 1;
     // Without a header, a field too many may be a value that was cut in two, unless the user chose.
     boolean exact = schema.hasNames() || source.files().columns().isEmpty();
     String layout = (exact ? "" : "at least ") + fields + (fields == 1 ? " field" : " fields");
     return new Selection(columns, 0, fields, exact ? fields : Integer.MAX_VALUE, layout);
+  }
+
+  /** In place of {@link #select}, for records that were saved. */
+  final void begin(RecordForm.Header selected) {
+    header = selected;
+  }
+
+  final RecordForm.Header header() {
+    return header;
   }
 
   private List<Integer> choose(Schema schema) {
@@ -87,35 +93,9 @@ final class ParsingSink<T> implements RecordSink {
   @Override
   public void accept(RecordBatch batch) {
     beforeBatch.run();
-    parse(batch, visitor);
-  }
-
-  @Override
-  public void validate(RecordBatch batch) {
-    beforeBatch.run();
-    try {
-      parse(batch, _ -> {});
-    } catch (IllegalStateException parserThrew) {
-      throw new BadInputException(String.valueOf(parserThrew.getMessage()));
-    }
-  }
-
-  @Override
-  public boolean hasReadName() {
-    return hasReadName;
-  }
-
-  private void parse(RecordBatch batch, Consumer<? super T> results) {
-    BatchFields fields =
-        new BatchFields(file, names, batch, IntStream.range(0, names.size()).toArray());
-    try {
-      parse(batch, fields, results);
-    } finally {
-      hasReadName |= fields.fileWasRead();
-    }
-  }
-
-  private void parse(RecordBatch batch, BatchFields fields, Consumer<? super T> results) {
+    String file = header.file();
+    List<String> names = header.names();
+    var fields = new BatchFields(file, names, batch, IntStream.range(0, names.size()).toArray());
     for (int record = 0; record < batch.count(); record++) {
       fields.moveTo(record);
       T parsed;
@@ -135,7 +115,7 @@ final class ParsingSink<T> implements RecordSink {
                 .formatted(batch.placeOf(file, record), e, batch.show(record)),
             e);
       }
-      results.accept(parsed);
+      visitor.accept(parsed);
     }
   }
 }

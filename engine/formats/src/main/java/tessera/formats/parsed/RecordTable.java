@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
 import tessera.api.Codec;
 import tessera.api.FileInput;
-import tessera.api.Partitioner;
 import tessera.api.Records;
 import tessera.core.input.LocalFile;
 import tessera.core.input.LocalFiles;
@@ -84,15 +83,7 @@ public final class RecordTable<T> implements KernelInput {
   public Loaded load(Steps steps, Optional<Loaded> recorded) throws IOException {
     Scan.Source source = splitBytes -> List.of(files.split(input(), splitBytes));
     if (recorded.isPresent()) {
-      byte[] bytes = recorded.get().layout();
-      Optional<Layout> decoded = Layout.decode(bytes);
-      Layout layout = decoded.isPresent() ? decoded.get() : upgrade(bytes);
-      // Only cached records are read, and so verified, by a reload. A broadcast verifies none.
-      boolean byChecksums = files.files().goesByChecksums() && records.source().codec().isPresent();
-      Scan again = Scan.listAgain(source, layout.fingerprint(), input().name(), byChecksums);
-      // Not the recorded hash, since the files may now be known by their checksums alone.
-      byte[] hash = Wire.encode(Long.class, Scan.hashOfFiles(again.splits()));
-      OwnedSplits.reload(steps, again, layout.partitions(), hash);
+      OwnedSplits.reload(steps, source, Layout.decode(recorded.get().layout()), input().name());
       return recorded.get();
     }
     Scan scan = Scan.list(source, steps.placement().partitions(), MIN_SPLIT_BYTES);
@@ -108,29 +99,6 @@ public final class RecordTable<T> implements KernelInput {
       counts.put("bad_records", scan.badRecords().count());
     }
     return new Loaded(counts, new Layout(scan.fingerprint(), partitions, hash).encode());
-  }
-
-  /** What release 0.1.0 recorded. A serving job may still have one. */
-  record OldLayout(long splitBytes, long listing, int[] partitions, Map<Integer, Long> checksums) {}
-
-  private Layout upgrade(byte[] recorded) throws IOException {
-    OldLayout old = Wire.decode(OldLayout.class, recorded);
-    List<Split> all = files.split(input(), old.splitBytes);
-    long listing = 0;
-    for (Split split : all) {
-      listing =
-          Partitioner.mix(listing + Codec.STRING.hash(split.location() + "\n" + split.version()));
-      listing = Partitioner.mix(listing + split.end());
-    }
-    if (listing != old.listing) {
-      throw Scan.changed(input().name());
-    }
-    long hash = Scan.hashOfFiles(all);
-    long[] checksums = all.stream().mapToLong(_ -> ScanStep.UNKNOWN_CHECKSUM).toArray();
-    return new Layout(
-        new Scan.Fingerprint(old.splitBytes, hash, checksums),
-        old.partitions,
-        Wire.encode(Long.class, hash));
   }
 
   /** From a sample of the records. */
@@ -169,11 +137,20 @@ public final class RecordTable<T> implements KernelInput {
   @Override
   public Step step(Placement placement, int worker, byte[] common, byte[] own) {
     hashOfFiles = Wire.decode(Long.class, OwnedSplits.descriptionIn(common));
-    long room =
-        (long) (HEAP_SHARE * placement.machines().get(worker).heapBytes()) - localFiles.heapBytes();
-    LocalFile file = Objects.requireNonNullElseGet(cache, () -> localFiles.create(room));
+    LocalFile file =
+        Objects.requireNonNullElseGet(cache, () -> createCache(localFiles, placement, worker));
     cache = file;
     return splits.step(worker, common, own, (task, thread) -> loadSplit(task, thread, file));
+  }
+
+  static LocalFile createCache(LocalFiles files, Placement placement, int worker) {
+    long heapBytes = placement.machines().get(worker).heapBytes();
+    return files.create((long) (HEAP_SHARE * heapBytes) - files.heapBytes());
+  }
+
+  /** Those of a partition that this worker owns, in the order of the input. */
+  List<? extends OwnedSplits.Held<?>> splitsOf(int partition) {
+    return splits.of(partition);
   }
 
   private Read<Optional<EncodedRecords<T>>> loadSplit(
@@ -233,12 +210,12 @@ public final class RecordTable<T> implements KernelInput {
     }
   }
 
-  private interface Reading {
+  interface Reading {
     void run() throws IOException;
   }
 
   /** A failure ends the round even if the kernel catches it, since it has missed some records. */
-  private static void readInKernel(KernelRun run, Reading reading) {
+  static void readInKernel(KernelRun run, Reading reading) {
     try {
       reading.run();
     } catch (IOException e) {

@@ -27,7 +27,6 @@ public final class BatchFields implements Fields {
   private ByteSlice[] slices = {};
   private int record;
   private int lastColumn;
-  private boolean fileWasRead;
 
   /** Shows these of the batch's columns, whose names are given in the batch's order. */
   public BatchFields(String file, List<String> names, RecordBatch batch, int[] columns) {
@@ -50,11 +49,6 @@ public final class BatchFields implements Fields {
     return lastColumn;
   }
 
-  /** Whether the job's code has asked for the {@link #file} of any record or list. */
-  public boolean fileWasRead() {
-    return fileWasRead;
-  }
-
   @Override
   public int size() {
     RecordBatch.Column list = batch.column(columns[0]);
@@ -63,7 +57,6 @@ public final class BatchFields implements Fields {
 
   @Override
   public String file() {
-    (owner == null ? this : owner).fileWasRead = true;
     return file;
   }
 

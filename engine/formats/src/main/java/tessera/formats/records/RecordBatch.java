@@ -57,11 +57,15 @@ public final class RecordBatch {
       return type == ValueType.UINT64 && whole < 0 ? 0x1p64 + (double) whole : (double) whole;
     }
 
+    boolean hasDecimals() {
+      return decimals.length > 0;
+    }
+
     /** Of a column of numbers or booleans. */
     String numberAsText(int index) {
       return switch (type) {
         case REAL ->
-            decimals.length > 0 ? decimals[index].toPlainString() : Double.toString(reals[index]);
+            hasDecimals() ? decimals[index].toPlainString() : Double.toString(reals[index]);
         case UINT64 -> Long.toUnsignedString(integers[index]);
         case BOOLEAN -> Boolean.toString(integers[index] != 0);
         default -> Long.toString(integers[index]);
@@ -91,7 +95,7 @@ public final class RecordBatch {
         ends[record] = ends[record - 1];
       } else if (type == ValueType.REAL) {
         reals[record] = reals[record - 1];
-        if (decimals.length > 0) {
+        if (hasDecimals()) {
           decimals[record] = decimals[record - 1];
         }
       } else {
@@ -237,6 +241,10 @@ public final class RecordBatch {
   public void addRow(long number) {
     parquet = true;
     positions[count++] = number;
+  }
+
+  boolean isOfParquet() {
+    return parquet;
   }
 
   int usedBytes() {

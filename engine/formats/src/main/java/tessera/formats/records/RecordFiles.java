@@ -68,9 +68,6 @@ public record RecordFiles(FileStore files) {
           FormatDetection.of(input, sink.textLayout() == RecordSink.TextLayout.LINES);
       format.read(input, sink, log);
       checksum = input.checksum();
-      if (split.unrecognised() && !files.hasSameNames()) {
-        RenameCheck.require(format, input, sink);
-      }
     } catch (IOException | BadInputException e) {
       // A file that is being rewritten looks malformed, but that is not the cause.
       if (!Thread.currentThread().isInterrupted()) {

@@ -97,17 +97,6 @@ public interface RecordSink {
   /** Takes the next records. The batch is valid only during the call. */
   void accept(RecordBatch batch);
 
-  /**
-   * Rejects the records that {@link #accept} would, or only some of those, and keeps none. Throws
-   * {@link tessera.api.BadInputException} if the read would have failed.
-   */
-  default void validate(RecordBatch batch) {}
-
-  /** Whether the job's code has asked for the file's name, so that its results may depend on it. */
-  default boolean hasReadName() {
-    return false;
-  }
-
   /** After {@link #select}, for text: a parser of the sink's own, to use in place of batches. */
   default Optional<LineParser> lineParser(Separators separators, BadRecordLog log) {
     return Optional.empty();

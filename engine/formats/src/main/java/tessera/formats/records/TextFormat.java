@@ -40,8 +40,7 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
     }
   }
 
-  /** As {@link #read}, but leaves {@link BadRecordLog.LimitExceeded} to the caller. */
-  void parse(OpenSplit input, RecordSink sink, BadRecordLog log) throws IOException {
+  private void parse(OpenSplit input, RecordSink sink, BadRecordLog log) throws IOException {
     if (compression == Compression.NONE) {
       readPlain(input, sink, log);
     } else if (input.split.start() == 0) {

@@ -39,7 +39,7 @@ public record PointFile(
     return entry.location();
   }
 
-  static Split wholeOf(FileStore.Entry file) {
+  public static Split wholeOf(FileStore.Entry file) {
     return new Split(file.location(), 0, file.bytes(), file.bytes(), file.version(), List.of());
   }
 }

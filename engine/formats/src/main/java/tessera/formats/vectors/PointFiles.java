@@ -24,7 +24,6 @@ import tessera.core.input.Split;
 import tessera.core.spi.FileStore;
 import tessera.formats.generate.Recipes;
 import tessera.formats.records.Footer;
-import tessera.formats.records.OpenSplit;
 import tessera.formats.records.RecordFiles;
 import tessera.formats.records.Schema;
 import tessera.formats.records.ValueType;
@@ -95,22 +94,6 @@ public record PointFiles(int dimensions, Optional<ValueType> idType, List<PointF
     if (!versions.isEmpty()) {
       throw Scan.changed(versions.keySet().iterator().next());
     }
-  }
-
-  /** Takes each file's present version, where a run's checksum will show any change of content. */
-  PointFiles withPresentVersions(FileStore store) throws IOException {
-    List<PointFile> present = new ArrayList<>();
-    for (PointFile file : files) {
-      boolean summed = file.encoding() != Encoding.PARQUET || OpenSplit.isSummed(file.location());
-      FileStore.Entry entry =
-          store
-              .describe(file.location())
-              .filter(now -> summed && now.bytes() == file.entry().bytes())
-              .orElse(file.entry());
-      present.add(
-          new PointFile(entry, file.encoding(), file.count(), file.headerBytes(), file.columns()));
-    }
-    return new PointFiles(dimensions, idType, present);
   }
 
   private static Collection<FileStore.Entry> filesOf(List<Split> blocks) {
@@ -246,7 +229,7 @@ public record PointFiles(int dimensions, Optional<ValueType> idType, List<PointF
    * Cuts the vectors into equal runs, as splits whose bounds are the numbers of vectors. A run's
    * hosts are those that store the most of it.
    */
-  List<Split> runs(String location, int runs, List<Split> blocks) {
+  public List<Split> runs(String location, int runs, List<Split> blocks) {
     NavigableMap<Long, List<String>> hostsFrom = hostsByFirstVector(blocks);
     long count = count();
     List<Split> splits = new ArrayList<>();

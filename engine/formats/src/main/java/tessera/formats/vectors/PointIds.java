@@ -1,5 +1,8 @@
 package tessera.formats.vectors;
 
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import tessera.api.BadRecordException;
@@ -39,7 +42,38 @@ final class PointIds {
     } else if (type == Row.Type.TEXT) {
       openText.write(batch.bytes(), ids.starts[record], ids.ends[record] - ids.starts[record]);
     }
-    openNumbers[openIds++] = type == Row.Type.TEXT ? openText.length() : ids.integers[record];
+    add(type == Row.Type.TEXT ? openText.length() : ids.integers[record]);
+  }
+
+  /** Writes each id: a number's 64 bits, or a text after its length. */
+  void writeTo(DataOutput out) throws IOException {
+    for (int block = 0; block < numbers.size(); block++) {
+      long[] ids = numbers.get(block).read(new long[0]);
+      byte[] text = texts.get(block).read(new byte[0]);
+      for (int at = 0; at < numbers.get(block).length(); at++) {
+        if (type == Row.Type.TEXT) {
+          int start = at == 0 ? 0 : (int) ids[at - 1];
+          out.writeInt((int) ids[at] - start);
+          out.write(text, start, (int) ids[at] - start);
+        } else {
+          out.writeLong(ids[at]);
+        }
+      }
+    }
+  }
+
+  /** Takes the next id from what {@link #writeTo} wrote. */
+  void readNext(DataInput in) throws IOException {
+    if (type == Row.Type.TEXT) {
+      int length = in.readInt();
+      int start = openText.reserve(length);
+      in.readFully(openText.array(), start, length);
+    }
+    add(type == Row.Type.TEXT ? openText.length() : in.readLong());
+  }
+
+  private void add(long number) {
+    openNumbers[openIds++] = number;
     if (openIds == IDS_A_BLOCK) {
       closeBlock();
     }

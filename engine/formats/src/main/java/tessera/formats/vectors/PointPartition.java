@@ -1,5 +1,12 @@
 package tessera.formats.vectors;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.FloatBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -84,6 +91,41 @@ final class PointPartition {
     }
     open = NO_POINTS;
     openFloats = 0;
+  }
+
+  /** Writes all the points as little-endian floats, and then their ids. */
+  void writeTo(DataOutput out, TaskThread thread) throws IOException {
+    ByteBuffer piece = ByteBuffer.allocate(SMALL_BLOCK_FLOATS * Float.BYTES).order(LITTLE_ENDIAN);
+    for (LocalFile.Block<float[]> stored : blocks) {
+      float[] block = stored.read(NO_POINTS);
+      for (int at = 0; at < block.length; at += SMALL_BLOCK_FLOATS) {
+        thread.checkAborted();
+        int floats = Math.min(SMALL_BLOCK_FLOATS, block.length - at);
+        piece.asFloatBuffer().put(block, at, floats);
+        out.write(piece.array(), 0, floats * Float.BYTES);
+      }
+    }
+    if (ids.isPresent()) {
+      ids.get().writeTo(out);
+    }
+  }
+
+  /** Fills an empty partition from what {@link #writeTo} wrote. */
+  void readFrom(DataInput in, TaskThread thread) throws IOException {
+    ByteBuffer point = ByteBuffer.allocate(dimensions * Float.BYTES).order(LITTLE_ENDIAN);
+    FloatBuffer floats = point.asFloatBuffer();
+    for (int place = 0; place < size; place++) {
+      if (place % POINTS_BETWEEN_CHECKS == 0) {
+        thread.checkAborted();
+      }
+      in.readFully(point.array());
+      int offset = addPoint();
+      floats.get(0, open, offset, dimensions);
+    }
+    for (int place = 0; place < size && ids.isPresent(); place++) {
+      ids.get().readNext(in);
+    }
+    finish();
   }
 
   Points.View view(TaskThread thread) {

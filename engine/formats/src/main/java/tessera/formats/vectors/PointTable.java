@@ -3,16 +3,10 @@ package tessera.formats.vectors;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
 import tessera.api.Points;
-import tessera.core.input.LocalFile;
 import tessera.core.input.LocalFiles;
-import tessera.core.input.MemoryCheck;
 import tessera.core.input.OwnedSplits;
 import tessera.core.input.OwnedSplits.Layout;
 import tessera.core.input.Scan;
@@ -34,26 +28,19 @@ import tessera.protocol.Wire;
  * most of it.
  */
 public final class PointTable implements KernelInput {
-  /** Points stay on the heap while they and the job's state for them take less of it. */
-  private static final double HEAP_SHARE = 0.75;
-
-  /** What a job may be expected to keep for each point, as k-means does for its bounds. */
-  private static final int STATE_BYTES_A_POINT = 48;
-
   private static final int MAX_POINTS_IN_PARTITION = Integer.MAX_VALUE - 8;
 
   private final Points points;
   private final FileStore store;
-  private final LocalFiles localFiles;
 
   // On a worker.
   private final OwnedSplits<PointPartition> runs = new OwnedSplits<>();
-  private volatile @Nullable LocalFile cache;
+  private final PointCache cache;
 
   public PointTable(Points points, FileStore store, LocalFiles localFiles) {
     this.points = points;
     this.store = store;
-    this.localFiles = localFiles;
+    cache = new PointCache(localFiles);
   }
 
   /** From the files' headers and footers. */
@@ -64,7 +51,11 @@ public final class PointTable implements KernelInput {
 
   /** A partition that this worker owns, for a kernel that runs on the thread. */
   public Points.View view(int partition, TaskThread thread) {
-    return runs.of(partition).getFirst().contents().view(thread);
+    return runOf(partition).view(thread);
+  }
+
+  PointPartition runOf(int partition) {
+    return runs.of(partition).getFirst().contents();
   }
 
   @Override
@@ -87,14 +78,8 @@ public final class PointTable implements KernelInput {
     int count = steps.placement().partitions();
     if (recorded.isPresent()) {
       // The files are recorded, since describing them again would open each.
-      byte[] bytes = recorded.get().layout();
-      Layout layout = Layout.decode(bytes).orElseGet(() -> upgrade(bytes, count));
+      Layout layout = Layout.decode(recorded.get().layout());
       PointFiles input = Wire.decode(PointFiles.class, layout.description());
-      if (store.goesByChecksums()) {
-        input = input.withPresentVersions(store);
-        byte[] description = Wire.encode(PointFiles.class, input);
-        layout = new Layout(layout.fingerprint(), layout.partitions(), description);
-      }
       if (store.rules() != InputRules.FORMAT_5) {
         input.requireSameFiles(store, points);
       }
@@ -122,41 +107,17 @@ public final class PointTable implements KernelInput {
         input.counts(), new Layout(scan.fingerprint(), partitions, description).encode());
   }
 
-  /** What release 0.1.0 recorded. A serving job may still have one. */
-  record OldLayout(PointFiles input, Map<Integer, Integer> checksums) {}
-
-  private Layout upgrade(byte[] recorded, int partitions) {
-    OldLayout old = Wire.decode(OldLayout.class, recorded);
-    long hash = Scan.hashOfFiles(old.input.runs(points.location(), partitions, List.of()));
-    long[] checksums =
-        new TreeMap<>(old.checksums).values().stream().mapToLong(sum -> sum).toArray();
-    return new Layout(
-        new Scan.Fingerprint(0, hash, checksums),
-        IntStream.range(0, partitions).toArray(),
-        Wire.encode(PointFiles.class, old.input));
-  }
-
   @Override
   public Step step(Placement placement, int worker, byte[] common, byte[] own) {
     PointFiles input = Wire.decode(PointFiles.class, OwnedSplits.descriptionIn(common));
-    long owned =
-        Math.ceilDiv(input.count(), placement.partitions()) * placement.partitionsOf(worker).length;
-    long heapBytes = placement.machines().get(worker).heapBytes();
-    long stateBytes = owned * STATE_BYTES_A_POINT;
-
-    long room =
-        (long) Math.min(HEAP_SHARE * heapBytes, MemoryCheck.room(heapBytes, 1)) - stateBytes;
-    LocalFile file = cache != null ? cache : localFiles.create(room - localFiles.heapBytes());
-    cache = file;
-    localFiles.requireRoom(owned * input.bytesEach() - Math.max(room, bytes()));
-    MemoryCheck.require(placement, worker, stateBytes);
-    boolean fits = owned * input.bytesEach() <= room;
+    PointCache.Room room = cache.reserve(placement, worker, input.count(), input, bytes());
     return runs.step(
         worker,
         common,
         own,
         (task, thread) -> {
-          PointPartition run = new PointPartition(input, task.split(), file, fits);
+          PointPartition run =
+              new PointPartition(input, task.split(), room.file(), room.fitsOnHeap());
           return new OwnedSplits.Read<>(run, new PartitionReader(store, input, run, thread).read());
         });
   }

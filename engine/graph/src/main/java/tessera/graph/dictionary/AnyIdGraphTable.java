@@ -44,7 +44,6 @@ import tessera.graph.GraphInput;
 import tessera.graph.load.FileRows;
 import tessera.graph.load.GraphFiles;
 import tessera.graph.load.GraphTable;
-import tessera.graph.load.LoadLayout;
 import tessera.graph.load.RowSource;
 import tessera.graph.load.RowStage;
 import tessera.graph.rows.RowOutput;
@@ -90,16 +89,6 @@ public final class AnyIdGraphTable implements KernelInput {
       return Wire.decode(Recorded.class, loaded.layout());
     }
   }
-
-  /** What release 0.1.0 recorded for text ids. A serving job may still have one. */
-  private record OldTextLayout(
-      long splitBytes,
-      long fingerprint,
-      long vertices,
-      int edgeSplits,
-      long[] records,
-      int[] checksums,
-      byte[] edges) {}
 
   private final Graph graph;
   private final GraphInput input;
@@ -159,49 +148,7 @@ public final class AnyIdGraphTable implements KernelInput {
 
   @Override
   public Loaded load(Steps steps, Optional<Loaded> before) throws IOException {
-    return new Load(steps, before.isEmpty() ? before : Optional.of(upgrade(before.get(), steps)))
-        .run();
-  }
-
-  /** The previous release's record began with a size, which is no {@link Kind}. */
-  private Loaded upgrade(Loaded loaded, Steps steps) throws IOException {
-    if (loaded.layout()[0] >= 0) {
-      return loaded;
-    }
-    GraphFiles files = GraphFiles.of(input, reader, store);
-    Recorded all;
-    if (loaded.counts().containsKey("names")) {
-      NamedVertexFiles.Layout parts =
-          namedVertices
-              .detect(input.files(), input.vertexFiles())
-              .orElseThrow(() -> Scan.changed(input.location()));
-      files =
-          new GraphFiles(
-              parts.edges(), Optional.of(parts.vertices()), input.changes(), reader, store);
-      LoadLayout old = Wire.decode(LoadLayout.class, loaded.layout());
-      Scan.Source list = bytes -> List.of(reader.split(parts.vertices(), bytes));
-      all = upgrade(loaded, Kind.NUMBERED_NAMES, old.fingerprint(files, list), old.upgrade(files));
-    } else if (input.ids() == GraphInput.Ids.TEXT) {
-      // It numbered names as this release does, so only the ranges need be kept.
-      byte[] edges = Wire.decode(OldTextLayout.class, loaded.layout()).edges;
-      LoadLayout old = Wire.decode(LoadLayout.class, edges);
-      Scan.Source text = new Load(steps, Optional.empty())::splitText;
-      all = upgrade(loaded, Kind.TEXT, old.fingerprint(files, text), old.upgrade(new byte[0]));
-    } else {
-      byte[] layout = Wire.decode(LoadLayout.class, loaded.layout()).upgrade(files);
-      all = new Recorded(Kind.NUMBERS, Optional.empty(), Optional.empty(), layout);
-    }
-    return new Loaded(loaded.counts(), Wire.encode(Recorded.class, all), loaded.sizes());
-  }
-
-  private static Recorded upgrade(Loaded loaded, Kind kind, Scan.Fingerprint splits, byte[] edges) {
-    var names =
-        new DictionaryLoader.Recorded(
-            splits,
-            splits.files() + SavedNames.NONE.fingerprint(),
-            loaded.counts().getOrDefault("vertices", 0L),
-            loaded.counts().getOrDefault("bad_records", 0L));
-    return new Recorded(kind, Optional.of(names), Optional.empty(), edges);
+    return new Load(steps, before).run();
   }
 
   @Override
@@ -277,7 +224,7 @@ public final class AnyIdGraphTable implements KernelInput {
         dictionary.dictionary(run.thread(), envelope),
         edges.keysOf(run.partition()),
         run,
-        new ListedIds(input, store));
+        new ListedIds(graph.input().under(store.rules()), store));
   }
 
   /** The driver's work in one epoch. */
@@ -383,8 +330,7 @@ public final class AnyIdGraphTable implements KernelInput {
                   ? loader.load(source)
                   : loader.reload(
                       source,
-                      recorded.get().names.orElseThrow(() -> Scan.changed(input.location())),
-                      store.goesByChecksums()));
+                      recorded.get().names.orElseThrow(() -> Scan.changed(input.location()))));
       return names.get();
     }
 

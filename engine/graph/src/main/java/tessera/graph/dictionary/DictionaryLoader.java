@@ -157,7 +157,7 @@ final class DictionaryLoader {
   }
 
   /** The same in a later epoch. */
-  Recorded reload(Scan.Source source, Recorded recorded, boolean byChecksums) throws IOException {
+  Recorded reload(Scan.Source source, Recorded recorded) throws IOException {
     if (recorded.splits.files() + saved.fingerprint() != recorded.loadId) {
       throw Scan.changed(location);
     }
@@ -165,25 +165,11 @@ final class DictionaryLoader {
     long keys =
         lost.length == 0
             ? number(1, _ -> List.of(), true)
-            : readAgain(
-                Scan.listAgain(source, recorded.splits, location, byChecksums),
-                lost,
-                recorded.loadId);
+            : number(Scan.listAgain(source, recorded.splits, location), lost, recorded.loadId);
     if (keys != recorded.keys) {
       throw Scan.changed(location);
     }
     return recorded;
-  }
-
-  private long readAgain(Scan scan, int[] lost, long loadId) {
-    if (!scan.mustReadAll() || lost.length == scan.splits().size()) {
-      return number(scan, lost, loadId);
-    }
-    batches.clear();
-    shards = List.of();
-    surveyed = List.of();
-    survey(loadId, true);
-    return number(scan, IntStream.range(0, scan.splits().size()).toArray(), loadId);
   }
 
   /**

@@ -7,8 +7,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.PrimitiveIterator;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import tessera.api.BadInputException;
 import tessera.api.DoubleTable;
 import tessera.api.KeyHash;
@@ -126,10 +128,10 @@ public final class TextIds implements VertexIds, Import.Names {
   }
 
   @Override
-  public byte[] save(String file, OutputStream out) throws IOException {
+  public byte[] save(String file, OutputStream out, LongStream ids) throws IOException {
     SavedNames.Writer writer = new SavedNames.Writer(file, out);
-    for (int i = 0; i < own.count(); i++) {
-      long vertex = own.id(i);
+    for (PrimitiveIterator.OfLong unwritten = ids.iterator(); unwritten.hasNext(); ) {
+      long vertex = unwritten.nextLong();
       ByteString name = find(vertex);
       writer.add(
           vertex,

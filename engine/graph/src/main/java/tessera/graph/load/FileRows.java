@@ -71,10 +71,9 @@ public final class FileRows implements RowSource {
   @Override
   public List<RowStage> again(Stages stages, byte[] recorded) throws IOException {
     Recorded first = Wire.decode(Recorded.class, recorded);
-    Scan scan =
-        Scan.listAgain(files, first.fingerprint, input.location(), files.store().goesByChecksums());
+    Scan scan = Scan.listAgain(files, first.fingerprint, input.location());
     Stage stage = ScanStage.again(stages, KIND, command(), scan, first.fingerprint).stage();
-    return List.of(new RowStage(stage, scan.mustReadAll() ? List.of() : first.extents));
+    return List.of(new RowStage(stage, first.extents));
   }
 
   @Override

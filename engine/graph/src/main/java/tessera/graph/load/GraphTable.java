@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Row;
@@ -57,6 +58,7 @@ public final class GraphTable implements KernelInput, KeyRanges {
 
   private final long tableBytesPerVertex;
   private final StageRunner runner;
+  private Supplier<Optional<Partitioning>> fixedRanges = Optional::empty;
   private volatile @Nullable GraphBuilder builder;
   private volatile Row.Type idType = Row.Type.UINT64;
   private final Map<Integer, StoredRows> rowsToSave = new ConcurrentHashMap<>();
@@ -94,6 +96,15 @@ public final class GraphTable implements KernelInput, KeyRanges {
     return runner;
   }
 
+  /**
+   * Has the first load take the ranges that are supplied then, if any are, in place of cutting its
+   * own. A job's saved tables may depend on them.
+   */
+  public GraphTable withRanges(Supplier<Optional<Partitioning>> ranges) {
+    fixedRanges = ranges;
+    return this;
+  }
+
   public LocalGraph local() {
     return builder().graph();
   }
@@ -112,7 +123,7 @@ public final class GraphTable implements KernelInput, KeyRanges {
   public Loaded load(Steps steps, Stages stages, Optional<Loaded> recorded) throws IOException {
     Loader loader =
         new Loader(handle.reservation(), input, source, steps, stages, tableBytesPerVertex);
-    return recorded.isEmpty() ? loader.load() : loader.reload(recorded.get());
+    return recorded.isEmpty() ? loader.load(fixedRanges.get()) : loader.reload(recorded.get());
   }
 
   @Override

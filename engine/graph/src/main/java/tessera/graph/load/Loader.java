@@ -115,7 +115,7 @@ final class Loader {
     placement = steps.placement();
   }
 
-  InputTable.Loaded load() throws IOException {
+  InputTable.Loaded load(Optional<Partitioning> fixedRanges) throws IOException {
     RowSource.Scanned scanned = source.scan(stages);
     double[] speeds =
         Arrays.stream(scanned.speeds()).map(each -> each < USUAL_SPEED ? each : 1).toArray();
@@ -126,7 +126,8 @@ final class Loader {
       rows = withReverses(rows, beforeReversing.get());
     }
     Plan plan = plan(rows, speeds, true);
-    Partitioning partitioning = plan.cut.partitioning();
+    RangePartitioner.Cut cut = fixedRanges.map(plan.cut::withRangesOf).orElse(plan.cut);
+    Partitioning partitioning = cut.partitioning();
     Stage built = PartitionStages.build(rows, partitioning, placement.partitions());
     stages.use(built);
     // Weighted sums are rounded differently, so weights that changes have replaced must not count.
@@ -141,7 +142,7 @@ final class Loader {
       throw noLinks();
     }
     counts.putAll(scanned.counts());
-    return new InputTable.Loaded(counts, Wire.encode(Layout.class, layout), plan.cut.sizes());
+    return new InputTable.Loaded(counts, Wire.encode(Layout.class, layout), cut.sizes());
   }
 
   /** Brings back what was lost of a recorded load. The input is listed only if rows are lacking. */

@@ -40,7 +40,16 @@ public record RangePartitioner(
   private static final double SPEED_EXPONENT = 0.7;
 
   /** {@code sizes} says what each partition costs. */
-  public record Cut(Partitioning partitioning, long[] sizes) {}
+  public record Cut(Partitioning partitioning, long[] sizes) {
+    /** The same rows in other ranges, whose costs are unknown. */
+    public Cut withRangesOf(Partitioning other) {
+      Partitioning own = partitioning;
+      return new Cut(
+          new Partitioning(
+              own.input(), own.least(), own.most(), other.starts(), other.partitions()),
+          new long[0]);
+    }
+  }
 
   /** Each vertex costs {@code vertexCost} more than it otherwise would. */
   private static CostHistogram costsOf(RowSummary rows, long vertexCost) {

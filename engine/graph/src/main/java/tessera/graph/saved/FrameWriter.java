@@ -25,16 +25,18 @@ final class FrameWriter {
   private static final int FRAME_BYTES = 8 << 20;
 
   private final OutputStream file;
+  private final boolean weighted;
   private final RowBlocks codec = new RowBlocks();
-  private final RowBatch block = new RowBatch(true);
+  private final RowBatch block;
   private final RadixSort sort = new RadixSort();
   private final long[] weightBits = new long[BLOCK_SIZE];
 
-  FrameWriter(OutputStream file) {
+  FrameWriter(OutputStream file, boolean weighted) {
+    block = new RowBatch(weighted);
+    this.weighted = weighted;
     this.file = file;
   }
 
-  /** The rows must be weighted. */
   List<GraphManifest.Frame> write(RowCursor rows) throws IOException {
     List<GraphManifest.Frame> frames = new ArrayList<>();
     for (boolean more = rows.next(); more; ) {
@@ -53,13 +55,13 @@ final class FrameWriter {
   }
 
   private void writeBlock(DataOutputStream frame) {
-    for (int edge = 0; edge < block.edges(); edge++) {
+    for (int edge = 0; weighted && edge < block.edges(); edge++) {
       weightBits[edge] = Double.doubleToRawLongBits(block.weights[edge]);
     }
     for (int row = 0; row < block.rows; row++) {
       sort.sort(block.targets, weightBits, block.starts[row], block.starts[row + 1]);
     }
-    for (int edge = 0; edge < block.edges(); edge++) {
+    for (int edge = 0; weighted && edge < block.edges(); edge++) {
       block.weights[edge] = Double.longBitsToDouble(weightBits[edge]);
     }
     int length = codec.encode(block, true);

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.NoSuchFileException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import tessera.api.BadInputException;
@@ -32,7 +33,7 @@ public record GraphManifest(long vertices, long edges, int idTypeCode, List<Part
   private static final List<Row.Type> ID_TYPES =
       List.of(Row.Type.INT32, Row.Type.UINT32, Row.Type.INT64, Row.Type.UINT64);
 
-  static final String FILE = "graph.manifest";
+  public static final String FILE = "graph.manifest";
 
   private static final String SIGNATURE = "Tessera graph\n";
   private static final int VERSION = 1;
@@ -85,6 +86,16 @@ public record GraphManifest(long vertices, long edges, int idTypeCode, List<Part
     this(vertices, edges, (int) Varints.unzigzag(ID_TYPES.indexOf(idType)), parts);
   }
 
+  /** That of a whole graph, from one for each partition, in any order. */
+  public static GraphManifest of(long vertices, long edges, List<GraphManifest> partitions) {
+    List<Part> parts =
+        partitions.stream()
+            .flatMap(each -> each.parts.stream())
+            .sorted(Comparator.comparing(Part::firstId, Long::compareUnsigned))
+            .toList();
+    return new GraphManifest(vertices, edges, partitions.getFirst().idTypeCode, parts);
+  }
+
   /** The type of the ids, if they are numbers. */
   public Row.Type idType() {
     return ID_TYPES.get((int) Varints.zigzag(idTypeCode));
@@ -94,7 +105,7 @@ public record GraphManifest(long vertices, long edges, int idTypeCode, List<Part
     return parts.stream().anyMatch(part -> part.names.length > 0);
   }
 
-  byte[] encode() {
+  public byte[] encode() {
     return new VersionedFile(VERSION, CODEC.encode(this)).encode(SIGNATURE);
   }
 

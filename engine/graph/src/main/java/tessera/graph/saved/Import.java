@@ -3,10 +3,11 @@ package tessera.graph.saved;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.stream.LongStream;
 import tessera.api.Aggregate;
 import tessera.api.BadInputException;
 import tessera.api.Codec;
@@ -39,10 +40,10 @@ public final class Import implements Job {
   /** What it needs of {@link Graph.View#ids}, if vertices have names. */
   public interface Names {
     /**
-     * Writes the partition's names to a file of that name. Returns {@link
+     * Writes the names of ascending ids to a file of that name. Returns {@link
      * GraphManifest.Part#names}.
      */
-    byte[] save(String file, OutputStream out) throws IOException;
+    byte[] save(String file, OutputStream out, LongStream ids) throws IOException;
   }
 
   /** What it needs of them otherwise. */
@@ -50,15 +51,8 @@ public final class Import implements Job {
     Row.Type type();
   }
 
-  private record Saved(Row.Type idType, List<GraphManifest.Part> parts) {
-    Saved with(Saved other) {
-      return new Saved(
-          idType,
-          Stream.concat(parts.stream(), other.parts.stream())
-              .sorted(Comparator.comparing(GraphManifest.Part::firstId, Long::compareUnsigned))
-              .toList());
-    }
-  }
+  /** A file of a saved graph, by its name in the directory. It is opened only if it is needed. */
+  public record File(String name, Supplier<OutputStream> out) {}
 
   @Override
   public Program declare(Tables tables, Options options) {
@@ -74,7 +68,11 @@ public final class Import implements Job {
             tables,
             "links",
             options.flag("--weighted") ? input.withRelativeWeights() : input.withWeightsToSave());
-    Aggregate<Saved> saved = tables.aggregate("saved", Codec.ofRecord(Saved.class), Saved::with);
+    Aggregate<GraphManifest> saved =
+        tables.aggregate(
+            "saved",
+            Codec.ofRecord(GraphManifest.class),
+            (some, others) -> GraphManifest.of(0, 0, List.of(some, others)));
     Output output = tables.binaryOutput();
     Output rows = tables.output("rows", List.of());
     Output names = tables.output("names", List.of());
@@ -85,41 +83,64 @@ public final class Import implements Job {
             partition -> {
               Graph.View own = partition.of(graph);
               if (own.size() > 0) {
-                Row.Type type = own.ids() instanceof Numbers ids ? ids.type() : Row.Type.UINT64;
                 partition.update(
-                    saved, new Saved(type, List.of(save(partition, own, rows, names))));
+                    saved,
+                    save(
+                        own,
+                        true,
+                        () -> verticesOf(own),
+                        fileOf(partition, rows),
+                        fileOf(partition, names)));
               }
             });
     return controller -> {
       controller.pass(save);
-      Saved all = controller.get(saved).orElseThrow();
+      List<GraphManifest> all = List.of(controller.get(saved).orElseThrow());
       GraphManifest manifest =
-          new GraphManifest(
-              graph.vertexCount(controller), graph.edgeCount(controller), all.idType, all.parts);
+          GraphManifest.of(graph.vertexCount(controller), graph.edgeCount(controller), all);
       controller.write(output, GraphManifest.FILE, manifest.encode());
     };
   }
 
-  private static GraphManifest.Part save(
-      Partition partition, Graph.View own, Output rows, Output names) {
+  /**
+   * Writes one partition's rows, and then its names. Returns a manifest without counts, which has
+   * the partition's part unless that is empty.
+   *
+   * @param named the ascending ids whose names are kept; at least the partition's vertices
+   */
+  public static GraphManifest save(
+      Graph.View own, boolean weighted, Supplier<LongStream> named, File rows, File names) {
+    Row.Type type = own.ids() instanceof Numbers ids ? ids.type() : Row.Type.UINT64;
+    OptionalLong first = named.get().findFirst();
+    if (first.isEmpty()) {
+      return new GraphManifest(0, 0, type, List.of());
+    }
     try {
-      return new GraphManifest.Part(
-          fileName(partition, rows),
-          own.idAt(0),
-          IntStream.range(0, own.size()).mapToLong(own::idAt).reduce(0, (a, b) -> a | b),
-          new FrameWriter(streamTo(partition.of(rows))).write(((Rows) own).rows()),
-          own.ids() instanceof Names ids
-              ? ids.save(fileName(partition, names), streamTo(partition.of(names)))
-              : new byte[0]);
+      var part =
+          new GraphManifest.Part(
+              rows.name,
+              first.getAsLong(),
+              verticesOf(own).reduce(0, (a, b) -> a | b),
+              new FrameWriter(rows.out.get(), weighted).write(((Rows) own).rows()),
+              own.ids() instanceof Names ids
+                  ? ids.save(names.name, names.out.get(), named.get())
+                  : new byte[0]);
+      return new GraphManifest(0, 0, type, List.of(part));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private static String fileName(Partition partition, Output output) {
-    return output.partPrefix()
-        + RoundCommand.digitsOf(partition.index())
-        + output.format().extension();
+  public static LongStream verticesOf(Graph.View own) {
+    return IntStream.range(0, own.size()).mapToLong(own::idAt);
+  }
+
+  private static File fileOf(Partition partition, Output output) {
+    String name =
+        output.partPrefix()
+            + RoundCommand.digitsOf(partition.index())
+            + output.format().extension();
+    return new File(name, () -> streamTo(partition.of(output)));
   }
 
   /** The whole file is one line, of short fields. */

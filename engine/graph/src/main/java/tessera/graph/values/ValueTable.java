@@ -39,6 +39,11 @@ public final class ValueTable implements KernelInput {
     return run -> view(run.partition(), run.thread());
   }
 
+  /** Those of a partition that this worker owns. */
+  public List<Split> splitsOf(int partition) {
+    return splits.of(partition).stream().map(OwnedSplits.Held::split).toList();
+  }
+
   private VertexValues.View view(int partition, TaskThread thread) {
     return new VertexValues.View() {
       @Override
@@ -91,8 +96,7 @@ public final class ValueTable implements KernelInput {
   public Loaded load(Steps steps, Optional<Loaded> recorded) throws IOException {
     Scan.Source files = splitBytes -> List.of(source.split(values.location(), splitBytes));
     if (recorded.isPresent()) {
-      Layout layout =
-          Layout.decode(recorded.get().layout()).orElseThrow(() -> Scan.changed(values.location()));
+      Layout layout = Layout.decode(recorded.get().layout());
       OwnedSplits.reload(steps, files, layout, values.location());
       return recorded.get();
     }

@@ -3,6 +3,7 @@ package tessera.graph.view;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import tessera.api.Input;
 import tessera.core.input.LocalFiles;
 import tessera.core.job.Declarations;
@@ -18,6 +19,7 @@ import tessera.graph.GraphInput;
 import tessera.graph.VertexValues;
 import tessera.graph.dictionary.AnyIdGraphTable;
 import tessera.graph.estimate.GraphEstimate;
+import tessera.graph.ids.Partitioning;
 import tessera.graph.layout.BlockSizes;
 import tessera.graph.load.GraphTable;
 import tessera.graph.load.RowSource;
@@ -36,33 +38,41 @@ public final class GraphProvider implements InputProvider {
       case Graph graph -> {
         // Workers would otherwise be idle while the driver lists the input.
         environment.files().prepare(graph.input().files().locations().getFirst());
-        BiFunction<GraphInput, RowSource, GraphTable> numeric =
-            (input, edges) -> {
-              // Pages that are loaded only to be grouped by host bear none of the job's tables.
-              boolean ungrouped =
-                  graph.input().edgeOptions().grouping().isPresent()
-                      && input.edgeOptions().grouping().isEmpty();
-              return new GraphTable(
-                  ungrouped
-                      ? new Graph(graph.index(), graph.name(), input, Graph.Reservation.NONE)
-                      : graph,
-                  input,
-                  edges,
-                  BlockSizes.DEFAULT,
-                  localFiles,
-                  ungrouped ? 0 : job.denseBytesPerKey(graph));
-            };
+        GraphInput input = graph.input().under(environment.files().rules());
+        long tableBytes = job.denseBytesPerKey(graph);
         yield Optional.of(
-            new AnyIdGraphTable(
-                graph,
-                graph.input().under(environment.files().rules()),
-                environment.files(),
-                localFiles,
-                numeric));
+            tableOf(graph, input, environment.files(), localFiles, tableBytes, Optional::empty));
       }
       case VertexValues values -> Optional.of(new ValueTable(values, source));
       default -> Optional.empty();
     };
+  }
+
+  /**
+   * An empty table for a graph, which may be read from another input than the one declared.
+   *
+   * @param fixedRanges see {@link GraphTable#withRanges}
+   */
+  public static KernelInput tableOf(
+      Graph graph,
+      GraphInput whole,
+      FileStore files,
+      LocalFiles localFiles,
+      long tableBytesPerVertex,
+      Supplier<Optional<Partitioning>> fixedRanges) {
+    BiFunction<GraphInput, RowSource, GraphTable> numeric =
+        (input, edges) -> {
+          // Pages that are loaded only to be grouped by host bear none of the job's tables.
+          if (whole.edgeOptions().grouping().isPresent()
+              && input.edgeOptions().grouping().isEmpty()) {
+            Graph pages = new Graph(graph.index(), graph.name(), input, Graph.Reservation.NONE);
+            return new GraphTable(pages, input, edges, BlockSizes.DEFAULT, localFiles, 0);
+          }
+          return new GraphTable(
+                  graph, input, edges, BlockSizes.DEFAULT, localFiles, tableBytesPerVertex)
+              .withRanges(fixedRanges);
+        };
+    return new AnyIdGraphTable(graph, whole, files, localFiles, numeric);
   }
 
   @Override

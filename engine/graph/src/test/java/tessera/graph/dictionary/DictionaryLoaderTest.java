@@ -271,9 +271,7 @@ class DictionaryLoaderTest {
     DictionaryLoader loader =
         new DictionaryLoader(steps, directory.toString(), false, new SavedNames(false, saved));
     Recorded recorded =
-        earlier.isEmpty()
-            ? loader.load(this::split)
-            : loader.reload(this::split, earlier.get(), false);
+        earlier.isEmpty() ? loader.load(this::split) : loader.reload(this::split, earlier.get());
 
     if (earlier.isEmpty()) {
       Stream<String> read = edges.stream().flatMap(edge -> Stream.of(edge.source, edge.target));

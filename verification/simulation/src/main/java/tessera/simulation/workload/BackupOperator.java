@@ -18,7 +18,6 @@ import tessera.core.backup.BackupContents;
 import tessera.core.backup.BackupDirectory;
 import tessera.core.store.Manifest;
 import tessera.core.task.Scope;
-import tessera.jobs.counters.Counters;
 import tessera.protocol.Failure;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
@@ -133,7 +132,7 @@ public final class BackupOperator {
   private void restoreElsewhere() {
     try (World other = new World(new SeededRandom(random.bits()), Latencies.USUAL)) {
       Cluster cluster = new Cluster(other, ClusterShape.plain(random.between(1, 5)));
-      cluster.offer(name(), Counters::new);
+      cluster.offer(name(), workload.code());
       for (Completed backup : completed) {
         for (String file : world.shared().filesUnder(backup.location)) {
           other.shared().put(file, world.shared().read(file).orElseThrow());

@@ -12,6 +12,7 @@ import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import tessera.api.Controller;
 import tessera.api.Job;
@@ -43,6 +44,7 @@ import tessera.testkit.world.World;
 public final class CountersWorkload implements Restorable {
   private static final int NEVER = Integer.MIN_VALUE;
 
+  private final Supplier<Job> code;
   private final BreakableService counters;
   private final Optional<ExpiringIds> expiringIds;
   private final int callsLeftAtFailure;
@@ -51,6 +53,7 @@ public final class CountersWorkload implements Restorable {
   private final Submission submission;
   private final NeverServedStale history;
   private final List<SimulatedClient> clients = new ArrayList<>();
+  private final List<String> inputFiles = new ArrayList<>();
   private final int[] updates;
   private final Map<TableRequest, BackupsAreExact.Update> sent = new LinkedHashMap<>();
   private final long thinkingNanos;
@@ -62,21 +65,33 @@ public final class CountersWorkload implements Restorable {
   private record Operation(TableRequest request, Consumer<TableReply> check) {}
 
   public CountersWorkload(Cluster cluster, String name) {
-    this(cluster, name, OptionalInt.empty());
+    this(cluster, name, OptionalInt.empty(), Optional.empty());
+  }
+
+  /** The job is an {@link InputProbe}, whose files are lost or changed once it has answered. */
+  public static CountersWorkload withInput(Cluster cluster, String name) {
+    ProbedInput input = cluster.world().random().among(List.of(ProbedInput.values()));
+    return new CountersWorkload(cluster, name, OptionalInt.empty(), Optional.of(input));
   }
 
   /** Its clients ask for stamps, use old and forged ones, and repeat updates long afterwards. */
   public static CountersWorkload withExpiringIds(Cluster cluster, String name) {
     return new CountersWorkload(
-        cluster, name, OptionalInt.of(cluster.world().random().between(1, 6)));
+        cluster, name, OptionalInt.of(cluster.world().random().between(1, 6)), Optional.empty());
   }
 
-  private CountersWorkload(Cluster cluster, String name, OptionalInt rememberedIds) {
+  private CountersWorkload(
+      Cluster cluster, String name, OptionalInt rememberedIds, Optional<ProbedInput> input) {
     world = cluster.world();
     random = world.random();
     expiringIds = rememberedIds.stream().mapToObj(ExpiringIds::new).findAny();
-    counters =
-        new BreakableService(() -> expiringIds.map(ExpiringIds::job).orElseGet(Counters::new));
+    code = input.isPresent() ? InputProbe::new : Counters::new;
+    counters = new BreakableService(() -> expiringIds.map(ExpiringIds::job).orElseGet(code));
+    String directory = World.SHARED + "/input-of-" + name;
+    if (input.isPresent()) {
+      ProbedInput.files(directory).forEach(world.shared()::put);
+      inputFiles.addAll(ProbedInput.files(directory).keySet());
+    }
     history = new NeverServedStale(world);
     updates = new int[random.between(1, 6)];
     thinkingNanos = random.span(MILLISECOND, SECOND);
@@ -86,7 +101,12 @@ public final class CountersWorkload implements Restorable {
     // Each partition forgets for itself, so with many of them few ids would expire.
     int partitions =
         expiringIds.isPresent() ? random.between(1, 3) : Workload.anyPartitions(cluster);
-    submission = Workload.submissionOf(cluster, name, List.of(), partitions);
+    submission =
+        Workload.submissionOf(
+            cluster,
+            name,
+            input.map(each -> each.options(directory)).orElse(List.of()),
+            partitions);
     for (busyClients = 0;
         busyClients == 0 || (busyClients < 4 && !random.oneIn(3));
         busyClients++) {
@@ -170,6 +190,7 @@ public final class CountersWorkload implements Restorable {
         new Request.Call(submission.spec().name(), ServedTable.serviceName("counts"), requests),
         reply -> {
           if (reply instanceof Reply.Served(List<byte[]> replies)) {
+            spoilInput();
             for (int i = 0; i < operations.size(); i++) {
               operations.get(i).check.accept(TableReply.CODEC.decode(replies.get(i)));
             }
@@ -178,6 +199,18 @@ public final class CountersWorkload implements Restorable {
             world.eventQueue().after(SECOND, () -> call(client, operations, then));
           }
         });
+  }
+
+  private void spoilInput() {
+    for (String file : inputFiles) {
+      world.reach("files of a serving job's input lost or changed");
+      if (random.oneIn(2)) {
+        world.shared().lose(file);
+      } else {
+        world.shared().put(file, new byte[] {'1', ' ', '2'});
+      }
+    }
+    inputFiles.clear();
   }
 
   private void finishIfQuiet() {
@@ -227,8 +260,16 @@ public final class CountersWorkload implements Restorable {
   }
 
   @Override
+  public Supplier<Job> code() {
+    return code;
+  }
+
+  @Override
   public boolean exists() {
-    return submission.accepted() && submission.state() != JobState.CANCELLED;
+    // Until it has answered, a backup may hold no input.
+    return submission.accepted()
+        && submission.state() != JobState.CANCELLED
+        && inputFiles.isEmpty();
   }
 
   /** Reads the copy, and sends it every update again: each must then have counted once. */

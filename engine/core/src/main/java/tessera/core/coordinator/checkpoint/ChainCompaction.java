@@ -26,7 +26,8 @@ import tessera.protocol.SavedFileName;
  *
  * <ul>
  *   <li>It is <em>unsafe</em>: it is lost, or has too few copies. No checkpoint may name it, so it
- *       is rewritten at once. This is the only reason that applies to chains that do not last.
+ *       is rewritten at once. This is the only reason that applies to chains that do not last, and
+ *       to a saved input.
  *   <li>It is <em>inherited</em> from an earlier epoch, so its holders may have lost their copies.
  *   <li>It is <em>wasteful</em>: many chains share a file, and one live segment keeps all of it on
  *       disk.
@@ -128,14 +129,17 @@ public record ChainCompaction(
     return wastes.subList(0, needed).stream().map(Waste::file);
   }
 
-  /** The segments of each file that only lasting chains use. No other file can be freed. */
+  /**
+   * The segments of each file that only lasting chains of tables use. No other file can be freed,
+   * but for a saved input, which is too large to be written again without need.
+   */
   private static Map<SavedFileName, List<Use>> uses(Manifest base) {
     Map<SavedFileName, List<Use>> uses = new HashMap<>();
     Set<SavedFileName> fixed = new HashSet<>();
     for (Chain chain : base.chains()) {
       for (int position = 0; position < chain.segments().size(); position++) {
         Manifest.Segment segment = chain.segments().get(position);
-        if (chain.lasting()) {
+        if (chain.lasting() && !chain.isInput()) {
           SegmentRewrite rewrite = new SegmentRewrite(chain.table(), chain.partition(), position);
           uses.computeIfAbsent(segment.file(), _ -> new ArrayList<>())
               .add(new Use(rewrite, segment.bytes()));

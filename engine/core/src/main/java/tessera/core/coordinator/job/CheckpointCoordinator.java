@@ -117,8 +117,9 @@ final class CheckpointCoordinator implements Dataset.Owner {
     currentCut =
         from.map(saved -> new ConsistentCut(saved.round(), restoredHistory()))
             .orElse(ConsistentCut.START);
-    unsaved = false;
-    wanted = false;
+    // The sooner a parsed input is saved, the sooner its files may go.
+    unsaved = metadata.hasUnsavedInput();
+    wanted = unsaved;
     dataset.repairNow(bad);
     maybeBegin(false);
   }
@@ -236,12 +237,20 @@ final class CheckpointCoordinator implements Dataset.Owner {
 
   private void record(Manifest manifest) {
     Runnable answerClients = calls.takeReplies();
+    boolean savesInput = manifest.hasInput() && !metadata.hasSavedInput();
     Term.Changes changes = changeTo(manifest);
+    if (savesInput) {
+      metadata.listing.strip(changes);
+    }
     history.deleteUnusedPages(changes);
     metadata.term.write(
         metadata.job().serves() ? changes : metadata.events.flush(changes),
         () -> {
           announce(manifest, state.committed(now()), slowest);
+          if (savesInput && metadata.ending.get().isEmpty()) {
+            String message = "The job has saved its input, and no longer needs the files";
+            metadata.events.add("note", Field.of("message", message));
+          }
           answerClients.run();
           shared.ifPresent(SharedFiles::sweep);
           maybeBegin(false);

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -146,6 +147,8 @@ final class Epoch {
             metadata.inputs.get(),
             metadata.listing.pages(),
             metadata.listing.isDoubted(),
+            metadata.checkpoint.get().isPresent(),
+            metadata.hasSavedInput(),
             history.size());
     send(new DriverMessage.RunEpoch(barrier.epoch, plan, start));
   }
@@ -194,13 +197,13 @@ final class Epoch {
           send(new DriverMessage.TableOpened(tables.open(open.name(), open.latest())));
       case DriverMessage.Listed listed -> metadata.listing.record(listed.summary(), listed.pages());
       case DriverMessage.Loaded loaded -> loaded(loaded);
+      case DriverMessage.EarlierInputRevised(byte[] earlier) ->
+          metadata.term.write(
+              metadata.inputs.changeTo(metadata.inputs.get().orElseThrow().withEarlier(earlier)));
+      case DriverMessage.FetchInput _ ->
+          restore(EpochMessage.StepKind.FETCH_INPUT, planOf(Manifest.Chain::isInput));
       case DriverMessage.Restore _ ->
-          restore(
-              new RestorePlan(
-                  checkpoints.state.restoring(),
-                  plan.placement(),
-                  executors.addresses(),
-                  /* checksKeys= */ !checkpoints.hasRestored()));
+          restore(EpochMessage.StepKind.RESTORE, planOf(chain -> !chain.isInput()));
       case DriverMessage.Restored(RestorePlan.Result result) -> {
         driverPlace = "the program";
         if (result.isWhole()) {
@@ -263,20 +266,27 @@ final class Epoch {
     }
   }
 
+  private RestorePlan planOf(Predicate<Manifest.Chain> chains) {
+    return new RestorePlan(
+        checkpoints.state.restoring().only(chains),
+        plan.placement(),
+        executors.addresses(),
+        /* checksKeys= */ !checkpoints.hasRestored());
+  }
+
   /** A step runs without a checkpoint too, and then leaves the tables empty. */
-  private void restore(RestorePlan steps) {
+  private void restore(EpochMessage.StepKind kind, RestorePlan steps) {
     stepPlace = "restoring";
     restoring = true;
     run(
-        new DriverMessage.Step(
-            stepPlace, EpochMessage.StepKind.RESTORE, 0, new byte[0], steps.nextCommands()),
+        new DriverMessage.Step(stepPlace, kind, 0, new byte[0], steps.nextCommands()),
         report -> {
           Optional<RestorePlan.Result> result =
               steps.stepDone(Wire.decode(RestorePlan.Result.class, report.report()));
           restoring = false;
           driverBusySinceNanos = now();
           result.ifPresentOrElse(
-              whole -> send(new DriverMessage.RestoreDone(whole)), () -> restore(steps));
+              whole -> send(new DriverMessage.RestoreDone(whole)), () -> restore(kind, steps));
         });
   }
 
@@ -332,12 +342,24 @@ final class Epoch {
   private void loaded(DriverMessage.Loaded loaded) {
     metadata.listing.setDoubted(false);
     List<InputTable.Loaded> inputs = loaded.inputs();
-    var next = new JobMetadata.Inputs(barrier.epoch, inputs, Optional.of(loaded.origin()));
+    byte[] earlier =
+        metadata
+            .inputs
+            .get()
+            .filter(_ -> !loaded.saved().isEmpty() && !metadata.hasSavedInput())
+            .map(JobMetadata.Inputs::earlier)
+            .orElse(new byte[0]);
+    var next =
+        new JobMetadata.Inputs(
+            plan.loadEpoch(), inputs, Optional.of(loaded.origin()), loaded.saved(), earlier);
     Optional<JobMetadata.Inputs> recorded = metadata.inputs.get();
     if (recorded.isPresent()) {
-      // Another jar may declare more tables.
-      if (!recorded.get().origin().equals(next.origin())) {
-        metadata.term.write(metadata.inputs.changeTo(next.inEpoch(recorded.get().epoch())));
+      // Another jar may declare more tables, and an input that was not yet saved has been read
+      // anew.
+      if (!recorded.get().origin().equals(next.origin())
+          || recorded.get().epoch() != next.epoch()
+          || recorded.get().earlier().length != earlier.length) {
+        metadata.term.write(metadata.inputs.changeTo(next));
       }
       return;
     }

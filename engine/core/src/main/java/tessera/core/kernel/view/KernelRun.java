@@ -1,10 +1,12 @@
 package tessera.core.kernel.view;
 
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tessera.core.step.TaskThread;
 import tessera.core.table.OwnedTables;
 import tessera.core.table.access.ThreadContext;
+import tessera.protocol.Placement;
 
 /** One run of a kernel on one partition: what its views work with, and whether they still may. */
 public final class KernelRun {
@@ -37,6 +39,21 @@ public final class KernelRun {
     this.threadContext = threadContext;
     this.illegalCall = illegalCall;
     threadContext.attach(thread);
+  }
+
+  /** For code of the engine that uses an input's view during a load, when there are no tables. */
+  public static KernelRun withoutTables(
+      int partition, TaskThread thread, Placement placement, int worker) {
+    OwnedTables none =
+        new OwnedTables(
+            List.of(),
+            placement,
+            worker,
+            _ -> {
+              throw new IllegalStateException("no table asks for keys");
+            });
+    var context = new ThreadContext(none, placement, worker, thread.index());
+    return new KernelRun(partition, thread, none, context, new IllegalCall());
   }
 
   public int partition() {

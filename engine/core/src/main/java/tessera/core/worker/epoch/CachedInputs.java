@@ -9,11 +9,11 @@ import tessera.api.BadInputException;
 import tessera.api.Output;
 import tessera.core.input.LocalFiles;
 import tessera.core.job.Declarations;
-import tessera.core.job.InputVersions;
-import tessera.core.kernel.InputProvider;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.output.WrittenParts;
 import tessera.core.output.OutputDirectory;
+import tessera.core.saved.InputSaving;
+import tessera.core.saved.WorkerParts;
 import tessera.core.spi.Environment;
 import tessera.core.spi.FileStore;
 import tessera.core.store.DatasetDirectory;
@@ -30,7 +30,7 @@ public record CachedInputs(
     long loadEpoch,
     List<KernelInput> inputs,
     LocalFiles localFiles,
-    InputVersions versions,
+    WorkerParts parts,
     WrittenParts written) {
   /** Keeps what the plan can use of what an earlier epoch cached. On a task. */
   static CachedInputs carriedInto(
@@ -40,26 +40,28 @@ public record CachedInputs(
       return earlier.get();
     } else if (earlier.isPresent()
         && plan.loadEpoch() == epoch
+        && !earlier.get().parts.savesAny()
         && earlier.get().localFiles.failure().isEmpty()) {
       // No load is recorded yet, and this one goes on from whatever earlier ones left.
       CachedInputs kept = earlier.get();
       return new CachedInputs(
-          kept.job, epoch, kept.inputs, kept.localFiles, kept.versions, kept.written);
+          kept.job, epoch, kept.inputs, kept.localFiles, kept.parts, kept.written);
     }
     Declarations job =
         earlier.isPresent() ? earlier.get().job : Declarations.of(plan, environment.jobs());
     checkSameDirectories(job, plan, environment);
     LocalFiles localFiles = new LocalFiles(environment.disk());
-    InputVersions versions = new InputVersions(environment.files(), /* listsAgain= */ true);
+    InputSaving saving = new InputSaving(job, plan, environment);
     List<KernelInput> inputs =
-        new CopyOnWriteArrayList<>(
-            InputProvider.openAll(
-                job,
-                versions.applyTo(environment, OutputDirectory.stagingName(plan.staging())),
-                localFiles));
+        new CopyOnWriteArrayList<>(saving.tables(environment.files(), localFiles));
     earlier.ifPresent(CachedInputs::release);
     return new CachedInputs(
-        job, plan.loadEpoch(), inputs, localFiles, versions, new WrittenParts());
+        job,
+        plan.loadEpoch(),
+        inputs,
+        localFiles,
+        new WorkerParts(saving, localFiles),
+        new WrittenParts());
   }
 
   boolean canBeKeptFor(EpochPlan plan) {
@@ -69,6 +71,7 @@ public record CachedInputs(
   /** Frees the inputs' memory and deletes their files, once no task can touch them. */
   public void release() {
     inputs.clear();
+    parts.closeParser();
     localFiles.close();
   }
 

@@ -33,6 +33,7 @@ import tessera.core.published.WriteStep;
 import tessera.core.rpc.Peers;
 import tessera.core.rpc.RequestClient;
 import tessera.core.rpc.Streams;
+import tessera.core.saved.WorkerParts;
 import tessera.core.shuffle.EpochContext;
 import tessera.core.shuffle.RemoteReads;
 import tessera.core.shuffle.Shuffle;
@@ -40,6 +41,7 @@ import tessera.core.shuffle.StepShuffle;
 import tessera.core.spi.Environment;
 import tessera.core.step.Snapshot;
 import tessera.core.step.Step;
+import tessera.core.store.Manifest;
 import tessera.core.store.WorkerStore;
 import tessera.core.table.KeyRanges;
 import tessera.core.task.Scope;
@@ -224,7 +226,7 @@ public final class WorkerEpoch {
     activity = () -> general;
     stepNumber = command.step();
     Step step = tables.stepFor(command);
-    reads.begin(command.step(), command.kind() == EpochMessage.StepKind.LOAD);
+    reads.begin(command.step(), command.kind().isLoad());
 
     StepShuffle stepShuffle = shuffle.begin(command, step);
     activity = () -> stepShuffle.activity(general);
@@ -294,6 +296,7 @@ public final class WorkerEpoch {
     private final Placement placement = context.plan().placement();
 
     private volatile @Nullable CachedInputs cached;
+    private volatile WorkerParts.@Nullable InEpoch parts;
     private volatile @Nullable Step loading;
     private volatile @Nullable RoundRunner runner;
     private Optional<RowCollector> published = Optional.empty();
@@ -304,6 +307,7 @@ public final class WorkerEpoch {
     void takeOver() throws IOException {
       Optional<CachedInputs> earlier = context.scope().await(inherited);
       cached = CachedInputs.carriedInto(context.plan(), epoch, earlier, environment);
+      parts = cached.parts().enter(context, reads);
       inputsWereKept = earlier.filter(kept -> kept.canBeKeptFor(context.plan())).isPresent();
       var nodes = new KernelInput.Nodes(requests, context.plan().controller());
       inputs().forEach(input -> input.connect(nodes));
@@ -327,7 +331,12 @@ public final class WorkerEpoch {
         }
         case ROUND, QUIET_ROUND -> runner().round(command.common(), own);
         case SHARE -> runner().share(command.input(), command.common());
-        case CHECK_INPUT -> Objects.requireNonNull(cached).versions().step(command.common(), own);
+        case SAVE_INPUT -> {
+          Step step = parts().step(command.common(), own);
+          loading = step;
+          yield step;
+        }
+        case FETCH_INPUT -> new RestoreStep(context, store, parts(), own);
         case COMPARE_VOLUMES -> InputVolumes.step(environment.files().mounts(), command.common());
         case FIND_SCHEMA -> published.orElseThrow().schemaStep();
         case WRITE_TABLE -> new WriteStep(published.orElseThrow(), checkpoints, command.common());
@@ -358,14 +367,19 @@ public final class WorkerEpoch {
           switch (command.kind()) {
             case LOAD -> "loading " + inputs().get(command.input()).name();
             case SEND_AHEAD, CONTINUE_REPORT -> "loading";
-            case RESTORE -> "restoring";
+            case SAVE_INPUT -> "saving its input";
+            case RESTORE, FETCH_INPUT -> "restoring";
             case ROUND, QUIET_ROUND, SHARE -> "starting";
-            case CHECK_INPUT, COMPARE_VOLUMES -> "checking input";
+            case COMPARE_VOLUMES -> "checking input";
             case FIND_SCHEMA, WRITE_TABLE -> "publishing";
           });
     }
 
-    byte[] answer(byte[] request) {
+    byte[] answer(EpochMessage.RemoteRead read) {
+      byte[] request = read.request();
+      if (read.ofSavedInput()) {
+        return parts().answer(request);
+      }
       RoundRunner restored = runner;
       if (restored != null) {
         return restored.answer(request);
@@ -378,8 +392,12 @@ public final class WorkerEpoch {
       List<Snapshot> snapshots = new ArrayList<>();
       // Rewrites go first: their positions are in the chains as the last checkpoint left them.
       for (var rewrite : save.rewrites().getOrDefault(context.self(), List.of())) {
-        snapshots.add(runner().rewrite(rewrite.table(), rewrite.partition(), rewrite.position()));
+        snapshots.add(
+            rewrite.table() >= Manifest.FIRST_INPUT_TABLE
+                ? parts().rewrite(rewrite)
+                : runner().rewrite(rewrite.table(), rewrite.partition(), rewrite.position()));
       }
+      snapshots.addAll(parts().snapshots());
       snapshots.addAll(runner().snapshot());
       // Tables that hold nothing from outside clients could be computed again.
       boolean replaceable = Objects.requireNonNull(cached).job().allServices().isEmpty();
@@ -451,6 +469,10 @@ public final class WorkerEpoch {
     private List<KernelInput> inputs() {
       CachedInputs held = cached;
       return held == null ? List.of() : held.inputs();
+    }
+
+    private WorkerParts.InEpoch parts() {
+      return Objects.requireNonNull(parts, "no parts before the epoch has begun");
     }
 
     private RoundRunner runner() {
