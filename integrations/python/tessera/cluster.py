@@ -30,6 +30,7 @@ class Cluster:
         *arguments: Any,
         name: str | None = None,
         attach: bool = False,
+        rerun: bool = False,
         jar: str | os.PathLike | None = None,
         min_workers: int | None = None,
         checkpoint_every: int | None = None,
@@ -48,10 +49,14 @@ class Cluster:
         :param job: a bundled job's name, or a class in ``jar``
         :param arguments: passed to the job as they are, before the options
         :param attach: return the job called ``name`` if it exists with the same arguments,
-            resuming it if it has failed
+            resuming it if it has failed. If its input has changed or its result is no longer in
+            place, that raises ``Refused``
+        :param rerun: with ``attach``, run such a job again, and replace whichever result is there
         """
         if attach and not name:
             raise ValueError("attach needs a name, to know which job to look for")
+        if rerun and not attach:
+            raise ValueError("rerun needs attach")
         name = name or _default_name(job)
         jar, min_workers, checkpoint_every, checkpoints, partitions, memory = (
             None if value is False else value
@@ -64,6 +69,7 @@ class Cluster:
             "directory": os.getcwd(),
             "submission": str(secrets.randbits(63)),
             "attach": attach,
+            "rerun": rerun or None,
             "min_workers": min_workers,
             "checkpoint_every": checkpoint_every,
             "checkpoints": None if checkpoints is None else _text(checkpoints),

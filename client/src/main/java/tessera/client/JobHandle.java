@@ -52,7 +52,11 @@ public final class JobHandle {
     }
   }
 
-  /** Returns once the job has stopped. */
+  /**
+   * Returns once the job has stopped.
+   *
+   * @throws RequestException if it is too late, because the job has begun to commit its result
+   */
   public void cancel() {
     client.cancel(name, submission);
   }

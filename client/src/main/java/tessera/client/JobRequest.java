@@ -1,6 +1,7 @@
 package tessera.client;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -11,6 +12,8 @@ import tessera.protocol.Locations;
 
 /** A job to submit with {@link Client#run}. Its settings are those of {@code tessera run}. */
 public final class JobRequest {
+  private static final char UNDECODED = 0xfffd;
+
   private final String job;
   private final List<String> options;
   private String name = "";
@@ -20,6 +23,8 @@ public final class JobRequest {
   private String checkpoints = "";
   private int partitions;
   private long memoryBytes = JobSpec.DEFAULT_MEMORY;
+  boolean attaches;
+  boolean reruns;
 
   /**
    * Describes a job with the default settings.
@@ -43,6 +48,22 @@ public final class JobRequest {
   public JobRequest name(String name) {
     this.name = name;
     return this;
+  }
+
+  /**
+   * Makes the request safe to repeat. If a job with this {@link #name} and the same settings
+   * exists, {@link Client#run} returns that, and resumes it if it has failed. It throws {@link
+   * RequestException} if that job's input has changed, or its result is no longer in place.
+   */
+  public JobRequest attach() {
+    attaches = true;
+    return this;
+  }
+
+  /** As {@link #attach}, but runs such a job again, and replaces whichever result is there. */
+  public JobRequest rerun() {
+    reruns = true;
+    return attach();
   }
 
   /** Starts once this many workers have joined. */
@@ -83,15 +104,41 @@ public final class JobRequest {
 
   /** It is the nodes' path, which this process may be unable to encode. */
   private static String absolute(String path) {
-    String whole = path.startsWith("/") ? path : System.getProperty("user.dir") + "/" + path;
+    String whole = path.startsWith("/") ? path : currentDirectory() + "/" + path;
     return whole.replaceAll("/+", "/").replaceFirst("(?<=.)/$", "");
   }
 
+  /**
+   * Without a locale, Java decodes the name as ASCII. The system has its bytes, and a URI shows
+   * them.
+   */
+  private static String currentDirectory() {
+    String decoded = System.getProperty("user.dir");
+    if (decoded.indexOf(UNDECODED) < 0) {
+      return Path.of("").toAbsolutePath().toString();
+    }
+    String name;
+    try {
+      name = Path.of("/proc/self/cwd").toRealPath().toUri().getPath();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    if (name.indexOf(UNDECODED) >= 0) {
+      throw new RequestException(
+          RequestException.Reason.BAD_REQUEST,
+          "the name of the current directory, " + name + ", is not UTF-8; start in another");
+    }
+    return name.substring(0, name.length() - 1);
+  }
+
   JobSpec toSpec() {
+    if (attaches && name.isEmpty()) {
+      throw new IllegalStateException("attach needs a name, to know which job to look for");
+    }
     long submission = new SecureRandom().nextLong();
     String chosen =
         name.isEmpty() ? "%s-%08x".formatted(JobSpec.usualName(job), (int) submission) : name;
-    String directory = Path.of("").toAbsolutePath().toString();
+    String directory = currentDirectory();
     return new JobSpec(
         chosen,
         submission,

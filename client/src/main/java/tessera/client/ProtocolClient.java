@@ -193,7 +193,11 @@ public final class ProtocolClient extends Client {
   @Override
   public JobHandle run(JobRequest request) {
     JobSpec spec = request.toSpec();
-    submit(spec);
+    if (request.attaches) {
+      spec = attach(spec, request.reruns);
+    } else {
+      submit(spec);
+    }
     return new JobHandle(this, spec.name(), spec.submission());
   }
 
@@ -204,10 +208,31 @@ public final class ProtocolClient extends Client {
 
   /** Returns once the job is recorded; it then outlives this client. */
   public void submit(JobSpec spec) {
-    Request submit = new Request.Submit(withVolumes(spec).withJarDigest());
-    while (ask(submit) instanceof Reply.JarMissing) {
+    submit(spec, Request.Submit.Unless.NAME_IS_KEPT);
+  }
+
+  /** The same, unless any other job has its name. Returns whether it was submitted. */
+  public boolean submitIfNameIsFree(JobSpec spec) {
+    return !(submit(spec, Request.Submit.Unless.NAME_IS_USED) instanceof Reply.NameTaken);
+  }
+
+  Reply submit(JobSpec spec, Request.Submit.Unless unless) {
+    Request submit = new Request.Submit(withVolumes(spec).withJarDigest(), unless);
+    Reply reply;
+    while ((reply = ask(submit)) instanceof Reply.JarMissing) {
       JarPart.upload(spec, this::ask);
     }
+    return reply;
+  }
+
+  /** See {@link JobRequest#attach} and {@link JobRequest#rerun}. Returns the job to follow. */
+  public JobSpec attach(JobSpec wanted, boolean rerun) {
+    return new Attach(this, wanted, rerun).orSubmit();
+  }
+
+  /** Why a job that is done has left a table that cannot be read. May wait for some seconds. */
+  public Optional<String> whyUnreadable(JobSpec job, String table) {
+    return Attach.whyUnreadable(this, job, table);
   }
 
   private static JobSpec withVolumes(JobSpec spec) {
@@ -306,7 +331,7 @@ public final class ProtocolClient extends Client {
         .whenCompleteAsync((result, failure) -> {}, callbacks);
   }
 
-  private Reply ask(Request request) {
+  Reply ask(Request request) {
     return await(leader.ask(request, timeout, onBehalfOf));
   }
 

@@ -6,7 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import tessera.cli.command.Json;
 import tessera.cli.operate.StatusJson;
-import tessera.cli.run.Attach;
+import tessera.cli.run.ResumeCommand;
 import tessera.core.job.Arguments;
 import tessera.protocol.Frames;
 import tessera.protocol.JobSpec;
@@ -44,6 +44,7 @@ final class JobEndpoints {
             "directory",
             "submission",
             "attach",
+            "rerun",
             "min_workers",
             "checkpoint_every",
             "checkpoints",
@@ -51,7 +52,9 @@ final class JobEndpoints {
             "memory");
     JobSpec spec = specification(request.name(), body);
     if (body.flag("attach")) {
-      return identify(Attach.orSubmit(request.leader(), spec));
+      return identify(request.leader().attach(spec, body.flag("rerun")));
+    } else if (body.flag("rerun")) {
+      throw ApiException.badRequest("rerun needs attach");
     }
     request.leader().submit(spec);
     return identify(spec);
@@ -114,7 +117,7 @@ final class JobEndpoints {
     Optional<Long> meant = meantBy(request);
     JobSpec spec = request.leader().specification(request.name());
     request.leader().resume(request.name(), meant.orElse(spec.submission()));
-    Attach.requireItsTable(request.leader(), spec);
+    ResumeCommand.requireItsTable(request.leader(), spec);
     return new Json();
   }
 

@@ -89,6 +89,14 @@ public final class RestoreCommand implements Action {
           "For a job: its code, built again for this release. It must declare the same tables.")
   @Nullable Path jar;
 
+  // Lets a jar replace one that no longer runs, or rename a record's fields. Off because a wrong
+  // order then swaps values silently. See journal/decisions/schemas.md.
+  @Option(
+      names = "--unchecked",
+      description =
+          "With --jar: takes your word that it reads the saved bytes rightly, where the backup cannot show that.")
+  boolean unchecked;
+
   @Mixin TransferOptions transfer = new TransferOptions();
 
   /** Whatever {@code restore} does not know may be an option of a frontier. */
@@ -98,6 +106,9 @@ public final class RestoreCommand implements Action {
 
   @Override
   public void perform() throws IOException {
+    if (unchecked && jar == null) {
+      throw new BadInputException("--unchecked needs --jar FILE");
+    }
     BackupDirectory directory = TransferOptions.directoryAt(from);
     long id = new SecureRandom().nextLong();
     try (ProtocolClient client = cluster.connect()) {
@@ -154,6 +165,7 @@ public final class RestoreCommand implements Action {
             : Optional.of(WorkerMemory.parseSize("--memory", memory)),
         arguments.isEmpty() ? Optional.empty() : Optional.of(arguments),
         TransferOptions.resolve("."),
-        jar == null ? Optional.empty() : Optional.of(JobChoice.readJar(jar)));
+        jar == null ? Optional.empty() : Optional.of(JobChoice.readJar(jar)),
+        unchecked);
   }
 }

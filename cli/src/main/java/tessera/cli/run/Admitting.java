@@ -1,6 +1,7 @@
 package tessera.cli.run;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -27,6 +28,20 @@ final class Admitting {
 
   static void submit(ProtocolClient client, JobSpec job) {
     repeat(() -> client.submit(job), () -> whyWaiting(client, job.name()));
+  }
+
+  static boolean submitIfNameIsFree(ProtocolClient client, JobSpec job) {
+    return ask(client, job, () -> client.submitIfNameIsFree(job));
+  }
+
+  static JobSpec attach(ProtocolClient client, JobSpec job, boolean rerun) {
+    return ask(client, job, () -> client.attach(job, rerun));
+  }
+
+  private static <T> T ask(ProtocolClient client, JobSpec job, Supplier<T> request) {
+    List<T> answer = new ArrayList<>();
+    repeat(() -> answer.add(request.get()), () -> whyWaiting(client, job.name()));
+    return answer.getFirst();
   }
 
   static void resume(ProtocolClient client, JobSpec job) {

@@ -6,10 +6,12 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tessera.api.BadInputException;
 import tessera.cli.command.Action;
 import tessera.cli.command.ClusterOption;
 import tessera.cli.command.CommandFailure;
 import tessera.client.ProtocolClient;
+import tessera.core.job.Arguments;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.protocol.Failure;
 import tessera.protocol.JobSpec;
@@ -38,12 +40,36 @@ public final class ResumeCommand implements Action {
     try (ProtocolClient client = ProtocolClient.connect(directory)) {
       JobSpec spec = client.specification(job);
       Admitting.resume(client, spec);
-      Attach.requireItsTable(client, spec);
+      requireItsTable(client, spec);
       if (detach) {
         requireResumable(client, job);
       } else {
         JobFollower.followNamed(directory, client, spec, events);
       }
+    }
+  }
+
+  /**
+   * Throws if the job is done, but the table that it published cannot be read. A later version will
+   * do, since readers are promised only this version or a later one.
+   */
+  public static void requireItsTable(ProtocolClient client, JobSpec job) {
+    Optional<String> table = Arguments.publishedTable(job);
+    if (table.isEmpty()
+        || client.jobs().stream()
+            .noneMatch(each -> each.name().equals(job.name()) && each.state() == JobState.DONE)) {
+      return;
+    } else if (client.publishedTables().stream()
+        .noneMatch(each -> each.name().equals(table.get()))) {
+      throw new BadInputException(
+          "%s is done, but its table %s has been dropped; run the job again"
+              .formatted(job.name(), table.get()));
+    }
+    Optional<String> problem = client.whyUnreadable(job, table.get());
+    if (problem.isPresent()) {
+      throw new Failure.Expected(
+          "%s is done, but %s; start the missing workers, or run the job again"
+              .formatted(job.name(), problem.get()));
     }
   }
 

@@ -15,7 +15,6 @@ import tessera.cli.bundled.JobChoice;
 import tessera.cli.cluster.ThrowawayCluster;
 import tessera.cli.command.Action;
 import tessera.client.ProtocolClient;
-import tessera.client.RequestException;
 import tessera.frontier.Endpoint;
 import tessera.frontier.grpc.FrontierPort;
 import tessera.net.cluster.ClusterDirectory;
@@ -64,8 +63,14 @@ public final class RunCommand implements Action {
   @Option(
       names = "--attach",
       description =
-          "With --name: follows that job if it exists with the same arguments, resuming it if it has failed. Otherwise submits it.")
+          "With --name: follows that job if it exists with the same arguments, resuming it if it has failed. Otherwise submits it. Fails if the job's input has changed, or its result is gone.")
   boolean attach;
+
+  @Option(
+      names = "--rerun",
+      description =
+          "With --attach: runs the job again in those cases, and replaces whichever result is there.")
+  boolean rerun;
 
   // Lets a debugger stop the job's code. Off because it opens two ports without credentials, and
   // silent processes are then not killed; nothing was timed. Turn it on to step through a job on
@@ -97,6 +102,7 @@ public final class RunCommand implements Action {
   @Override
   public void perform() throws IOException {
     refuseIf(attach && name.isEmpty(), "--attach needs --name NAME, to know which job to look for");
+    refuseIf(rerun && !attach, "--rerun needs --attach; without that, a job always runs");
     if (directory == null) {
       runLocally();
     } else {
@@ -147,7 +153,7 @@ public final class RunCommand implements Action {
       }
       JobSpec accepted =
           attach
-              ? Attach.orSubmit(client, job.spec(name, Math.max(1, job.minWorkers)))
+              ? Admitting.attach(client, job.spec(name, Math.max(1, job.minWorkers)), rerun)
               : submit(client);
       if (detach) {
         if (attach) {
@@ -170,21 +176,18 @@ public final class RunCommand implements Action {
 
   /** A name of our own choosing may be taken meanwhile: then try the next. */
   private JobSpec submit(ProtocolClient client) throws IOException {
-    while (true) {
-      String chosen =
-          name.isEmpty() ? freeName(client.status(), JobSpec.usualName(job.choice.code())) : name;
-      try {
-        JobSpec spec = job.spec(chosen, Math.max(1, job.minWorkers));
-        Admitting.submit(client, spec);
-        return spec;
-      } catch (RequestException e) {
-        if (!name.isEmpty()
-            || e.reason() != RequestException.Reason.BAD_REQUEST
-            || client.status().job(chosen).isEmpty()) {
-          throw e;
-        }
-      }
+    int minWorkers = Math.max(1, job.minWorkers);
+    JobSpec spec;
+    if (name.isEmpty()) {
+      do {
+        spec =
+            job.spec(freeName(client.status(), JobSpec.usualName(job.choice.code())), minWorkers);
+      } while (!Admitting.submitIfNameIsFree(client, spec));
+    } else {
+      spec = job.spec(name, minWorkers);
+      Admitting.submit(client, spec);
     }
+    return spec;
   }
 
   private static String freeName(Status status, String usual) {

@@ -2,12 +2,15 @@ package tessera.protocol;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import tessera.internal.Schema;
 
 /**
  * One epoch of a job: who takes part, and who owns what.
  *
  * @param firstRules whether the paths in its arguments are resolved by name alone
  * @param savesInput whether its checkpoints hold its input
+ * @param schemas in which the job has saved its values
  * @param staging the number of the job's claim on its output directory
  * @param controller the leader's address
  * @param executors the job's executor on each member
@@ -21,6 +24,7 @@ public record EpochPlan(
     JobSpec spec,
     boolean firstRules,
     boolean savesInput,
+    Map<String, Schema> schemas,
     long staging,
     String controller,
     List<Member> members,

@@ -120,6 +120,22 @@ public record JobSpec(
     return with(other, partitions, volumes);
   }
 
+  public JobSpec withArguments(List<String> others) {
+    return new JobSpec(
+        name,
+        submission,
+        code,
+        jar,
+        others,
+        directory,
+        minWorkers,
+        checkpointEvery,
+        checkpoints,
+        partitions,
+        memoryBytes,
+        volumes);
+  }
+
   public JobSpec withVolumes(Volumes other) {
     return with(jar, partitions, other);
   }

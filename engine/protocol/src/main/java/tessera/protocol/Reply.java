@@ -35,6 +35,18 @@ public sealed interface Reply {
   /** The whole cluster. */
   record Described(Status status) implements Reply {}
 
+  /** The job was not submitted, and may be under another name. */
+  record NameTaken() implements Reply {}
+
+  /**
+   * What attaching to a job would give.
+   *
+   * @param outdated why that is not the result of its input as it is now
+   * @param table what the job publishes
+   */
+  record ResultChecked(Optional<String> outdated, Optional<String> table, boolean hasOutput)
+      implements Reply {}
+
   /** What was submitted. */
   record Specified(JobSpec spec, boolean hasRelativePaths) implements Reply {}
 

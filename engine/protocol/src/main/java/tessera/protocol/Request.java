@@ -13,7 +13,31 @@ public sealed interface Request {
    * Answered by {@link Reply.Accepted} once the job is recorded, or by {@link Reply.JarMissing}. A
    * jar is named by its digest.
    */
-  record Submit(JobSpec spec) implements Request {}
+  record Submit(JobSpec spec, Unless unless) implements Request {
+    /** When the job is not to be submitted. */
+    public enum Unless {
+      /** Only a job that is running, or holds updates, keeps its name. */
+      NAME_IS_KEPT,
+      /** Any other job has the name. Answered by {@link Reply.NameTaken}. */
+      NAME_IS_USED,
+      /**
+       * The same job has finished, and has been forgotten. Answered by {@link Reply.ResultChecked}.
+       */
+      IT_HAS_RUN
+    }
+
+    public Submit(JobSpec spec) {
+      this(spec, Unless.NAME_IS_KEPT);
+    }
+  }
+
+  /**
+   * Asks whether a job has, or will have, the result of its input as it is now. Answered by {@link
+   * Reply.ResultChecked}.
+   *
+   * @param id is random, and tells a repeat of this request from a later one
+   */
+  record CheckResult(String job, long submission, long id) implements Request {}
 
   /**
    * Asks for a job's events after the one with this serial, 0 for all. Answered by {@link
@@ -257,6 +281,7 @@ public sealed interface Request {
    * @param overwrite whether it may replace a published table
    * @param formerJar the digest of the jar that saved the job, if another replaces it and the
    *     backup does not say what it declared
+   * @param unchecked whether the user vouches for codecs that differ from the saved ones
    */
   record Restore(
       long id,
@@ -265,10 +290,11 @@ public sealed interface Request {
       int offset,
       byte[] backup,
       boolean overwrite,
-      Optional<byte[]> formerJar)
+      Optional<byte[]> formerJar,
+      boolean unchecked)
       implements OfBackups {
     public Restore(long id, String name, String location, byte[] backup, boolean overwrite) {
-      this(id, name, location, 0, backup, overwrite, Optional.empty());
+      this(id, name, location, 0, backup, overwrite, Optional.empty(), false);
     }
   }
 

@@ -245,9 +245,7 @@ class EarlierInputTest {
           var unmarked = was.files().subList(0, was.files().size() - 1);
           byte[] earlier = new EarlierInput(was.loaded(), unmarked, false, was.names()).encode();
           return new BackupContents(
-              new BackupContents.Job(
-                  job.spec(), Optional.of(inputs.withEarlier(earlier)), job.fixedTables()),
-              backup.data());
+              job.with(job.spec(), Optional.of(inputs.withEarlier(earlier))), backup.data());
         });
 
     assertThat(old.failureOf("copy")).contains("development build");

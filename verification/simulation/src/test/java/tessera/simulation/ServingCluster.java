@@ -186,11 +186,17 @@ abstract class ServingCluster {
     /** Those of a restored job. */
     String checkpoints = "";
 
+    boolean unchecked;
+
     /** Replies in place of the cluster's. */
     Optional<Iterator<Reply>> leader = Optional.empty();
 
     void backUp() {
-      run(() -> backups().backUp(11, "job", Request.BackUp.Kind.JOB));
+      backUp(11, "job");
+    }
+
+    void backUp(long id, String job) {
+      run(() -> backups().backUp(id, job, Request.BackUp.Kind.JOB));
     }
 
     void restore(Optional<byte[]> jar) {
@@ -198,13 +204,18 @@ abstract class ServingCluster {
     }
 
     void restore(Optional<byte[]> jar, UnaryOperator<BackupContents> change) {
+      restore(unchecked ? 13 : 12, "copy", jar, change);
+    }
+
+    void restore(long id, String name, Optional<byte[]> jar, UnaryOperator<BackupContents> change) {
       var settings =
-          new BackupClient.JobSettings(1, checkpoints, Optional.empty(), Optional.empty(), "", jar);
+          new BackupClient.JobSettings(
+              1, checkpoints, Optional.empty(), Optional.empty(), "", jar, unchecked);
       run(
           () -> {
             BackupDirectory.Stored stored = backups().directory().verify();
             var changed = new BackupDirectory.Stored(stored.id(), change.apply(stored.backup()));
-            backups().restoreJob(12, "copy", changed, settings);
+            backups().restoreJob(id, name, changed, settings);
           });
     }
 

@@ -3,7 +3,6 @@ package tessera.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.nio.ByteBuffer;
@@ -17,7 +16,6 @@ import java.util.ServiceConfigurationError;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -34,7 +32,6 @@ import tessera.api.Partitioner;
 import tessera.api.Program;
 import tessera.api.PublishedInput;
 import tessera.api.ServedTable;
-import tessera.api.TableReply;
 import tessera.api.TableRequest;
 import tessera.api.Tables;
 import tessera.core.backup.BackupContents;
@@ -456,74 +453,59 @@ class ServingStateTest extends ServingCluster {
   }
 
   /** Such a backup does not say what its job declared, and names each table by its index. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void jarWithTablesInAnotherOrderIsRefusedForABackupOfFormat5(boolean oldJarFailsLater) {
+  @Test
+  void jarWithTablesInAnotherOrderIsRefusedForABackupOfFormat5() {
     serve(this::withNamedTables, List.of());
     terminal.backUp();
     List<String> oldNames = tableNames;
     tableNames = tableNames.reversed();
-    Job old =
-        (tables, options) -> {
-          var program = withTables(tables, oldNames);
-          return oldJarFailsLater ? unlinkable(tables, options) : program;
-        };
 
-    assertThatThrownBy(() -> restoreFormat5InPlaceOf(old))
+    assertThatThrownBy(() -> restoreFormat5InPlaceOf((tables, _) -> withTables(tables, oldNames)))
         .hasMessageContainingAll("BAD_INPUT", "differ between the backup and its code", "table");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void backupOfFormat5IsRestoredWithAJarThatAddsATable(boolean oldJarFails) {
+  @Test
+  void backupOfFormat5IsRestoredWithAJarThatAddsATable() {
     serve(this::withNamedTables, List.of());
     terminal.backUp();
     List<String> oldNames = tableNames;
     tableNames = List.of("counts", "others", "more");
 
-    restoreFormat5InPlaceOf(
-        oldJarFails ? ServingStateTest::unlinkable : (tables, _) -> withTables(tables, oldNames));
+    restoreFormat5InPlaceOf((tables, _) -> withTables(tables, oldNames));
 
     assertThat(get("copy")).isEqualTo(100);
   }
 
-  @Test
-  void backupOfFormat5IsRestoredThoughItsOldJarThrowsAnError() {
+  @ParameterizedTest
+  @ValueSource(strings = {"does not load", "does not link", "throws an error", "exits", "crashes"})
+  void backupOfFormat5WhoseOldJarFailsIsRestoredOnlyOnTheUsersWord(String how) {
     serve(this::withNamedTables, List.of());
     terminal.backUp();
-
-    restoreFormat5InPlaceOf(
-        (_, _) -> {
-          throw new ServiceConfigurationError("a provider that has gone");
-        });
-
-    assertThat(get("copy")).isEqualTo(100);
-  }
-
-  @Test
-  void backupOfFormat5IsRestoredThoughLoadingItsOldJarThrowsAnError() {
-    serve(this::withNamedTables, List.of());
-    terminal.backUp();
-
-    restoreFormat5InPlaceOfWhatLoads(
-        () -> {
-          throw new ServiceConfigurationError("a provider that has gone");
-        });
-
-    assertThat(get("copy")).isEqualTo(100);
-  }
-
-  @Test
-  void backupOfFormat5IsRestoredThoughItsOldJarExits() {
-    serve(this::withNamedTables, List.of());
-    terminal.backUp();
-
-    restoreFormat5InPlaceOf(
+    Job failing =
         (tables, options) -> {
-          endDriver(ProcessExit.Cause.EXITED);
-          return withNamedTables(tables, options);
-        });
+          Program program = withNamedTables(tables, options);
+          switch (how) {
+            case "does not link" -> throw new NoClassDefFoundError("a library that has gone");
+            case "throws an error" ->
+                throw new ServiceConfigurationError("a provider that has gone");
+            default ->
+                endDriver(
+                    how.equals("exits") ? ProcessExit.Cause.EXITED : ProcessExit.Cause.CRASHED);
+          }
+          return program;
+        };
+    Supplier<Job> old =
+        () -> {
+          if (how.equals("does not load")) {
+            throw new ServiceConfigurationError("a provider that has gone");
+          }
+          return failing;
+        };
 
+    assertThatThrownBy(() -> restoreFormat5InPlaceOfWhatLoads(old))
+        .hasMessageContainingAll("BAD_INPUT", "its own jar", "--unchecked");
+    terminal.unchecked = true;
+    restoreFormat5InPlaceOfWhatLoads(old);
     assertThat(get("copy")).isEqualTo(100);
   }
 
@@ -548,80 +530,12 @@ class ServingStateTest extends ServingCluster {
     assertThat(runs[0]).isEqualTo(2);
   }
 
-  @ParameterizedTest
-  @CsvSource({"false, EXITED", "true, EXITED", "false, CRASHED", "true, CRASHED"})
-  void jarIsComparedWithTheTablesThatTheOldJarDeclaresBeforeItExits(
-      boolean reordered, ProcessExit.Cause cause) {
-    serve(this::withNamedTables, List.of());
-    terminal.backUp();
-    List<String> oldNames = tableNames;
-    tableNames = reordered ? tableNames.reversed() : tableNames;
-    Job old =
-        (tables, _) -> {
-          Program program = withTables(tables, oldNames);
-          endDriver(cause);
-          return program;
-        };
-
-    if (reordered) {
-      assertThatThrownBy(() -> restoreFormat5InPlaceOf(old))
-          .hasMessageContainingAll("BAD_INPUT", "differ between the backup and its code", "table");
-    } else {
-      restoreFormat5InPlaceOf(old);
-      assertThat(get("copy")).isEqualTo(100);
-    }
-  }
-
-  @ParameterizedTest
-  @CsvSource({"a, true", "a b, true", "b, false", "b a, false"})
-  void jarIsComparedWithTheSharedValuesThatTheOldJarDeclaresBeforeItFails(
-      String old, boolean fits) {
-    serve(
-        (tables, options) -> {
-          List.of("a", "b").forEach(name -> tables.shared(name, Codec.BYTES));
-          return withNamedTables(tables, options);
-        },
-        List.of());
-    terminal.backUp();
-    Job failing =
-        (tables, options) -> {
-          List.of(old.split(" ")).forEach(name -> tables.shared(name, Codec.BYTES));
-          return unlinkable(tables, options);
-        };
-
-    if (fits) {
-      restoreFormat5InPlaceOf(failing);
-      assertThat(get("copy")).isEqualTo(100);
-    } else {
-      assertThatThrownBy(() -> restoreFormat5InPlaceOf(failing))
-          .hasMessageContaining("shared value");
-    }
-  }
-
   private void endDriver(ProcessExit.Cause cause) {
     world.currentMachine().process().orElseThrow().children().stream()
         .filter(child -> child.job().equals("copy"))
         .findFirst()
         .orElseThrow()
         .end(new ProcessExit(cause, "ended"));
-  }
-
-  /** Nothing then says what the job had declared. */
-  @Test
-  @Tag("known-bug")
-  void jarWithTablesInAnotherOrderIsRefusedThoughTheOldJarNoLongerRuns() {
-    serve(this::withNamedTables, List.of());
-    terminal.backUp();
-    TableReply saved = call("job", new TableRequest.Get(1));
-    tableNames = tableNames.reversed();
-    Runnable restore = () -> restoreFormat5InPlaceOf(ServingStateTest::unlinkable);
-
-    assertThrows(AssertionError.class, () -> assertThatThrownBy(restore::run));
-    assertThat(call("copy", new TableRequest.Get(1))).isNotEqualTo(saved);
-  }
-
-  private static Program unlinkable(Tables tables, Options options) {
-    throw new NoClassDefFoundError("a library that has gone");
   }
 
   private void restoreFormat5InPlaceOf(Job old) {
@@ -636,7 +550,8 @@ class ServingStateTest extends ServingCluster {
         backup -> {
           var job = (BackupContents.Job) withoutOrigin(backup).subject();
           return new BackupContents(
-              new BackupContents.Job(job.spec().withJar(oldJar), job.inputs(), job.fixedTables()),
+              new BackupContents.Job(
+                  job.spec().withJar(oldJar), job.inputs(), job.fixedTables(), Optional.empty(), 0),
               backup.data());
         });
   }
@@ -647,8 +562,7 @@ class ServingStateTest extends ServingCluster {
     var then =
         new JobMetadata.Inputs(
             now.epoch(), now.loaded(), Optional.empty(), now.saved(), now.earlier());
-    return new BackupContents(
-        new BackupContents.Job(job.spec(), Optional.of(then), job.fixedTables()), backup.data());
+    return new BackupContents(job.with(job.spec(), Optional.of(then)), backup.data());
   }
 
   @Test

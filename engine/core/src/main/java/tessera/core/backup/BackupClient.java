@@ -18,6 +18,8 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import tessera.api.BadInputException;
 import tessera.api.PublishedInput;
+import tessera.core.driver.RestoreCheck;
+import tessera.core.driver.program.History;
 import tessera.core.health.Symptom;
 import tessera.core.jar.PartialJar;
 import tessera.core.spi.FileStore;
@@ -70,6 +72,8 @@ public record BackupClient(BackupDirectory directory, Session session, Duration 
    * @param jar replaces its jar, and must declare the same tables
    * @param arguments replace its options, which must declare the same tables and no input files
    * @param directory what relative paths among new arguments start from
+   * @param unchecked whether to take the jar where it cannot be compared with the backup, and
+   *     codecs that differ
    */
   public record JobSettings(
       int minWorkers,
@@ -77,14 +81,15 @@ public record BackupClient(BackupDirectory directory, Session session, Duration 
       Optional<Long> memoryBytes,
       Optional<List<String>> arguments,
       String directory,
-      Optional<byte[]> jar) {
+      Optional<byte[]> jar,
+      boolean unchecked) {
     public JobSettings(
         int minWorkers,
         String checkpoints,
         Optional<Long> memoryBytes,
         Optional<List<String>> arguments,
         String directory) {
-      this(minWorkers, checkpoints, memoryBytes, arguments, directory, Optional.empty());
+      this(minWorkers, checkpoints, memoryBytes, arguments, directory, Optional.empty(), false);
     }
   }
 
@@ -188,8 +193,7 @@ public record BackupClient(BackupDirectory directory, Session session, Duration 
       Optional<byte[]> jar = partial.download(session::ask, () -> {});
       if (jar.isPresent()) {
         JobSpec whole = job.spec().withJar(jar.get());
-        return new BackupContents(
-            new BackupContents.Job(whole, job.inputs(), job.fixedTables()), backup.data());
+        return new BackupContents(job.with(whole, job.inputs()), backup.data());
       }
       session.sleep(POLL_INTERVAL);
     }
@@ -199,7 +203,7 @@ public record BackupClient(BackupDirectory directory, Session session, Duration 
   /** Returns once the table is published under the name. */
   public void restoreTable(long id, String name, BackupDirectory.Stored stored, boolean overwrite) {
     PublishedInput.requireValidName(name);
-    new Poller(id, restore(id, name, stored, overwrite, Optional.empty()), () -> {}).await();
+    new Poller(id, restore(id, name, stored, overwrite, Optional.empty(), false), () -> {}).await();
   }
 
   /** Returns once the job is recorded with its checkpoint. It then outlives this client. */
@@ -220,6 +224,15 @@ public record BackupClient(BackupDirectory directory, Session session, Duration 
             settings.checkpoints,
             old.partitions(),
             settings.memoryBytes.orElse(old.memoryBytes()));
+    boolean mustCompare =
+        !Arrays.equals(old.jar(), spec.jar())
+            && stored.backup().data().isPresent()
+            && !settings.unchecked;
+    if (mustCompare
+        && History.decode(stored.backup().manifest().history()).hasStateWithoutSchema()) {
+      throw RestoreCheck.unknown(
+          "no jar can say how the state of its loop was encoded. Restore it without --jar, and back that job up");
+    }
     Optional<DatasetDirectory> shared = DatasetDirectory.shared(directory.files(), spec);
     if (shared.isPresent()) {
       requireKnownPlace(spec.checkpoints(), old);
@@ -228,16 +241,11 @@ public record BackupClient(BackupDirectory directory, Session session, Duration 
     }
     var inputs = job.inputs().filter(_ -> settings.arguments.isEmpty());
     Volumes volumes = Volumes.seenByClient(spec, directory.files().mounts());
-    var subject =
-        new BackupContents.Job(
-            spec.withVolumes(volumes).withJarDigest(), inputs, job.fixedTables());
+    var subject = job.with(spec.withVolumes(volumes).withJarDigest(), inputs);
     var changed =
         new BackupDirectory.Stored(
             stored.id(), new BackupContents(subject, stored.backup().data()));
-    Optional<JobSpec> former =
-        Optional.of(old)
-            .filter(_ -> !Arrays.equals(old.jar(), spec.jar()))
-            .filter(_ -> stored.backup().data().isPresent() && stored.backup().outline().isEmpty());
+    Optional<JobSpec> former = Optional.of(old).filter(_ -> mustCompare && job.schemas().isEmpty());
     Optional<byte[]> formerJar = former.map(each -> each.withJarDigest().jar());
     Runnable upload =
         () ->
@@ -245,7 +253,8 @@ public record BackupClient(BackupDirectory directory, Session session, Duration 
                 .filter(each -> each.jar().length > 0)
                 .ifPresentOrElse(
                     each -> uploadBoth(id, spec, each), () -> JarPart.upload(spec, session::ask));
-    new Poller(id, restore(id, name, changed, false, formerJar), upload).await();
+    new Poller(id, restore(id, name, changed, false, formerJar, settings.unchecked), upload)
+        .await();
   }
 
   /**
@@ -297,7 +306,8 @@ public record BackupClient(BackupDirectory directory, Session session, Duration 
       String name,
       BackupDirectory.Stored stored,
       boolean overwrite,
-      Optional<byte[]> formerJar) {
+      Optional<byte[]> formerJar,
+      boolean unchecked) {
     byte[] backup = Wire.encode(BackupContents.class, stored.backup());
     String location = directory.dataLocation(stored.id());
     return () -> {
@@ -311,7 +321,7 @@ public record BackupClient(BackupDirectory directory, Session session, Duration 
       }
       byte[] rest = Arrays.copyOfRange(backup, offset, backup.length);
       return session.ask(
-          new Request.Restore(id, name, location, offset, rest, overwrite, formerJar));
+          new Request.Restore(id, name, location, offset, rest, overwrite, formerJar, unchecked));
     };
   }
 

@@ -4,10 +4,12 @@ import java.util.Map;
 import java.util.Optional;
 import tessera.core.job.Origin;
 import tessera.core.job.Outline;
+import tessera.core.job.Schemas;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.store.Manifest;
 import tessera.core.upgrade.Format8;
 import tessera.protocol.JobSpec;
+import tessera.protocol.Since;
 import tessera.protocol.TableInfo;
 
 /**
@@ -25,10 +27,19 @@ public record BackupContents(Subject subject, Optional<Manifest> data) {
    *
    * @param spec with the number of partitions that the job has, if it has started
    * @param fixedTables the published tables that it reads at one version; 0 if there was none
+   * @param lastTableVersion no less than any version that it has seen of a table that it follows
    */
   public record Job(
-      JobSpec spec, Optional<JobMetadata.Inputs> inputs, Map<String, Long> fixedTables)
-      implements Subject {}
+      JobSpec spec,
+      Optional<JobMetadata.Inputs> inputs,
+      Map<String, Long> fixedTables,
+      @Since(9) Optional<Schemas> schemas,
+      @Since(9) long lastTableVersion)
+      implements Subject {
+    public Job with(JobSpec otherSpec, Optional<JobMetadata.Inputs> otherInputs) {
+      return new Job(otherSpec, otherInputs, fixedTables, schemas, lastTableVersion);
+    }
+  }
 
   /** A version of a published table, with the files that its job's program wrote. */
   public record Table(TableInfo info, Map<String, byte[]> files) implements Subject {}
@@ -54,7 +65,13 @@ public record BackupContents(Subject subject, Optional<Manifest> data) {
   BackupContents converted() {
     Subject now =
         switch (subject) {
-          case Job job -> new Job(job.spec, job.inputs.map(Format8::convert), job.fixedTables);
+          case Job job ->
+              new Job(
+                  job.spec,
+                  job.inputs.map(Format8::convert),
+                  job.fixedTables,
+                  job.schemas,
+                  Format8.LAST_TABLE_VERSION);
           case Table table ->
               new Table(
                   Format8.withColumnsAmong(table.files, table.info),

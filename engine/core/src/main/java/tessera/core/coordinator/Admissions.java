@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tessera.core.coordinator.job.StorageCleanup;
 import tessera.core.driver.DriverMessage;
+import tessera.core.driver.RestoreCheck;
 import tessera.core.health.Fate;
 import tessera.core.metadata.Term;
 import tessera.core.process.ProcessPool;
@@ -129,10 +130,6 @@ final class Admissions {
     /** Whether the driver is done with the new jar of a restore, and runs the backup's own. */
     private boolean inFormerJar;
 
-    private final List<ProcessExit> formerJarCrashes = new ArrayList<>();
-    private boolean formerJarExits;
-    private Optional<String> formerJarMisfit = Optional.empty();
-
     Attempt(JobSpec spec, Applicant applicant) {
       this.spec = spec;
       this.applicant = applicant;
@@ -151,12 +148,9 @@ final class Admissions {
       switch (Wire.decode(DriverMessage.ToLeader.class, bytes)) {
         case DriverMessage.Note(String message) -> waitingFor = message;
         case DriverMessage.MayRunFormerJar _ -> {
-          inFormerJar = !formerJarExits;
-          tellAboutFormerJar();
-        }
-        case DriverMessage.FormerJarDiffers(String misfit) -> {
-          formerJarMisfit = Optional.of(formerJarMisfit.orElse(misfit));
-          tellAboutFormerJar();
+          inFormerJar = true;
+          driver.send(
+              Wire.encode(DriverMessage.ToDriver.class, new DriverMessage.FormerJarNoted()));
         }
         case DriverMessage.Claiming(String staging) -> {
           releaseClaim();
@@ -183,11 +177,6 @@ final class Admissions {
       }
     }
 
-    private void tellAboutFormerJar() {
-      var known = new DriverMessage.FormerJar(formerJarExits, formerJarMisfit);
-      driver.send(Wire.encode(DriverMessage.ToDriver.class, known));
-    }
-
     private void releaseClaim() {
       claim.ifPresent(StorageCleanup.PendingClaim::release);
       claim = Optional.empty();
@@ -196,22 +185,17 @@ final class Admissions {
     @Override
     public void exited(ProcessExit exit) {
       releaseClaim();
-      boolean crashed = exit.cause() == ProcessExit.Cause.CRASHED;
-      if (inFormerJar && (crashed || exit.cause() == ProcessExit.Cause.EXITED)) {
-        // As if it had thrown: it no longer runs. A kill or one crash says nothing about it, but
-        // Runtime.halt(1) looks like a crash.
-        formerJarExits = !crashed || !mayRetry(formerJarCrashes, exit);
+      exits.add(exit);
+      if (Fate.mayRestartDriver(exits.stream().map(ProcessExit::cause).toList())) {
         driver = startDriver();
-      } else if (mayRetry(exits, exit)) {
-        driver = startDriver();
+      } else if (inFormerJar) {
+        abort(
+            JobState.FAILED,
+            Failure.of(
+                RestoreCheck.unknown("the driver that ran its own jar " + exit.description())));
       } else {
         abort(JobState.FAILED, exit.toFailure(exit.describe("declare", "the driver")));
       }
-    }
-
-    private static boolean mayRetry(List<ProcessExit> earlier, ProcessExit exit) {
-      earlier.add(exit);
-      return Fate.mayRestartDriver(earlier.stream().map(ProcessExit::cause).toList());
     }
 
     void abort(JobState state, Failure failure) {

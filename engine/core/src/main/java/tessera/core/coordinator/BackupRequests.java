@@ -305,12 +305,14 @@ final class BackupRequests {
       JobSpec spec = metadata.spec();
       int partitions =
           metadata.owners.get().map(owners -> owners.owners().length).orElse(spec.partitions());
-      Map<String, Long> fixedTables =
-          metadata.pins.get().map(JobMetadata.Pins::fixed).orElse(Map.of());
-
+      JobMetadata.Pins pins = metadata.pins.get().orElse(JobMetadata.Pins.NONE);
       BackupContents.Job subject =
           new BackupContents.Job(
-              spec.withPartitions(partitions), metadata.inputs.get(), fixedTables);
+              spec.withPartitions(partitions),
+              metadata.inputs.get(),
+              pins.fixed(),
+              metadata.schemas.get(),
+              catalog.lastVersion() + pins.followedOffset());
       start(new BackupContents(subject, checkpoint), Place.ofJob(metadata.id, spec));
     }
 
@@ -537,7 +539,12 @@ final class BackupRequests {
           };
       boolean firstRules = job.inputs().filter(JobMetadata.Inputs::keepsFirstRules).isPresent();
       var input = new DriverMessage.PastInput(firstRules, checkpoint.hasInput());
-      var declared = new DriverMessage.Restoring(backup.outline(), request.formerJar());
+      var declared =
+          new DriverMessage.Restoring(
+              backup.outline(),
+              job.schemas().filter(_ -> backup.data().isPresent()),
+              request.formerJar(),
+              request.unchecked());
       submissions.submit(
           job.spec(),
           Optional.of(new Submissions.Restored(dataset.id(), declared, input, state)),
@@ -560,7 +567,7 @@ final class BackupRequests {
       Map<String, Long> versions = new TreeMap<>();
       job.fixedTables()
           .forEach((table, old) -> versions.put(table, old > 0 ? latestVersion(table) : 0));
-      metadata.pins.set(new JobMetadata.Pins(versions), changes);
+      metadata.pins.set(new JobMetadata.Pins(versions, job.lastTableVersion()), changes);
     }
 
     private void recordTable(BackupContents.Table table, Manifest manifest) {

@@ -42,14 +42,36 @@ record JobRequests(Scheduler scheduler, Jobs jobs, Submissions submissions) {
     return Reply.badInput("there is no job named " + name + "; status lists them");
   }
 
+  void submit(Request.Submit request, Consumer<Reply> client) {
+    JobSpec spec = request.spec();
+    List<Long> named = submissionsNamed(spec.name());
+    Optional<Reply> instead =
+        switch (request.unless()) {
+          case NAME_IS_KEPT -> Optional.empty();
+          case NAME_IS_USED ->
+              named.stream().anyMatch(other -> other != spec.submission())
+                  ? Optional.of(new Reply.NameTaken())
+                  : Optional.empty();
+          case IT_HAS_RUN ->
+              named.contains(spec.submission())
+                  ? Optional.empty()
+                  : submissions.forgottenResults.check(spec);
+        };
+    instead.ifPresentOrElse(client, () -> submissions.submit(spec, Optional.empty(), client));
+  }
+
+  /** That of the job with the name, and then of one that is being admitted under it. */
+  private List<Long> submissionsNamed(String name) {
+    return Stream.concat(
+            jobs.named(name).map(job -> job.metadata().spec()).stream(),
+            submissions.open().filter(spec -> spec.name().equals(name)))
+        .map(JobSpec::submission)
+        .toList();
+  }
+
   /** Does not wait for an admission, since one that hangs must be identified to be cancelled. */
   Reply identify(String name) {
-    List<Long> found =
-        Stream.concat(
-                jobs.named(name).map(job -> job.metadata().spec()).stream(),
-                submissions.open().filter(spec -> spec.name().equals(name)))
-            .map(JobSpec::submission)
-            .toList();
+    List<Long> found = submissionsNamed(name);
     if (found.isEmpty()) {
       found = submissions.admissions.lastAborted(name).stream().toList();
     }

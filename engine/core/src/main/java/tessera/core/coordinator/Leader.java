@@ -71,6 +71,7 @@ final class Leader {
   private final HeartbeatRelaySelection relaySelection;
   private final LeadershipCheck leadershipCheck;
   private final JobRequests jobRequests;
+  private final ResultChecks resultChecks;
   private final TableRequests tables;
   private final StatusReporter reporter;
 
@@ -116,6 +117,7 @@ final class Leader {
     backups = new BackupRequests(term, clock, store, catalog, health, jobs, submissions);
     leadershipCheck = new LeadershipCheck(term);
     jobRequests = new JobRequests(environment.scheduler(), jobs, submissions);
+    resultChecks = new ResultChecks(environment, catalog, submissions);
     var shards = new ShardClient(environment.scheduler(), node.peers.requests, store::suspect);
     tables = new TableRequests(catalog, term, clock, failureDetector, shards);
     revocations = new Revocations(term, environment.network());
@@ -212,7 +214,7 @@ final class Leader {
 
   /** Nothing while it is halted, since it then knows no jobs. */
   Optional<Message.SidecarJobs> sidecarJobs() {
-    // An earlier build may have accepted two jobs for one port. The older keeps it.
+    // Of two stored jobs that have one port, the older keeps it.
     Set<Long> ports = new HashSet<>();
     List<JobSpec> specs =
         jobs.underWay()
@@ -314,7 +316,10 @@ final class Leader {
   private void dispatch(Request request, Consumer<Reply> client) {
     switch (request) {
       case Request.Describe _ -> client.accept(new Reply.Described(reporter.status()));
-      case Request.Submit(JobSpec spec) -> submissions.submit(spec, Optional.empty(), client);
+      case Request.Submit submit -> jobRequests.submit(submit, client);
+      case Request.CheckResult check ->
+          jobRequests.withJob(
+              check.job(), client, job -> client.accept(resultChecks.answer(check, job)));
       case Request.Watch watch -> jobRequests.watch(watch, client);
       case Request.Cancel cancel -> jobRequests.cancel(cancel, client);
       case Request.PutJar put -> jars.put(put.part(), client);
@@ -351,6 +356,7 @@ final class Leader {
   void close() {
     term.end();
     submissions.close();
+    resultChecks.close();
     jobs.close();
     leadershipCheck.close();
   }

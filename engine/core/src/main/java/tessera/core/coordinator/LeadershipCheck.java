@@ -54,7 +54,7 @@ final class LeadershipCheck {
    */
   private static boolean mayBeStale(Request request, Reply reply) {
     return switch (reply) {
-      case Reply.Refused _, Reply.Tables _, Reply.VersionGone _ -> true;
+      case Reply.Refused _, Reply.ResultChecked _, Reply.Tables _, Reply.VersionGone _ -> true;
       case Reply.Listed _, Reply.Specified _, Reply.Identified _, Reply.Revoked _ -> true;
       case Reply.Accepted _ -> !(request instanceof Request.Submit);
       case Reply.Progress progress ->

@@ -6,7 +6,6 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tessera.core.task.FairQuota;
 import tessera.protocol.Identity;
-import tessera.protocol.JobSpec;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.protocol.spi.Network.Connection;
@@ -112,7 +111,8 @@ final class OpenRequests {
   private static boolean hasLongText(Request request) {
     return switch (request) {
       case Request.Call call -> isLong(call.job(), call.service());
-      case Request.Submit(JobSpec spec) -> isLong(spec.name());
+      case Request.Submit submit -> isLong(submit.spec().name());
+      case Request.CheckResult check -> isLong(check.job());
       case Request.Watch watch -> isLong(watch.job());
       case Request.Cancel cancel -> isLong(cancel.job());
       case Request.Resume resume -> isLong(resume.job());

@@ -15,7 +15,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import tessera.api.BadInputException;
 import tessera.core.coordinator.catalog.Catalog;
 import tessera.core.coordinator.job.JobRun;
 import tessera.core.coordinator.job.Jobs;
@@ -93,6 +92,8 @@ final class Submissions {
   /** The jobs whose {@code declare} is running, or never returned. */
   final Admissions admissions;
 
+  final ForgottenResults forgottenResults;
+
   private final Environment environment;
   private final Term term;
   private final Store store;
@@ -140,6 +141,7 @@ final class Submissions {
     this.store = store;
     this.catalog = catalog;
     this.jobs = jobs;
+    forgottenResults = new ForgottenResults(term);
     erased = new MetadataEntry<>(term, "erased-jobs", ErasedJobs.class);
     cancelled = new MetadataEntry<>(term, "cancelled-submissions", ErasedJobs.class);
     restoredTables = new MetadataEntry<>(term, "restored-tables", ErasedJobs.class);
@@ -363,20 +365,12 @@ final class Submissions {
   }
 
   /** What a failed job would publish over if it went on, unless that came from an earlier job. */
-  private Optional<TableInfo> laterVersionOfTable(JobMetadata job) {
+  Optional<TableInfo> laterVersionOfTable(JobMetadata job) {
     if (job.publication.get().isPresent()) {
       // It has published already.
       return Optional.empty();
     }
-    Optional<String> table;
-    try {
-      table =
-          new Arguments(job.spec().arguments(), job.spec().directory()).optionalText("--publish");
-    } catch (BadInputException _) {
-      // A flag of the job's own.
-      return Optional.empty();
-    }
-    return table
+    return Arguments.publishedTable(job.spec())
         .flatMap(name -> catalog.latestWrittenAfter(name, job.id))
         .filter(
             version -> jobs.named(version.job()).filter(by -> by.metadata().id < job.id).isEmpty());
@@ -515,6 +509,7 @@ final class Submissions {
     JobMetadata.Submitted submitted = admitted.job();
     metadata.submitted.set(submitted, changes);
     admitted.context().ifPresent(context -> metadata.context.set(context, changes));
+    metadata.schemas.set(admitted.schemas(), changes);
     restored.ifPresent(saved -> saved.state.accept(metadata, changes));
     pinTables(admitted.tables(), metadata, changes);
     unlisted.add(metadata);
@@ -522,6 +517,9 @@ final class Submissions {
 
     for (JobRun job : forgotten) {
       reserved.add(job.name());
+      if (job.state() == JobState.DONE && !job.name().equals(submitted.spec().name())) {
+        forgottenResults.add(job.metadata().job(), changes);
+      }
       job.erase(changes);
       append(erased, new Erased(job.name(), job.metadata().spec().submission()), changes);
       changes.then(
@@ -549,7 +547,8 @@ final class Submissions {
       }
     }
     if (!tables.isEmpty() && metadata.inputs.get().isEmpty()) {
-      metadata.pins.set(new JobMetadata.Pins(versions), changes);
+      metadata.pins.set(
+          metadata.pins.get().orElse(JobMetadata.Pins.NONE).withVersions(versions), changes);
     }
   }
 

@@ -18,7 +18,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tessera.api.BadInputException;
 import tessera.api.Input;
-import tessera.api.Job;
 import tessera.api.Output;
 import tessera.api.Partitioner;
 import tessera.api.PublishedInput;
@@ -26,7 +25,7 @@ import tessera.core.health.Retries;
 import tessera.core.job.Arguments;
 import tessera.core.job.Declarations;
 import tessera.core.job.Glob;
-import tessera.core.job.Outline;
+import tessera.core.job.Schemas;
 import tessera.core.listing.InputVolumes;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.output.Claims;
@@ -68,7 +67,7 @@ public record Admission(Environment environment) {
       try {
         return request.resumed().isPresent()
             ? new DriverMessage.Admitted(
-                readmit(request, claims, leader), Optional.empty(), List.of())
+                readmit(request, claims, leader), Optional.empty(), List.of(), Schemas.NONE)
             : admitNew(request, claims, leader, attempt);
       } catch (IOException | UncheckedIOException e) {
         if (isWrongLocation(e) || attempt == ATTEMPTS) {
@@ -85,12 +84,11 @@ public record Admission(Environment environment) {
     JobSpec spec = request.spec();
     Arguments arguments = argumentsOf(request);
     Declarations job = check(spec, arguments, request, leader);
-    Optional<String> misfit = whyNotFitting(request, Outline.of(job), leader);
-    if (misfit.isPresent()) {
-      throw new BadInputException(
-          "the job's declarations differ between the backup and its code: %s. Keep them in their order, add tables and aggregates only at the end, and add no shared value"
-              .formatted(misfit.get()));
-    }
+    Schemas schemas =
+        request
+            .restored()
+            .map(backup -> RestoreCheck.fit(job, backup, () -> runFormerJar(request, leader)))
+            .orElseGet(() -> Schemas.of(job));
     String location = job.declaredOutput().map(Output::location).orElse("");
     long claim = 0;
     String replaced = "";
@@ -129,35 +127,18 @@ public record Admission(Environment environment) {
             claim,
             !job.allServices().isEmpty(),
             needs),
-        Optional.of(new JobMetadata.Context(arguments.hasRelativePaths(), replaced)),
-        fixedTables(job));
+        Optional.of(
+            new JobMetadata.Context(
+                arguments.hasRelativePaths(), replaced, /* listsInput= */ true)),
+        fixedTables(job),
+        schemas);
   }
 
-  /** Why a restored job cannot go on with what its backup has saved. */
-  private Optional<String> whyNotFitting(
-      DriverMessage.Admit request, Outline outline, LeaderProxy leader) {
-    Optional<byte[]> formerJar = request.restored().flatMap(DriverMessage.Restoring::formerJar);
-    if (formerJar.isEmpty()) {
-      return request
-          .restored()
-          .flatMap(DriverMessage.Restoring::outline)
-          .flatMap(outline::whyNotFitting);
-    }
-    var earlier = (DriverMessage.FormerJar) leader.ask(new DriverMessage.MayRunFormerJar());
-    if (earlier.exits() || earlier.misfit().isPresent()) {
-      return earlier.misfit();
-    }
-    Job former;
-    try {
-      former = environment.jobs().load(request.spec().code(), formerJar.get());
-    } catch (BadInputException | Error _) {
-      // It no longer runs, and only the new jar can read its data.
-      return Optional.empty();
-    }
-    return outline.whyNotReplacing(
-        former,
-        argumentsOf(request),
-        misfit -> leader.ask(new DriverMessage.FormerJarDiffers(misfit)));
+  private Declarations runFormerJar(DriverMessage.Admit request, LeaderProxy leader) {
+    byte[] jar = request.restored().flatMap(DriverMessage.Restoring::formerJar).orElseThrow();
+    leader.ask(new DriverMessage.MayRunFormerJar());
+    return Declarations.of(
+        environment.jobs().load(request.spec().code(), jar), argumentsOf(request));
   }
 
   private static List<DriverMessage.FixedTable> fixedTables(Declarations job) {

@@ -47,7 +47,6 @@ import tessera.protocol.Frames;
 import tessera.protocol.Placement;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
-import tessera.protocol.TableInfo;
 import tessera.protocol.Volumes;
 import tessera.protocol.Wire;
 
@@ -335,7 +334,7 @@ public final class DriverEpoch {
   private Steps stepsOf(StepKind kind, int input) {
     return new Steps() {
       @Override
-      public Optional<TableInfo> openTable(String name, boolean latest) {
+      public OpenedTable openTable(String name, boolean latest) {
         var opened =
             (DriverMessage.TableOpened) leader.ask(new DriverMessage.OpenTable(name, latest));
         return opened.table();

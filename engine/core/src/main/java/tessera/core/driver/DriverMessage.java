@@ -9,6 +9,7 @@ import tessera.core.checkpoint.RestorePlan;
 import tessera.core.driver.program.History;
 import tessera.core.job.Origin;
 import tessera.core.job.Outline;
+import tessera.core.job.Schemas;
 import tessera.core.listing.ListingSummary;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.output.Claims;
@@ -17,19 +18,19 @@ import tessera.core.process.ProcessPool;
 import tessera.core.spi.Launcher;
 import tessera.core.step.InputTable;
 import tessera.core.step.SavedInput;
+import tessera.core.step.Steps;
 import tessera.protocol.EpochMessage;
 import tessera.protocol.EpochPlan;
 import tessera.protocol.Failure;
 import tessera.protocol.JobSpec;
 import tessera.protocol.Request;
-import tessera.protocol.TableInfo;
 
 /**
  * What the leader and a job's driver send each other. A lease of a driver is for one admission or
  * one epoch, so no message needs to say which.
  *
  * <pre>
- * Admit    is answered by [MayRunFormerJar, [FormerJarDiffers...,]]
+ * Admit    is answered by [MayRunFormerJar,]
  *          [Claiming...,] Admitted.
  * RunEpoch is answered by Begin, [Step..., Listed, | FetchInput,] Step..., Loaded, Restore, Restored,
  *          then for each round [TakeCalls,] [AboutToPass,] Step, Reached, and at last Finished.
@@ -93,11 +94,16 @@ public final class DriverMessage {
   }
 
   /**
-   * What a restored job had declared: the backup's word for it, or else the digest of a jar that is
-   * being replaced. Neither is there if nothing was saved, or if the jar stays and the backup does
-   * not say.
+   * What a restored job had declared, as far as its backup says. All is empty if nothing was saved.
+   *
+   * @param formerJar the digest of a jar that is being replaced, if the backup has no schemas
+   * @param unchecked whether the user vouches for codecs that differ
    */
-  public record Restoring(Optional<Outline> outline, Optional<byte[]> formerJar) {}
+  public record Restoring(
+      Optional<Outline> outline,
+      Optional<Schemas> schemas,
+      Optional<byte[]> formerJar,
+      boolean unchecked) {}
 
   /** What the metadata store has of a failed job. */
   public record Resumed(JobMetadata.Submitted job, Optional<Publication> publication) {}
@@ -114,7 +120,7 @@ public final class DriverMessage {
   public record CallsTaken(List<Request.Call> calls, boolean tablesChanged) implements ToDriver {}
 
   /** The version of a published table that the job is to read, if there is one. */
-  public record TableOpened(Optional<TableInfo> table) implements ToDriver {}
+  public record TableOpened(Steps.OpenedTable table) implements ToDriver {}
 
   /** The next entries of the recorded history, encoded; at least one. */
   public record HistoryRead(List<byte[]> entries) implements ToDriver {}
@@ -122,16 +128,8 @@ public final class DriverMessage {
   /** The driver is about to run a backup's own jar, which may end the process. */
   public record MayRunFormerJar() implements ToLeader {}
 
-  /** What that jar has declared so far rules out the new one. */
-  public record FormerJarDiffers(String misfit) implements ToLeader {}
-
-  /**
-   * The answer to {@link MayRunFormerJar} and {@link FormerJarDiffers}.
-   *
-   * @param exits whether that jar has ended an earlier driver
-   * @param misfit the first difference that any driver has reported
-   */
-  public record FormerJar(boolean exits, Optional<String> misfit) implements ToDriver {}
+  /** The answer to {@link MayRunFormerJar}. */
+  public record FormerJarNoted() implements ToDriver {}
 
   /** The driver may make the staging directory that it announced. */
   public record ClaimRecorded() implements ToDriver {}
@@ -141,7 +139,10 @@ public final class DriverMessage {
 
   /** The job may be recorded. */
   public record Admitted(
-      JobMetadata.Submitted job, Optional<JobMetadata.Context> context, List<FixedTable> tables)
+      JobMetadata.Submitted job,
+      Optional<JobMetadata.Context> context,
+      List<FixedTable> tables,
+      Schemas schemas)
       implements ToLeader {}
 
   /** A published table that a job reads at one version. */

@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.api.Options;
 import tessera.core.spi.FileStore;
+import tessera.protocol.JobSpec;
 
 /** A job's options, which remember what was asked of them so that the rest can be refused. */
 public final class Arguments implements Options {
@@ -163,6 +164,16 @@ public final class Arguments implements Options {
   /** Whether any location that the job has asked for depends on the working directory. */
   public boolean hasRelativePaths() {
     return hasRelativePaths;
+  }
+
+  /** The table that a job publishes, without running its code. */
+  public static Optional<String> publishedTable(JobSpec job) {
+    try {
+      return new Arguments(job.arguments(), job.directory()).optionalText("--publish");
+    } catch (BadInputException _) {
+      // A flag of the job's own.
+      return Optional.empty();
+    }
   }
 
   /** A URI as it is, or a path made absolute; only a root ends with a slash. */

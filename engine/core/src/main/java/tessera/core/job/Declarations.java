@@ -43,7 +43,11 @@ public record Declarations(
 
   /** Runs the job's declarations, and refuses options that it does not take. */
   public static Declarations of(Job job, Arguments arguments) {
-    Declarations declared = new Declarer(arguments).declare(job);
+    return of(job, arguments, Schemas.NONE);
+  }
+
+  private static Declarations of(Job job, Arguments arguments, Schemas saved) {
+    Declarations declared = new Declarer(arguments, saved).declare(job);
     arguments.refuseUnused();
     return declared;
   }
@@ -56,13 +60,22 @@ public record Declarations(
   /** The same for the job of an epoch. */
   public static Declarations of(EpochPlan plan, JobLoader loader) {
     JobSpec spec = plan.spec();
-    return of(spec, loader, new Arguments(spec.arguments(), spec.directory(), plan.firstRules()));
+    return of(
+        spec,
+        loader,
+        new Arguments(spec.arguments(), spec.directory(), plan.firstRules()),
+        new Schemas(plan.schemas()));
   }
 
   /** The same, for a caller that then asks the arguments what was read. */
   public static Declarations of(JobSpec spec, JobLoader loader, Arguments arguments) {
+    return of(spec, loader, arguments, Schemas.NONE);
+  }
+
+  private static Declarations of(
+      JobSpec spec, JobLoader loader, Arguments arguments, Schemas saved) {
     try {
-      return of(loader.load(spec.code(), spec.jar()), arguments);
+      return of(loader.load(spec.code(), spec.jar()), arguments, saved);
     } catch (IncompatibleClassChangeError e) {
       throw new Failure.Expected(
           "the job's jar was built for another release of Tessera or of a library (%s); build it again. To keep a serving job's updates, back it up, and restore it with --jar"

@@ -7,7 +7,6 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
@@ -23,6 +22,7 @@ import tessera.api.DoubleTable;
 import tessera.api.Input;
 import tessera.api.Job;
 import tessera.api.Kernel;
+import tessera.api.KeyHash;
 import tessera.api.Keys;
 import tessera.api.Lifetime;
 import tessera.api.LongAggregate;
@@ -63,17 +63,17 @@ final class Declarer implements Tables {
 
   private final Options options;
   private final Set<String> names = new HashSet<>();
-  private final Consumer<Declarer> afterEach;
+  private final Schemas saved;
   private boolean closed;
 
   Declarer(Options options) {
-    this(options, _ -> {});
+    this(options, Schemas.NONE);
   }
 
-  /** The action runs whenever a handle has been added. */
-  Declarer(Options options, Consumer<Declarer> afterEach) {
+  /** Handles get codecs that keep the order of what was saved. */
+  Declarer(Options options, Schemas saved) {
     this.options = options;
-    this.afterEach = afterEach;
+    this.saved = saved;
   }
 
   /**
@@ -87,11 +87,6 @@ final class Declarer implements Tables {
       throw new BadInputException(
           "--publish is for jobs that end by themselves, and this one serves");
     }
-    return declaredWith(program);
-  }
-
-  /** What has been declared so far. */
-  Declarations declaredWith(Program program) {
     return new Declarations(
         program,
         tables,
@@ -134,21 +129,25 @@ final class Declarer implements Tables {
       Partitioner partitioner,
       BinaryOperator<V> merge,
       Lifetime lifetime) {
+    Codec<K> keys = saved.applyTo(Schemas.keysOf(name), keyCodec);
+    Codec<V> values = saved.applyTo(Schemas.valuesOf(name), valueCodec);
+    ToLongFunction<K> place =
+        placement.equals(new KeyHash<>(keyCodec)) ? new KeyHash<>(keys) : placement;
     return add(
         tables,
         name,
-        new ObjectTable<>(
-            tables.size(), name, keyCodec, valueCodec, placement, partitioner, merge, lifetime));
+        new ObjectTable<>(tables.size(), name, keys, values, place, partitioner, merge, lifetime));
   }
 
   @Override
   public <V> ObjectTable<Long, V> objects(
       String name, Keys keys, Codec<V> valueCodec, BinaryOperator<V> merge, Lifetime lifetime) {
+    Codec<V> values = saved.applyTo(Schemas.valuesOf(name), valueCodec);
     return add(
         tables,
         name,
         new ObjectTable<>(
-            tables.size(), name, Codec.LONG, valueCodec, Long::longValue, keys, merge, lifetime));
+            tables.size(), name, Codec.LONG, values, Long::longValue, keys, merge, lifetime));
   }
 
   @Override
@@ -169,12 +168,14 @@ final class Declarer implements Tables {
 
   @Override
   public <T> Aggregate<T> aggregate(String name, Codec<T> codec, BinaryOperator<T> merge) {
-    return add(aggregates, name, new Aggregate<>(aggregates.size(), name, codec, merge));
+    Codec<T> kept = saved.applyTo(Schemas.aggregate(aggregates.size()), codec);
+    return add(aggregates, name, new Aggregate<>(aggregates.size(), name, kept, merge));
   }
 
   @Override
   public <T> Shared<T> shared(String name, Codec<T> codec) {
-    return add(shared, name, new Shared<>(shared.size(), name, codec));
+    Codec<T> kept = saved.applyTo(Schemas.shared(shared.size()), codec);
+    return add(shared, name, new Shared<>(shared.size(), name, kept));
   }
 
   @Override
@@ -196,7 +197,8 @@ final class Declarer implements Tables {
 
   @Override
   public <A> Kernel<A> kernel(String name, Codec<A> argument, Kernel.Body<A> body) {
-    return add(kernels, name, new Kernel<>(kernels.size(), name, argument, body));
+    Codec<A> kept = saved.applyTo(Schemas.argumentOf(name), argument);
+    return add(kernels, name, new Kernel<>(kernels.size(), name, kept, body));
   }
 
   @Override
@@ -302,7 +304,7 @@ final class Declarer implements Tables {
       throw new IllegalArgumentException("the name \"" + name + "\" is declared twice");
     }
     kind.add(handle);
-    afterEach.accept(this);
+
     return handle;
   }
 

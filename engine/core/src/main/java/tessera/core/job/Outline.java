@@ -6,13 +6,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import tessera.api.Aggregate;
 import tessera.api.DoubleTable;
 import tessera.api.Input;
-import tessera.api.Job;
 import tessera.api.Kernel;
 import tessera.api.Keys;
 import tessera.api.LongTable;
@@ -119,38 +117,6 @@ public record Outline(Map<String, List<String>> handles) {
       }
     }
     return Optional.empty();
-  }
-
-  /**
-   * The same, for what another job declares when it is run now. If that fails, what it has declared
-   * until then is compared.
-   *
-   * @param onMisfit is told of a difference before that job goes on, since it may end the process
-   */
-  public Optional<String> whyNotReplacing(
-      Job former, Arguments arguments, Consumer<String> onMisfit) {
-    Declarer declarer =
-        new Declarer(arguments, begun -> whyNotContinuing(begun).ifPresent(onMisfit));
-    try {
-      return whyNotFitting(of(declarer.declare(former)));
-    } catch (Exception | Error _) {
-      return whyNotContinuing(declarer);
-    }
-  }
-
-  /** A difference that no further declaration could mend. */
-  private Optional<String> whyNotContinuing(Declarer declarer) {
-    Outline begun = of(declarer.declaredWith(_ -> {}));
-    Map<String, List<String>> known = new TreeMap<>(handles);
-    List.of(TABLE, LONG_AGGREGATE, DOUBLE_AGGREGATE, AGGREGATE)
-        .forEach(kind -> known.put(kind, begun.of(kind)));
-    // Their number must stay the same, so those that are yet to come are taken to match.
-    for (String kind : List.of(INPUT, SHARED)) {
-      List<String> all = new ArrayList<>(begun.of(kind));
-      of(kind).stream().skip(all.size()).forEach(all::add);
-      known.put(kind, all);
-    }
-    return whyNotFitting(new Outline(known));
   }
 
   private boolean hasMovedAny(String kind, Outline saved) {

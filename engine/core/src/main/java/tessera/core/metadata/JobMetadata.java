@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.core.job.Origin;
+import tessera.core.job.Schemas;
 import tessera.core.output.Publication;
 import tessera.core.spi.JobLoader;
 import tessera.core.step.InputTable;
@@ -54,8 +55,10 @@ public final class JobMetadata {
    *
    * @param hasRelativePaths whether the job takes any of its arguments for a relative path
    * @param replacedOutput identifies the output that the job is to overwrite, or is empty
+   * @param listsInput whether a job that has finished without a listing read no files
    */
-  public record Context(boolean hasRelativePaths, String replacedOutput) {}
+  public record Context(
+      boolean hasRelativePaths, String replacedOutput, @Since(9) boolean listsInput) {}
 
   /**
    * Who had the partitions last, so that a new leader can leave them there.
@@ -102,13 +105,24 @@ public final class JobMetadata {
     }
   }
 
-  /** The versions of published tables that are kept for the job; 0 for one that did not exist. */
-  public record Pins(Map<String, Long> versions) {
+  /**
+   * The versions of published tables that are kept for the job; 0 for one that did not exist.
+   *
+   * @param followedOffset is added to the version that the job sees of a table that it follows. A
+   *     restore sets it to the greatest that the job may have seen, perhaps on another cluster
+   */
+  public record Pins(Map<String, Long> versions, @Since(9) long followedOffset) {
+    public static final Pins NONE = new Pins(Map.of(), 0);
+
     private static final String FOLLOWED = " latest";
 
     /** A job may open one table both at one version and as whichever is latest. */
     public static String keyOf(String table, boolean follows) {
       return follows ? table + FOLLOWED : table;
+    }
+
+    public Pins withVersions(Map<String, Long> others) {
+      return new Pins(others, followedOffset);
     }
 
     /** The tables that the job reads at one version. */
@@ -129,6 +143,7 @@ public final class JobMetadata {
 
   public final MetadataEntry<Submitted> submitted;
   public final MetadataEntry<Context> context;
+  public final MetadataEntry<Schemas> schemas;
   public final MetadataEntry<Owners> owners;
   public final MetadataEntry<MostRoom> mostRoom;
   public final MetadataEntry<Inputs> inputs;
@@ -149,6 +164,7 @@ public final class JobMetadata {
 
     submitted = new MetadataEntry<>(term, SUBMITTED + id, Submitted.class);
     context = new MetadataEntry<>(term, "context-" + id, Context.class);
+    schemas = new MetadataEntry<>(term, "schemas-" + id, Schemas.class);
     owners = new MetadataEntry<>(term, "owners-" + id, Owners.class);
     inputs = new MetadataEntry<>(term, "inputs-" + id, Inputs.class);
     checkpoint = new MetadataEntry<>(term, "checkpoint-" + id, Manifest.class);
@@ -266,7 +282,7 @@ public final class JobMetadata {
 
   /** Drops what only running the job again would need. */
   public void strip(Term.Changes changes) {
-    Stream.of(owners, mostRoom, inputs, pins, checkpoint, publication)
+    Stream.of(schemas, owners, mostRoom, inputs, pins, checkpoint, publication)
         .forEach(entry -> entry.clear(changes));
     historyPages.retain(List.of(), changes);
     listing.strip(changes);

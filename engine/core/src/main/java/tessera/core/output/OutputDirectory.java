@@ -449,21 +449,25 @@ public record OutputDirectory(FileStore files, String location, long claim) {
    * Nothing if {@code _SUCCESS} and all that it lists are this job's; else a message for the user.
    */
   public Optional<String> whyNotPublished() throws IOException {
+    return whyNotInPlace().map(why -> why + "; run the job again");
+  }
+
+  /** The same, without the advice. */
+  public Optional<String> whyNotInPlace() throws IOException {
     Optional<String> text = OutputFiles.read(files, location + "/" + SUCCESS);
     if (text.isEmpty()) {
-      return Optional.of(location + " does not hold this job's output; run the job again");
+      return Optional.of(location + " does not hold this job's output");
     }
     Optional<Marker> marker = Marker.parse(text.get());
     if (marker.isEmpty() || marker.get().claim() != claim) {
       String author =
           marker.map(other -> "another job, named " + other.job()).orElse("another program");
-      return Optional.of(
-          "%s holds the output of %s; run this job again".formatted(location, author));
+      return Optional.of("%s holds the output of %s".formatted(location, author));
     }
     return marker
         .get()
         .firstDamage(files.list(location))
-        .map(damage -> "%s/%s; run the job again".formatted(location, damage));
+        .map(damage -> "%s/%s".formatted(location, damage));
   }
 
   /**

@@ -32,7 +32,8 @@ public final class Permissions {
       case Request.Call call -> onlyReads(call) ? Role.READ : Role.UPDATE;
       // A job's jar and arguments may hold secrets. Clients find the leader by asking for no job.
       case Request.Specify(String job) -> job.isEmpty() ? Role.READ : Role.SUBMIT;
-      case Request.Submit _, Request.Cancel _, Request.Resume _ -> Role.SUBMIT;
+      case Request.Submit _, Request.Cancel _, Request.Resume _, Request.CheckResult _ ->
+          Role.SUBMIT;
       case Request.PutJar _, Request.ReadJar _ -> Role.SUBMIT;
       case Request.Drain _, Request.Revoke _, Request.ListRevoked _ -> Role.NODE;
       case Request.ListTables _,

@@ -9,6 +9,9 @@ import tessera.protocol.TableInfo;
 
 /** How the driver's task runs steps. Each call throws {@link Aborted} if the epoch ends. */
 public interface Steps {
+  /** A published table, if there is one, and the version that the job sees; or else 0. */
+  record OpenedTable(Optional<TableInfo> table, long version) {}
+
   Placement placement();
 
   /**
@@ -41,8 +44,8 @@ public interface Steps {
    *
    * @param latest whether to take the latest again, rather than the one that the first load took
    */
-  default Optional<TableInfo> openTable(String name, boolean latest) {
-    return Optional.empty();
+  default OpenedTable openTable(String name, boolean latest) {
+    return new OpenedTable(Optional.empty(), 0);
   }
 
   /** For a table that is made of several: the same steps, with a byte before each command. */
@@ -70,7 +73,7 @@ public interface Steps {
       }
 
       @Override
-      public Optional<TableInfo> openTable(String name, boolean latest) {
+      public OpenedTable openTable(String name, boolean latest) {
         return all.openTable(name, latest);
       }
 

@@ -21,6 +21,9 @@ import tessera.protocol.Wire;
  * move them to their own, and change nothing that has no such fact inside it.
  */
 public final class Format8 {
+  /** A backup did not say which versions its job had seen. No cluster has published so often. */
+  public static final long LAST_TABLE_VERSION = 1_000_000_000;
+
   private static final byte[] ORIGIN = "Tessera origin\n".getBytes(US_ASCII);
   private static final String COLUMNS = "_columns";
 

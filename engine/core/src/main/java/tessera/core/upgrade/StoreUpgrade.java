@@ -46,7 +46,9 @@ public final class StoreUpgrade {
       // Format 5 has none. Either way --attach neither follows another job nor repeats this one.
       boolean done = job.ending.get().filter(end -> end.state() == JobState.DONE).isPresent();
       job.context.set(
-          new JobMetadata.Context(/* hasRelativePaths= */ !done, UNKNOWN_OUTPUT), changes);
+          new JobMetadata.Context(
+              /* hasRelativePaths= */ !done, UNKNOWN_OUTPUT, /* listsInput= */ false),
+          changes);
     }
     String mostRoom = "most-room-" + job.id;
     job.term

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -22,7 +23,20 @@ class StreamsTest {
 
   private final EpochPlan plan =
       new EpochPlan(
-          1, null, false, false, 0, "leader:1", List.of(), List.of(), new int[0], 0, 1, 1, 1);
+          1,
+          null,
+          false,
+          false,
+          Map.of(),
+          0,
+          "leader:1",
+          List.of(),
+          List.of(),
+          new int[0],
+          0,
+          1,
+          1,
+          1);
   private final List<EpochMessage> delivered = new ArrayList<>();
   private final FakeConnection live = new FakeConnection();
   private final FakeConnection dead = new FakeConnection();

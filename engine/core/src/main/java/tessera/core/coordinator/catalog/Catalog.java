@@ -118,7 +118,9 @@ public final class Catalog {
       BackupContents.Table table,
       Manifest manifest,
       Term.Changes changes) {
-    TableInfo info = table.info().restoredAs(name, intended.lastVersion + 1, origin);
+    // Its readers may have come from the cluster that made the backup.
+    long version = Math.max(intended.lastVersion + 1, table.info().version());
+    TableInfo info = table.info().restoredAs(name, version, origin);
     add(info.withCopies(fewestHolders(manifest)), table.files(), manifest, changes);
   }
 
@@ -158,6 +160,11 @@ public final class Catalog {
     return latestVersion(name)
         .filter(version -> version.manifest().id() > id)
         .map(TableVersion::info);
+  }
+
+  /** The greatest version that any table has had. */
+  public long lastVersion() {
+    return intended.lastVersion;
   }
 
   /** Whether a table has the name, or is about to. */

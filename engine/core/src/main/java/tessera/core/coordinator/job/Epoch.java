@@ -235,10 +235,7 @@ final class Epoch {
       case DriverMessage.Failed failed -> {
         return Optional.of(new Failed(failed.failure()));
       }
-      case DriverMessage.MayRunFormerJar _,
-          DriverMessage.FormerJarDiffers _,
-          DriverMessage.Claiming _,
-          DriverMessage.Admitted _ ->
+      case DriverMessage.MayRunFormerJar _, DriverMessage.Claiming _, DriverMessage.Admitted _ ->
           throw new IllegalStateException("an epoch admits no job");
     }
     return Optional.empty();

@@ -12,6 +12,7 @@ import tessera.core.coordinator.catalog.Catalog;
 import tessera.core.driver.DriverMessage;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.published.WriteStep;
+import tessera.core.step.Steps;
 import tessera.core.store.Dataset;
 import tessera.core.store.Manifest;
 import tessera.core.store.Store;
@@ -50,7 +51,7 @@ final class EpochPublishedTables {
    * because it comes before any write that could depend on it, and before any that could remove the
    * version.
    */
-  Optional<TableInfo> open(String name, boolean latest) {
+  Steps.OpenedTable open(String name, boolean latest) {
     if (latest) {
       followed.add(name);
     }
@@ -60,9 +61,11 @@ final class EpochPublishedTables {
     if (!settled && !isPinnedToLatest(name, latest)) {
       Map<String, Long> next = new TreeMap<>(pins());
       next.put(key, latestVersion(name));
-      metadata.term.write(metadata.pins.changeTo(new JobMetadata.Pins(next)));
+      metadata.term.write(metadata.pins.changeTo(recorded().withVersions(next)));
     }
-    return catalog.info(pins().getOrDefault(key, 0L));
+    Optional<TableInfo> table = catalog.info(pins().getOrDefault(key, 0L));
+    long offset = latest ? recorded().followedOffset() : 0;
+    return new Steps.OpenedTable(table, table.map(info -> info.version() + offset).orElse(0L));
   }
 
   /** Whether a table that the job follows has been published or dropped since it was opened. */
@@ -79,7 +82,11 @@ final class EpochPublishedTables {
   }
 
   private Map<String, Long> pins() {
-    return metadata.pins.get().map(JobMetadata.Pins::versions).orElse(Map.of());
+    return recorded().versions();
+  }
+
+  private JobMetadata.Pins recorded() {
+    return metadata.pins.get().orElse(JobMetadata.Pins.NONE);
   }
 
   /**

@@ -14,6 +14,7 @@ import tessera.core.health.BrokenPaths;
 import tessera.core.health.FailureDetector;
 import tessera.core.health.HealthLedger;
 import tessera.core.health.JobHealth;
+import tessera.core.job.Schemas;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.process.ProcessPool;
@@ -158,6 +159,7 @@ public final class Jobs {
         metadata.spec(),
         metadata.keepsFirstRules(),
         metadata.savesInput(),
+        metadata.schemas.get().orElse(Schemas.NONE).byUse(),
         metadata.job().staging(),
         environment.network().address(),
         owners.members(),

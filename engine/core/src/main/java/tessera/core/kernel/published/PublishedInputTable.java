@@ -43,9 +43,6 @@ final class PublishedInputTable implements KernelInput {
 
   private static final Duration SERVING_PATIENCE = Duration.ofSeconds(3);
 
-  /** {@code version} is the number that the job sees. A restore gives the table another. */
-  private record Opened(Optional<TableInfo> table, long version) {}
-
   private final PublishedInput input;
   private final Scheduler scheduler;
   private volatile @Nullable Nodes nodes;
@@ -63,7 +60,8 @@ final class PublishedInputTable implements KernelInput {
 
   @Override
   public Loaded load(Steps steps, Optional<Loaded> recorded) {
-    Optional<TableInfo> table = steps.openTable(input.table(), followsLatest());
+    Steps.OpenedTable opened = steps.openTable(input.table(), followsLatest());
+    Optional<TableInfo> table = opened.table();
     if (table.isEmpty() && input.mode() == PublishedInput.Mode.REQUIRED) {
       throw new BadInputException(
           TableInfo.noSuchTable(input.table())
@@ -71,8 +69,9 @@ final class PublishedInputTable implements KernelInput {
     }
     // The program may have used the number, and must replay as it first ran.
     Optional<Long> first = recorded.map(loaded -> loaded.counts().get("table_version"));
-    long version = table.map(info -> first.orElse(info.version())).orElse(0L);
-    steps.run(Wire.encode(Opened.class, new Opened(table, version)), Map.of());
+    long version = table.isEmpty() ? 0 : first.orElse(opened.version());
+    steps.run(
+        Wire.encode(Steps.OpenedTable.class, new Steps.OpenedTable(table, version)), Map.of());
     return new Loaded(followsLatest() ? Map.of() : Map.of("table_version", version), new byte[0]);
   }
 
@@ -83,10 +82,11 @@ final class PublishedInputTable implements KernelInput {
 
   @Override
   public Step step(Placement placement, int worker, byte[] common, byte[] own) {
-    Opened opened = Wire.decode(Opened.class, common);
+    Steps.OpenedTable opened = Wire.decode(Steps.OpenedTable.class, common);
     reader =
-        opened.table.map(
-            info -> new TableReader(info, opened.version, Objects.requireNonNull(nodes)));
+        opened
+            .table()
+            .map(info -> new TableReader(info, opened.version(), Objects.requireNonNull(nodes)));
     return Step.reporting(Boolean.class, true, Boolean::logicalAnd);
   }
 

@@ -1,4 +1,4 @@
-package tessera.cli.run;
+package tessera.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,9 +21,11 @@ class AttachTest {
   }
 
   @Test
-  void flagOfTheJobsOwnThatIsNamedPublishNamesNoTable() {
-    assertThat(Attach.tableOf(job("--publish --rounds 3", first))).isEmpty();
-    assertThat(Attach.tableOf(job("--publish ranks", first))).contains("ranks");
+  void jobThatWasRunAgainIsFoundWithoutItsOverwrite() {
+    JobSpec plain = job("--output ranks", first);
+    JobSpec again = job("--output ranks --overwrite", first);
+    assertThat(Attach.isSameJob(again, true, plain)).isTrue();
+    assertThat(Attach.isSameJob(plain, true, again)).isFalse();
   }
 
   private static JobSpec job(String arguments, Path directory) {
