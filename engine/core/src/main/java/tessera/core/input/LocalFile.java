@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -62,7 +63,8 @@ public final class LocalFile implements AutoCloseable {
   private final LocalFiles owner;
   private final Deque<Block<?>> heapBlocks = new ArrayDeque<>();
   private final List<Block<?>> pooledBlocks = new ArrayList<>();
-  private final long poolLimitBytes;
+  private final PagePool pool;
+  private long poolLimitBytes;
   private long heapLimitBytes;
   private volatile LocalDisk.@Nullable File file;
 
@@ -73,7 +75,8 @@ public final class LocalFile implements AutoCloseable {
   private long diskBytes;
   private boolean closed;
 
-  LocalFile(LocalFiles owner, long heapLimitBytes, long poolLimitBytes) {
+  LocalFile(LocalFiles owner, long heapLimitBytes, PagePool pool, long poolLimitBytes) {
+    this.pool = pool;
     this.poolLimitBytes = poolLimitBytes;
     this.owner = owner;
     this.heapLimitBytes = heapLimitBytes;
@@ -95,7 +98,7 @@ public final class LocalFile implements AutoCloseable {
     }
     long ofElements = source.checksum();
     CRC32C stored = new CRC32C();
-    block.pages = poolLimitBytes == 0 ? null : owner.pool.store(source, poolLimitBytes, stored);
+    block.pages = poolLimitBytes == 0 ? null : pool.store(source, poolLimitBytes, stored);
     if (block.pages == null) {
       write(block, source, ofElements);
     } else {
@@ -121,6 +124,30 @@ public final class LocalFile implements AutoCloseable {
       block.onHeap = null;
       heapBytes -= source.byteSize();
     }
+  }
+
+  /**
+   * Moves the blocks in its pool to the disk, where all later ones go too. No other thread may use
+   * the file meanwhile.
+   */
+  public synchronized void leavePool() {
+    poolLimitBytes = 0;
+    for (Block<?> block : pooledBlocks) {
+      if (block.pages != null) {
+        byte[] stored = pool.contents(block.pages);
+        int checksum = block.checksum;
+        write(block, new ArraySlice(stored, 0, stored.length), 0);
+        // It covers the same bytes as before, without the rest of the last page.
+        block.checksum = checksum;
+        block.free();
+      }
+    }
+    pooledBlocks.clear();
+  }
+
+  /** See {@link LocalDisk.File#yieldCache}. */
+  public void yieldCache() {
+    Optional.ofNullable(file).ifPresent(LocalDisk.File::yieldCache);
   }
 
   private void write(Block<?> block, ArraySlice source, long ofElements) {
@@ -218,7 +245,7 @@ public final class LocalFile implements AutoCloseable {
      */
     public void free() {
       if (pages != null) {
-        owner.pool.free(pages);
+        pool.free(pages);
         pages = null;
       }
     }
@@ -250,8 +277,7 @@ public final class LocalFile implements AutoCloseable {
       ArraySlice target = new ArraySlice(into, at, length);
       if (position < 0) {
         CRC32C found = new CRC32C();
-        owner.pool.copy(
-            Objects.requireNonNull(pages, "the block has been freed"), target, false, found);
+        pool.copy(Objects.requireNonNull(pages, "the block has been freed"), target, false, found);
         if (checksum(target.checksum(), found) != checksum) {
           throw owner.failed(
               "read", new IOException("a block in memory does not match its checksum"));

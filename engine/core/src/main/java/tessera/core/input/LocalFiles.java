@@ -25,7 +25,7 @@ public final class LocalFiles implements AutoCloseable {
   /** The free space is looked at each time that so much more has been written. */
   private static final long CHECK_BYTES = 16 << 20;
 
-  final PagePool pool = new PagePool();
+  private final PagePool pool = new PagePool();
   private final AtomicLong writtenBytes = new AtomicLong();
   final LocalDisk disk;
   final Set<LocalFile> open = Collections.synchronizedSet(new LinkedHashSet<>());
@@ -42,7 +42,7 @@ public final class LocalFiles implements AutoCloseable {
 
   /** An empty file whose first blocks stay on the heap instead, up to this many bytes. */
   public LocalFile create(long heapBytes) {
-    return register(new LocalFile(this, Math.min(heapBytes, disk.maxHeapBytes()), 0));
+    return register(new LocalFile(this, Math.min(heapBytes, disk.maxHeapBytes()), pool, 0));
   }
 
   /**
@@ -52,14 +52,9 @@ public final class LocalFiles implements AutoCloseable {
    */
   public List<LocalFile> createSharing(int count, long heapBytes) {
     AtomicLong left = new AtomicLong(heapBytes);
-    return Stream.generate(() -> createSharing(left, heapBytes)).limit(count).toList();
-  }
-
-  /** The same for one more file, which takes what it keeps on the heap from a common count. */
-  public LocalFile createSharing(AtomicLong heapLeft, long mostBytes) {
-    LocalFile file = create(mostBytes);
-    file.share(heapLeft);
-    return file;
+    List<LocalFile> files = Stream.generate(() -> create(heapBytes)).limit(count).toList();
+    files.forEach(file -> file.share(left));
+    return files;
   }
 
   /**
@@ -67,7 +62,12 @@ public final class LocalFiles implements AutoCloseable {
    * files together take less than this many bytes. Reading them always makes a copy.
    */
   public LocalFile createTemporary(long sharedBytes) {
-    return register(new LocalFile(this, 0, Math.min(sharedBytes, disk.maxHeapBytes())));
+    return createIn(pool, sharedBytes);
+  }
+
+  /** The same in a pool of the caller's, for blocks that outlast the temporary ones. */
+  public LocalFile createIn(PagePool pages, long sharedBytes) {
+    return register(new LocalFile(this, 0, pages, Math.min(sharedBytes, disk.maxHeapBytes())));
   }
 
   private LocalFile register(LocalFile file) {

@@ -1,17 +1,21 @@
 package tessera.core.input;
 
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Heap memory for blocks that live only during a load. Each stage frees the pages that it has read,
- * and the next fills them, because touching fresh memory costs more than most stages do. Pages are
- * cut from slabs that are too large for the collector to copy. Safe for any thread.
+ * Heap memory for the blocks of a load. Each stage frees the pages that it has read, and the next
+ * fills them, because touching fresh memory costs more than most stages do. Pages are cut from
+ * slabs that are too large for the collector to copy. Safe for any thread.
  */
-final class PagePool {
+public final class PagePool {
   private static final int PAGE_BYTES = 1 << 10;
   private static final int MIN_SLAB_BYTES = 1 << 16;
 
@@ -31,6 +35,21 @@ final class PagePool {
 
   /** Includes the slabs that are being cleared. */
   private long slabBytes;
+
+  /** Slabs that were dropped, and serve again if they are needed before they are collected. */
+  private final List<WeakReference<byte[]>> dropped = new ArrayList<>();
+
+  /** What it takes of the heap. */
+  public synchronized long bytes() {
+    return slabBytes;
+  }
+
+  /** All bytes of some pages. */
+  byte[] contents(int[] pages) {
+    byte[] bytes = new byte[pages.length * PAGE_BYTES];
+    copy(pages, new ArraySlice(bytes, 0, bytes.length), false, new CRC32C());
+    return bytes;
+  }
 
   /** Copies the bytes into pages, and returns those; or null if the pool would exceed the limit. */
   int @Nullable [] store(ArraySlice source, long limitBytes, CRC32C checksum) {
@@ -74,6 +93,8 @@ final class PagePool {
     usedPages -= pages.length;
     if (usedPages == 0) {
       slabBytes -= Arrays.stream(slabs).mapToLong(slab -> slab.length).sum();
+      dropped.removeIf(each -> each.refersTo(null));
+      Arrays.stream(slabs).forEach(slab -> dropped.add(new WeakReference<>(slab)));
       slabs = new byte[0][];
       free = new int[0];
       freeCount = 0;
@@ -107,11 +128,22 @@ final class PagePool {
         }
         slabBytes += bytes;
       }
-      add(new byte[bytes]);
+      add(takeDropped(bytes).orElseGet(() -> new byte[bytes]));
       return true;
     } finally {
       growing.release();
     }
+  }
+
+  private synchronized Optional<byte[]> takeDropped(int bytes) {
+    for (var each = dropped.iterator(); each.hasNext(); ) {
+      byte[] slab = each.next().get();
+      if (slab != null && slab.length == bytes) {
+        each.remove();
+        return Optional.of(slab);
+      }
+    }
+    return Optional.empty();
   }
 
   private synchronized void add(byte[] slab) {

@@ -65,6 +65,11 @@ public final class WatchedDisk implements LocalDisk {
       }
 
       @Override
+      public void yieldCache() {
+        file.yieldCache();
+      }
+
+      @Override
       public void close() throws IOException {
         open.incrementAndGet();
         try {

@@ -26,5 +26,10 @@ public interface LocalDisk {
 
     /** Fills the buffer, unless the file ends first. */
     void read(long position, ByteBuffer into) throws IOException;
+
+    /**
+     * Says that what it holds will seldom be read, so other files may have its share of the cache.
+     */
+    default void yieldCache() {}
   }
 }

@@ -11,9 +11,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicLong;
 import tessera.core.input.LocalFile;
 import tessera.core.input.LocalFiles;
+import tessera.core.input.PagePool;
 
 /**
  * The results that one worker holds. Safe for any thread.
@@ -32,7 +32,7 @@ final class Results {
   /** By stage, the files that no task is writing. */
   private final Map<Long, Deque<LocalFile>> idle = new HashMap<>();
 
-  private final AtomicLong heapLeft = new AtomicLong();
+  private final PagePool pool = new PagePool();
   private long heapLimit = -1;
 
   Results(LocalFiles localFiles) {
@@ -65,11 +65,10 @@ final class Results {
   synchronized LocalFile takeFile(long stage, long heapBytes) {
     if (heapLimit < 0) {
       heapLimit = heapBytes / HEAP_FRACTION;
-      heapLeft.set(heapLimit);
     }
     LocalFile file = idle.computeIfAbsent(stage, _ -> new ArrayDeque<>()).poll();
     if (file == null) {
-      file = localFiles.createSharing(heapLeft, heapLimit);
+      file = localFiles.createIn(pool, heapLimit);
       files.add(file);
     }
     return file;
@@ -95,28 +94,22 @@ final class Results {
     files.stream().filter(file -> !used.contains(file)).forEach(LocalFile::close);
     files.retainAll(used);
     idle.values().forEach(each -> each.retainAll(used));
-    heapLeft.set(Math.max(0, heapLimit - heapBytes()));
   }
 
-  synchronized long heapBytes() {
-    return files.stream().mapToLong(LocalFile::heapBytes).sum();
+  long heapBytes() {
+    return pool.bytes();
   }
 
   synchronized long diskBytes() {
-    return files.stream().mapToLong(LocalFile::bytes).sum() - heapBytes();
+    return files.stream().mapToLong(LocalFile::bytes).sum();
   }
 
-  /** Only while nobody reads or writes a result. */
-  synchronized void limitHeap(long bytes) {
-    if (bytes >= heapLimit) {
-      return;
+  /** Only while nobody reads or writes a result. The pool can give back only all of its memory. */
+  synchronized void makeWay(long heapBytes) {
+    if (pool.bytes() > heapBytes) {
+      heapLimit = 0;
+      files.forEach(LocalFile::leavePool);
     }
-    heapLimit = bytes;
-    long left = bytes;
-    for (LocalFile file : files) {
-      file.limitHeap(Math.min(left, file.heapBytes()));
-      left -= file.heapBytes();
-    }
-    heapLeft.set(left);
+    files.forEach(LocalFile::yieldCache);
   }
 }

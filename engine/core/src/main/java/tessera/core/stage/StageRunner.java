@@ -84,9 +84,12 @@ public final class StageRunner {
     return results.diskBytes();
   }
 
-  /** Moves results to the disk until no more bytes are on the heap. Nobody may be reading any. */
-  public void limitHeap(long bytes) {
-    results.limitHeap(bytes);
+  /**
+   * Before rounds: leaves the page cache to other files, and moves the results to the disk if they
+   * take more of the heap than this. Nobody may be reading any.
+   */
+  public void makeWay(long heapBytes) {
+    results.makeWay(heapBytes);
   }
 
   private BiFunction<byte[], Placement.Machine, Work> definitionOf(String kind) {

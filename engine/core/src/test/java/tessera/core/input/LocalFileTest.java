@@ -42,6 +42,21 @@ class LocalFileTest {
   }
 
   @Test
+  void blocksThatLeaveTheirPoolAreReadFromTheDiskAndItsMemoryGoes() {
+    PagePool pool = new PagePool();
+    LocalFile file = files.createIn(pool, 4 << 20);
+    LocalFile.Block<long[]> first = file.append(ones(), 0, 77);
+    LocalFile.Block<long[]> second = file.append(ones(), 0, LONGS);
+    assertThat(file.bytes()).isZero();
+
+    file.leavePool();
+
+    assertThat(pool.bytes()).isZero();
+    assertThat(first.read(new long[0])).isEqualTo(Arrays.copyOf(ones(), 77));
+    assertThat(second.read(new long[0])).isEqualTo(ones());
+  }
+
+  @Test
   void wordsThatAreZeroedOnTheirWayToTheDiskAreNoticed() {
     long[] written = ones();
     disk.atEachCall = () -> written[LONGS - 1] = 0;

@@ -150,6 +150,10 @@ public final class UnlinkedFiles implements LocalDisk {
     private final @Nullable AsynchronousFileChannel direct;
     private final AsynchronousFileChannel cached;
     private final BitSet cachedBlocks = new BitSet();
+
+    /** How many of those count against the room. The system evicts the others when it must. */
+    private int permits;
+
     private final Map<Integer, PartialBlock> partialBlocks = new HashMap<>();
 
     OpenFile(Path path, Semaphore cacheRoom) throws IOException {
@@ -201,8 +205,14 @@ public final class UnlinkedFiles implements LocalDisk {
     }
 
     @Override
+    public synchronized void yieldCache() {
+      cacheRoom.release(permits);
+      permits = 0;
+    }
+
+    @Override
     public synchronized void close() throws IOException {
-      cacheRoom.release(cachedBlocks.cardinality());
+      yieldCache();
       cachedBlocks.clear();
       // A full one is still being written.
       partialBlocks.values().stream()
@@ -238,6 +248,7 @@ public final class UnlinkedFiles implements LocalDisk {
       }
       if (!cachedBlocks.get(block) && !partialBlocks.containsKey(block) && cacheRoom.tryAcquire()) {
         cachedBlocks.set(block);
+        permits++;
       }
       return direct == null || cachedBlocks.get(block);
     }

@@ -161,7 +161,7 @@ public final class LocalGraph {
   /** Takes in groups that are complete. */
   public void add(List<PartitionGroup> added) {
     groups.addAll(added);
-    results.limitHeap(makeRoom(0));
+    results.makeWay(makeRoom(0));
     refresh();
   }
 
