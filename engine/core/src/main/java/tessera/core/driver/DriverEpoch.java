@@ -333,6 +333,18 @@ public final class DriverEpoch {
 
   private Steps stepsOf(StepKind kind, int input) {
     return new Steps() {
+      private String place = "loading";
+
+      @Override
+      public void doing(String activity) {
+        place = "loading: " + activity;
+      }
+
+      @Override
+      public void progressed(long parts) {
+        leader.tell(new DriverMessage.LoadProgressed(parts));
+      }
+
       @Override
       public OpenedTable openTable(String name, boolean latest) {
         var opened =
@@ -352,7 +364,7 @@ public final class DriverEpoch {
 
       @Override
       public byte[] run(byte[] common, Map<Integer, byte[]> own) {
-        return leader.run(new Step("loading", kind, input, common, sendAhead(own))).report();
+        return leader.run(new Step(place, kind, input, common, sendAhead(own))).report();
       }
 
       @Override

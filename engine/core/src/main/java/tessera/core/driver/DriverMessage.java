@@ -188,6 +188,9 @@ public final class DriverMessage {
 
   public record TakeCalls() implements ToLeader {}
 
+  /** So many more parts of the load are done, or were found to be. */
+  public record LoadProgressed(long parts) implements ToLeader {}
+
   public record AboutToPass() implements ToLeader {}
 
   /** A barrier. The history is given as its change since the last such message. */

@@ -91,6 +91,7 @@ final class Epoch {
 
   private final long begunNanos;
   private long round;
+  private long loadProgress;
 
   private boolean finished;
 
@@ -218,6 +219,7 @@ final class Epoch {
         checkpoints.calls.take(
             taken -> send(new DriverMessage.CallsTaken(taken, tables.isAnyFollowedOutdated())));
       }
+      case DriverMessage.LoadProgressed(long parts) -> loadProgress += parts;
       case DriverMessage.AboutToPass _ -> nextIsPass = true;
       case DriverMessage.Step step -> requested(step);
       case DriverMessage.Reached reached -> {
@@ -446,6 +448,11 @@ final class Epoch {
   /** The last round to reach its barrier. */
   long round() {
     return round;
+  }
+
+  /** How much of the load the workers are known to have; see {@code Steps.progressed}. */
+  long loadProgress() {
+    return loadProgress;
   }
 
   Optional<Status.OpenStep> openStep() {
