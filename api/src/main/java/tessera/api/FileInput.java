@@ -31,6 +31,37 @@ public record FileInput(
    */
   public record Syntax(String separator, String comment, String headerLine) {
     public static final Syntax USUAL = new Syntax("", "", "");
+
+    private static Syntax from(Options options) {
+      options.describe("--separator", "The character between fields, or tab, space or \\001.");
+      options.describe("--comment", "The character that starts a comment; in text # by default.");
+      Syntax syntax =
+          new Syntax(character(options, "--separator"), character(options, "--comment"), "");
+      if (syntax.comment.matches("\\s")
+          || (!syntax.comment.isEmpty() && syntax.comment.equals(syntax.separator))) {
+        throw new BadInputException(
+            "--comment: expected a character that does not separate fields");
+      }
+      return syntax;
+    }
+
+    private static String character(Options options, String name) {
+      Optional<String> given = options.optionalText(name);
+      String text = given.orElse("");
+      String meant =
+          switch (text) {
+            case "tab", "\\t" -> "\t";
+            case "space" -> " ";
+            case "\\001", "\\x01", "\\" + "u0001" -> "\001";
+            default -> text;
+          };
+      if (given.isPresent() && !meant.matches("[\\p{ASCII}&&[^\\p{Alnum}\"\\r\\n\\x00]]")) {
+        throw new BadInputException(
+            "%s: expected one ASCII character that is no letter, digit, quote or line break, found \"%s\""
+                .formatted(name, text));
+      }
+      return meant;
+    }
   }
 
   /** Whether a text or CSV file starts with a line of column names. */
@@ -80,7 +111,8 @@ public record FileInput(
 
   /**
    * Reads {@code --input}, which may be repeated, {@code --columns}, {@code --header}, {@code
-   * --header-line}, {@code --csv}, {@code --csv-escape} and {@code --max-bad-records}.
+   * --header-line}, {@code --csv}, {@code --csv-escape}, {@code --separator}, {@code --comment} and
+   * {@code --max-bad-records}.
    */
   public static FileInput from(Options options) {
     options.describe("--input", "A file, directory or glob. It may be repeated.");
@@ -104,7 +136,8 @@ public record FileInput(
         Header.from(options),
         options.flag("--csv"),
         options.choice("--csv-escape", "quote", "backslash").equals(Optional.of("backslash")),
-        options.integer("--max-bad-records", 0, Long.MAX_VALUE, 0));
+        options.integer("--max-bad-records", 0, Long.MAX_VALUE, 0),
+        Syntax.from(options));
   }
 
   /** Other files, to be read in the same way. */
@@ -133,13 +166,21 @@ public record FileInput(
    */
   public FileInput withSyntaxOf(FileInput other) {
     return new FileInput(
-        locations, columns, header, other.csv, other.backslashEscapes, maxBadRecords, other.syntax);
+        locations,
+        columns,
+        header,
+        other.csv,
+        other.backslashEscapes,
+        maxBadRecords,
+        new Syntax(other.syntax.separator, other.syntax.comment, syntax.headerLine));
   }
 
   /** How to read a second input that goes with this one, such as a graph's list of vertices. */
   public FileInput auxiliary(String location) {
     Header its = header == Header.PRESENT ? Header.DETECTED : header;
-    return new FileInput(List.of(location), List.of(), its, false, backslashEscapes, maxBadRecords);
+    Syntax shared = new Syntax(syntax.separator, syntax.comment, "");
+    return new FileInput(
+        List.of(location), List.of(), its, false, backslashEscapes, maxBadRecords, shared);
   }
 
   /** The locations, for messages. */

@@ -5,14 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.Row;
 import tessera.jobs.bfs.BreadthFirstSearch;
 import tessera.jobs.pagerank.PageRank;
+import tessera.jobs.paths.Paths;
 import tessera.testkit.JobResult;
 import tessera.testkit.JobTester;
 
@@ -111,5 +117,139 @@ class AskedForTest {
     assertThatThrownBy(() -> rank("latin --ids text --output-format parquet"))
         .hasMessageContainingAll("latin:2", "UTF-8");
     assertThat(rank("latin --ids text").lines()).hasSize(3);
+  }
+
+  @Test
+  void matrixMarketGivesItsVerticesAndMirrorImages() {
+    tester.file(
+        "a.mtx",
+        "%%MatrixMarket matrix coordinate real symmetric\n% a path\n\n5 5 3\n2 1 0.5\n3 1 2\n3 3 7\n");
+    assertThat(tester.run(Paths::new, "--input=a.mtx", "--source=2").lines())
+        .containsExactly("1 0.5", "2 0.0", "3 2.5", "4 Infinity", "5 Infinity");
+    tester.file("plain", "2 1 0.5\n1 2 0.5\n3 1 2\n1 3 2\n3 3 7\n").file("lone", "4\n5\n");
+    assertThat(rank("a.mtx --weighted").lines())
+        .isEqualTo(rank("plain --vertices lone --weighted").lines());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "coordinate pattern general~2 3 1~1 3, a square matrix",
+    "coordinate pattern general~2 2 2~1 2, 1 entries fewer",
+    "coordinate pattern general~2 2 1~0 1, from 1 to 2",
+    "coordinate real skew-symmetric~2 2 1~2 1 1, general or symmetric",
+    "array real general~1 1~1, a coordinate matrix"
+  })
+  void aMatrixThatIsNoWholeGraphIsRefusedWhateverMayBeSkipped(String text, String cause) {
+    tester.file("a.mtx", "%%MatrixMarket matrix " + text.replace('~', '\n'));
+    assertThatThrownBy(() -> rank("a.mtx --max-bad-records 9"))
+        .hasMessageContainingAll("Matrix Market", cause);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ' ',
+      value = {
+        "day=9/part day=10/part changes/day=*",
+        "day=9/part day=10/part changes",
+        "2026-12-31/a 2027-01-01/a changes/*/a",
+        "year=2026/month=12/a year=2027/month=1/a changes",
+        "links-20261231.tsv links-20270101.tsv changes/*.tsv",
+        "night1 night2 changes/night?"
+      })
+  void theChangesOfALaterDayReplaceThoseOfAnEarlier(String earlier, String later, String path) {
+    tester
+        .file("links", "a hub\nb hub\n")
+        .file("changes/" + earlier, "a old\nb kept\n")
+        .file("changes/" + later, "a new\n");
+    assertThat(rank("links --ids text --changes " + path).byKey())
+        .containsOnlyKeys("a", "b", "kept", "new");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ' ',
+      value = {
+        "part-0 part-1 changes/part-*",
+        "nofollow=true/a nofollow=false/a changes/*/",
+        "day=1/000000_0 day=1/000001_0 changes/*/*",
+        "a b changes"
+      })
+  void thePartsOfOneBatchOfChangesAddUp(String one, String other, String path) {
+    tester
+        .file("links", "a hub\n")
+        .file("changes/" + one, "a one\n")
+        .file("changes/" + other, "a other\n");
+    assertThat(rank("links --ids text --changes " + path).byKey())
+        .containsOnlyKeys("a", "one", "other");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ' ',
+      value = {
+        "mon/a tue/a changes/*",
+        "mon.tsv tue.tsv changes/*.tsv",
+        "day=mon/a day=tue/a changes",
+        "day=31-12-2026/a day=01-01-2027/a changes",
+        "day=1/a late changes"
+      })
+  void changesWhoseOrderIsNotClearAreRefused(String one, String other, String path) {
+    tester
+        .file("links", "a hub\n")
+        .file("changes/" + one, "a one\n")
+        .file("changes/" + other, "a other\n");
+    assertThatThrownBy(() -> rank("links --ids text --changes " + path))
+        .hasMessageContaining("its own --changes");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "a\001b\002c c~b\001a~c c\001\\N | --rows",
+        "a\tb,c_c~b\ta~c_c | --rows --separator ,",
+        "{\"url\":\"a\",\"to\":[\"b\",\"c c\"]}~{\"to\":[\"a\"],\"url\":\"b\"}~{\"url\":\"c c\"} | --columns url,to",
+        "{\"url\":\"c c\",\"to\":null}~{\"url\":\"a\",\"to\":[{\"u\":\"b\"},{\"u\":\"x\",\"no\":true},{\"no\":false,\"u\":\"c\\u0020c\"}]}~{\"url\":\"b\",\"to\":[{\"u\":\"a\"}]} | --columns url,to.u --skip-if to.no"
+      })
+  void listsOfTargetsAreSplit(String text, String options) {
+    tester.file("rows", text.replace('~', '\n')).file("plain.tsv", "a\tb\na\tc c\nb\ta\n");
+    assertThat(rank("rows --ids text " + options).lines().toString().replace('_', ' '))
+        .isEqualTo(rank("plain.tsv --ids text").lines().toString());
+  }
+
+  @Test
+  void listsThatWouldNotBeSplitAreRefused() {
+    tester
+        .file("commas", "a,b,c\nb,a\n")
+        .file("colons", "a:b:c\nb:a\n")
+        .file("urls.tsv", "http://a/\thttp://b/|http://c/\n");
+    assertThatThrownBy(() -> rank("commas --ids text --rows"))
+        .hasMessageContaining("--separator ','");
+    assertThatThrownBy(() -> rank("colons --ids text --rows"))
+        .hasMessageContaining("no line has a target");
+    assertThatThrownBy(() -> rank("urls.tsv --ids text")).hasMessageContaining("lists of URLs");
+  }
+
+  @Test
+  void aSpaceInAListOfIdsNeverNamesAnotherPageUnnoticed() {
+    tester.file("links", "a,b\n\"c \",b\nc,b\n").file("bare", "c \n").file("quoted", "\"c \"\n");
+    for (String option : List.of("--removed", "--seeds")) {
+      assertThatThrownBy(() -> rank("links --csv --ids text " + option + " bare"))
+          .hasMessageContainingAll("bare:1", "no space at either end")
+          .hasMessageNotContaining("--max-bad-records");
+    }
+    assertThat(rank("links --csv --ids text --removed quoted --output-format tsv").byKey())
+        .containsOnlyKeys("a", "b", "c");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 4, 9})
+  void aPartOfParquetThatWasCutShortIsRefusedWithoutItsSuffix(int bytes) throws IOException {
+    byte[] part = InputFormatsTest.parquet(Row.Type.INT64, 1, 2);
+    tester.file("links/000000_0", part).file("links/DONE", "");
+    assertThat(rank("links --columns 0,1").lines()).hasSize(2);
+    tester.file("links/000001_0", Arrays.copyOf(part, bytes));
+    assertThatThrownBy(() -> rank("links --columns 0,1 --max-bad-records 9"))
+        .hasMessageContainingAll("000001_0", "damaged Parquet");
   }
 }

@@ -121,7 +121,7 @@ class InputFormatsTest {
     JobResult result =
         tester.run(Components::new, "--input=crawl/day=*/", "--header", "--max-bad-records=5");
     assertThat(result.lines()).hasSize(99);
-    assertThat(result.notes()).hasSize(6).startsWith("Skipped 5 bad records:");
+    assertThat(result.notes()).hasSize(7).contains("Skipped 5 bad records:");
     assertThat(result.notes().getLast()).contains("day=4/edges.csv: byte 8", "\"oops4,1\"");
     assertThatThrownBy(
             () -> tester.run(Components::new, "--input=crawl", "--header", "--max-bad-records=4"))

@@ -271,10 +271,14 @@ class SavedGraphTest {
   }
 
   @Test
-  void aFilterThatCannotApplyIsNoted() {
+  void aFilterThatAppliesOnlyToChangesIsNoted() {
+    tester.file("changes", "1 3 false\n");
     tester.file("links", "1 2\n");
     save("graph", "--input=links");
-    assertThat(tester.run(Components::new, "--input=graph", "--skip-if=nofollow").notes())
+    assertThat(
+            tester
+                .run(Components::new, "--input=graph", "--changes=changes", "--skip-if=2")
+                .notes())
         .anyMatch(note -> note.contains("applies only to its --changes"));
   }
 

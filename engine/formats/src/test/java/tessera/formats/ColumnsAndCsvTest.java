@@ -53,9 +53,10 @@ class ColumnsAndCsvTest {
       value = {
         "a     |                        | from to~1 2        | add --header",
         "a     |                        | 1 2~http://a b     | add --ids text",
-        "a     |                        | 1 2~-1 2           | add --ids text",
-        "a     |                        | 1,2                | add --csv",
-        "a     | --header               | src,dst~1,2        | add --csv",
+        "a     |                        | 1 2~% no           | add --comment '%'",
+        "a     |                        | 1 2~3 4~1,2        | add --csv",
+        "a.csv |                        | 1,2~3,4~5;6        | add --separator ';'",
+        "a     | --header               | u v~1.5 2        | ids that are whole numbers",
         "a     |                        | 1 2 3 4            | with --columns",
         "a.csv |                        | 1,2,anchor         | with --columns",
         "a.csv | --header               | a,b,c,d~1,2,3,4    | --columns A,B",
@@ -195,11 +196,11 @@ class ColumnsAndCsvTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "target,src",
-        "destination,origin",
-        "dst_id,src_id",
-        "toNode,fromNode",
-        "src,weight,target",
+        "idx,u,v",
+        "k,u,v",
+        "date,page,link",
+        "lfd,von,nach",
+        "index,url",
         "weight,u,v",
         "u,cost,v",
         ",u,v",

@@ -29,6 +29,11 @@ class InputFuzzTest {
   private static final Pattern ID = Pattern.compile("[0-9]+");
   private static final Pattern CSV_FIELD =
       Pattern.compile("(?:\"((?:[^\"]++|\"\")*+)\"|([^\",\n]*?))(,|\r?\n)");
+
+  /** Nulls, lists, padding and comments, which the plain parsers of text ids do not know. */
+  private static final Pattern OTHER_MEANING =
+      Pattern.compile("\\\\N|[\\[{]|, |\\A(\u00ef\u00bb\u00bf)?[/;-]");
+
   private static final Pattern NUMBER =
       Pattern.compile("[+-]?([0-9]+\\.?[0-9]*|\\.[0-9]+)([eE][+-]?[0-9]+)?|-?Infinity|NaN");
 
@@ -92,7 +97,10 @@ class InputFuzzTest {
     }
     List<String> links;
     try {
-      links = Read.lines(new OneFile(bytes), "file", 40, Columns.LINKS);
+      links =
+          Read.numbers(
+                  new OneFile(bytes), Read.input("file", "--separator=space"), 40, Columns.LINKS)
+              .lines();
     } catch (BadInputException _) {
       return;
     }
@@ -147,7 +155,11 @@ class InputFuzzTest {
   private static void compareTextIds(
       byte[] bytes, String name, Function<String, List<List<String>>> plainParser)
       throws IOException {
-    if (bytes == null || bytes.length == 0 || bytes.length > 2000 || mayBeAnotherFormat(bytes)) {
+    if (bytes == null
+        || bytes.length == 0
+        || bytes.length > 2000
+        || mayBeAnotherFormat(bytes)
+        || OTHER_MEANING.matcher(new String(bytes, ISO_8859_1)).find()) {
       return;
     }
     String text = new String(bytes, ISO_8859_1).replaceFirst("^\u00ef\u00bb\u00bf", "");
@@ -157,7 +169,12 @@ class InputFuzzTest {
             .filter(fields -> fields.size() >= 2 && fields.get(0) != null && fields.get(1) != null)
             .map(fields -> fields.get(1) + "|" + fields.get(0) + "|1.0")
             .toList();
-    FileInput input = Read.input(name, "--columns=1,0", "--max-bad-records=1M");
+    FileInput input =
+        Read.input(
+            name,
+            "--columns=1,0",
+            "--max-bad-records=1M",
+            name.endsWith(".csv") ? "--separator=," : "--separator=space");
     for (long splitBytes : new long[] {1 << 20, 1 + bytes.length / 5}) {
       Read.Result read = Read.texts(new OneFile(bytes), input, splitBytes);
       assertThat(read.lines()).isEqualTo(expected);
@@ -198,13 +215,17 @@ class InputFuzzTest {
   /** Text that begins with these bytes may be taken for something else, which is not compared. */
   private static boolean mayBeAnotherFormat(byte[] bytes) {
     String head = new String(bytes, 0, Math.min(bytes.length, 2), ISO_8859_1);
-    return head.matches("(?s)[\\x02\\x04\\x1f(ABOS\\x50-\\x5f\\x82\\x89\\xfd-\\xff].*|7z");
+    return head.matches("(?s)[\\x02\\x04\\x1f(ABOS\\x50-\\x5f\\x82\\x89\\xfd-\\xff].*|7z")
+        || new String(bytes, ISO_8859_1)
+            .matches("(?s)(\u00ef\u00bb\u00bf)?(%|\\s*\\{|(\\s|#[^\n]*)*\"[^\"]*\"\\s).*");
   }
 
   private static List<String> outcome(byte[] bytes, long splitBytes, Columns columns)
       throws IOException {
     try {
-      return Read.lines(new OneFile(bytes), "file", splitBytes, columns);
+      return Read.numbers(
+              new OneFile(bytes), Read.input("file", "--separator=space"), splitBytes, columns)
+          .lines();
     } catch (BadInputException e) {
       return List.of(e.getMessage().substring(0, e.getMessage().indexOf(": expected")));
     }
@@ -223,7 +244,7 @@ class InputFuzzTest {
           links.add(link(fields, columns));
         }
       } catch (IllegalArgumentException _) {
-        return List.of("file:" + (i + 1));
+        return List.of("/file:" + (i + 1));
       }
     }
     return links;
@@ -244,10 +265,14 @@ class InputFuzzTest {
     require(count == 2 || count == 3);
     double weight = count == 2 ? 1 : number(fields.get(2)) + 0.0;
     require(Double.isFinite(weight) && (weight >= 0 || columns == Columns.LINKS));
-    return Read.line(columns, id(fields.get(0)), id(fields.get(1)), weight);
+    return Read.line(columns, signedId(fields.get(0)), signedId(fields.get(1)), weight);
   }
 
   private static long signedId(String field) {
+    if (field.matches("-?[0-9]+\\.0+")) {
+      require(Math.abs(Double.parseDouble(field)) < 0x1p53);
+      return signedId(field.substring(0, field.indexOf('.')));
+    }
     return field.matches("-0*[1-9][0-9]*") ? Long.parseLong(field) : id(field);
   }
 

@@ -137,8 +137,8 @@ class ParquetIT {
       delimiter = '|',
       textBlock =
           """
-          SELECT 1 AS source, 2 AS dst                        | expected the columns src and dst
-          SELECT 1 AS src, 2.5 AS dst                         | expected integers in the column "dst"
+          SELECT 1 AS source, 2 AS link                       | expected the columns src and dst
+          SELECT 1 AS src, 2.5 AS dst                         | row 1: expected ids that are whole numbers
           SELECT 1 AS src, 2 AS dst, 3 AS cost                | no column is called weight, but "cost"
           SELECT 1 AS src, 2 AS dst, 0.5 AS km                | no column is called weight, but "km"
           SELECT 1 AS src, 2 AS dst, '3' AS edge_length       | no column is called weight, but

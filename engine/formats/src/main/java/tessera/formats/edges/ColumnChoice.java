@@ -3,13 +3,13 @@ package tessera.formats.edges;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Locale;
+import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.api.BadInputException;
+import tessera.core.spi.InputRules;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.records.Schema;
 import tessera.formats.records.Selection;
@@ -21,25 +21,12 @@ import tessera.formats.records.ValueType;
  * @param requested the user's {@code --columns}, or none
  */
 record ColumnChoice(
-    Schema schema, Columns kind, List<String> requested, boolean textIds, EdgeOptions options) {
-  /** The names of source and target that need no {@code --columns}. */
-  static final List<List<String>> USUAL_NAMES =
-      List.of(List.of("src", "dst"), List.of("source", "target"), List.of("from", "to"));
-
-  /** Weights are sometimes stored as strings, or in types that cannot be read. */
-  private static final Pattern WEIGHT_LIKE =
-      Pattern.compile("(?i)w|wt|.*(weight|cost|dist|length|price|score|value|duration).*");
-
-  private static final Pattern WORD_BOUNDARY = Pattern.compile("[^A-Za-z]+|(?<=[a-z])(?=[A-Z])");
-  private static final Pattern SOURCE_WORD =
-      Pattern.compile("(src|source|from|origin|start)(id|node|url)?");
-  private static final Pattern TARGET_WORD =
-      Pattern.compile("(dst|dest|destination|target|tgt|to|end)(id|node|url)?");
-
-  /** What pandas, R and databases call a column of row numbers. */
-  private static final Pattern ROW_NUMBER =
-      Pattern.compile("(?i)|unnamed.*|index|row.*|(edge.?)?id");
-
+    Schema schema,
+    Columns kind,
+    List<String> requested,
+    boolean textIds,
+    EdgeOptions options,
+    InputRules rules) {
   /** How a line without a header is described in an error. */
   static String layout(Columns kind) {
     return switch (kind) {
@@ -95,16 +82,36 @@ record ColumnChoice(
 
   /** Whether a named column that looks like a weight is left unread. */
   boolean skipsWeight() {
-    boolean third =
-        schema.format() != Schema.Format.PARQUET
-            && schema.fields().size() == 3
-            && !filtered().contains(2);
+    boolean third = !schema.isTyped() && schema.fields().size() == 3 && !filtered().contains(2);
     if (!kind.areEdges() || isTextRows() || hasNumber()) {
       return false;
     }
     String list = schema.field(choose().get(1)).list();
-    return (third && requested.isEmpty() && kind == Columns.LINKS)
+    return (third && requested.isEmpty() && kind == Columns.LINKS && !choose().contains(2))
         || schema.find(list.isEmpty() ? "weight" : list + ".weight").isPresent();
+  }
+
+  /** Tells a user which columns are read as what. */
+  String describe() {
+    if (isTextRows()) {
+      return "each line is a source and its targets";
+    }
+    List<Integer> chosen = choose();
+    List<String> shown =
+        chosen.stream()
+            .map(
+                column ->
+                    schema.hasNames() ? '"' + schema.nameOf(column) + '"' : "column " + column)
+            .toList();
+    String weight =
+        kind != Columns.WEIGHTED_LINKS
+            ? ""
+            : chosen.size() < 3
+                ? ", no weight"
+                : ", weight "
+                    + shown.get(2)
+                    + (schema.hasNames() && !schema.isAbsent(chosen.get(2)) ? "" : " if any");
+    return "source " + shown.get(0) + ", target " + shown.get(1) + weight;
   }
 
   /** The position of a column that a filter reads. */
@@ -119,7 +126,7 @@ record ColumnChoice(
   }
 
   private boolean isTextRows() {
-    boolean rows = options.rows() && kind.areEdges() && schema.format() != Schema.Format.PARQUET;
+    boolean rows = options.rows() && kind.areEdges() && !schema.isTyped();
     if (rows
         && (schema.format() == Schema.Format.CSV
             || !requested.isEmpty()
@@ -167,8 +174,7 @@ record ColumnChoice(
         schema.find("weight").isPresent()
             ? schema.resolve(List.of("weight"))
             : all.stream()
-                .filter(
-                    each -> all.size() == 2 && WEIGHT_LIKE.matcher(schema.nameOf(each)).matches())
+                .filter(each -> all.size() == 2 && EdgeColumnNames.isWeight(schema.nameOf(each)))
                 .toList();
     List<Integer> others = all.stream().filter(each -> !weights.contains(each)).toList();
     OptionalInt id = others.size() == 1 ? OptionalInt.of(others.getFirst()) : schema.find("id");
@@ -188,21 +194,23 @@ record ColumnChoice(
     ValueType type = schema.typeOf(column);
     boolean mayHoldNumber = type.isNumber() || type == ValueType.NESTED || type == ValueType.LIST;
     return !schema.isPandasIndex(column)
-        && (schema.format() != Schema.Format.PARQUET
-            || mayHoldNumber
-            || WEIGHT_LIKE.matcher(schema.nameOf(column)).matches());
+        && !EdgeColumnNames.isRowNumber(schema.nameOf(column))
+        && (!schema.isTyped() || mayHoldNumber || EdgeColumnNames.isWeight(schema.nameOf(column)));
   }
 
   private List<Integer> sourceAndTarget() {
-    for (List<String> names : USUAL_NAMES) {
-      if (names.stream().allMatch(name -> schema.find(name).isPresent())) {
+    for (List<String> names : EdgeColumnNames.USUAL) {
+      if (names.stream().allMatch(schema::stores)) {
         return schema.resolve(names);
       }
     }
-    int width = schema.fields().size();
-    if (schema.format() != Schema.Format.PARQUET
-        && (width == 2 || width == 3)
-        && namesAllowOrder()) {
+    List<String> names = schema.fields().stream().map(Schema.Field::name).toList();
+    Optional<List<Integer>> named = EdgeColumnNames.sourceAndTarget(names);
+    if (named.isPresent() && !rules.isEarlier()) {
+      return named.get();
+    } else if (!schema.isTyped()
+        && (names.size() == 2 || names.size() == 3)
+        && EdgeColumnNames.areInOrder(names, rules)) {
       return List.of(0, 1);
     }
     boolean commas =
@@ -212,33 +220,18 @@ record ColumnChoice(
     throw refusal("expected the columns src and dst, found " + schema + "; " + advice);
   }
 
-  /** Whether nothing in the names speaks against source, target and weight, in that order. */
-  private boolean namesAllowOrder() {
-    boolean three = schema.fields().size() == 3;
-    for (int column = 0; column < schema.fields().size(); column++) {
-      String name = schema.fields().get(column).name();
-      List<String> words =
-          Stream.of(WORD_BOUNDARY.split(name)).map(word -> word.toLowerCase(Locale.ROOT)).toList();
-      boolean source = words.stream().anyMatch(SOURCE_WORD.asMatchPredicate());
-      boolean target = words.stream().anyMatch(TARGET_WORD.asMatchPredicate());
-      boolean notAnId = WEIGHT_LIKE.matcher(name).matches() || ROW_NUMBER.matcher(name).matches();
-      if ((source && column != 0)
-          || (target && column != 1)
-          || (three && column < 2 && notAnId && !source && !target)) {
-        return false;
-      }
-    }
-    return true;
-  }
-
   /** Refuses to go on without a weight if some column may be it: all distances would be wrong. */
   private OptionalInt weight(List<Integer> ids) {
     OptionalInt named = schema.find("weight");
-    if (named.isPresent() && !ids.contains(named.getAsInt())) {
+    if (named.isPresent()
+        && !schema.isAbsent(named.getAsInt())
+        && !ids.contains(named.getAsInt())) {
       return named;
     }
-    boolean parquet = schema.format() == Schema.Format.PARQUET;
-    if (!parquet && schema.fields().size() == 3 && !ids.contains(2) && !filtered().contains(2)) {
+    if (!schema.isTyped()
+        && schema.fields().size() == 3
+        && !ids.contains(2)
+        && !filtered().contains(2)) {
       return OptionalInt.of(2);
     }
     for (int column = 0; column < schema.fields().size(); column++) {
@@ -251,7 +244,7 @@ record ColumnChoice(
                 .formatted(name, ends, name, ends));
       }
     }
-    return OptionalInt.empty();
+    return named.isPresent() && schema.isAbsent(named.getAsInt()) ? named : OptionalInt.empty();
   }
 
   /** A row's one list is that of its targets. */
@@ -269,7 +262,7 @@ record ColumnChoice(
     boolean text = type == ValueType.TEXT;
     boolean other = type.isNumber() || text || (!isIdOrNumber && type == ValueType.BOOLEAN);
     if (schema.format() != Schema.Format.PARQUET
-        || (isId ? type.isInteger() || (text && textIds) : other)) {
+        || (isId ? type.isNumber() || (text && textIds) : other)) {
       return;
     }
     String ids = textIds ? "strings or integers" : "integers";

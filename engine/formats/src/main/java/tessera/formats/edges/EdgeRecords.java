@@ -3,8 +3,8 @@ package tessera.formats.edges;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import tessera.api.BadRecordException;
@@ -18,6 +18,7 @@ import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.records.BadRecordLog;
 import tessera.formats.records.BatchFields;
 import tessera.formats.records.LineParser;
+import tessera.formats.records.MatrixMarket;
 import tessera.formats.records.RecordBatch;
 import tessera.formats.records.RecordFiles;
 import tessera.formats.records.RecordSink;
@@ -38,6 +39,10 @@ abstract sealed class EdgeRecords implements RecordSink {
 
   private List<String> names = List.of();
   boolean hasNumber;
+
+  /** Is told of the choice of columns, before any record is read. */
+  Consumer<ColumnChoice> chosen = _ -> {};
+
   InputRules rules = InputRules.CURRENT;
 
   /** Whether the weight is only saved, and a job that uses none would not even read its column. */
@@ -45,6 +50,9 @@ abstract sealed class EdgeRecords implements RecordSink {
 
   /** Whether the file is text whose lines hold only the usual columns, in the usual order. */
   boolean usualLayout;
+
+  /** Whether the format has lists and types of its own. */
+  boolean isTyped;
 
   /** For each filter, the batch's columns that it sees. */
   private final List<int[]> filterColumns = new ArrayList<>();
@@ -84,10 +92,11 @@ abstract sealed class EdgeRecords implements RecordSink {
   public final Selection select(Schema schema) {
     ColumnChoice choice =
         new ColumnChoice(
-            schema, kind, split.settings().columns(), this instanceof TextIds, options);
+            schema, kind, split.settings().columns(), this instanceof TextIds, options, rules);
     Selection selection = choice.select();
     List<Integer> columns = selection.columns();
     names = options.filters().isEmpty() ? names : columns.stream().map(schema::nameOf).toList();
+    chosen.accept(choice);
     hasNumber = choice.hasNumber();
     weightMayBeAnything =
         options.savesWeights()
@@ -99,6 +108,7 @@ abstract sealed class EdgeRecords implements RecordSink {
       IntStream own = filter.columns().stream().map(choice::filtered).mapToInt(columns::indexOf);
       filterColumns.add(IntStream.concat(IntStream.of(0, 1), own).toArray());
     }
+    isTyped = schema.isTyped();
     usualLayout =
         schema.format() == Schema.Format.TEXT
             && filterColumns.isEmpty()
@@ -116,6 +126,30 @@ abstract sealed class EdgeRecords implements RecordSink {
   @Override
   public final void useRules(InputRules rules) {
     this.rules = rules;
+    fields.takesOtherSpellings = !rules.isEarlier();
+  }
+
+  @Override
+  public final boolean needsSeveralFields() {
+    return kind.areEdges() || kind == Columns.VALUES;
+  }
+
+  /** An earlier result may be that of a page which Parquet called so. */
+  @Override
+  public final boolean readsNullMarker() {
+    return kind != Columns.VALUES && !rules.isEarlier();
+  }
+
+  /** A file of JSON may leave out any field of any record, so its first lines do not show all. */
+  @Override
+  public final List<String> optionalColumns(Schema.Format format) {
+    List<String> requested = split.settings().columns();
+    List<String> optional = new ArrayList<>(kind.areEdges() ? options.filterColumns() : List.of());
+    optional.addAll(format == Schema.Format.JSON ? requested : requested.stream().skip(2).toList());
+    if (format == Schema.Format.JSON && requested.isEmpty() && kind == Columns.WEIGHTED_LINKS) {
+      optional.add("weight");
+    }
+    return optional;
   }
 
   @Override
@@ -212,8 +246,8 @@ abstract sealed class EdgeRecords implements RecordSink {
   public List<String> adviceFor(String line) {
     List<String> advice = new ArrayList<>();
     String[] values = line.substring(1, line.length() - 1).strip().split("[ \t,]+", -1);
-    if (this instanceof NumericIds && !line.matches("\"[0-9.\\s,]*\"")) {
-      advice.add("if the ids are not unsigned numbers, add --ids text");
+    if (this instanceof NumericIds && !line.matches("\"[-0-9.\\s,]*\"")) {
+      advice.add("if the ids are not numbers, add --ids text");
     }
     if (kind.areEdges() && split.settings().columns().isEmpty() && values.length > 2) {
       advice.add("if there are other columns, choose source, target and weight with --columns");
@@ -252,7 +286,7 @@ abstract sealed class EdgeRecords implements RecordSink {
 
   /** For ids that are numbers. */
   static final class NumericIds extends EdgeRecords {
-    private final EdgeReader.Sink sink;
+    private EdgeReader.Sink sink;
     private final long[] sources = new long[RecordBatch.CAPACITY];
     private final long[] targets = new long[RecordBatch.CAPACITY];
     private final double[] weights = new double[RecordBatch.CAPACITY];
@@ -260,6 +294,8 @@ abstract sealed class EdgeRecords implements RecordSink {
     private int edgeCount;
     private int vertexCount;
     private long source;
+    private boolean sourceIsNegative;
+    private boolean lastIsNegative;
     private ValueType sourceType = ValueType.TEXT;
 
     NumericIds(Split split, Columns kind, EdgeOptions options, EdgeReader.Sink sink) {
@@ -273,13 +309,33 @@ abstract sealed class EdgeRecords implements RecordSink {
     }
 
     @Override
-    public Optional<LineParser> lineParser(Separators separators, BadRecordLog log) {
+    public void beginMatrix(MatrixMarket matrix, String location) {
+      if (!kind.areEdges() || options.rows()) {
+        super.beginMatrix(matrix, location);
+      }
+      MatrixEntries entries = new MatrixEntries(matrix, location, seen, sink);
+      sink = entries;
+      if (split.start() == 0) {
+        entries.addVertices();
+      }
+    }
+
+    @Override
+    ReadSummary summary(RecordFiles.Result read) {
+      seen.missingEntries -= sink instanceof MatrixEntries ? read.badRecords().count() : 0;
+      return super.summary(read);
+    }
+
+    @Override
+    public Optional<LineParser> lineParser(Separators separators, int comment, BadRecordLog log) {
+      fields.comment = comment;
       return usualLayout
           ? Optional.of(
               new NumericLines(
                   kind,
                   emptyFields(separators),
                   hasNumber || rules == InputRules.FORMAT_5,
+                  rules.isEarlier(),
                   sink,
                   split.bytes(),
                   fields,
@@ -301,19 +357,18 @@ abstract sealed class EdgeRecords implements RecordSink {
     void setSource(RecordBatch batch, int record) {
       source = readId(batch, record, 0);
       sourceType = batch.column(0).type;
+      sourceIsNegative = lastIsNegative;
     }
 
     @Override
     boolean addEdge(RecordBatch batch, int record, double number) {
       if (kind.areEdges()) {
         targets[edgeCount] = readId(batch, record, 1);
-        note(batch.column(1).type, targets[edgeCount]);
+        note(batch.column(1).type, targets[edgeCount], lastIsNegative);
       } else {
-        boolean signed =
-            sourceType == ValueType.TEXT ? fields.isNegative() : sourceType != ValueType.UINT64;
-        targets[edgeCount] = signed && source < 0 ? -1 : 0;
+        targets[edgeCount] = sourceIsNegative ? -1 : 0;
       }
-      note(sourceType, source);
+      note(sourceType, source, sourceIsNegative);
       sources[edgeCount] = source;
       weights[edgeCount++] = number;
       return true;
@@ -321,7 +376,7 @@ abstract sealed class EdgeRecords implements RecordSink {
 
     @Override
     void addVertex() {
-      note(sourceType, source);
+      note(sourceType, source, sourceIsNegative);
       vertices[vertexCount++] = source;
     }
 
@@ -339,23 +394,29 @@ abstract sealed class EdgeRecords implements RecordSink {
 
     private long readId(RecordBatch batch, int record, int index) {
       RecordBatch.Column ids = batch.column(index);
-      if (ids.type != ValueType.TEXT) {
+      if (ids.type == ValueType.REAL) {
+        lastIsNegative = ids.reals[record] < 0;
+        return ids.wholeNumber(record);
+      } else if (ids.type != ValueType.TEXT) {
+        lastIsNegative = ids.integers[record] < 0 && ids.type != ValueType.UINT64;
         return ids.integers[record];
       }
       long id = fields.idIn(batch.bytes(), ids.starts[record], ids.ends[record]);
       if (fields.fault() != LineFields.Fault.NONE) {
-        throw new BadRecordException("ids from 0 to 18446744073709551615");
+        throw new BadRecordException(fields.validIds());
       }
+      lastIsNegative = fields.isNegative();
       return id;
     }
 
-    private void note(ValueType type, long id) {
+    private void note(ValueType type, long id, boolean negative) {
       switch (type) {
         case INT32 -> seen.add(Row.Type.INT32, id);
         case UINT32 -> seen.add(Row.Type.UINT32, id);
         case INT64 -> seen.add(Row.Type.INT64, id);
         case UINT64 -> seen.add(Row.Type.UINT64, id);
-        default -> fields.noteAccepted(id);
+        case REAL -> seen.add(id < 0 && !negative ? Row.Type.UINT64 : Row.Type.INT64, id);
+        default -> fields.noteAccepted(id, negative);
       }
     }
   }
@@ -365,6 +426,13 @@ abstract sealed class EdgeRecords implements RecordSink {
     private static final Pattern ID = Pattern.compile("\\S+\\s*");
     private static final Pattern ID_AND_VALUE = Pattern.compile("\\S+\\s+[0-9][-+.0-9eE]*\\s*");
     private static final Pattern MAY_START_WITH_ID = Pattern.compile("#[^#\\s]");
+
+    /**
+     * What JSON, Python, Spark and PostgreSQL make of a list, which is not {@code [::1]} or a GUID.
+     */
+    private static final Pattern LIST =
+        Pattern.compile(
+            "(?s)\\[]|\\{}|[\\[{](?![\\[{]\\w)([\"'].*|.*(,|://).*[\\]}]|[0-9]+[,\\]}])");
 
     private final TextEdgeBuilder edges;
 
@@ -393,7 +461,27 @@ abstract sealed class EdgeRecords implements RecordSink {
         return true;
       }
       RecordBatch.Column ids = batch.column(1);
+      byte first = batch.bytes()[ids.starts[record]];
+      if ((first == '[' || first == '{') && isList(batch, record)) {
+        throw new BadRecordException(
+            "one target, and not a list of them (lists are read from Parquet and JSON lines, and from text with --rows)");
+      }
       return edges.addEdge(batch.bytes(), ids.starts[record], ids.ends[record], number);
+    }
+
+    private boolean isList(RecordBatch batch, int record) {
+      return !rules.isEarlier() && !isTyped && LIST.matcher(textOf(batch, record, 1)).matches();
+    }
+
+    @Override
+    public boolean hasTextIds() {
+      return kind.areEdges();
+    }
+
+    /** A list of ids is typed or pasted, and a space that names another page would go unnoticed. */
+    @Override
+    public boolean refusesBareSpaces() {
+      return (kind == Columns.IDS || kind == Columns.WEIGHTED_IDS) && !rules.isEarlier();
     }
 
     @Override
@@ -436,15 +524,16 @@ abstract sealed class EdgeRecords implements RecordSink {
           && !batch.exploded
           && split.settings().columns().isEmpty()
           && split.settings().header() == FileInput.Header.ABSENT
-          && ColumnChoice.USUAL_NAMES.contains(
-              List.of(lowerCase(batch, record, 0), lowerCase(batch, record, 1)));
+          && !isTyped
+          && split.settings().syntax().headerLine().isEmpty()
+          && EdgeColumnNames.areSourceAndTarget(
+              textOf(batch, record, 0), textOf(batch, record, 1), rules);
     }
 
-    private static String lowerCase(RecordBatch batch, int record, int index) {
+    private static String textOf(RecordBatch batch, int record, int index) {
       int start = batch.column(index).starts[record];
       int length = batch.column(index).ends[record] - start;
-      return new String(batch.bytes(), start, length, StandardCharsets.ISO_8859_1)
-          .toLowerCase(Locale.ROOT);
+      return new String(batch.bytes(), start, length, StandardCharsets.ISO_8859_1);
     }
   }
 }

@@ -1,6 +1,7 @@
 package tessera.formats.edges;
 
 import java.nio.charset.StandardCharsets;
+import tessera.api.Row;
 import tessera.formats.edges.EdgeReader.Columns;
 
 /** A cursor over the fields of a line that ends in a newline. It keeps the line's first fault. */
@@ -9,6 +10,8 @@ final class LineFields {
     NONE,
     SYNTAX,
     ID_TOO_LARGE,
+    /** It was written from a double, which may have lost its last digits. */
+    ID_ROUNDED,
     BAD_WEIGHT
   }
 
@@ -19,11 +22,19 @@ final class LineFields {
   /** Any whole number of so many digits is exactly a double, and so is that power of ten. */
   private static final int EXACT_DIGITS = 15;
 
+  private static final long EXACT_DOUBLES = 1L << 53;
+
   private final Columns kind;
   private final SeenIds seen;
 
   /** Whether a weight may be negative, since it is not used. */
   private final boolean anySign;
+
+  /** Starts a comment anywhere in a line. */
+  int comment = '#';
+
+  /** Whether an edge's id may be negative, and any id be written as {@code 7.0}. */
+  boolean takesOtherSpellings;
 
   private byte[] text = new byte[0];
   private int position;
@@ -53,7 +64,7 @@ final class LineFields {
 
   boolean hasNext() {
     byte next = text[position];
-    return next != '\n' && next != '#' && !(next == '\r' && text[position + 1] == '\n');
+    return next != '\n' && next != comment && !(next == '\r' && text[position + 1] == '\n');
   }
 
   /** Where the next line begins. */
@@ -106,21 +117,20 @@ final class LineFields {
     return lastIdNegative;
   }
 
-  /** Notes an id of the record that was just read, once that is known to be good. */
-  void noteAccepted(long id) {
-    if (lastIdNegative) {
+  /** Notes an id of a record that is known to be good. The edges' ids decide the graph's type. */
+  void noteAccepted(long id, boolean negative) {
+    if (negative && kind.areEdges()) {
+      seen.add(Row.Type.INT64, id);
+    } else if (negative) {
       seen.addNegativeText(id);
     } else {
       seen.addUnsignedText(id);
     }
   }
 
-  /**
-   * An edge's ids are unsigned. Those in a list of vertices or of earlier results may be negative,
-   * as the edges that they go with may come from signed Parquet columns.
-   */
+  /** Its 64 bits, whether it is signed or not. */
   long id() {
-    lastIdNegative = text[position] == '-' && !kind.areEdges();
+    lastIdNegative = text[position] == '-' && (takesOtherSpellings || !kind.areEdges());
     if (!lastIdNegative) {
       return unsignedId();
     }
@@ -146,8 +156,29 @@ final class LineFields {
       }
       position += digits;
     }
+    if (text[position] == '.'
+        && text[position + 1] == '0'
+        && position > start
+        && takesOtherSpellings) {
+      do {
+        position++;
+      } while (text[position] == '0');
+      if (Long.compareUnsigned(id, EXACT_DOUBLES) >= 0) {
+        fail(Fault.ID_ROUNDED);
+      }
+    }
     endField(start);
     return id;
+  }
+
+  /** Describes the ids that would not have had this fault. */
+  String validIds() {
+    return switch (fault) {
+      case ID_TOO_LARGE -> "ids of at most 18446744073709551615";
+      case ID_ROUNDED ->
+          "ids below 2^53 if they have a decimal point, since a larger double has lost digits";
+      case NONE, SYNTAX, BAD_WEIGHT -> "ids that are whole numbers";
+    };
   }
 
   boolean isValidWeight(double weight) {

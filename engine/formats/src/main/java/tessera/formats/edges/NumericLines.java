@@ -1,5 +1,7 @@
 package tessera.formats.edges;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.util.Arrays;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.edges.EdgeReader.Sink;
@@ -43,6 +45,9 @@ final class NumericLines implements LineParser {
   /** False if a header names only the ids: a third field may then be a row number before them. */
   private final boolean mayHaveWeight;
 
+  /** See {@link tessera.core.spi.InputRules#isEarlier}. */
+  private final boolean asEarlier;
+
   private final Sink sink;
   private final SeenIds seen;
   private final BadRecordLog log;
@@ -51,6 +56,7 @@ final class NumericLines implements LineParser {
   private final long[] targets;
   private final double[] weights;
   private int count;
+  private boolean sourceIsNegative;
 
   /** Whether the last edge had no weight, as the next one then probably has none. */
   private boolean tryPlainLines;
@@ -59,6 +65,7 @@ final class NumericLines implements LineParser {
       Columns columns,
       EmptyFields emptyFields,
       boolean mayHaveWeight,
+      boolean asEarlier,
       Sink sink,
       long expectedBytes,
       LineFields fields,
@@ -66,6 +73,7 @@ final class NumericLines implements LineParser {
       BadRecordLog log) {
     this.emptyFields = emptyFields;
     this.mayHaveWeight = mayHaveWeight;
+    this.asEarlier = asEarlier;
     this.seen = seen;
     this.log = log;
     this.fields = fields;
@@ -175,6 +183,13 @@ final class NumericLines implements LineParser {
       if (fields.fault() != LineFields.Fault.NONE || fields.hasNext()) {
         break;
       }
+      // With the weight between spaces, a later tab may end a field that is empty.
+      if (emptyFields != EmptyFields.NONE
+          && !asEarlier
+          && (text[target - 1] != '\t' || text[weight - 1] != '\t')
+          && lacksField(text, position)) {
+        break;
+      }
       seen.addUnsignedText(sources[count] | targets[count]);
       seen.unusedWeights |= columns == Columns.LINKS;
       count++;
@@ -205,11 +220,14 @@ final class NumericLines implements LineParser {
             start,
             fields.nextLine());
       } else if (readFields() && !fields.hasNext()) {
-        fields.noteAccepted(columns.areEdges() ? sources[count] | targets[count] : sources[count]);
+        fields.noteAccepted(sources[count], sourceIsNegative);
+        if (columns.areEdges()) {
+          fields.noteAccepted(targets[count], fields.isNegative());
+        }
         seen.unusedWeights |= columns == Columns.LINKS && !tryPlainLines;
         count++;
       } else {
-        log.addText(base + start, expected(), text, start, fields.nextLine());
+        log.addText(base + start, expected(text, start), text, start, fields.nextLine());
       }
     }
     return fields.nextLine();
@@ -219,7 +237,7 @@ final class NumericLines implements LineParser {
     int field = 0;
     int filled = 0;
     int at = start;
-    for (; text[at] != '\n' && text[at] != '#'; at++) {
+    for (; text[at] != '\n' && text[at] != fields.comment; at++) {
       if (text[at] == '\t') {
         field++;
       } else if (text[at] != ' ' && text[at] != '\r') {
@@ -230,13 +248,14 @@ final class NumericLines implements LineParser {
       }
     }
     // A tab may also stand between a record and its comment.
-    int fieldsStated = text[at] == '#' && filled <= field ? field : field + 1;
+    int fieldsStated = text[at] == fields.comment && filled <= field ? field : field + 1;
     return emptyFields == EmptyFields.BAD && filled == 2 && fieldsStated > 2;
   }
 
   private boolean readFields() {
     sources[count] = fields.id();
-    targets[count] = fields.isNegative() ? -1 : 0;
+    sourceIsNegative = fields.isNegative();
+    targets[count] = sourceIsNegative ? -1 : 0;
     switch (columns) {
       case VERTICES, IDS -> {}
       case WEIGHTED_IDS -> weights[count] = fields.hasNext() ? fields.weight() : 1;
@@ -250,16 +269,22 @@ final class NumericLines implements LineParser {
     return fields.fault() == LineFields.Fault.NONE;
   }
 
-  private String expected() {
+  private String expected(byte[] text, int start) {
     return switch (fields.fault()) {
-      case ID_TOO_LARGE -> "ids of at most 18446744073709551615";
+      case ID_TOO_LARGE, ID_ROUNDED -> fields.validIds();
       case BAD_WEIGHT ->
           (columns.areEdges() ? "\"source target weight\" with " : "\"id weight\" with ")
               + fields.validWeight();
       case NONE, SYNTAX ->
           columns.areEdges() && !mayHaveWeight
-              ? "2 fields, as the header has"
+              ? hasTwoFields(text, start) ? fields.validIds() : "2 fields, as the header has"
               : ColumnChoice.layout(columns);
     };
+  }
+
+  private boolean hasTwoFields(byte[] text, int start) {
+    return new String(text, start, fields.nextLine() - start, ISO_8859_1)
+        .strip()
+        .matches("\\S+\\s+\\S+");
   }
 }

@@ -19,6 +19,7 @@ import tessera.core.input.BadRecords;
  * @param largeIn a file that has an id of 2^63 or more
  * @param unusedWeightsIn a file that has weights, which were not read
  * @param doubtfulCommentsIn a file of text ids with a comment that may have been meant as a record
+ * @param missingEntries how many more entries files of Matrix Market announce than they have
  */
 public record ReadSummary(
     BadRecords badRecords,
@@ -28,7 +29,8 @@ public record ReadSummary(
     Optional<String> negativeIn,
     Optional<String> largeIn,
     Optional<String> unusedWeightsIn,
-    Optional<String> doubtfulCommentsIn) {
+    Optional<String> doubtfulCommentsIn,
+    long missingEntries) {
   public static final ReadSummary EMPTY = ofIds(Row.Type.UINT64, 0, "");
 
   /** For ids that were read before, in a known type. {@code idBits} is their bitwise or. */
@@ -36,8 +38,8 @@ public record ReadSummary(
     Optional<String> highBitIn = idBits < 0 ? Optional.of(location) : Optional.empty();
     Optional<String> none = Optional.empty();
     return type == Row.Type.UINT64
-        ? new ReadSummary(BadRecords.NONE, 0, 0, idBits, none, highBitIn, none, none)
-        : new ReadSummary(BadRecords.NONE, 0, bit(type), 0, highBitIn, none, none, none);
+        ? new ReadSummary(BadRecords.NONE, 0, 0, idBits, none, highBitIn, none, none, 0)
+        : new ReadSummary(BadRecords.NONE, 0, bit(type), 0, highBitIn, none, none, none, 0);
   }
 
   public ReadSummary with(ReadSummary other) {
@@ -49,7 +51,8 @@ public record ReadSummary(
         first(negativeIn, other.negativeIn),
         first(largeIn, other.largeIn),
         first(unusedWeightsIn, other.unusedWeightsIn),
-        first(doubtfulCommentsIn, other.doubtfulCommentsIn));
+        first(doubtfulCommentsIn, other.doubtfulCommentsIn),
+        missingEntries + other.missingEntries);
   }
 
   /** For a loader that passes a split's bad records on by another way. */
@@ -62,11 +65,20 @@ public record ReadSummary(
         negativeIn,
         largeIn,
         unusedWeightsIn,
-        doubtfulCommentsIn);
+        doubtfulCommentsIn,
+        missingEntries);
   }
 
-  /** Throws if the whole input has ids that no one type can hold. */
+  /** Throws if the whole input has ids that no one type can hold, or lacks entries. */
   public void check() {
+    if (missingEntries != 0) {
+      throw new BadInputException(
+          "the Matrix Market input has %d entries %s than its line of sizes says%s"
+              .formatted(
+                  Math.abs(missingEntries),
+                  missingEntries > 0 ? "fewer" : "more",
+                  missingEntries > 0 ? "; is it cut short?" : ""));
+    }
     if (negativeIn.isPresent() && largeIn.isPresent()) {
       throw new BadInputException(
           ("%s has negative ids and %s has ids of 2^63 or more, and no 64-bit type holds both;"
@@ -103,7 +115,10 @@ public record ReadSummary(
     return counts;
   }
 
-  /** The type of the ids, from a load's counts. Numbers in text and CSV are {@code UINT64}. */
+  /**
+   * The type of the ids, from a load's counts. Numbers in text are {@code UINT64}, unless one is
+   * negative.
+   */
   public static Row.Type idTypeIn(Map<String, Long> counts) {
     boolean signed = counts.getOrDefault("signed_ids", 0L) == 1;
     if (counts.getOrDefault("id_bits", 64L) == 32) {

@@ -15,6 +15,9 @@ final class SeenIds {
   private boolean large;
   boolean unusedWeights;
 
+  /** See {@link ReadSummary#missingEntries}. */
+  long missingEntries;
+
   /** Whether a line that was skipped as a comment may start with an id. */
   boolean doubtfulComments;
 
@@ -46,6 +49,7 @@ final class SeenIds {
         negative ? Optional.of(location) : Optional.empty(),
         large || textBits < 0 ? Optional.of(location) : Optional.empty(),
         unusedWeights ? Optional.of(location) : Optional.empty(),
-        doubtfulComments ? Optional.of(location) : Optional.empty());
+        doubtfulComments ? Optional.of(location) : Optional.empty(),
+        missingEntries);
   }
 }

@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.UUID;
 import java.util.function.UnaryOperator;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.ColumnReader;
@@ -22,8 +23,10 @@ import org.apache.parquet.schema.LogicalTypeAnnotation.StringLogicalTypeAnnotati
 import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.jspecify.annotations.Nullable;
+import tessera.api.BadInputException;
 import tessera.core.spi.InputRules;
 import tessera.formats.records.OpenSplit;
+import tessera.formats.records.Printable;
 import tessera.formats.records.RecordBatch;
 import tessera.formats.records.ValueType;
 
@@ -39,6 +42,12 @@ final class ColumnChunkReader {
 
   /** For decimals, how many digits follow the point; otherwise -1. */
   private final int scale;
+
+  /** See {@link RecordBatch.Column#exactBelow}. */
+  private final long exactBelow;
+
+  private final boolean uuids;
+  private final String place;
 
   /** Arrow can write pages without values in a list column, which the library cannot read. */
   private record NonEmptyPages(PageReader pages, UnaryOperator<DataPage> check)
@@ -83,6 +92,15 @@ final class ColumnChunkReader {
     physicalType = field.getPrimitiveTypeName();
     type = typeOf(field);
     presentLevel = column.getMaxDefinitionLevel();
+    exactBelow =
+        1L
+            << (physicalType == PrimitiveTypeName.DOUBLE
+                ? 53
+                : physicalType == PrimitiveTypeName.FLOAT ? 24 : 11);
+    uuids =
+        field.getLogicalTypeAnnotation() instanceof LogicalTypeAnnotation.UUIDLogicalTypeAnnotation;
+    place =
+        input.split.location() + ": the column " + Printable.of(String.join(".", column.getPath()));
     scale =
         field.getLogicalTypeAnnotation() instanceof DecimalLogicalTypeAnnotation decimal
             ? decimal.getScale()
@@ -95,11 +113,17 @@ final class ColumnChunkReader {
         || meaning instanceof Float16LogicalTypeAnnotation) {
       return ValueType.REAL;
     }
-    boolean integer = meaning == null || meaning instanceof IntLogicalTypeAnnotation;
+    // Arrow gives a column of nothing but nulls the unknown type.
+    boolean integer =
+        meaning == null
+            || meaning instanceof LogicalTypeAnnotation.UnknownLogicalTypeAnnotation
+            || meaning instanceof IntLogicalTypeAnnotation;
     boolean unsigned = meaning instanceof IntLogicalTypeAnnotation kind && !kind.isSigned();
     boolean text =
         meaning == null
             || meaning instanceof StringLogicalTypeAnnotation
+            || meaning instanceof LogicalTypeAnnotation.UUIDLogicalTypeAnnotation
+            || meaning instanceof LogicalTypeAnnotation.JsonLogicalTypeAnnotation
             || meaning instanceof EnumLogicalTypeAnnotation;
     return switch (column.getPrimitiveTypeName()) {
       case INT32 -> !integer ? ValueType.OTHER : unsigned ? ValueType.UINT32 : ValueType.INT32;
@@ -160,6 +184,7 @@ final class ColumnChunkReader {
         case REAL -> {
           if (scale < 0) {
             into.reals[index] = real();
+            into.exactBelow = exactBelow;
           } else if (rules == InputRules.FORMAT_5) {
             // By those rules a decimal is a double, even for its text.
             into.reals[index] = decimal().doubleValue();
@@ -186,16 +211,30 @@ final class ColumnChunkReader {
   }
 
   private void readText(RecordBatch batch, RecordBatch.Column into, int row) {
-    ByteBuffer text = type == ValueType.TEXT ? reader.getBinary().toByteBuffer() : digits();
-    into.starts[row] = batch.allocate(text.remaining());
-    into.ends[row] = into.starts[row] + text.remaining();
-    text.get(batch.bytes(), into.starts[row], text.remaining());
+    ByteBuffer text =
+        type == ValueType.TEXT && !uuids
+            ? reader.getBinary().toByteBuffer()
+            : ByteBuffer.wrap(spelling().getBytes(StandardCharsets.US_ASCII));
+    batch.setText(into, row, text);
   }
 
-  private ByteBuffer digits() {
-    long value = integer();
-    String digits = type == ValueType.UINT64 ? Long.toUnsignedString(value) : Long.toString(value);
-    return ByteBuffer.wrap(digits.getBytes(StandardCharsets.US_ASCII));
+  /** A whole number is the same id whatever type a file stores it in. */
+  private String spelling() {
+    if (uuids) {
+      ByteBuffer bytes = reader.getBinary().toByteBuffer();
+      return new UUID(bytes.getLong(), bytes.getLong()).toString();
+    } else if (type != ValueType.REAL) {
+      return type == ValueType.UINT64 ? Long.toUnsignedString(integer()) : Long.toString(integer());
+    } else if (scale >= 0) {
+      return decimal().stripTrailingZeros().toPlainString();
+    }
+    double value = real();
+    if (value != Math.rint(value) || Math.abs(value) >= exactBelow) {
+      throw new BadInputException(
+          "%s holds %s, but a float is an id only if it is a whole number below %d"
+              .formatted(place, value, exactBelow));
+    }
+    return Long.toString((long) value);
   }
 
   private long integer() {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.schema.GroupType;
+import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.ListLogicalTypeAnnotation;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.Type;
@@ -15,7 +16,8 @@ import tessera.formats.records.ValueType;
 /**
  * A Parquet file's columns, and the fields of its structs under names such as {@code outlinks.url}.
  * A column may lie within one list, in any layout that the format's backward-compatibility rules
- * allow. Maps and lists of lists cannot be read.
+ * allow. A map is a list of structs with the fields {@code key} and {@code value}. Lists of lists
+ * cannot be read.
  */
 final class ParquetColumns {
   /**
@@ -45,6 +47,11 @@ final class ParquetColumns {
     return schema;
   }
 
+  /** Whether a column of the file's table is one of the file's own. */
+  boolean stores(int column) {
+    return column < top.size() + nested.size();
+  }
+
   /** By its number in the schema. */
   Column get(int column) {
     return column < top.size() ? top.get(column) : nested.get(column - top.size());
@@ -59,7 +66,7 @@ final class ParquetColumns {
     Type value = field;
     List<String> path = append(parent.path, field);
     boolean repeated = isRepeated(field);
-    if (!repeated && isList(field)) {
+    if (!repeated && (isList(field) || isMap(field))) {
       value = field.asGroupType().getType(0);
       path = append(path, value);
       repeated = true;
@@ -67,7 +74,7 @@ final class ParquetColumns {
     String list = repeated ? name : parent.field.list();
     int level =
         repeated ? all.getMaxDefinitionLevel(path.toArray(String[]::new)) : parent.elementLevel;
-    if (!isRepeated(field) && repeated && wrapsElement(value, field)) {
+    if (!isRepeated(field) && repeated && !isMap(field) && wrapsElement(value, field)) {
       value = value.asGroupType().getType(0);
       path = append(path, value);
     }
@@ -79,12 +86,22 @@ final class ParquetColumns {
     Column column = new Column(new Schema.Field(name, type, list), path, level);
     if (readable
         && value instanceof GroupType struct
-        && struct.getLogicalTypeAnnotation() == null) {
+        && (struct.getLogicalTypeAnnotation() == null || isMap(field))) {
       for (Type child : struct.getFields()) {
         nested.add(describe(child, name + "." + child.getName(), column));
       }
     }
     return column;
+  }
+
+  private static boolean isMap(Type field) {
+    LogicalTypeAnnotation meaning = field.getLogicalTypeAnnotation();
+    return (meaning instanceof LogicalTypeAnnotation.MapLogicalTypeAnnotation
+            || meaning instanceof LogicalTypeAnnotation.MapKeyValueTypeAnnotation)
+        && !isRepeated(field)
+        && field instanceof GroupType map
+        && map.getFieldCount() == 1
+        && isRepeated(map.getType(0));
   }
 
   private static boolean isList(Type field) {

@@ -21,16 +21,23 @@ import tessera.core.spi.InputRules;
 import tessera.formats.codecs.Codecs;
 import tessera.formats.records.BadRecordLog;
 import tessera.formats.records.Footer;
+import tessera.formats.records.InputKind;
 import tessera.formats.records.OpenSplit;
 import tessera.formats.records.RecordBatch;
 import tessera.formats.records.RecordFormat;
 import tessera.formats.records.RecordSink;
 import tessera.formats.records.Schema;
 import tessera.formats.records.Selection;
+import tessera.formats.records.TableColumns;
 import tessera.formats.records.ValueType;
 
 /** Reads Parquet. A row group belongs to the split that holds its middle. */
 public final class ParquetRecords implements RecordFormat {
+  @Override
+  public InputKind kind(OpenSplit input, RecordSink sink) {
+    return InputKind.PARQUET;
+  }
+
   @Override
   public void read(OpenSplit input, RecordSink sink, BadRecordLog log) throws IOException {
     String location = input.split.location();
@@ -41,14 +48,29 @@ public final class ParquetRecords implements RecordFormat {
       if (input.split.start() == 0 && input.rules != InputRules.FORMAT_5) {
         checkedRows(input, reader);
       }
-      Selection selection = sink.select(columns.schema());
-      List<ParquetColumns.Column> wanted = selection.columns().stream().map(columns::get).toList();
+      // A part without rows may have been given any types.
+      if (reader.getRecordCount() == 0 && !input.rules.isEarlier()) {
+        input.verify(input.split.start(), input.split.end());
+        return;
+      }
+      TableColumns table = new TableColumns(columns.schema(), input.rules, sink);
+      Selection selection = sink.select(table.schema());
+      List<ParquetColumns.Column> wanted =
+          selection.columns().stream().filter(columns::stores).map(columns::get).toList();
       List<ColumnDescriptor> leaves = wanted.stream().map(columns::leafOf).toList();
       prepareCodecs(location, reader.getRowGroups(), wanted);
-      RecordBatch batch = new RecordBatch(batchTypes(wanted, selection, sink), log, sink);
+      RecordBatch batch = new RecordBatch(batchTypes(table.schema(), selection, sink), log, sink);
       batch.exploded =
           sink.explodesLists() && wanted.stream().anyMatch(column -> column.elementLevel() > 0);
-      reader.setRequestedSchema(leaves);
+      RecordBatch.Column[] stored =
+          IntStream.range(0, selection.columns().size())
+              .filter(at -> columns.stores(selection.columns().get(at)))
+              .mapToObj(batch::column)
+              .toArray(RecordBatch.Column[]::new);
+      reader.setRequestedSchema(
+          leaves.isEmpty()
+              ? reader.getFileMetaData().getSchema().getColumns().subList(0, 1)
+              : leaves);
       RecordSink.RowRange range = sink.rows();
       for (BlockMetaData block : reader.getRowGroups()) {
         long first = Math.max(0, block.getRowIndexOffset());
@@ -61,7 +83,13 @@ public final class ParquetRecords implements RecordFormat {
         try (PageReadStore group = decode(input, reader::readNextRowGroup)) {
           RowGroup rows = decode(input, () -> new RowGroup(group, leaves, wanted, range, input));
           // Flushed apart from the decoding, so that what the sink throws is not taken for damage.
-          while (decode(input, () -> rows.fill(batch))) {
+          while (decode(input, () -> rows.fill(batch, stored))) {
+            for (int at = 0; at < selection.columns().size(); at++) {
+              int column = selection.columns().get(at);
+              for (int record = 0; !columns.stores(column) && record < batch.count(); record++) {
+                table.fill(column, batch, batch.column(at), record);
+              }
+            }
             batch.flush();
           }
         }
@@ -71,7 +99,7 @@ public final class ParquetRecords implements RecordFormat {
         input.verify(input.split.start(), input.split.end());
       }
     } catch (BadRecordLog.LimitExceeded e) {
-      throw e.at(location + ": row " + e.position, List.of());
+      throw e.at(location + ": row " + e.position, List.of(), sink.takesHeaderOption());
     }
   }
 
@@ -137,15 +165,15 @@ public final class ParquetRecords implements RecordFormat {
     }
 
     /** Returns false if no record was left. */
-    boolean fill(RecordBatch batch) {
+    boolean fill(RecordBatch batch, RecordBatch.Column[] into) {
       if (batch.exploded) {
-        fillWithElements(batch);
+        fillWithElements(batch, into);
         return batch.count() > 0;
       }
       int rows = (int) Math.min(RecordBatch.CAPACITY, lastRow - row);
       for (int i = 0; i < columns.length; i++) {
         for (int record = 0; record < rows; record++) {
-          columns[i].readRow(batch, batch.column(i), record);
+          columns[i].readRow(batch, into[i], record);
         }
       }
       while (batch.count() < rows) {
@@ -155,7 +183,7 @@ public final class ParquetRecords implements RecordFormat {
     }
 
     /** A column outside the list stays at its row's value until the row ends. */
-    private void fillWithElements(RecordBatch batch) {
+    private void fillWithElements(RecordBatch batch, RecordBatch.Column[] into) {
       ColumnChunkReader list =
           Stream.of(columns).filter(ColumnChunkReader::isInList).findFirst().orElseThrow();
       for (int record = 0;
@@ -165,11 +193,11 @@ public final class ParquetRecords implements RecordFormat {
         batch.markElement(continues, list.atEmptyList());
         for (int i = 0; i < columns.length; i++) {
           if (columns[i].isInList()) {
-            columns[i].read(batch, batch.column(i), record);
+            columns[i].read(batch, into[i], record);
           } else if (continues && record > 0) {
-            batch.column(i).repeat(record);
+            into[i].repeat(record);
           } else {
-            columns[i].peek(batch, batch.column(i), record);
+            columns[i].peek(batch, into[i], record);
           }
         }
         for (int i = 0; i < columns.length && !list.continuesRow(); i++) {
@@ -180,11 +208,11 @@ public final class ParquetRecords implements RecordFormat {
     }
   }
 
-  private static List<ValueType> batchTypes(
-      List<ParquetColumns.Column> wanted, Selection selection, RecordSink sink) {
+  private static List<ValueType> batchTypes(Schema schema, Selection selection, RecordSink sink) {
     List<ValueType> types = new ArrayList<>();
-    for (ParquetColumns.Column column : wanted) {
-      ValueType stored = sink.explodesLists() ? column.field().element() : column.field().type();
+    for (int column : selection.columns()) {
+      ValueType stored =
+          sink.explodesLists() ? schema.field(column).element() : schema.typeOf(column);
       types.add(types.size() < selection.textColumns() ? ValueType.TEXT : stored);
     }
     return types;
@@ -214,8 +242,12 @@ public final class ParquetRecords implements RecordFormat {
     try (ParquetFileReader reader = open(input, options())) {
       long records = reader.getRecordCount();
       ParquetColumns columns = columnsOf(input, reader);
+      if (sink.isEmpty() || records == 0) {
+        return records / (double) input.fileBytes;
+      }
+      Schema schema = new TableColumns(columns.schema(), input.rules, sink.get()).schema();
       for (int column :
-          sink.map(each -> each.select(columns.schema()).columns()).orElse(List.of())) {
+          sink.get().select(schema).columns().stream().filter(columns::stores).toList()) {
         List<String> path = columns.get(column).path();
         records = Math.max(records, countValues(reader.getRowGroups(), path::equals));
       }
@@ -244,6 +276,8 @@ public final class ParquetRecords implements RecordFormat {
   private static <T> T decode(OpenSplit input, Callable<T> step) throws IOException {
     try {
       return step.call();
+    } catch (BadInputException e) {
+      throw e;
     } catch (Exception e) {
       throw input.damaged("or unsupported Parquet", e);
     }

@@ -35,6 +35,20 @@ class ParsingSink<T> implements RecordSink {
   }
 
   @Override
+  public boolean needsSeveralFields() {
+    return source.columns().size() > 1;
+  }
+
+  @Override
+  public List<String> optionalColumns(Schema.Format format) {
+    return namedColumns();
+  }
+
+  List<String> namedColumns() {
+    return source.files().columns().isEmpty() ? source.columns() : source.files().columns();
+  }
+
+  @Override
   public Selection select(Schema schema) {
     List<Integer> columns = choose(schema);
     for (int column : columns) {

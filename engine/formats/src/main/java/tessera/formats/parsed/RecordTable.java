@@ -30,8 +30,10 @@ import tessera.core.step.Step;
 import tessera.core.step.Steps;
 import tessera.core.step.TaskThread;
 import tessera.core.table.OwnedTables;
+import tessera.formats.records.FormatOption;
 import tessera.formats.records.RecordFiles;
 import tessera.formats.records.RecordSink;
+import tessera.formats.records.TableCheck;
 import tessera.protocol.Placement;
 import tessera.protocol.Wire;
 
@@ -87,6 +89,11 @@ public final class RecordTable<T> implements KernelInput {
       return recorded.get();
     }
     Scan scan = Scan.list(source, steps.placement().partitions(), MIN_SPLIT_BYTES);
+    if (!files.files().rules().isEarlier()) {
+      ParsingSink<T> sink = new ParsingSink<>(records.source(), () -> {}, _ -> {});
+      FormatOption.requireUsed(input(), scan.splits(), split -> files.kindOf(split, sink));
+      TableCheck.requireColumns(files, scan.splits(), sink.namedColumns(), sink);
+    }
     int[] partitions = scan.assignToPartitions(steps.placement());
     byte[] hash = Wire.encode(Long.class, Scan.hashOfFiles(scan.splits()));
     Scan.Result read = OwnedSplits.load(steps, scan, partitions, hash);

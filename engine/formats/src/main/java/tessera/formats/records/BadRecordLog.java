@@ -2,6 +2,7 @@ package tessera.formats.records;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.core.input.BadRecords;
@@ -32,15 +33,19 @@ public final class BadRecordLog {
     }
 
     /** The error for the user, with ways to get the record accepted. */
-    public BadInputException at(String place, List<String> advice) {
+    public BadInputException at(String place, List<String> advice, boolean maySkip) {
       String skipping =
           limit == 0
               ? "--max-bad-records N skips up to N bad records"
               : "there are more bad records than the %d that --max-bad-records allows"
                   .formatted(limit);
-      List<String> remedies = Stream.concat(advice.stream(), Stream.of(skipping)).toList();
+      Stream<String> remedies =
+          Stream.concat(advice.stream(), Stream.of(skipping).filter(_ -> maySkip));
       return new BadInputException(
-          place + ": " + getMessage() + "; " + String.join("; ", remedies));
+          place
+              + ": "
+              + getMessage()
+              + remedies.map(each -> "; " + each).collect(Collectors.joining()));
     }
   }
 

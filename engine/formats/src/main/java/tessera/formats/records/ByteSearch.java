@@ -6,13 +6,13 @@ import tessera.protocol.encoding.Bytes;
  * Finds bytes eight at a time, within a long (SWAR). A search that has no limit needs a newline
  * ahead of it, and each may load seven bytes past what it finds.
  */
-final class ByteSearch {
+public final class ByteSearch {
 
   private static final long ONES = 0x0101010101010101L;
 
   private ByteSearch() {}
 
-  static int indexOf(byte[] text, int from, byte wanted) {
+  public static int indexOf(byte[] text, int from, byte wanted) {
     return indexOf(text, from, text.length, wanted);
   }
 
@@ -38,11 +38,11 @@ final class ByteSearch {
     }
   }
 
-  /** The first comma, quote or newline. */
-  static int indexOfCsvSyntax(byte[] text, int from) {
+  /** The first separator, quote or newline. */
+  static int indexOfCsvSyntax(byte[] text, int from, byte separator, byte quote) {
     for (int position = from; ; position += Long.BYTES) {
       long word = Bytes.getLong(text, position);
-      long found = equalTo(word, ',') | equalTo(word, '"') | equalTo(word, '\n');
+      long found = equalTo(word, separator) | equalTo(word, quote) | equalTo(word, '\n');
       if (found != 0) {
         return position + firstOf(found);
       }

@@ -8,8 +8,9 @@ import java.util.List;
 import tessera.core.input.Split;
 
 /**
- * Reads CSV as RFC 4180 defines it, with LF or CRLF line ends. Empty lines are skipped. In Spark's
- * dialect a backslash within quotes also escapes a quote or another backslash.
+ * Reads CSV as RFC 4180 defines it, with LF or CRLF line ends and the separator of its {@link
+ * TextDialect}. Empty lines are skipped. In Spark's dialect a backslash within quotes also escapes
+ * a quote or another backslash.
  *
  * <p>A quoted field may hold line breaks, so not every line starts a record. Two rules let a split
  * find its first record exactly, whatever is in the file, without reading it from the start:
@@ -36,22 +37,33 @@ final class CsvReader {
   private static final String WELL_FORMED =
       "RFC 4180 CSV (quotes around whole fields, doubled inside them, and closed within 1 MiB)";
 
+  private static final String NO_BARE_SPACES =
+      "an id with no space at either end, or in quotes if the space is part of it";
   static final String SPARK_DIALECT =
       "RFC 4180 CSV (if a backslash escapes quotes, as Spark writes them, add --csv-escape backslash)";
 
   private final TextWindow window;
+  private final byte delimiter;
+  private final boolean quotes;
+  private final boolean padded;
+  private final int comment;
   private final boolean backslashEscapes;
 
   /** The last record's fields, with their quotes. */
   private final FieldRanges fields = new FieldRanges();
 
-  CsvReader(TextWindow window, Split split) {
+  CsvReader(TextWindow window, TextDialect dialect, Split split) {
+    delimiter = (byte) dialect.separator();
+    quotes = dialect.quotes();
+    padded = dialect.padded();
+    comment = dialect.comment();
     backslashEscapes = split.settings().backslashEscapes();
     this.window = window;
   }
 
   /** The start of some record at or before a position. The first record is at {@code first}. */
-  static long findRecordStart(OpenSplit input, long first, long position) throws IOException {
+  static long findRecordStart(OpenSplit input, TextDialect dialect, long first, long position)
+      throws IOException {
     for (long margin = SEARCH_MARGIN_BYTES; ; margin *= 8) {
       long from = position - margin - MULTILINE_BYTES;
       if (from <= first) {
@@ -60,7 +72,8 @@ final class CsvReader {
       TextWindow window = new TextWindow(input.bytesFrom(from), from, position);
       window.skipLine(position);
       long found =
-          new CsvReader(window, input.split).lastCertainStart(from + MULTILINE_BYTES, position);
+          new CsvReader(window, dialect, input.split)
+              .lastCertainStart(from + MULTILINE_BYTES, position);
       if (found >= 0) {
         return found;
       }
@@ -91,7 +104,7 @@ final class CsvReader {
       return List.of();
     }
     return fields.toStrings(window.buffer).stream()
-        .map(name -> name.startsWith("\"") ? unquote(name) : name.strip())
+        .map(name -> quotes && name.startsWith("\"") ? unquote(name) : name.strip())
         .toList();
   }
 
@@ -118,6 +131,8 @@ final class CsvReader {
     int[] columns = selection.columns().stream().mapToInt(Integer::intValue).toArray();
     RecordBatch batch =
         new RecordBatch(Collections.nCopies(columns.length, ValueType.TEXT), log, sink);
+    boolean refusesBareSpaces = sink.refusesBareSpaces();
+    boolean readsNullMarker = sink.readsNullMarker();
     while (window.position() < end && !window.atEnd()) {
       if (!window.hasWholeLine()) {
         batch.flush();
@@ -128,12 +143,14 @@ final class CsvReader {
       int next = scanned == MALFORMED ? window.endOfLine(window.cursor) : scanned;
       boolean empty =
           scanned != MALFORMED && fields.count == 1 && fields.starts[0] == fields.ends[0];
-      if (!empty && scanned != MALFORMED && selection.accepts(fields.count)) {
-        add(batch, columns, next);
+      boolean bareSpaces = refusesBareSpaces && !empty && scanned != MALFORMED && hasBareSpaces();
+      if (!empty && scanned != MALFORMED && !bareSpaces && selection.accepts(fields.count)) {
+        add(batch, columns, next, readsNullMarker);
       } else if (!empty) {
         // The sink may reject earlier records, which must be logged first.
         batch.flush();
-        String expected = scanned == MALFORMED ? WELL_FORMED : selection.layout();
+        String expected =
+            scanned == MALFORMED ? WELL_FORMED : bareSpaces ? NO_BARE_SPACES : selection.layout();
         expected = !backslashEscapes && hasBackslashAndQuote(next) ? SPARK_DIALECT : expected;
         log.addText(window.position(), expected, window.buffer, window.cursor, next);
       }
@@ -142,12 +159,18 @@ final class CsvReader {
     batch.flush();
   }
 
+  private boolean hasBareSpaces() {
+    byte[] text = window.buffer;
+    return fields.starts[0] < fields.ends[0]
+        && (text[fields.starts[0]] == ' ' || text[fields.ends[0] - 1] == ' ');
+  }
+
   private boolean hasBackslashAndQuote(int end) {
     return new String(window.buffer, window.cursor, end - window.cursor, UTF_8).contains("\\\"");
   }
 
   /** Copies the scanned record into the batch, as the window may move before that is full. */
-  private void add(RecordBatch batch, int[] columns, int end) {
+  private void add(RecordBatch batch, int[] columns, int end, boolean readsNullMarker) {
     if (batch.usedBytes() > BATCH_BYTES) {
       batch.flush();
     }
@@ -161,11 +184,12 @@ final class CsvReader {
       RecordBatch.Column column = batch.column(i);
       int from = columns[i] < fields.count ? fields.starts[columns[i]] : end;
       int to = columns[i] < fields.count ? fields.ends[columns[i]] : end;
-      int quotes = from < to && text[from] == '"' ? 1 : 0;
-      column.missing[record] = from == to;
-      column.starts[record] = from + quotes + shift;
-      column.ends[record] = to - quotes + shift;
-      if (quotes == 1
+      int quoted = quotes && from < to && text[from] == '"' ? 1 : 0;
+      column.missing[record] =
+          from == to || (readsNullMarker && FieldRanges.isNullMarker(text, from, to));
+      column.starts[record] = from + quoted + shift;
+      column.ends[record] = to - quoted + shift;
+      if (quoted == 1
           && (backslashEscapes || ByteSearch.indexOf(text, from + 1, (byte) '"') < to - 1)) {
         column.starts[record] = batch.allocate(to - from);
         column.ends[record] =
@@ -213,10 +237,16 @@ final class CsvReader {
 
   private int scanBuffered(byte[] text, int recordStart, int limit) {
     fields.count = 0;
+    if (text[recordStart] == comment) {
+      // It is taken for an empty line.
+      fields.add(recordStart, recordStart);
+      return window.endOfLine(recordStart);
+    }
     for (int start = recordStart; ; ) {
       int end;
       int separator;
-      if (text[start] == '"') {
+      start = afterPadding(text, start);
+      if (text[start] == '"' && quotes) {
         end = start;
         do {
           end = nextQuote(text, end + 1, limit) + 1;
@@ -224,17 +254,30 @@ final class CsvReader {
             return INCOMPLETE;
           }
         } while (text[end] == '"');
-        separator = text[end] == '\r' && text[end + 1] == '\n' ? end + 1 : end;
+        separator = afterPadding(text, end);
+        separator += text[separator] == '\r' && text[separator + 1] == '\n' ? 1 : 0;
       } else {
-        separator = ByteSearch.indexOfCsvSyntax(text, start);
+        separator =
+            ByteSearch.indexOfCsvSyntax(text, start, delimiter, quotes ? (byte) '"' : delimiter);
         boolean crlf = text[separator] == '\n' && separator > start && text[separator - 1] == '\r';
         end = crlf ? separator - 1 : separator;
+        while (padded && end > start && text[end - 1] == ' ') {
+          end--;
+        }
       }
       fields.add(start, end);
-      if (text[separator] != ',') {
+      if (text[separator] != delimiter) {
         return text[separator] == '\n' ? separator + 1 : MALFORMED;
       }
       start = separator + 1;
     }
+  }
+
+  private int afterPadding(byte[] text, int from) {
+    int at = from;
+    while (padded && text[at] == ' ') {
+      at++;
+    }
+    return at;
   }
 }

@@ -5,19 +5,24 @@ import tessera.formats.records.RecordSink.Separators;
 
 /**
  * Turns lines of fields with spaces or tabs between them into batches, without copying. Blank lines
- * and those that start with {@code #} are skipped.
+ * and those that start with the comment sign are skipped.
  */
 final class DelimitedLines implements LineParser {
   private final Selection selection;
   private final int[] columns;
   private final Separators separators;
+  private final int comment;
+  private final boolean readsNullMarker;
   private final boolean trim;
   private final RecordSink sink;
   private final BadRecordLog log;
   private final RecordBatch batch;
   private final FieldRanges fields = new FieldRanges();
 
-  DelimitedLines(Selection selection, Separators separators, RecordSink sink, BadRecordLog log) {
+  DelimitedLines(
+      Selection selection, Separators separators, int comment, RecordSink sink, BadRecordLog log) {
+    this.comment = comment;
+    readsNullMarker = sink.readsNullMarker();
     this.selection = selection;
     this.separators = separators;
     trim = !sink.keepsSpaces();
@@ -38,7 +43,7 @@ final class DelimitedLines implements LineParser {
 
   private int parseLine(byte[] text, int start, long base) {
     int next = split(text, start);
-    if (fields.count == 0 || (text[start] == '#' && sink.isComment(text, start, next))) {
+    if (fields.count == 0 || (text[start] == comment && sink.isComment(text, start, next))) {
       return next;
     }
     if (!selection.accepts(fields.count)) {
@@ -53,7 +58,10 @@ final class DelimitedLines implements LineParser {
       boolean present = columns[i] < fields.count;
       column.starts[record] = present ? fields.starts[columns[i]] : next;
       column.ends[record] = present ? fields.ends[columns[i]] : next;
-      column.missing[record] = column.starts[record] == column.ends[record];
+      column.missing[record] =
+          column.starts[record] == column.ends[record]
+              || (readsNullMarker
+                  && FieldRanges.isNullMarker(text, column.starts[record], column.ends[record]));
     }
     batch.addLine(base + start, start, next);
     return next;

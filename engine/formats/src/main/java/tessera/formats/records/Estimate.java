@@ -69,7 +69,7 @@ record Estimate(RecordFiles files, Function<Split, Optional<RecordSink>> sinks) 
   /** Takes one sample: the records for each of {@link Split#bytes}. */
   private double density(Split split) throws IOException {
     try (OpenSplit input = files.open(split)) {
-      RecordFormat format = FormatDetection.of(input, /* wholeLines= */ true);
+      RecordFormat format = FormatDetection.of(input);
       long fileBytes = split.end() - split.start();
       return format.recordsPerByte(input, sinks.apply(split)) * fileBytes / split.bytes();
     }

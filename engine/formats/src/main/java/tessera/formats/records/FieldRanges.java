@@ -74,4 +74,8 @@ final class FieldRanges {
         .mapToObj(i -> new String(text, starts[i], ends[i] - starts[i], StandardCharsets.UTF_8))
         .toList();
   }
+
+  static boolean isNullMarker(byte[] text, int start, int end) {
+    return end - start == 2 && text[start] == '\\' && text[start + 1] == 'N';
+  }
 }

@@ -24,6 +24,8 @@ final class FormatDetection {
   private static final Pattern PARQUET = Pattern.compile("PAR1" + CONTROL);
 
   private static final Pattern NOT_TEXT = Pattern.compile(CONTROL + "|\\xff{4}");
+  private static final Pattern NAMED_VECTORS =
+      Pattern.compile("(?s).*\\.([fib]vecs|(f|u8|i8|i)bin)");
   private static final int TEXT_SAMPLE_BYTES = 1 << 12;
 
   private record Unsupported(String description, Pattern magic, Pattern name) {
@@ -34,8 +36,6 @@ final class FormatDetection {
           Pattern.compile(extensions.isEmpty() ? "(?!)" : "(?s).*\\.(" + extensions + ")"));
     }
   }
-
-  private static final Unsupported JSON = new Unsupported("JSON", "", "json|jsonl|ndjson");
 
   private static final List<Unsupported> ALWAYS_UNSUPPORTED =
       List.of(
@@ -54,7 +54,6 @@ final class FormatDetection {
           new Unsupported("Arrow", "ARROW1\\x00", ""),
           new Unsupported("a SequenceFile", "SEQ" + CONTROL, ""),
           new Unsupported("encrypted Parquet", "PARE" + CONTROL, ""),
-          JSON,
           new Unsupported("UTF-16 text", "\\xff\\xfe.\\x00|\\xfe\\xff\\x00", ""));
 
   /** The first three releases read the further ones as text. */
@@ -68,8 +67,7 @@ final class FormatDetection {
 
   private FormatDetection() {}
 
-  /** A reader of whole lines takes CSV and JSON as any other text. */
-  static RecordFormat of(OpenSplit input, boolean wholeLines) throws IOException {
+  static RecordFormat of(OpenSplit input) throws IOException {
     String location = input.split.location();
     byte[] head = input.bytesFrom(0).readNBytes(Compression.MAGIC_BYTES);
     String magic = new String(head, StandardCharsets.ISO_8859_1);
@@ -81,12 +79,18 @@ final class FormatDetection {
     if (input.rules != InputRules.FORMAT_5 && isParquetCutToItsMagic(name, magic)) {
       throw new BadInputException(location + ": damaged Parquet file: it is cut short");
     }
+    if (magic.startsWith("\u0093NUMPY")
+        || (!input.rules.isEarlier() && NAMED_VECTORS.matcher(name).matches())) {
+      throw new BadInputException(
+          location
+              + ": this is an array of numbers, which is read only as vectors, as by kmeans; save edges and records as text, CSV or Parquet");
+    }
     boolean namedPlain = Compression.ofName(name) == Compression.NONE;
     String innerName = namedPlain ? name : name.substring(0, name.lastIndexOf('.'));
     for (Unsupported format : unsupportedIn(input)) {
       boolean found =
           format.magic.matcher(magic).lookingAt() || format.name.matcher(innerName).matches();
-      if (found && !(wholeLines && format.equals(JSON))) {
+      if (found) {
         throw unsupported(location, format.description);
       }
     }
@@ -109,7 +113,7 @@ final class FormatDetection {
       // An unknown suffix for compression may follow that of the format.
       innerName = name.replaceFirst("(?<=\\.[ct]sv)\\.(?![ct]sv$)[^./]+$", "");
     }
-    boolean csv = !wholeLines && (input.split.settings().csv() || innerName.endsWith(".csv"));
+    boolean csv = input.split.settings().csv() || innerName.endsWith(".csv");
     boolean byteOrderMark = TextWindow.startsWithByteOrderMark(head);
     return new TextFormat(compression, csv, innerName.endsWith(".tsv"), byteOrderMark);
   }
@@ -179,8 +183,8 @@ final class FormatDetection {
 
   private static BadInputException unsupported(String location, String description) {
     return new BadInputException(
-        ("%s: this is %s, which Tessera cannot read. It reads Parquet, and UTF-8 text or CSV that"
-                + " is plain, gzip, zstd, bzip2 or lz4; a glob in --input can leave other files out")
+        ("%s: this is %s, which Tessera cannot read. It reads Parquet, and UTF-8 text, CSV or JSON lines that"
+                + " are plain, gzip, zstd, bzip2 or lz4; a glob in --input can leave other files out")
             .formatted(location, description));
   }
 }

@@ -1,5 +1,8 @@
 package tessera.formats.records;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -17,44 +20,64 @@ import tessera.core.spi.InputRules;
 record HeaderLine(List<String> names, boolean tabSeparated) {
   static final HeaderLine NONE = new HeaderLine(List.of(), false);
 
+  /** Whether a split that does not start the file must read its first lines too. */
+  static boolean mayExist(TextDialect dialect, FileInput settings) {
+    return settings.header() != FileInput.Header.ABSENT
+        || !settings.syntax().headerLine().isEmpty()
+        || dialect.kind() == InputKind.MATRIX_MARKET;
+  }
+
   /** Reads any header at the window's cursor, and leaves the cursor at the first record. */
-  static HeaderLine read(
-      TextWindow window, boolean csv, boolean tsvByName, OpenSplit input, RecordSink sink)
+  static HeaderLine read(TextWindow window, TextDialect dialect, OpenSplit input, RecordSink sink)
       throws IOException {
     Split split = input.split;
-    boolean namedTsv = tsvByName && input.rules != InputRules.FORMAT_5;
     if (sink.textLayout() != RecordSink.TextLayout.LINES && window.lineHasCarriageReturn()) {
       throw new BadInputException(
           split.location() + ": its lines end in CR alone; convert them to LF or CRLF");
-    }
-    if (split.settings().header() == FileInput.Header.ABSENT) {
+    } else if (dialect.kind() == InputKind.MATRIX_MARKET) {
+      sink.beginMatrix(MatrixMarket.read(window, split.location()), split.location());
       return NONE;
+    } else if (dialect.kind() == InputKind.JSON || !mayExist(dialect, split.settings())) {
+      return NONE;
+    } else if (split.settings().header() == FileInput.Header.ABSENT) {
+      byte[] line = split.settings().syntax().headerLine().getBytes(UTF_8);
+      TextWindow apart = new TextWindow(new ByteArrayInputStream(line), 0, line.length);
+      return apart.hasWholeLine() ? at(apart, 0, dialect, input, sink) : NONE;
     }
-    boolean onlyTabs = namedTsv && sink.textLayout() == RecordSink.TextLayout.PHRASES;
+    boolean inComment =
+        split.settings().header() == FileInput.Header.LAST_COMMENT
+            && dialect.comment() != TextDialect.NO_COMMENT;
     HeaderLine lastComment = NONE;
     while (!window.atEnd()) {
       boolean wholeLine = window.hasWholeLine();
       byte first = window.buffer[window.cursor];
-      boolean comment = !csv && first == '#';
+      boolean comment = first == dialect.comment();
       boolean content = !comment && first != '\n' && first != '\r';
-      if (content && !csv && split.settings().header() == FileInput.Header.LAST_COMMENT) {
+      if (content && inComment) {
         return lastComment.orRefuse(split);
       } else if (!wholeLine) {
         throw notNames(split);
       } else if (content) {
-        HeaderLine line =
-            csv
-                ? new HeaderLine(new CsvReader(window, split).peekNames(), false)
-                : ofText(window.buffer, window.cursor, namedTsv, onlyTabs, input.rules);
-        return chooseHeader(window, csv, split, line, lastComment, sink);
+        return chooseHeader(
+            window, dialect, split, at(window, 0, dialect, input, sink), lastComment, sink);
       }
-      lastComment =
-          comment
-              ? ofText(window.buffer, window.cursor + 1, namedTsv, onlyTabs, input.rules)
-              : lastComment;
+      lastComment = comment ? at(window, 1, dialect, input, sink) : lastComment;
       window.skipLine(Long.MAX_VALUE);
     }
     return NONE;
+  }
+
+  /** The names in the line at the cursor, after so many bytes. */
+  private static HeaderLine at(
+      TextWindow window, int skipped, TextDialect dialect, OpenSplit input, RecordSink sink)
+      throws IOException {
+    if (dialect.isCsv()) {
+      window.cursor += skipped;
+      return new HeaderLine(new CsvReader(window, dialect, input.split).peekNames(), false);
+    }
+    boolean tsv = dialect.isTsv() && input.rules != InputRules.FORMAT_5;
+    boolean onlyTabs = tsv && sink.textLayout() == RecordSink.TextLayout.PHRASES;
+    return ofText(window.buffer, window.cursor + skipped, tsv, onlyTabs, input.rules);
   }
 
   /**
@@ -62,7 +85,7 @@ record HeaderLine(List<String> names, boolean tabSeparated) {
    */
   private static HeaderLine chooseHeader(
       TextWindow window,
-      boolean csv,
+      TextDialect dialect,
       Split split,
       HeaderLine line,
       HeaderLine lastComment,
@@ -87,8 +110,8 @@ record HeaderLine(List<String> names, boolean tabSeparated) {
     if (line.isData()) {
       throw notNames(split);
     }
-    if (csv) {
-      new CsvReader(window, split).skipRecord();
+    if (dialect.isCsv()) {
+      new CsvReader(window, dialect, split).skipRecord();
     } else {
       window.skipLine(Long.MAX_VALUE);
     }

@@ -1,7 +1,11 @@
 package tessera.formats.records;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
@@ -9,12 +13,15 @@ import tessera.core.input.Split;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.InputRules;
 import tessera.formats.compression.BulkInput;
+import tessera.formats.compression.Compression;
 
 /**
  * A split whose file is open. It remembers whether the store failed, because decoders report that,
  * which is worth a retry, just as they report damage, which is not.
  */
 public final class OpenSplit implements Closeable {
+  private static final int HEAD_BYTES = 1 << 15;
+
   public final Split split;
   public final long fileBytes;
 
@@ -26,6 +33,9 @@ public final class OpenSplit implements Closeable {
   private final CRC32C checksum = new CRC32C();
   private final boolean summed;
   private @Nullable IOException storeFailure;
+
+  /** The start of the file, which is looked at several times. Each read may be a round trip. */
+  private byte[] start = {};
 
   OpenSplit(Split split, FileStore.Reader reader, long fileBytes, FileStore store) {
     rules = store.rules();
@@ -74,6 +84,30 @@ public final class OpenSplit implements Closeable {
     return new Bytes(position, Integer.MAX_VALUE, false);
   }
 
+  /** The first lines of the text, a character for each byte, without any byte order mark. */
+  String head(Compression compression) throws IOException {
+    byte[] head;
+    try (InputStream text = compression.decompress(peekFrom(0))) {
+      head = text.readNBytes(HEAD_BYTES);
+    } catch (IOException e) {
+      throw damaged(compression.toString(), e);
+    }
+    int first = TextWindow.startsWithByteOrderMark(head) ? TextWindow.BYTE_ORDER_MARK_BYTES : 0;
+    return new String(head, first, head.length - first, ISO_8859_1);
+  }
+
+  private int readFully(long position, byte[] into, int offset, int length) throws IOException {
+    if (position == 0 && start.length == 0 && length <= HEAD_BYTES) {
+      byte[] head = new byte[(int) Math.min(HEAD_BYTES, fileBytes)];
+      start = Arrays.copyOf(head, Math.max(0, reader.read(0, head, 0, head.length)));
+    }
+    if (position + length > start.length) {
+      return reader.read(position, into, offset, length);
+    }
+    System.arraycopy(start, (int) position, into, offset, length);
+    return length;
+  }
+
   /** From the start, a few at a time, so that the position shows how far a decoder has come. */
   Bytes inSmallReads(int bytesEach) {
     return new Bytes(0, bytesEach, summed);
@@ -116,7 +150,7 @@ public final class OpenSplit implements Closeable {
       }
       int wanted = (int) Math.min(Math.min(length, mostBytesARead), fileBytes - position);
       try {
-        if (reader.read(position, into, offset, wanted) < wanted) {
+        if (readFully(position, into, offset, wanted) < wanted) {
           throw new IOException("the file ended before its stated " + fileBytes + " bytes");
         }
       } catch (IOException e) {

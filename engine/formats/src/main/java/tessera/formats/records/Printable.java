@@ -6,7 +6,9 @@ import java.nio.charset.StandardCharsets;
 public final class Printable {
   static final String BINARY = "binary data";
 
-  private static final int RECORD_BYTES = 200;
+  /** No more of a record is shown. */
+  public static final int RECORD_BYTES = 200;
+
   private static final int MESSAGE_BYTES = 400;
 
   /** A stray control character is worth showing. This many mean that it is not text. */

@@ -1,11 +1,14 @@
 package tessera.formats.records;
 
 import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import tessera.api.BadRecordException;
 
 /** Some records, by column. A format fills the same batch again and again, with no allocation. */
 public final class RecordBatch {
@@ -30,6 +33,9 @@ public final class RecordBatch {
     public long[] integers = {};
 
     public double[] reals = {};
+
+    /** From here on the type that the reals were stored in lacks some whole numbers. */
+    public long exactBelow = 1L << 53;
 
     /** Of a column of decimals, the exact values of {@link #reals}; otherwise empty. */
     private BigDecimal[] decimals = {};
@@ -70,6 +76,30 @@ public final class RecordBatch {
         case BOOLEAN -> Boolean.toString(integers[index] != 0);
         default -> Long.toString(integers[index]);
       };
+    }
+
+    /**
+     * Of a column of reals that holds ids, as pandas and warehouses write them. An unsigned one is
+     * given as its bits.
+     *
+     * @throws BadRecordException unless it is a whole number that surely has all its digits
+     */
+    public long wholeNumber(int index) {
+      if (decimals.length == 0) {
+        if (reals[index] != Math.rint(reals[index]) || Math.abs(reals[index]) >= exactBelow) {
+          throw new BadRecordException(
+              "ids that are whole numbers below %d, since a larger float has lost digits"
+                  .formatted(exactBelow));
+        }
+        return (long) reals[index];
+      }
+      BigInteger whole = decimals[index].toBigInteger();
+      if (new BigDecimal(whole).compareTo(decimals[index]) != 0
+          || whole.bitLength() > Long.SIZE - (whole.signum() < 0 ? 1 : 0)) {
+        throw new BadRecordException(
+            "ids that are whole numbers of 64 bits (--ids text takes any)");
+      }
+      return whole.longValue();
     }
 
     /** For formats: sets a value whose text must keep all its digits. */
@@ -231,6 +261,13 @@ public final class RecordBatch {
     return usedBytes - length;
   }
 
+  /** For formats: copies a value into {@link #bytes}. */
+  public void setText(Column column, int index, ByteBuffer text) {
+    column.starts[index] = allocate(text.remaining());
+    column.ends[index] = column.starts[index] + text.remaining();
+    text.get(bytes, column.starts[index], text.remaining());
+  }
+
   /** For formats: describes the record at index {@link #count}. */
   public void markElement(boolean continues, boolean empty) {
     continuesRow[count] = continues;
@@ -247,7 +284,7 @@ public final class RecordBatch {
     return parquet;
   }
 
-  int usedBytes() {
+  public int usedBytes() {
     return usedBytes;
   }
 
@@ -256,8 +293,8 @@ public final class RecordBatch {
     bytes = text;
   }
 
-  /** Adds the line whose fields were put at index {@link #count}. */
-  void addLine(long position, int start, int end) {
+  /** For formats: adds the line whose fields were put at index {@link #count}. */
+  public void addLine(long position, int start, int end) {
     positions[count] = position;
     recordStarts[count] = start;
     recordEnds[count] = end;

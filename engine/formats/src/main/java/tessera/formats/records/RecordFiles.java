@@ -13,6 +13,7 @@ import tessera.core.input.BadRecords;
 import tessera.core.input.Scan;
 import tessera.core.input.Split;
 import tessera.core.spi.FileStore;
+import tessera.protocol.Fault;
 
 /**
  * Records from text, CSV and Parquet files. Methods block. Wrong or missing data, and a file that
@@ -49,7 +50,8 @@ public record RecordFiles(FileStore files) {
   private List<Split> split(FileInput input, long targetBytes, boolean mayBeEmpty)
       throws IOException {
     try {
-      return new Splitter(files, input, Math.max(1, targetBytes)).split(mayBeEmpty);
+      List<Split> splits = new Splitter(files, input, Math.max(1, targetBytes)).split(mayBeEmpty);
+      return files.rules().isEarlier() ? splits : HeaderFiles.apply(files, splits);
     } catch (AccessDeniedException e) {
       throw forbidden(Objects.requireNonNullElse(e.getFile(), input.name()));
     }
@@ -64,8 +66,7 @@ public record RecordFiles(FileStore files) {
     BadRecordLog log = new BadRecordLog(split);
     int checksum;
     try (OpenSplit input = open(split)) {
-      RecordFormat format =
-          FormatDetection.of(input, sink.textLayout() == RecordSink.TextLayout.LINES);
+      RecordFormat format = FormatDetection.of(input);
       format.read(input, sink, log);
       checksum = input.checksum();
     } catch (IOException | BadInputException e) {
@@ -93,10 +94,17 @@ public record RecordFiles(FileStore files) {
     }
   }
 
+  /** How the sink would be given the split's file. */
+  public InputKind kindOf(Split split, RecordSink sink) throws IOException {
+    try (OpenSplit input = open(split)) {
+      return FormatDetection.of(input).kind(input, sink);
+    }
+  }
+
   /** The footer of the split's file, if that is Parquet. */
   public Optional<Footer> footer(Split split) throws IOException {
     try (OpenSplit input = open(split)) {
-      return FormatDetection.of(input, /* wholeLines= */ false).footer(input);
+      return FormatDetection.of(input).footer(input);
     }
   }
 
@@ -129,6 +137,6 @@ public record RecordFiles(FileStore files) {
   }
 
   private static BadInputException forbidden(String location) {
-    return new BadInputException(location + ": permission denied");
+    return new Fault.OfMachine().tag(new BadInputException(location + ": permission denied"));
   }
 }

@@ -2,6 +2,7 @@ package tessera.formats.records;
 
 import java.util.List;
 import java.util.Optional;
+import tessera.api.BadInputException;
 import tessera.core.spi.InputRules;
 
 /** Takes the records of one split. An exception that it throws ends the read, and is passed on. */
@@ -50,7 +51,42 @@ public interface RecordSink {
   /** Called first. */
   default void useRules(InputRules rules) {}
 
-  /** Whether {@code --header} applies to such a file, and is therefore worth advising. */
+  /** Whether any words make a record, so that a line which is meant as none may pass for one. */
+  default boolean hasTextIds() {
+    return false;
+  }
+
+  /** Whether a line that is one field cannot be a record. */
+  default boolean needsSeveralFields() {
+    return false;
+  }
+
+  /** Whether {@code \N} without quotes is a null, as in the exports of Hive and databases. */
+  default boolean readsNullMarker() {
+    return false;
+  }
+
+  /** Whether a field of CSV that has spaces at its ends, and no quotes, is a bad record. */
+  default boolean refusesBareSpaces() {
+    return false;
+  }
+
+  /** Columns that are null where a file of Parquet or JSON lacks them. */
+  default List<String> optionalColumns(Schema.Format format) {
+    return List.of();
+  }
+
+  /** Called first, if the records are the entries of such a matrix. */
+  default void beginMatrix(MatrixMarket matrix, String location) {
+    throw new BadInputException(
+        location
+            + ": this is Matrix Market, which is read only as a graph's edges, with numbers as ids and without --rows");
+  }
+
+  /**
+   * Whether {@code --header} and {@code --max-bad-records} apply to such a file, and so are worth
+   * advising.
+   */
   default boolean takesHeaderOption() {
     return true;
   }
@@ -79,7 +115,7 @@ public interface RecordSink {
   }
 
   /**
-   * Whether to skip a line of text that begins with {@code #}. Of a line of {@link
+   * Whether to skip a line of text that begins with the comment sign. Of a line of {@link
    * TextLayout#ROWS}, the sink sees only the first field.
    */
   default boolean isComment(byte[] text, int start, int end) {
@@ -98,7 +134,7 @@ public interface RecordSink {
   void accept(RecordBatch batch);
 
   /** After {@link #select}, for text: a parser of the sink's own, to use in place of batches. */
-  default Optional<LineParser> lineParser(Separators separators, BadRecordLog log) {
+  default Optional<LineParser> lineParser(Separators separators, int comment, BadRecordLog log) {
     return Optional.empty();
   }
 

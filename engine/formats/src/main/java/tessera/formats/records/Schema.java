@@ -11,14 +11,25 @@ import tessera.api.BadInputException;
  * The columns of one file.
  *
  * @param fields empty for text and CSV without a header
- * @param nested the fields of structs, which are numbered after the columns
+ * @param nested the fields of structs, and then what the file does not store, numbered after the
+ *     columns
  */
 public record Schema(String location, Format format, List<Field> fields, List<Field> nested) {
   public enum Format {
     /** Lines of fields with spaces or tabs between them. */
     TEXT,
     CSV,
-    PARQUET
+    PARQUET,
+    JSON
+  }
+
+  /** Where a column's values come from. */
+  public enum Origin {
+    FILE,
+    /** A directory above the file, named {@code column=value}. */
+    DIRECTORY,
+    /** Nowhere: they are null. In JSON they may still turn up, after the first lines. */
+    ABSENT
   }
 
   /**
@@ -27,7 +38,10 @@ public record Schema(String location, Format format, List<Field> fields, List<Fi
    * @param element the type of its values; in a list, that of each element
    * @param list the name of the list that it is, or lies within; empty if there is none
    */
-  public record Field(String name, ValueType element, String list) {
+  public record Field(String name, ValueType element, String list, Origin origin) {
+    public Field(String name, ValueType element, String list) {
+      this(name, element, list, Origin.FILE);
+    }
 
     public ValueType type() {
       if (list.isEmpty() || element == ValueType.NESTED || element == ValueType.OTHER) {
@@ -45,8 +59,22 @@ public record Schema(String location, Format format, List<Field> fields, List<Fi
     return column < fields.size() ? fields.get(column) : nested.get(column - fields.size());
   }
 
+  /** Whether the format has lists and types of its own, and its columns no fixed order. */
+  public boolean isTyped() {
+    return format == Format.PARQUET || format == Format.JSON;
+  }
+
+  /** Whether the file itself has such a column. */
+  public boolean stores(String name) {
+    return find(name).stream().anyMatch(column -> field(column).origin == Origin.FILE);
+  }
+
+  public boolean isAbsent(int column) {
+    return field(column).origin == Origin.ABSENT;
+  }
+
   public boolean hasNames() {
-    return !fields.isEmpty();
+    return !fields.isEmpty() || isTyped();
   }
 
   /** The position of the column with this name, or else of the first that differs only in case. */
@@ -103,6 +131,7 @@ public record Schema(String location, Format format, List<Field> fields, List<Fi
   public String toString() {
     return Printable.of(
         Stream.concat(fields.stream(), nested.stream())
+            .filter(field -> field.origin != Origin.ABSENT)
             .map(field -> field.name + (format == Format.PARQUET ? " (" + field.type() + ")" : ""))
             .collect(Collectors.joining(", ", "the columns ", "")));
   }

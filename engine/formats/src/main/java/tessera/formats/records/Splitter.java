@@ -17,7 +17,7 @@ import tessera.formats.compression.Compression;
 
 /**
  * Lists one input's files and cuts them into even ranges of bytes, none of which crosses a block.
- * It opens no file.
+ * It opens no file, unless one may have been cut short.
  */
 final class Splitter {
   /** About how many bytes of text one byte of a compressed or Parquet file stands for. */
@@ -32,6 +32,7 @@ final class Splitter {
   private final TableFormats tables;
   private final List<Split> splits = new ArrayList<>();
   private final DistinctFiles added;
+  private final ParquetStubs stubs = new ParquetStubs();
 
   Splitter(FileStore files, FileInput input, long targetBytes) {
     this.files = files;
@@ -78,6 +79,9 @@ final class Splitter {
       String hint = hasDirectory ? " (names that start with _ or . are skipped)" : "";
       throw new BadInputException(input.name() + ": the input is empty" + hint);
     }
+    if (!files.rules().isEarlier()) {
+      stubs.refuseBesideParquet(files);
+    }
     return List.copyOf(splits);
   }
 
@@ -118,6 +122,7 @@ final class Splitter {
   private void addFile(Entry file, Map<String, List<Block>> blocksByFile) throws IOException {
     String resolved = files.resolveLinks(file.location());
     added.add(file, resolved);
+    stubs.add(file);
     if (!resolved.equals(file.location())) {
       tables.refuseIfInside(resolved);
     }

@@ -6,6 +6,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
 import tessera.core.input.Split;
@@ -15,16 +17,23 @@ import tessera.formats.records.RecordSink.Separators;
 import tessera.formats.records.RecordSink.TextLayout;
 
 /**
- * Text and CSV. A record belongs to the split that holds its first byte. A compressed file can be
- * read only from its start, so all its records belong to its first split.
+ * Text, CSV and JSON lines. A record belongs to the split that holds its first byte. A compressed
+ * file can be read only from its start, so all its records belong to its first split.
  *
  * @param namedTsv whether the file's name says that tabs separate its fields
  */
 record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolean byteOrderMark)
     implements RecordFormat {
+  private static final Pattern COMMENT_SIGN = Pattern.compile("\"([%#;!]|/(?=/))");
+  private static final Pattern NULL_MARKER = Pattern.compile("\\\\N(\\W|\\\\x01)");
   private static final int PLAIN_SAMPLE_BYTES = 1 << 15;
   private static final int COMPRESSED_SAMPLE_BYTES = 1 << 20;
   private static final int SAMPLE_READ_BYTES = 1 << 11;
+
+  @Override
+  public InputKind kind(OpenSplit input, RecordSink sink) throws IOException {
+    return TextDialect.of(input, this, sink).kind();
+  }
 
   @Override
   public void read(OpenSplit input, RecordSink sink, BadRecordLog log) throws IOException {
@@ -34,40 +43,42 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
       long line = lineNumber(input, e.position);
       String place = input.split.location() + ":" + line;
       // To skip such records would drop good ones.
-      throw String.valueOf(e.getMessage()).contains(CsvReader.SPARK_DIALECT)
-          ? new BadInputException(place + ": " + e.getMessage())
-          : e.at(place, advice(input.split, e, line, sink));
+      if (String.valueOf(e.getMessage()).contains(CsvReader.SPARK_DIALECT)) {
+        throw new BadInputException(place + ": " + e.getMessage());
+      }
+      throw e.at(place, advice(input, e, line, sink), sink.takesHeaderOption());
     }
   }
 
   private void parse(OpenSplit input, RecordSink sink, BadRecordLog log) throws IOException {
     if (compression == Compression.NONE) {
-      readPlain(input, sink, log);
+      readPlain(input, TextDialect.of(input, this, sink), sink, log);
     } else if (input.split.start() == 0) {
       readCompressed(input, sink, log);
     }
   }
 
-  private void readPlain(OpenSplit input, RecordSink sink, BadRecordLog log) throws IOException {
+  private void readPlain(OpenSplit input, TextDialect dialect, RecordSink sink, BadRecordLog log)
+      throws IOException {
     Split split = input.split;
     long first = byteOrderMark ? TextWindow.BYTE_ORDER_MARK_BYTES : 0;
     HeaderLine header = HeaderLine.NONE;
-    if (split.start() == 0 || split.settings().header() != FileInput.Header.ABSENT) {
+    if (split.start() == 0 || HeaderLine.mayExist(dialect, split.settings())) {
       TextWindow head = new TextWindow(input.bytesFrom(first), first, first);
-      header = HeaderLine.read(head, csv, namedTsv, input, sink);
+      header = HeaderLine.read(head, dialect, input, sink);
       first = head.position();
     }
     // Starting a byte early tells whether a line begins exactly at the split's start.
-    boolean inLine = !csv && split.start() > first;
+    boolean inLine = !dialect.isCsv() && split.start() > first;
     long from =
-        csv
-            ? CsvReader.findRecordStart(input, first, split.start())
+        dialect.isCsv()
+            ? CsvReader.findRecordStart(input, dialect, first, split.start())
             : Math.max(first, split.start() - 1);
     TextWindow window = new TextWindow(input.bytesFrom(from), from, split.end());
     if (inLine) {
       window.skipLine(split.end());
     }
-    readRecords(window, header, input, sink, log);
+    readRecords(window, dialect, header, input, sink, log);
   }
 
   private void readCompressed(OpenSplit input, RecordSink sink, BadRecordLog log)
@@ -78,43 +89,53 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
     } else if (compression == Compression.ZSTD || compression == Compression.LZ4) {
       input.verify(0, input.fileBytes);
     }
+    TextDialect dialect = TextDialect.of(input, this, sink);
     try (InputStream text = compression.decompress(input.bytesFrom(0))) {
       TextWindow window = new TextWindow(text, 0, Long.MAX_VALUE);
       window.skipByteOrderMark();
-      HeaderLine header = HeaderLine.read(window, csv, namedTsv, input, sink);
-      readRecords(window, header, input, sink, log);
+      readRecords(window, dialect, HeaderLine.read(window, dialect, input, sink), input, sink, log);
     } catch (IOException e) {
       throw input.damaged(compression.toString(), e);
     }
   }
 
   private void readRecords(
-      TextWindow window, HeaderLine header, OpenSplit input, RecordSink sink, BadRecordLog log)
+      TextWindow window,
+      TextDialect dialect,
+      HeaderLine header,
+      OpenSplit input,
+      RecordSink sink,
+      BadRecordLog log)
       throws IOException {
     Split split = input.split;
     long end = compression == Compression.NONE ? split.end() : Long.MAX_VALUE;
     if (window.position() >= end || window.atEnd()) {
       return;
+    } else if (dialect.kind() == InputKind.JSON) {
+      window.parseLines(end, JsonLines.parserFor(input, compression, sink, log), log);
+      return;
     }
     List<Schema.Field> fields =
         header.names().stream().map(name -> new Schema.Field(name, ValueType.TEXT, "")).toList();
-    Schema.Format format = csv ? Schema.Format.CSV : Schema.Format.TEXT;
+    Schema.Format format = dialect.isCsv() ? Schema.Format.CSV : Schema.Format.TEXT;
     Selection selection = sink.select(new Schema(split.location(), format, fields, List.of()));
-    boolean tabs = header.tabSeparated() || namedTsv || sink.expectsTabs();
-    if (csv) {
-      new CsvReader(window, split).read(split.start(), end, selection, sink, log);
+    boolean tabs = header.tabSeparated() || dialect.isTsv() || sink.expectsTabs();
+    if (dialect.isCsv()) {
+      new CsvReader(window, dialect, split).read(split.start(), end, selection, sink, log);
     } else if (sink.textLayout() == TextLayout.LINES) {
       window.parseLines(end, wholeLines(sink, log), log);
     } else if (sink.textLayout() == TextLayout.ROWS) {
-      new TextRows(window, tabs && input.rules != InputRules.FORMAT_5, sink, log).read(end);
+      new TextRows(window, dialect, tabs && input.rules != InputRules.FORMAT_5, sink, log)
+          .read(end);
     } else {
       Separators separators =
           input.rules == InputRules.FORMAT_5
               ? firstSeparators(header, selection, sink)
               : tabs ? separatorsWithTabs(input, selection, sink) : Separators.BLANKS;
       LineParser parser =
-          sink.lineParser(separators, log)
-              .orElseGet(() -> new DelimitedLines(selection, separators, sink, log));
+          sink.lineParser(separators, dialect.comment(), log)
+              .orElseGet(
+                  () -> new DelimitedLines(selection, separators, dialect.comment(), sink, log));
       window.parseLines(end, parser, log);
     }
   }
@@ -136,6 +157,7 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
       throws IOException {
     boolean spacesToo =
         sink.textLayout() == TextLayout.WORDS
+            && input.split.settings().syntax().separator().isEmpty()
             && (sink.hasNumericIds() || (selection.fewestFields() > 1 && !startsWithTabs(input)));
     return spacesToo ? Separators.TABS_IF_ANY : Separators.TABS;
   }
@@ -168,13 +190,25 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
   }
 
   private List<String> advice(
-      Split split, BadRecordLog.LimitExceeded bad, long line, RecordSink sink) {
+      OpenSplit input, BadRecordLog.LimitExceeded bad, long line, RecordSink sink)
+      throws IOException {
+    Split split = input.split;
+    TextDialect dialect = TextDialect.of(input, this, sink);
     if (bad.found.equals(Printable.BINARY)) {
-      return List.of("Tessera reads text, CSV and Parquet, and this may be none of them");
+      return List.of(
+          "Tessera reads text, CSV, JSON lines and Parquet, and this may be none of them");
+    } else if (!dialect.isCsv() && dialect.kind() != InputKind.TEXT) {
+      return dialect.kind() == InputKind.JSON ? sink.adviceFor("\"{}\"") : List.of();
     }
     List<String> advice = new ArrayList<>();
-    if (!csv && sink.textLayout() != TextLayout.LINES && bad.found.contains(",")) {
-      advice.add("if the file is CSV, add --csv or name it *.csv");
+    Matcher comment = COMMENT_SIGN.matcher(bad.found);
+    if (comment.lookingAt()) {
+      return List.of("if such lines are comments, add --comment '%s'".formatted(comment.group(1)));
+    } else if (NULL_MARKER.matcher(bad.found).find()) {
+      advice.add("\\N stands for null");
+    }
+    if (sink.needsSeveralFields()) {
+      dialect.otherSeparatorIn(bad.found).map(TextFormat::adviceOnSeparator).ifPresent(advice::add);
     }
     if (line == 1
         && sink.takesHeaderOption()
@@ -183,6 +217,12 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
     }
     advice.addAll(sink.adviceFor(bad.found));
     return advice;
+  }
+
+  private static String adviceOnSeparator(char separator) {
+    return separator == ','
+        ? "if the file is CSV, add --csv or name it *.csv"
+        : "if that is the separator, add --separator " + TextDialect.spell(separator);
   }
 
   /** Lines are counted only once one has ended the job. */

@@ -9,19 +9,30 @@ import java.util.List;
  */
 final class TextRows {
   private final TextWindow window;
+  private final int comment;
+  private final char separator;
+  private final boolean readsNullMarker;
   private final boolean tabSeparated;
   private final RecordSink sink;
   private final BadRecordLog log;
   private final RecordBatch batch;
 
-  /** Whether a comment may begin within a line, since no id begins with {@code #}. */
+  /** Whether a comment may begin within a line, since no id begins with its sign. */
   private final boolean numericIds;
 
   // Where the current line's key is in the window's buffer. The range is empty until it is found.
   private int keyStart;
   private int keyEnd;
 
-  TextRows(TextWindow window, boolean tabSeparated, RecordSink sink, BadRecordLog log) {
+  TextRows(
+      TextWindow window,
+      TextDialect dialect,
+      boolean tabSeparated,
+      RecordSink sink,
+      BadRecordLog log) {
+    comment = dialect.comment();
+    separator = dialect.separator();
+    readsNullMarker = sink.readsNullMarker();
     this.tabSeparated = tabSeparated;
     this.window = window;
     this.log = log;
@@ -49,14 +60,16 @@ final class TextRows {
 
   private void readLine(long position) throws IOException {
     keyStart = keyEnd;
-    boolean keyIsMissing = tabSeparated && window.buffer[window.cursor] == '\t';
+    boolean keyIsMissing =
+        (tabSeparated && window.buffer[window.cursor] == '\t')
+            || (separator != ' ' && separator != '\t' && window.buffer[window.cursor] == separator);
     boolean hasValue = false;
     boolean ended = false;
     while (!ended) {
       byte[] text = window.buffer;
       int start = window.cursor;
       if (start < window.filled
-          && text[start] == '#'
+          && text[start] == comment
           && (numericIds || window.position() == position)
           && sink.isComment(text, start, endOfField(text, start))) {
         break;
@@ -74,12 +87,17 @@ final class TextRows {
       end -= ended && end > start && text[end - 1] == '\r' ? 1 : 0;
       if (end > start && keyIsMissing) {
         batch.flush();
-        log.addText(position, "a page before the first tab", text, start, end);
+        log.addText(
+            position,
+            "a page before the first " + (tabSeparated ? "tab" : "separator"),
+            text,
+            start,
+            end);
         break;
       } else if (end > start && keyStart == keyEnd) {
         keyStart = start;
         keyEnd = end;
-      } else if (end > start) {
+      } else if (end > start && (hasValue || !ended || !isNull(start, end))) {
         add(position, start, end, hasValue);
         hasValue = true;
       }
@@ -93,8 +111,31 @@ final class TextRows {
     }
   }
 
-  /** The next blank or newline, or the end of what the window holds. */
+  /** A null in place of all the values is an empty list. */
+  private boolean isNull(int start, int end) {
+    return readsNullMarker && FieldRanges.isNullMarker(window.buffer, start, end);
+  }
+
+  /** In Hive's text a field may have blanks. Any other separator splits fields as they do. */
+  private int endOfSeparatedField(byte[] text, int start) {
+    for (int end = start; end < window.filled; end++) {
+      byte next = text[end];
+      boolean other =
+          separator == TextDialect.HIVE
+              ? next == TextDialect.HIVE + 1
+              : next == ' ' || next == '\t';
+      if (other || next == separator || next == '\n') {
+        return end;
+      }
+    }
+    return window.filled;
+  }
+
+  /** The next separator or newline, or the end of what the window holds. */
   private int endOfField(byte[] text, int start) {
+    if (separator != ' ' && separator != '\t') {
+      return endOfSeparatedField(text, start);
+    }
     for (int end = start; end < window.filled; end++) {
       end = ByteSearch.indexOfSpaceOrControl(text, end);
       if (text[end] == ' ' || text[end] == '\n' || text[end] == '\t') {
@@ -123,6 +164,8 @@ final class TextRows {
     batch.column(0).ends[batch.count()] = keyEnd;
     batch.column(1).starts[batch.count()] = start;
     batch.column(1).ends[batch.count()] = end;
+    batch.column(0).missing[batch.count()] = isNull(keyStart, keyEnd);
+    batch.column(1).missing[batch.count()] = isNull(start, end);
     batch.markElement(continuesRow, start == end);
     batch.addLine(position, start, end);
   }

@@ -16,13 +16,14 @@ import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.generate.Recipes;
 import tessera.formats.records.RecordFiles;
 import tessera.graph.GraphInput;
+import tessera.graph.input.ChangeBatches;
 import tessera.graph.input.OptionCheck;
 import tessera.graph.rows.StoredBlock;
 import tessera.graph.saved.SavedGraph;
 
 /**
  * Lists all the files of a graph for one scan. The scan's inputs are the saved graph, the edges,
- * the listed vertices, the removed ones, and then each path of changes; those that are absent are
+ * the listed vertices, the removed ones, and then each batch of changes; those that are absent are
  * empty.
  *
  * @param manifest that of the saved graph. It is read once, so that names and rows cannot come from
@@ -126,7 +127,8 @@ public record GraphFiles(
             ? splitUnlessEmpty(FileInput.of(changes.removed().get()), splitBytes)
             : List.of());
     for (String path : changes.paths()) {
-      inputs.add(splitUnlessEmpty(edges.withLocations(List.of(path)), splitBytes));
+      List<Split> changed = splitUnlessEmpty(edges.withLocations(List.of(path)), splitBytes);
+      inputs.addAll(store.rules().isEarlier() ? List.of(changed) : ChangeBatches.of(path, changed));
     }
     if (check.isPresent()) {
       List<Split> changed = inputs.stream().skip(REMOVED + 1).flatMap(List::stream).toList();

@@ -1,0 +1,121 @@
+package tessera.formats.edges;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tessera.core.spi.InputRules;
+
+/** What the names of columns say about source, target and weight. */
+final class EdgeColumnNames {
+  /** The names of source and target that are looked for first. */
+  static final List<List<String>> USUAL =
+      List.of(List.of("src", "dst"), List.of("source", "target"), List.of("from", "to"));
+
+  /** Weights are sometimes stored as strings, or in types that cannot be read. */
+  private static final Pattern WEIGHT =
+      Pattern.compile("(?i)w|wt|.*(weight|cost|dist|length|price|score|value|duration).*");
+
+  private static final Pattern AMOUNT =
+      Pattern.compile(
+          "(?i)n|val|cnt|km|.*(count|freq|amount|rating|strength|clicks|prob|capacity|similarity|seconds|minutes).*");
+
+  private static final Pattern WORD_BOUNDARY = Pattern.compile("[^A-Za-z]+|(?<=[a-z])(?=[A-Z])");
+  private static final String SOURCE_WORDS = "(?:src|source|from|origin|start)";
+  private static final String TARGET_WORDS = "(?:dst|dest|destination|target|tgt|to|end)";
+  private static final String IDS =
+      "((?:node|vertex|page|url|uri|host|domain|site|user)?(?:id|key|name)?)";
+  private static final Pattern SOURCE_WORD = Pattern.compile(SOURCE_WORDS + "(id|node|url)?");
+  private static final Pattern TARGET_WORD = Pattern.compile(TARGET_WORDS + "(id|node|url)?");
+  private static final Pattern SOURCE_NAME =
+      Pattern.compile(SOURCE_WORDS + IDS + "|" + IDS + SOURCE_WORDS);
+  private static final Pattern TARGET_NAME =
+      Pattern.compile(TARGET_WORDS + IDS + "|" + IDS + TARGET_WORDS);
+
+  /** What pandas, R and databases call a column of row numbers. */
+  private static final Pattern ROW_NUMBER =
+      Pattern.compile("(?i)|unnamed.*|index|row.*|(edge.?)?id");
+
+  private static final Pattern ROW_COUNTER =
+      Pattern.compile("(?i)|#|unnamed.*|index|idx|n[or]\\.?|seq|line|row.?(id|num.*)");
+
+  /** What is no id even beside just one other column. */
+  private static final Pattern COUNTER =
+      Pattern.compile(ROW_COUNTER.pattern() + "|date|day|time(stamp)?");
+
+  /** Two names, in lower case, that belong together. Those that end in 1 and 2 also do. */
+  private static final Pattern PAIR =
+      Pattern.compile(
+          "(.*)a \\1b|(.*)0 \\2[1]|(.*)1 \\3[2]|u v|i j|x y|s [td]|row col(umn)?|head tail|tail head|parent child|child parent"
+              + "|follower follow(ee|ed|ing)|citing cited|sender re(ceiver|cipient)|(page|url) (out)?link");
+
+  private EdgeColumnNames() {}
+
+  static boolean isWeight(String name) {
+    return WEIGHT.matcher(name).matches();
+  }
+
+  static boolean isRowNumber(String name) {
+    return ROW_COUNTER.matcher(name).matches();
+  }
+
+  /** Whether a first line that starts so is a header. */
+  static boolean areSourceAndTarget(String first, String second, InputRules rules) {
+    return rules.isEarlier()
+        ? USUAL.contains(List.of(first.toLowerCase(Locale.ROOT), second.toLowerCase(Locale.ROOT)))
+        : first.length() + second.length() < 64
+            && !(first + second).matches("(?is).*[0-9/].*|startend")
+            && sourceAndTarget(List.of(first, second)).isPresent();
+  }
+
+  /**
+   * The positions of the only name like {@code src_host} and the only one like {@code dst_host}.
+   */
+  static Optional<List<Integer>> sourceAndTarget(List<String> names) {
+    List<Integer> sources = matching(names, SOURCE_NAME);
+    List<Integer> targets = matching(names, TARGET_NAME);
+    return sources.size() == 1 && targets.size() == 1
+        ? Optional.of(List.of(sources.getFirst(), targets.getFirst()))
+        : Optional.empty();
+  }
+
+  private static List<Integer> matching(List<String> names, Pattern name) {
+    return IntStream.range(0, names.size())
+        .filter(
+            at ->
+                name.matcher(names.get(at).toLowerCase(Locale.ROOT).replaceAll("[^a-z]", ""))
+                    .matches())
+        .boxed()
+        .toList();
+  }
+
+  /**
+   * Whether two or three names are those of source, target and weight, in that order. Of three, any
+   * one could be the odd one out, so something must speak for the order.
+   */
+  static boolean areInOrder(List<String> names, InputRules rules) {
+    boolean three = names.size() == 3;
+    for (int column = 0; column < names.size(); column++) {
+      String name = names.get(column);
+      List<String> words =
+          Stream.of(WORD_BOUNDARY.split(name)).map(word -> word.toLowerCase(Locale.ROOT)).toList();
+      boolean source = words.stream().anyMatch(SOURCE_WORD.asMatchPredicate());
+      boolean target = words.stream().anyMatch(TARGET_WORD.asMatchPredicate());
+      boolean notAnId = isWeight(name) || ROW_NUMBER.matcher(name).matches();
+      if ((source && column != 0)
+          || (target && column != 1)
+          || (three && column < 2 && notAnId && !source && !target)) {
+        return false;
+      }
+    }
+    if (rules.isEarlier()) {
+      return true;
+    }
+    boolean pair =
+        PAIR.matcher((names.get(0) + " " + names.get(1)).toLowerCase(Locale.ROOT)).matches();
+    return !COUNTER.matcher(names.get(0)).matches()
+        && (!three || pair || isWeight(names.get(2)) || AMOUNT.matcher(names.get(2)).matches());
+  }
+}

@@ -1,0 +1,182 @@
+package tessera.formats.edges;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tessera.api.BadInputException;
+import tessera.core.input.Split;
+import tessera.formats.edges.EdgeReader.Columns;
+import tessera.formats.generate.Recipes;
+import tessera.formats.records.InputKind;
+import tessera.formats.records.RecordFiles;
+import tessera.formats.records.RecordSink;
+import tessera.formats.records.Schema;
+import tessera.formats.records.TableCheck;
+
+/**
+ * Looks at the start of a graph's files before they are loaded, for what the user should know at
+ * once.
+ */
+public record EdgeSurvey(
+    RecordFiles records, EdgeOptions options, Columns columns, boolean textIds) {
+  /** Fewer records than this may look alike by chance. */
+  private static final int FEW_RECORDS = 2;
+
+  private static final Pattern SEVERAL_URLS = Pattern.compile("://.*[,;| ]https?://");
+  private static final Pattern LIST_SEPARATOR = Pattern.compile("[,;|]");
+
+  /** How the split's file would be read. */
+  public InputKind kindOf(Split split) throws IOException {
+    return Recipes.isRecipe(split.location())
+        ? InputKind.GENERATED
+        : records.kindOf(split, new Sample().sinkFor(split));
+  }
+
+  /** Throws if the files cannot be the edges that were meant, and says how they are read. */
+  public void run(List<Split> splits, Consumer<String> notes) throws IOException {
+    List<Split> files =
+        splits.stream().filter(split -> !Recipes.isRecipe(split.location())).toList();
+    Sample sample = new Sample();
+    for (int at = 0;
+        at < files.size()
+            && !sample.hasRecord
+            && (sample.choice == null || !sample.choice.schema().isTyped());
+        at++) {
+      records.sample(List.of(files.get(at)), sample.sinkFor(files.get(at)));
+    }
+    if (sample.choice == null) {
+      return;
+    }
+    Schema schema = sample.choice.schema();
+    requireColumns(files, schema);
+    if (schema.isTyped() || sample.hasRecord) {
+      sample.refuseLists(schema.location());
+      notes.accept("Loading %s: %s".formatted(schema.location(), sample.choice.describe()));
+      sample.noteDoubts(schema.location(), notes);
+    }
+  }
+
+  private void requireColumns(List<Split> files, Schema first) throws IOException {
+    List<String> named =
+        Stream.concat(
+                files.getFirst().settings().columns().stream(), options.filterColumns().stream())
+            .toList();
+    List<String> unseen =
+        named.stream().filter(name -> first.find(name).stream().anyMatch(first::isAbsent)).toList();
+    TableCheck.requireColumns(records, files, unseen, new Sample().sinkFor(files.getFirst()));
+  }
+
+  /** Throws if no line of these rows has a target, as when their separator is another. */
+  public void requireTarget(List<Split> splits, String input) throws IOException {
+    Sample sample = new Sample();
+    sample.untilTarget = true;
+    for (int at = 0; at < splits.size() && !sample.hasTarget; at++) {
+      if (kindOf(splits.get(at)) != InputKind.TEXT) {
+        return;
+      }
+      records.sample(List.of(splits.get(at)), sample.sinkFor(splits.get(at)));
+    }
+    if (!sample.hasTarget) {
+      throw new BadInputException(
+          input
+              + ": no line has a target; if something other than blanks separates the ids, name it with --separator");
+    }
+  }
+
+  /** The first batch of a file of text. Other formats are not read beyond their columns. */
+  private final class Sample {
+    @Nullable ColumnChoice choice;
+    boolean untilTarget;
+    boolean hasRecord;
+    boolean hasTarget;
+    private final List<String> sources = new ArrayList<>();
+    private final List<String> targets = new ArrayList<>();
+
+    EdgeRecords sinkFor(Split split) {
+      EdgeOptions asWritten = options.ungrouped();
+      EdgeRecords sink =
+          textIds
+              ? new EdgeRecords.TextIds(split, columns, asWritten, this::take)
+              : new EdgeRecords.NumericIds(split, columns, asWritten, numbers());
+      sink.chosen =
+          chosen -> {
+            choice = chosen;
+            if (chosen.schema().isTyped()) {
+              throw new RecordSink.EndOfSample();
+            }
+          };
+      return sink;
+    }
+
+    private EdgeReader.Sink numbers() {
+      return new EdgeReader.Sink() {
+        @Override
+        public void accept(long[] from, long[] to, double[] weights, int count) {
+          hasRecord = true;
+          hasTarget = true;
+          throw new RecordSink.EndOfSample();
+        }
+
+        @Override
+        public void acceptVertices(long[] ids, int count) {
+          endAtRecord();
+        }
+      };
+    }
+
+    private void take(TextEdges edges) {
+      for (int i = 0; i < edges.count(); i++) {
+        if (edges.hasTarget(i)) {
+          hasTarget = true;
+          sources.add(text(edges, edges.sourceStarts[i], edges.sourceEnds[i]));
+          targets.add(text(edges, edges.targetStarts[i], edges.targetEnds[i]));
+        }
+      }
+      endAtRecord();
+    }
+
+    private void endAtRecord() {
+      hasRecord = true;
+      if (hasTarget || !untilTarget) {
+        throw new RecordSink.EndOfSample();
+      }
+    }
+
+    private static String text(TextEdges edges, int start, int end) {
+      return new String(edges.bytes(), start, end - start, UTF_8);
+    }
+
+    void refuseLists(String location) {
+      if (mostTargets(SEVERAL_URLS)) {
+        throw new BadInputException(
+            location
+                + ": most targets are lists of URLs; lists are read from Parquet and JSON lines, and from text with --rows and --separator");
+      }
+    }
+
+    void noteDoubts(String location, Consumer<String> notes) {
+      if (mostTargets(LIST_SEPARATOR)
+          && sources.stream().noneMatch(LIST_SEPARATOR.asPredicate())
+          && targets.size() >= FEW_RECORDS) {
+        notes.accept(
+            "Each target in %s is one id, although most look like lists; --rows and --separator would split them"
+                .formatted(location));
+      }
+      if (Stream.concat(sources.stream(), targets.stream())
+          .anyMatch(id -> id.startsWith(" ") || id.endsWith(" "))) {
+        notes.accept(
+            "Some ids in %s start or end with a space, which is part of them".formatted(location));
+      }
+    }
+
+    private boolean mostTargets(Pattern pattern) {
+      return 2 * targets.stream().filter(pattern.asPredicate()).count() > targets.size();
+    }
+  }
+}

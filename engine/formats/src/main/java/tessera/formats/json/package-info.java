@@ -1,0 +1,2 @@
+/** JSON lines, through Jackson. Loaded with the optional libraries. */
+package tessera.formats.json;

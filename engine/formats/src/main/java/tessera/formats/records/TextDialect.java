@@ -1,0 +1,223 @@
+package tessera.formats.records;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import tessera.api.BadInputException;
+import tessera.api.FileInput;
+import tessera.formats.records.RecordSink.TextLayout;
+
+/**
+ * How the lines of one file are cut into fields. The options decide, and then the file's name. Its
+ * first lines overrule the name only where that would give no records, or would leave quotes or
+ * separators in every id. All the splits of a file look at the same lines, so they agree.
+ *
+ * @param separator between fields. In {@link InputKind#TEXT} a space stands for any blanks
+ * @param comment starts a comment, or is {@link #NO_COMMENT}
+ * @param quotes whether a field of CSV may be in quotes
+ * @param padded whether spaces around a field of CSV are no part of it
+ */
+record TextDialect(InputKind kind, char separator, int comment, boolean quotes, boolean padded) {
+  /** No byte equals it. */
+  static final int NO_COMMENT = 1 << 8;
+
+  /** What Hive puts between fields by default. Between the elements of a list it puts the next. */
+  static final char HIVE = '\001';
+
+  private static final int SAMPLED_LINES = 64;
+
+  /** Some of the first lines may be bad records. */
+  private static final double NEARLY_ALL = 0.8;
+
+  /** The earlier ones are never part of a field. */
+  private static final String SEPARATORS = "\t\001;|, ";
+
+  private static final Pattern NAMED_JSON =
+      Pattern.compile("(?is).*\\.(json|jsonl|ndjson)(\\.[a-z0-9]+)?");
+  private static final Pattern JSON_OBJECT = Pattern.compile("\\s*\\{\\s*\"[^\"]*\"\\s*:");
+  private static final Pattern OTHER_COMMENT = Pattern.compile("(%|//|;|--)(\\1|\\s)");
+  private static final Pattern SPACED_COMMAS = Pattern.compile("[^\\s,]+( ?, +[^\\s,]+)+ *");
+  private static final Pattern DECIMAL_COMMA = Pattern.compile("[^;]+;[^;]+;-?[0-9]+,[0-9]+");
+  private static final Pattern QUOTED = Pattern.compile("\"[^\"]*\"");
+
+  static TextDialect of(OpenSplit input, TextFormat format, RecordSink sink) throws IOException {
+    FileInput settings = input.split.settings();
+    if (sink.textLayout() == TextLayout.LINES) {
+      return new TextDialect(InputKind.LINES, ' ', '#', false, false);
+    }
+    boolean rows = sink.textLayout() == TextLayout.ROWS;
+    String givenComment = settings.syntax().comment();
+    int comment =
+        !givenComment.isEmpty() ? givenComment.charAt(0) : format.csv() ? NO_COMMENT : '#';
+    char usual = format.csv() ? ',' : format.namedTsv() ? '\t' : ' ';
+    if (input.rules.isEarlier()) {
+      return new TextDialect(
+          format.csv() ? InputKind.CSV : InputKind.TEXT, usual, comment, true, false);
+    }
+
+    String head = input.head(format.compression());
+    String given = settings.syntax().separator();
+    if (head.regionMatches(true, 0, MatrixMarket.BANNER, 0, MatrixMarket.BANNER.length())) {
+      return new TextDialect(InputKind.MATRIX_MARKET, ' ', '%', false, false);
+    } else if (NAMED_JSON.matcher(input.split.location()).matches()
+        || JSON_OBJECT.matcher(head).lookingAt()) {
+      return new TextDialect(InputKind.JSON, ' ', NO_COMMENT, false, false);
+    } else if (givenComment.isEmpty() && sink.hasTextIds() && !format.csv()) {
+      refuseOtherComments(input, head);
+    }
+
+    List<String> lines =
+        head.lines()
+            .filter(line -> !line.isBlank() && line.charAt(0) != comment)
+            .limit(SAMPLED_LINES)
+            .toList();
+    char separator = !given.isEmpty() ? given.charAt(0) : separatorIn(lines, usual, sink);
+    if (rows && !format.csv()) {
+      if (given.isEmpty() && separator != HIVE) {
+        refuseUnsplitRows(input, lines);
+      }
+      return new TextDialect(InputKind.TEXT, separator, comment, false, false);
+    }
+    boolean blank = separator == ' ' || separator == '\t';
+    boolean quoted = !sink.keepsSpaces() && isQuoted(lines, settings);
+    if (blank && !quoted && !settings.csv() && !(format.csv() && separator == '\t')) {
+      return new TextDialect(
+          InputKind.TEXT, separator, comment == NO_COMMENT ? '#' : comment, false, false);
+    } else if (blank && given.isEmpty()) {
+      separator =
+          format.namedTsv() || (!lines.isEmpty() && lines.getFirst().contains("\t")) ? '\t' : ' ';
+    }
+    boolean padded = separator != ' ' && isPadded(lines, separator, settings);
+    return new TextDialect(InputKind.CSV, separator, comment, separator != HIVE, padded);
+  }
+
+  boolean isCsv() {
+    return kind == InputKind.CSV;
+  }
+
+  /** Whether only tabs split fields, whatever a header has. */
+  boolean isTsv() {
+    return kind == InputKind.TEXT && separator == '\t';
+  }
+
+  /** As {@code --separator} takes it. */
+  static String spell(char separator) {
+    return switch (separator) {
+      case ' ' -> "space";
+      case '\t' -> "tab";
+      case HIVE -> "'\\001'";
+      default -> "'" + separator + "'";
+    };
+  }
+
+  /** A separator that the line has, other than this dialect's. */
+  Optional<Character> otherSeparatorIn(String shownLine) {
+    String line = shownLine.replace("\\x01", String.valueOf(HIVE));
+    return SEPARATORS
+        .chars()
+        .filter(
+            each ->
+                each != separator
+                    && (each > ' ' || each == HIVE || isCsv())
+                    && line.indexOf(each) >= 0)
+        .mapToObj(each -> (char) each)
+        .findFirst();
+  }
+
+  private static char separatorIn(List<String> lines, char usual, RecordSink sink) {
+    if (lines.isEmpty()) {
+      return usual;
+    } else if (sink.textLayout() == TextLayout.ROWS) {
+      return lines.stream().anyMatch(line -> has(line, HIVE)) ? HIVE : usual;
+    } else if (!sink.needsSeveralFields()) {
+      return usual;
+    } else if (usual != ',' && nearlyAll(lines, SPACED_COMMAS.asMatchPredicate())) {
+      return ',';
+    } else if (usual == ','
+        && nearlyAll(lines, line -> has(line, ';'))
+        && DECIMAL_COMMA.matcher(lines.getFirst()).matches()) {
+      return ';';
+    }
+    Predicate<String> hasUsual =
+        line -> usual == ',' ? has(line, ',') : has(line, ' ') || has(line, '\t');
+    boolean mostHaveUsual = 2 * lines.stream().filter(hasUsual).count() >= lines.size();
+    if (mostHaveUsual && hasUsual.test(lines.getFirst())) {
+      return usual;
+    }
+    int[] found =
+        SEPARATORS
+            .chars()
+            .filter(each -> each != usual && !(each == ' ' && mostHaveUsual))
+            .filter(
+                each -> has(lines.getFirst(), each) && nearlyAll(lines, line -> has(line, each)))
+            .toArray();
+    boolean clear =
+        found.length == 1
+            || (found.length > 1 && (found[0] < ' ' || (found.length == 2 && found[1] == ' ')));
+    return clear ? (char) found[0] : usual;
+  }
+
+  /** R quotes all names, and those fields that are not numbers. */
+  private static boolean isQuoted(List<String> lines, FileInput settings) {
+    Predicate<String> startsQuoted =
+        line -> line.startsWith("\"") && line.matches("(?s)\"[^\"]*\"([ \t].*)?");
+    return !lines.isEmpty()
+        && startsQuoted.test(lines.getFirst())
+        && (hasHeader(settings) || lines.stream().allMatch(line -> line.startsWith("\"")));
+  }
+
+  /** Whether a space follows every separator, as when a person has typed them. */
+  private static boolean isPadded(List<String> lines, char separator, FileInput settings) {
+    Predicate<String> padded =
+        line -> {
+          if (!line.contains(separator + " ")) {
+            return false;
+          }
+          String bare = QUOTED.matcher(line).replaceAll("_");
+          return has(bare, separator) && !has(bare.replace(separator + " ", ""), separator);
+        };
+    return !lines.isEmpty()
+        && ((hasHeader(settings) && padded.test(lines.getFirst())) || nearlyAll(lines, padded));
+  }
+
+  private static boolean hasHeader(FileInput settings) {
+    return settings.header() == FileInput.Header.PRESENT
+        || settings.header() == FileInput.Header.AFTER_COMMENTS;
+  }
+
+  /** With text ids, such a line would pass for a record. */
+  private static void refuseOtherComments(OpenSplit input, String head) {
+    if (OTHER_COMMENT.matcher(head).lookingAt()) {
+      throw new BadInputException(
+          "%s: its first line looks like a comment; add --comment '%c' if it is one, or --comment '#' if it is a record"
+              .formatted(input.split.location(), head.charAt(0)));
+    }
+  }
+
+  /** A whole line or list would pass for one page. */
+  private static void refuseUnsplitRows(OpenSplit input, List<String> lines) {
+    List<String[]> rows = lines.stream().map(line -> line.strip().split("[ \t]+", 3)).toList();
+    if (rows.stream().anyMatch(row -> row.length > 2)) {
+      return;
+    }
+    for (char separator : ",;|".toCharArray()) {
+      if (2 * rows.stream().filter(row -> has(row[row.length - 1], separator)).count()
+          > rows.size()) {
+        throw new BadInputException(
+            ("%s: its targets seem to have %s between them; add --separator %2$s, or --separator space if that is part of their ids")
+                .formatted(input.split.location(), spell(separator)));
+      }
+    }
+  }
+
+  private static boolean has(String line, int separator) {
+    return line.strip().indexOf(separator) >= 0;
+  }
+
+  private static boolean nearlyAll(List<String> lines, Predicate<String> test) {
+    int mayFail = (int) (lines.size() - Math.ceil(NEARLY_ALL * lines.size()));
+    return lines.stream().filter(test.negate()).skip(mayFail).findAny().isEmpty();
+  }
+}
