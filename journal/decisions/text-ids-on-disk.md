@@ -1,6 +1,6 @@
 # Text ids by an external sort
 
-Date: 2027-01-05. Status: standing, except that [waves and replicas](text-ids-in-waves.md) replace the keeping of all chunks.
+Date: 2027-01-05. Status: the order of ids and the treatment of saved graphs stand. [Names in buckets](names-in-buckets.md) replaces the steps and the recovery.
 
 ## The problem
 

@@ -66,7 +66,7 @@ The cause is **not established**. In order of suspicion:
 
 ## Rows of URLs at full size
 
-They [now finish](../decisions/text-ids-in-waves.md). At first they did not.
+They [now finish](../replaced/text-ids-in-waves.md). At first they did not.
 The same 40B `crawl` links as rows of URLs take 16.3 bytes a link in zstd. Even at two copies, that left about 8 GB free on a disk. One disk filled 237 s into the load, and two more after
 502 s. Each time the job left those machines out and repeated the whole scan, on fewer disks. We stopped it there. Two things would help: smaller temporary files for names,
 and keeping the other workers' part of a first scan after a fault.

@@ -12,7 +12,10 @@ import tessera.api.PublishedInput;
  * Graph.View#ids}, and valid only while that kernel runs.
  */
 public interface VertexIds {
-  /** Adds a field with a vertex's id, as it came in. Cheapest in the order of the ids. */
+  /**
+   * Adds a field with a vertex's id, as it came in. Any order will do, and that of the ids costs
+   * least.
+   */
   Output.Lines write(Output.Lines lines, long vertex);
 
   /** A vertex's id as it came in, for a message. */
@@ -46,7 +49,8 @@ public interface VertexIds {
 
   /**
    * Says that the first {@code count} of these vertices are about to be written. Text ids that
-   * other workers hold are then fetched together, where each would otherwise take a round trip.
+   * other workers hold are then fetched together, where ids that lie far apart would each take a
+   * round trip.
    */
   default void prefetch(long[] vertices, int count) {}
 }

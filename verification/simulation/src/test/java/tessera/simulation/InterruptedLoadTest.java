@@ -2,12 +2,10 @@ package tessera.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tessera.api.Options;
 import tessera.api.Program;
@@ -39,12 +37,8 @@ class InterruptedLoadTest {
   }
 
   @Test
-  @Tag("known-bug")
   void loadOfTextIdsEndsThoughWorkersKeepRestarting() {
-    JobState state = loadWhileWorkersRestart("text");
-
-    assertThat(state).isNotEqualTo(JobState.FAILED);
-    assertThrows(AssertionError.class, () -> assertThat(state).isEqualTo(JobState.DONE));
+    assertThat(loadWhileWorkersRestart("text")).isEqualTo(JobState.DONE);
   }
 
   /** Restarts four workers in turn, each after three quarters of an undisturbed load's time. */

@@ -1,12 +1,10 @@
 package tessera.formats.codecs;
 
-import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.util.Arrays;
 import net.jpountz.lz4.LZ4Factory;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 import org.xerial.snappy.Snappy;
@@ -63,18 +61,6 @@ public final class Codecs implements CodecLibraries {
   @Override
   public BlockCodec blocks() {
     return new ZstdBlocks();
-  }
-
-  @Override
-  public byte[] compressBlock(byte[] bytes, int length) {
-    byte[] block = new byte[(int) Zstd.compressBound(length)];
-    return Arrays.copyOf(
-        block, (int) Zstd.compressByteArray(block, 0, block.length, bytes, 0, length, 1));
-  }
-
-  @Override
-  public void decompressBlock(byte[] block, int offset, int length, byte[] target) {
-    Zstd.decompressByteArray(target, 0, target.length, block, offset, length);
   }
 
   /**

@@ -11,10 +11,4 @@ public interface CodecLibraries {
   OutputStream compressZstd(OutputStream file, int level) throws IOException;
 
   BlockCodec blocks();
-
-  /** One small block at zstd's fastest usual level, without a checksum. */
-  byte[] compressBlock(byte[] bytes, int length);
-
-  /** The reverse of {@link #compressBlock}. The target must be long enough. */
-  void decompressBlock(byte[] block, int offset, int length, byte[] target);
 }

@@ -27,28 +27,34 @@ import tessera.protocol.Wire;
 
 /** The rows in files whose ids are numbers: one stage, whose tasks each read some splits. */
 public final class FileRows implements RowSource {
-  private static final String KIND = "reading input";
-
   /** Enough to tell which tasks a lost partition came from, and that their splits are unchanged. */
   record Recorded(Scan.Fingerprint fingerprint, List<Extent> extents) {}
 
   /** What the first read of all splits settles. */
   private record Settled(Recorded recorded, Map<String, Long> counts) {}
 
+  private final String kind;
   private final GraphInput input;
   private final GraphFiles files;
   private final long numbering;
   private final Consumer<RowBatch> renumber;
 
   public FileRows(GraphInput input, GraphFiles files) {
-    this(input, files, 0, _ -> {});
+    this("reading input", input, files, 0, _ -> {});
   }
 
   /**
+   * @param kind that of its stage
    * @param numbering in the driver, a hash of how workers renumber
    * @param renumber may change each batch of a saved graph's rows, but must keep their order
    */
-  public FileRows(GraphInput input, GraphFiles files, long numbering, Consumer<RowBatch> renumber) {
+  public FileRows(
+      String kind,
+      GraphInput input,
+      GraphFiles files,
+      long numbering,
+      Consumer<RowBatch> renumber) {
+    this.kind = kind;
     this.input = input;
     this.files = files;
     this.numbering = numbering;
@@ -57,7 +63,7 @@ public final class FileRows implements RowSource {
 
   @Override
   public Scanned scan(Stages stages) throws IOException {
-    ScanStage scan = ScanStage.first(stages, KIND, command(), files);
+    ScanStage scan = ScanStage.first(stages, kind, command(), files);
     Settled settled =
         stages.decide("rows", scan.stage().identity(), Settled.class, () -> settle(scan, stages));
     Stage stage = scan.verifiedBy(settled.recorded.fingerprint).stage();
@@ -72,14 +78,14 @@ public final class FileRows implements RowSource {
   public List<RowStage> again(Stages stages, byte[] recorded) throws IOException {
     Recorded first = Wire.decode(Recorded.class, recorded);
     Scan scan = Scan.listAgain(files, first.fingerprint, input.location());
-    Stage stage = ScanStage.again(stages, KIND, command(), scan, first.fingerprint).stage();
+    Stage stage = ScanStage.again(stages, kind, command(), scan, first.fingerprint).stage();
     return List.of(new RowStage(stage, first.extents));
   }
 
   @Override
   public void define(StageRunner runner, Function<Placement.Machine, RowOutput> outputs) {
     runner.define(
-        KIND,
+        kind,
         (_, machine) -> {
           RowOutput output = outputs.apply(machine);
           return ScanStage.work(task -> readerInto(output.writer(task)))

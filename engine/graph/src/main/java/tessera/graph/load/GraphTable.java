@@ -82,8 +82,7 @@ public final class GraphTable implements KernelInput, KeyRanges {
     this.files = files;
     this.tableBytesPerVertex = tableBytesPerVertex;
     runner = new StageRunner(files);
-    boolean reverses = input.undirected() && !Loader.reversesLast(input);
-    source.define(runner, machine -> rowOutput(machine, reverses));
+    source.define(runner, this::rowOutput);
     PartitionStages.define(runner, input.weighted(), machine -> rowOutput(machine, true));
   }
 
@@ -116,13 +115,14 @@ public final class GraphTable implements KernelInput, KeyRanges {
 
   @Override
   public Loaded load(Steps steps, Optional<Loaded> recorded) throws IOException {
-    return load(steps, stagesOf(steps), recorded);
+    return load(steps, stagesOf(steps), source, recorded);
   }
 
-  /** The same, for a caller that has stages of its own. */
-  public Loaded load(Steps steps, Stages stages, Optional<Loaded> recorded) throws IOException {
+  /** The same with other rows, whose stages the caller has defined in every {@link #runner}. */
+  public Loaded load(Steps steps, Stages stages, RowSource rows, Optional<Loaded> recorded)
+      throws IOException {
     Loader loader =
-        new Loader(handle.reservation(), input, source, steps, stages, tableBytesPerVertex);
+        new Loader(handle.reservation(), input, rows, steps, stages, tableBytesPerVertex);
     return recorded.isEmpty() ? loader.load(fixedRanges.get()) : loader.reload(recorded.get());
   }
 
@@ -210,7 +210,12 @@ public final class GraphTable implements KernelInput, KeyRanges {
     return Objects.requireNonNull(builder, "the graph has not been loaded");
   }
 
-  private RowOutput rowOutput(Placement.Machine machine, boolean addsReverses) {
+  /** What a work of a {@link RowSource} writes the graph's rows through. */
+  public RowOutput rowOutput(Placement.Machine machine) {
+    return rowOutput(machine, input.undirected() && !Loader.reversesLast(input));
+  }
+
+  public RowOutput rowOutput(Placement.Machine machine, boolean addsReverses) {
     return new RowOutput(RowLimits.of(machine), input.weighted(), addsReverses, partitions);
   }
 

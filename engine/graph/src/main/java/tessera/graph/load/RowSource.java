@@ -28,7 +28,7 @@ public interface RowSource {
    *
    * @param outputs makes what one {@link tessera.core.stage.Work} writes rows through
    */
-  void define(StageRunner runner, Function<Placement.Machine, RowOutput> outputs);
+  default void define(StageRunner runner, Function<Placement.Machine, RowOutput> outputs) {}
 
   /**
    * What a scan found.

@@ -4,8 +4,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.core.stage.Stage;
+import tessera.graph.ids.Partitioning;
 import tessera.graph.ids.Ranges;
 import tessera.graph.rows.Extent;
+import tessera.graph.rows.StoredRows;
 
 /**
  * A stage each of whose tasks writes rows through a {@link tessera.graph.rows.RowWriter}.
@@ -15,6 +17,17 @@ import tessera.graph.rows.Extent;
 public record RowStage(Stage stage, List<Extent> extents) {
   /** If the lists would have more entries in all, every partition asks every task instead. */
   private static final int MAX_LISTED = 1 << 21;
+
+  /**
+   * A stage whose results are {@link StoredRows}: those in each of some ranges of ids, with changes
+   * applied.
+   *
+   * @param starts of the ranges, which ascend from 0
+   */
+  public static Stage merged(List<RowStage> rows, long[] starts) {
+    int[] tasks = IntStream.range(0, starts.length).toArray();
+    return PartitionStages.build(rows, new Partitioning(0, 0, -1, starts, tasks), tasks.length);
+  }
 
   /** Makes this an input of a stage that has a task for each partition. */
   Stage feed(Stage partitions, Ranges ranges) {

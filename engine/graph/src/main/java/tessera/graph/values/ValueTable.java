@@ -18,8 +18,8 @@ import tessera.formats.edges.EdgeReader;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.graph.VertexIds;
 import tessera.graph.VertexValues;
-import tessera.graph.dictionary.TextIds;
 import tessera.graph.ids.Bits;
+import tessera.graph.names.TextIds;
 import tessera.protocol.Failure;
 import tessera.protocol.Placement;
 

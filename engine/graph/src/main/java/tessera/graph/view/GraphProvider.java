@@ -2,7 +2,7 @@ package tessera.graph.view;
 
 import java.io.IOException;
 import java.util.Optional;
-import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import tessera.api.Input;
 import tessera.core.input.LocalFiles;
@@ -17,12 +17,12 @@ import tessera.formats.edges.EdgeReader;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
 import tessera.graph.VertexValues;
-import tessera.graph.dictionary.AnyIdGraphTable;
 import tessera.graph.estimate.GraphEstimate;
 import tessera.graph.ids.Partitioning;
 import tessera.graph.layout.BlockSizes;
 import tessera.graph.load.GraphTable;
 import tessera.graph.load.RowSource;
+import tessera.graph.names.AnyIdGraphTable;
 import tessera.graph.values.ValueTable;
 
 /**
@@ -60,18 +60,10 @@ public final class GraphProvider implements InputProvider {
       LocalFiles localFiles,
       long tableBytesPerVertex,
       Supplier<Optional<Partitioning>> fixedRanges) {
-    BiFunction<GraphInput, RowSource, GraphTable> numeric =
-        (input, edges) -> {
-          // Pages that are loaded only to be grouped by host bear none of the job's tables.
-          if (whole.edgeOptions().grouping().isPresent()
-              && input.edgeOptions().grouping().isEmpty()) {
-            Graph pages = new Graph(graph.index(), graph.name(), input, Graph.Reservation.NONE);
-            return new GraphTable(pages, input, edges, BlockSizes.DEFAULT, localFiles, 0);
-          }
-          return new GraphTable(
-                  graph, input, edges, BlockSizes.DEFAULT, localFiles, tableBytesPerVertex)
-              .withRanges(fixedRanges);
-        };
+    Function<RowSource, GraphTable> numeric =
+        rows ->
+            new GraphTable(graph, whole, rows, BlockSizes.DEFAULT, localFiles, tableBytesPerVertex)
+                .withRanges(fixedRanges);
     return new AnyIdGraphTable(graph, whole, files, localFiles, numeric);
   }
 

@@ -1,0 +1,324 @@
+package tessera.graph.names;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import tessera.api.BadInputException;
+import tessera.api.FileInput;
+import tessera.core.input.BadRecords;
+import tessera.core.input.LocalFiles;
+import tessera.core.input.Scan;
+import tessera.core.input.ScanStep;
+import tessera.core.kernel.KernelInput;
+import tessera.core.kernel.view.KernelRun;
+import tessera.core.spi.FileStore;
+import tessera.core.stage.StageRunner;
+import tessera.core.stage.Stages;
+import tessera.core.step.Step;
+import tessera.core.step.Steps;
+import tessera.core.step.TaskThread;
+import tessera.core.table.KeyRanges;
+import tessera.core.table.OwnedTables;
+import tessera.formats.Storage;
+import tessera.formats.edges.NamedVertexFiles;
+import tessera.graph.Graph;
+import tessera.graph.GraphInput;
+import tessera.graph.load.FileRows;
+import tessera.graph.load.GraphFiles;
+import tessera.graph.load.GraphTable;
+import tessera.graph.load.RowSource;
+import tessera.graph.saved.SavedGraph;
+import tessera.graph.values.ListedIds;
+import tessera.protocol.HotKey;
+import tessera.protocol.Placement;
+import tessera.protocol.Wire;
+
+/**
+ * A {@link GraphTable}, and a dictionary if its vertices have names. <b>With numbers as ids every
+ * call goes straight to that table</b>, so go there to follow a load. Every graph has this wrapper
+ * because a saved graph or a list of vertices can give names, and only the driver looks at those.
+ */
+public final class AnyIdGraphTable implements KernelInput {
+  /** Where the ids come from. */
+  private enum Kind {
+    /** The files have numbers, and that is all. */
+    NUMBERS,
+    /** The files have numbers, and a list gives each a name, as in Common Crawl's graphs. */
+    NUMBERED_NAMES,
+    /** The files have names: see {@link NamedRows}. */
+    TEXT,
+    /** The vertices are {@link Groups} of the names in the files. */
+    GROUPS
+  }
+
+  // The first byte of each command.
+  private static final byte EDGES_STEP = 0;
+  private static final byte NAMES_STEP = 1;
+
+  private static final String READ_LIST = "reading the list of names";
+
+  private record Recorded(Kind kind, Optional<NameScan.Recorded> names, byte[] edges) {}
+
+  private final Graph graph;
+  private final GraphInput input;
+  private final FileStore store;
+  private final LocalFiles localFiles;
+  private final NamedVertexFiles namedVertices;
+  private final GraphTable edges;
+
+  // A worker's side of each kind of load. The driver's sides are made for each epoch.
+  private final NamedRows namedRows;
+  private final Groups groups;
+  final WorkerNames names;
+
+  /**
+   * @param tableOf makes the table, given the source of the rows if the files have numbers
+   */
+  public AnyIdGraphTable(
+      Graph graph,
+      GraphInput input,
+      FileStore store,
+      LocalFiles localFiles,
+      Function<RowSource, GraphTable> tableOf) {
+    this.graph = graph;
+    this.input = input;
+    this.store = store;
+    this.localFiles = localFiles;
+    namedVertices = new NamedVertexFiles(store);
+    edges = tableOf.apply(new FileRows(input, filesOf(input)));
+    StageRunner runner = edges.runner();
+    runner.define(
+        MergeBuckets.KIND,
+        (command, _) -> new MergeBuckets(Wire.decode(MergeBuckets.Command.class, command), store));
+    NameScan.define(runner, READ_LIST, /* weighted= */ false, /* numbered= */ true, this::readList);
+    namedRows = new NamedRows(input, filesOf(input), localFiles, "");
+    namedRows.define(runner, edges::rowOutput);
+    groups = new Groups(input, filesOf(input.asSaved()), localFiles);
+    groups.define(edges);
+    names = new WorkerNames(edges, localFiles);
+  }
+
+  /** The input as it is, or only its numbered edges if its files give the vertices names. */
+  public static GraphInput edgesOf(GraphInput input, FileStore store) throws IOException {
+    return new NamedVertexFiles(store)
+        .detect(input.files(), input.vertexFiles())
+        .map(
+            layout ->
+                new GraphInput(
+                    layout.edges(),
+                    Optional.empty(),
+                    input.undirected(),
+                    input.weighted(),
+                    input.use(),
+                    GraphInput.Ids.NUMBERS))
+        .orElse(input);
+  }
+
+  @Override
+  public Loaded load(Steps steps, Optional<Loaded> before) throws IOException {
+    return new Load(steps, before).run();
+  }
+
+  @Override
+  public Step step(Placement placement, int worker, byte[] common, byte[] own) throws IOException {
+    byte[] command = Arrays.copyOfRange(common, 1, common.length);
+    if (common[0] == EDGES_STEP) {
+      return edges.step(placement, worker, command, own);
+    }
+    namedRows.release();
+    groups.release();
+    return names.step(placement, worker, command);
+  }
+
+  @Override
+  public Optional<KeyRanges> keys() {
+    return edges.keys();
+  }
+
+  @Override
+  public Views attach(OwnedTables tables, Placement placement, int worker) {
+    return names.exist()
+        ? edges.attach(tables, placement, worker, this::idsFor)
+        : edges.attach(tables, placement, worker);
+  }
+
+  @Override
+  public byte[] answer(ByteBuffer question) {
+    byte[] request = new byte[question.remaining()];
+    question.get(request);
+    return names.answer(request);
+  }
+
+  @Override
+  public String name() {
+    return graph.name();
+  }
+
+  @Override
+  public List<HotKey> hotKeys() {
+    return edges.hotKeys().stream()
+        .map(hot -> new HotKey(name(), nameOf(hot.key()), hot.updates()))
+        .toList();
+  }
+
+  @Override
+  public String nameOf(String key) {
+    return names.nameOf(key);
+  }
+
+  @Override
+  public long bytes() {
+    return edges.bytes() + names.heapBytes();
+  }
+
+  private GraphFiles filesOf(GraphInput read) {
+    return GraphFiles.of(read, Storage.links(store, read.edgeOptions()), store);
+  }
+
+  private TextIds idsFor(KernelRun run) {
+    Speller speller =
+        names.speller(
+            run.thread(),
+            request -> KernelInput.request(graph, request.length).put(request).array());
+    ListedIds listed = new ListedIds(graph.input().under(store.rules()), store);
+    return new TextIds(speller, edges.keysOf(run.partition()), run, listed);
+  }
+
+  private ScanStep.Outcome readList(ScanStep.Task task, ChunkWriter writer, TaskThread thread)
+      throws IOException {
+    SortKeys sortKeys = new SortKeys();
+    int checksum =
+        namedVertices.readNames(
+            task.split(),
+            (vertex, name, start, end) -> {
+              thread.checkAborted();
+              writer.add(sortKeys.numbered(vertex, name, start, end));
+            });
+    // The graph's loader reads the same list, and counts its bad records.
+    return new ScanStep.Outcome(checksum, BadRecords.NONE, new byte[0]);
+  }
+
+  /** The driver's work in one epoch. */
+  private final class Load {
+    private final Steps steps;
+    private final Stages stages;
+    private final Optional<Loaded> before;
+    private final Optional<Recorded> recorded;
+    private final GraphFiles files;
+
+    Load(Steps steps, Optional<Loaded> before) {
+      this.steps = steps;
+      this.before = before;
+      stages = GraphTable.stagesOf(steps.tagged(EDGES_STEP));
+      recorded = before.map(loaded -> Wire.decode(Recorded.class, loaded.layout()));
+      files = before.isEmpty() ? filesOf(input).checkedAgainst(input, steps::note) : filesOf(input);
+    }
+
+    Loaded run() throws IOException {
+      if (recorded.filter(each -> each.kind == Kind.NUMBERS).isPresent()) {
+        return loadEdges(Kind.NUMBERS, Optional.empty(), new FileRows(input, files));
+      }
+      Optional<SavedGraph> saved = files.saved();
+      SavedNames savedNames =
+          saved.map(each -> SavedNames.of(each.manifest())).orElse(SavedNames.NONE);
+      boolean hasNames = !savedNames.blocks().isEmpty();
+      boolean grouped = input.edgeOptions().grouping().isPresent();
+      Optional<NamedVertexFiles.Layout> parts =
+          hasNames ? Optional.empty() : namedVertices.detect(input.files(), input.vertexFiles());
+      if (parts.isPresent() || savedNames.numbered()) {
+        if (grouped) {
+          throw new BadInputException(
+              input.location() + ": --by needs URLs as ids, and this graph has numbers with names");
+        }
+        return loadNumberedNames(parts, savedNames);
+      } else if (input.ids() == GraphInput.Ids.NUMBERS && !hasNames) {
+        return loadEdges(Kind.NUMBERS, Optional.empty(), new FileRows(input, files));
+      } else if (saved.isPresent() && !hasNames) {
+        throw new BadInputException(
+            input.location()
+                + ": this saved graph has numbers as ids; leave out --ids text and --by");
+      } else if (grouped && (hasNames || !input.changes().locations().isEmpty())) {
+        return loadGroups(savedNames);
+      }
+      return loadText(savedNames);
+    }
+
+    private Loaded loadNumberedNames(Optional<NamedVertexFiles.Layout> parts, SavedNames saved)
+        throws IOException {
+      Optional<FileInput> list = parts.map(NamedVertexFiles.Layout::vertices);
+      String location = list.map(FileInput::name).orElse(input.location());
+      NameScan scan =
+          new NameScan(
+              stages,
+              READ_LIST,
+              bytes ->
+                  list.isPresent() ? List.of(files.reader().split(list.get(), bytes)) : List.of(),
+              new MergeBuckets.Command(location, true),
+              saved,
+              recordedNames(Kind.NUMBERED_NAMES));
+      if (before.isEmpty()) {
+        stages.use(scan.numbering.buckets());
+      }
+      GraphFiles numbered = parts.isPresent() ? files.with(parts.get().edges(), list) : files;
+      Loaded loaded =
+          loadEdges(Kind.NUMBERED_NAMES, Optional.of(scan), new FileRows(input, numbered));
+      // Changes may add as many vertices as they drop.
+      boolean doubtful =
+          loaded.counts().getOrDefault("vertices", 0L) != scan.numbering.keys()
+              || !input.changes().locations().isEmpty();
+      announce(
+          scan.numbering, scan, Optional.of(location).filter(_ -> doubtful && before.isEmpty()));
+      return loaded;
+    }
+
+    private Loaded loadText(SavedNames saved) throws IOException {
+      NamedRows.Numbered rows =
+          new NamedRows(input, files, localFiles, "")
+              .number(stages, saved, recordedNames(Kind.TEXT));
+      Loaded loaded = loadEdges(Kind.TEXT, Optional.of(rows.names), rows);
+      announce(rows.names.numbering, rows.names, Optional.empty());
+      return loaded;
+    }
+
+    private Loaded loadGroups(SavedNames saved) throws IOException {
+      Groups grouping = new Groups(input, files, localFiles);
+      NamedRows.Numbered pages = grouping.pages.number(stages, saved, recordedNames(Kind.GROUPS));
+      Groups.Numbered rows = grouping.new Numbered(stages, pages);
+      Loaded loaded = loadEdges(Kind.GROUPS, Optional.of(pages.names), rows);
+      announce(rows.numbering, pages.names, Optional.empty());
+      return loaded;
+    }
+
+    private Optional<NameScan.Recorded> recordedNames(Kind found) {
+      requireSame(found);
+      return recorded.flatMap(Recorded::names);
+    }
+
+    private void requireSame(Kind found) {
+      if (recorded.filter(each -> each.kind != found).isPresent()) {
+        throw Scan.changed(input.location());
+      }
+    }
+
+    private Loaded loadEdges(Kind found, Optional<NameScan> scan, RowSource rows)
+        throws IOException {
+      requireSame(found);
+      Optional<Loaded> edgesBefore =
+          before.map(each -> new Loaded(each.counts(), recorded.orElseThrow().edges, each.sizes()));
+      Loaded built = edges.load(steps.tagged(EDGES_STEP), stages, rows, edgesBefore);
+      Recorded all = new Recorded(found, scan.map(each -> each.recorded), built.layout());
+      return new Loaded(built.counts(), Wire.encode(Recorded.class, all), built.sizes());
+    }
+
+    /** What was read is kept only to spare a recovery the parsing, so it yields to a full disk. */
+    private void announce(Numbering numbering, NameScan read, Optional<String> checked)
+        throws IOException {
+      if (WorkerNames.announce(steps.tagged(NAMES_STEP), numbering.locate(), checked)) {
+        read.drop();
+      }
+    }
+  }
+}

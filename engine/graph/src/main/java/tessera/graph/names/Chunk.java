@@ -1,0 +1,257 @@
+package tessera.graph.names;
+
+import java.util.Arrays;
+import java.util.function.Consumer;
+import tessera.formats.edges.TextEdges;
+import tessera.graph.rows.RowBatch;
+
+/**
+ * As much of the input as one thread holds in memory: each distinct name once, and rows of the
+ * names' numbers. It ends as a sorted run of keys, and sorted rows in which a key's position in the
+ * run stands for it. One thread uses an instance many times.
+ */
+final class Chunk {
+  /**
+   * Takes ascending keys, each with the length of the prefix that it shares with the one before.
+   */
+  interface KeySink {
+    void add(byte[] text, int start, int end, int shared);
+  }
+
+  // What it takes to hold and to sort them, in arrays that may have just grown.
+  private static final int BYTES_PER_ROW = 20;
+  private static final int BYTES_PER_EDGE = 8;
+  private static final int BYTES_PER_WEIGHT = 16;
+
+  /** The most that one edge adds to its {@link #bytes}. */
+  static final int MAX_EDGE_BYTES =
+      2 * (TextEdges.LONGEST_ID_BYTES + NameTable.OVERHEAD_BYTES)
+          + BYTES_PER_ROW
+          + BYTES_PER_EDGE
+          + BYTES_PER_WEIGHT;
+
+  private static final int ROW_BLOCK_SIZE = 1 << 14;
+
+  private final NameTable names;
+  private final KeySorter sorter = new KeySorter();
+  private final boolean weighted;
+
+  // The rows, as in a RowBatch.
+  private int rows;
+  private int[] sources = {};
+  private int[] starts = {0};
+  private int[] targets = {};
+  private double[] weights = {};
+
+  /** By its number, each name's position among the sorted keys. */
+  private int[] positions = {};
+
+  // For one batch of edges: the names to look up, their numbers, and which edges have a new source.
+  private final int[] nameStarts = new int[2 * TextEdges.CAPACITY];
+  private final int[] nameEnds = new int[2 * TextEdges.CAPACITY];
+  private final int[] numbers = new int[2 * TextEdges.CAPACITY];
+  private final boolean[] namesSource = new boolean[TextEdges.CAPACITY];
+
+  Chunk(int expectedBytes, boolean weighted) {
+    names = new NameTable(expectedBytes);
+    this.weighted = weighted;
+  }
+
+  /** How many distinct names it has. */
+  int names() {
+    return names.size();
+  }
+
+  /** The memory that it needs. It depends only on the edges so far, and not on their batches. */
+  long bytes() {
+    long edgeBytes = BYTES_PER_EDGE + (weighted ? BYTES_PER_WEIGHT : 0);
+    return names.bytes() + (long) BYTES_PER_ROW * rows + edgeBytes * starts[rows];
+  }
+
+  void add(TextEdges edges, int from, int to) {
+    names.addAll(edges.bytes(), nameStarts, nameEnds, listNames(edges, from, to), numbers);
+    reserve(to - from);
+    addRows(edges, from, to);
+  }
+
+  /** Adds a name that has no row, and returns its number. */
+  int addName(ByteString name) {
+    nameStarts[0] = 0;
+    nameEnds[0] = name.length();
+    names.addAll(name.array(), nameStarts, nameEnds, 1, numbers);
+    return numbers[0];
+  }
+
+  /**
+   * Sorts the names, and hands over their keys.
+   *
+   * @param areKeys whether the names are keys already
+   */
+  void writeKeys(boolean areKeys, KeySink run) {
+    byte[] text = names.text();
+    sorter.begin(text, names.size());
+    listKeys(areKeys);
+    if (positions.length < names.size()) {
+      positions = new int[names.size() + names.size() / 8];
+    }
+    sorter.sort(
+        new KeySorter.Visitor() {
+          private int position;
+          private int lastStart;
+          private int lastLength;
+
+          @Override
+          public void visit(int start, int end) {
+            positions[NameTable.numberAt(text, end)] = position++;
+            int common = Math.min(lastLength, end - start);
+            run.add(text, start, end, ByteString.shared(text, lastStart, text, start, common));
+            lastStart = start;
+            lastLength = end - start;
+          }
+        });
+  }
+
+  /** After {@link #writeKeys}, and before {@link #writeRows}: where the name of a number is. */
+  int positionOf(int number) {
+    return positions[number];
+  }
+
+  /** After {@link #writeKeys}: hands over the rows in the order of their sources. */
+  void writeRows(Consumer<RowBatch> blocks) {
+    replaceByPositions(sources, rows);
+    replaceByPositions(targets, starts[rows]);
+    int[] order = orderOfRows();
+    RowBatch block = new RowBatch(weighted);
+    block.reserve(Math.min(rows, ROW_BLOCK_SIZE), Math.min(starts[rows], ROW_BLOCK_SIZE));
+    for (int row : order) {
+      int edge = starts[row];
+      do {
+        if (block.size() + 1 >= ROW_BLOCK_SIZE) {
+          blocks.accept(block);
+          block.clear();
+        }
+        edge = copy(row, edge, block);
+      } while (edge < starts[row + 1]);
+    }
+    if (block.rows > 0) {
+      blocks.accept(block);
+    }
+  }
+
+  /** Begins a chunk. See {@link NameTable#clear}. */
+  void clear(long seed) {
+    names.clear(seed);
+    rows = 0;
+  }
+
+  /** Lists each edge's target, after its source unless that is the last edge's too. */
+  private int listNames(TextEdges edges, int from, int to) {
+    int count = 0;
+    for (int i = from; i < to; i++) {
+      namesSource[i] = i == from || !hasSourceOfLast(edges, i);
+      if (namesSource[i]) {
+        nameStarts[count] = edges.sourceStarts[i];
+        nameEnds[count++] = edges.sourceEnds[i];
+      }
+      if (edges.hasTarget(i)) {
+        nameStarts[count] = edges.targetStarts[i];
+        nameEnds[count++] = edges.targetEnds[i];
+      }
+    }
+    return count;
+  }
+
+  private static boolean hasSourceOfLast(TextEdges edges, int i) {
+    return edges.repeatsSource(i)
+        || Arrays.equals(
+            edges.bytes(),
+            edges.sourceStarts[i],
+            edges.sourceEnds[i],
+            edges.bytes(),
+            edges.sourceStarts[i - 1],
+            edges.sourceEnds[i - 1]);
+  }
+
+  private void addRows(TextEdges edges, int from, int to) {
+    int edge = starts[rows];
+    for (int i = from, name = 0; i < to; i++) {
+      if (namesSource[i]) {
+        int source = numbers[name++];
+        if (rows == 0 || sources[rows - 1] != source) {
+          starts[rows] = edge;
+          sources[rows++] = source;
+        }
+      }
+      if (edges.hasTarget(i)) {
+        if (weighted) {
+          weights[edge] = edges.weights[i];
+        }
+        targets[edge++] = numbers[name++];
+      }
+    }
+    starts[rows] = edge;
+  }
+
+  private void reserve(int more) {
+    if (sources.length < rows + more) {
+      sources = Arrays.copyOf(sources, 2 * rows + more);
+      starts = Arrays.copyOf(starts, sources.length + 1);
+    }
+    if (targets.length < starts[rows] + more) {
+      targets = Arrays.copyOf(targets, 2 * starts[rows] + more);
+      weights = Arrays.copyOf(weights, weighted ? targets.length : 0);
+    }
+  }
+
+  private void listKeys(boolean areKeys) {
+    byte[] text = names.text();
+    SortKeys keys = new SortKeys();
+    for (int name = 0, start = NameTable.firstStart(); name < names.size(); name++) {
+      int end = start + NameTable.lengthAt(text, start);
+      sorter.add(areKeys ? start : keys.toKeyInPlace(text, start, end), end);
+      start = NameTable.nextStart(end);
+    }
+  }
+
+  private void replaceByPositions(int[] numbers, int count) {
+    for (int i = 0; i < count; i++) {
+      numbers[i] = positions[numbers[i]];
+    }
+  }
+
+  /** A counting sort, for which the positions' array is free by now. */
+  private int[] orderOfRows() {
+    int[] next = positions;
+    Arrays.fill(next, 0, names.size(), 0);
+    for (int row = 0; row < rows; row++) {
+      next[sources[row]]++;
+    }
+    for (int source = 0, passed = 0; source < names.size(); source++) {
+      int own = next[source];
+      next[source] = passed;
+      passed += own;
+    }
+    int[] order = new int[rows];
+    for (int row = 0; row < rows; row++) {
+      order[next[sources[row]]++] = row;
+    }
+    return order;
+  }
+
+  /** Appends as many of a row's edges as fit, from one on. Returns the first that is left. */
+  private int copy(int row, int firstEdge, RowBatch block) {
+    if (block.rows == 0 || block.sources[block.rows - 1] != sources[row]) {
+      block.addVertex(sources[row]);
+    }
+    int count = Math.min(starts[row + 1] - firstEdge, ROW_BLOCK_SIZE - block.size());
+    int at = block.edges();
+    for (int i = 0; i < count; i++) {
+      block.targets[at + i] = targets[firstEdge + i];
+    }
+    if (weighted) {
+      System.arraycopy(weights, firstEdge, block.weights, at, count);
+    }
+    block.starts[block.rows] = at + count;
+    return firstEdge + count;
+  }
+}

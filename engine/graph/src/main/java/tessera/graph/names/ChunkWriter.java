@@ -1,0 +1,76 @@
+package tessera.graph.names;
+
+import tessera.core.stage.Stage;
+import tessera.core.stage.Task;
+import tessera.formats.edges.TextEdges;
+import tessera.graph.rows.RowBlocks;
+
+/**
+ * Turns what one task reads into {@link Runs}, a {@link Chunk} at a time. A run's uses are its
+ * rows, as {@link RowBlocks} whose tag is their precedence.
+ *
+ * <p>A chunk ends with the very edge that fills it, so another worker cuts the same runs.
+ */
+final class ChunkWriter {
+  private final Chunk chunk;
+  private final Task task;
+  private final int chunkBytes;
+  private final long seed;
+  private final Runs.Writer runs;
+  private final RowBlocks coding = new RowBlocks();
+  private int precedence;
+
+  ChunkWriter(Chunk chunk, Task task, RunSizes sizes, boolean numbered) {
+    this.chunk = chunk;
+    this.task = task;
+    chunkBytes = sizes.chunkBytes();
+    runs = new Runs.Writer(task.output(), task.index(), sizes, numbered);
+    // The argument has the files' times, which whoever wrote the names could not foresee.
+    seed = Stage.hash(task.index(), task.argument());
+    chunk.clear(seed);
+  }
+
+  /** Rows of a higher precedence replace those of the same source. */
+  void add(TextEdges edges, int edgePrecedence) {
+    if (edgePrecedence != precedence) {
+      endChunk();
+      precedence = edgePrecedence;
+    }
+    for (int from = 0, to; from < edges.count(); from = to) {
+      long certainToFit = (chunkBytes - chunk.bytes()) / Chunk.MAX_EDGE_BYTES;
+      to = from + Math.clamp(certainToFit, 1, edges.count() - from);
+      chunk.add(edges, from, to);
+      endChunkIfFull();
+    }
+  }
+
+  /** Adds a {@link SortKeys#numbered} key. */
+  void add(ByteString key) {
+    chunk.addName(key);
+    endChunkIfFull();
+  }
+
+  /** Returns the encoded {@link Runs.Summary}. */
+  byte[] finish() {
+    endChunk();
+    return runs.summary();
+  }
+
+  private void endChunkIfFull() {
+    if (chunk.bytes() >= chunkBytes) {
+      endChunk();
+    }
+  }
+
+  private void endChunk() {
+    if (chunk.names() > 0) {
+      int section = runs.write(chunk, task.thread());
+      chunk.writeRows(
+          rows -> {
+            int length = coding.encode(rows, false) + RowBlocks.PADDING;
+            task.output().add(section, 0, 0, precedence, coding.encoded(), 0, length);
+          });
+      chunk.clear(seed);
+    }
+  }
+}

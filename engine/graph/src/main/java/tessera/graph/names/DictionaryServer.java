@@ -1,0 +1,137 @@
+package tessera.graph.names;
+
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
+import tessera.core.input.LocalFile;
+import tessera.core.stage.Block;
+import tessera.core.stage.Result;
+import tessera.core.stage.StageRunner;
+import tessera.graph.ids.Bits;
+import tessera.internal.ByteSink;
+import tessera.protocol.Wire;
+
+/** Answers for the buckets of the dictionary that a worker holds. Safe for any thread. */
+final class DictionaryServer {
+  static final long ABSENT = -1;
+
+  /** The stage is that of {@link MergeBuckets}, and numbers are those within the bucket. */
+  record Request(long stage, int bucket, Question question) {}
+
+  sealed interface Question {
+    /**
+     * For the blocks from the one that would hold a number on, until they have so many bytes. Each
+     * comes after its first and last number and its length.
+     */
+    record Blocks(long number, int bytes) implements Question {}
+
+    /** For the keys of ascending numbers, each after its length, up to the first that has none. */
+    record KeysOf(long[] numbers) implements Question {}
+
+    /** For the numbers of ascending keys, with {@link #ABSENT} for those that have none. */
+    record NumbersOf(List<byte[]> keys) implements Question {}
+  }
+
+  static final int BLOCK_HEADER_BYTES = 2 * Long.BYTES + Integer.BYTES;
+
+  private record Bucket(List<Block> blocks, KeyIndex index) {
+    static Bucket of(Result result) {
+      return new Bucket(
+          result.blocks(MergeBuckets.KEYS),
+          KeyIndex.in(result.blocks(MergeBuckets.INDEX).getFirst()));
+    }
+
+    /** The first block whose last number is no less, or the number of blocks. */
+    int blockFrom(long number) {
+      int above = Bits.firstAbove(index.numbers(), 0, blocks.size(), number);
+      return above > 0 && Long.compareUnsigned(blocks.get(above - 1).last(), number) >= 0
+          ? above - 1
+          : above;
+    }
+  }
+
+  private final StageRunner runner;
+  private final Map<Result, Bucket> buckets = Collections.synchronizedMap(new WeakHashMap<>());
+
+  DictionaryServer(StageRunner runner) {
+    this.runner = runner;
+  }
+
+  byte[] answer(Request request) {
+    Bucket bucket =
+        buckets.computeIfAbsent(
+            runner.result(request.stage, request.bucket).orElseThrow(), Bucket::of);
+    return switch (request.question) {
+      case Question.Blocks(long number, int bytes) -> blocksFrom(bucket, number, bytes);
+      case Question.KeysOf(long[] numbers) -> keysOf(bucket, numbers);
+      case Question.NumbersOf(List<byte[]> keys) ->
+          Wire.encode(long[].class, numbersOf(bucket, keys));
+    };
+  }
+
+  private static byte[] blocksFrom(Bucket bucket, long number, int wantedBytes) {
+    int first = bucket.blockFrom(number);
+    int end = first;
+    int bytes = 0;
+    while (end < bucket.blocks.size() && bytes < wantedBytes) {
+      bytes += BLOCK_HEADER_BYTES + bucket.blocks.get(end++).bytes().length();
+    }
+    ByteBuffer answer = ByteBuffer.allocate(bytes);
+    for (Block block : bucket.blocks.subList(first, end)) {
+      answer.putLong(block.first()).putLong(block.last()).putInt(block.bytes().length());
+      block.bytes().copyTo(answer.array(), answer.position());
+      answer.position(answer.position() + block.bytes().length());
+    }
+    return answer.array();
+  }
+
+  private static byte[] keysOf(Bucket bucket, long[] numbers) {
+    Cursor cursor = new Cursor(bucket);
+    ByteSink answer = new ByteSink(0);
+    for (long number : numbers) {
+      int block = bucket.blockFrom(number);
+      if (block == bucket.blocks.size() || !cursor.in(block).seek(number)) {
+        break;
+      }
+      answer.writeWithLength(cursor.names.key().array(), 0, cursor.names.key().length());
+    }
+    return answer.toArray();
+  }
+
+  private static long[] numbersOf(Bucket bucket, List<byte[]> keys) {
+    Cursor cursor = new Cursor(bucket);
+    long[] numbers = new long[keys.size()];
+    for (int i = 0; i < numbers.length; i++) {
+      boolean found =
+          !bucket.blocks.isEmpty()
+              && cursor.in(bucket.index.blockOf(keys.get(i))).seek(ByteString.of(keys.get(i)));
+      numbers[i] = found ? cursor.names.number() : ABSENT;
+    }
+    return numbers;
+  }
+
+  /** Reads a block only if it is not the last one again. */
+  private static final class Cursor {
+    final NameBlock names = new NameBlock();
+    private final Bucket bucket;
+    private byte[] buffer = {};
+    private int open = -1;
+
+    Cursor(Bucket bucket) {
+      this.bucket = bucket;
+    }
+
+    NameBlock in(int block) {
+      if (block != open) {
+        LocalFile.Block<byte[]> bytes = bucket.blocks.get(block).bytes();
+        buffer =
+            bytes.isOnHeap() || buffer.length >= bytes.length() ? buffer : new byte[bytes.length()];
+        names.open(bytes.read(buffer), 0, bytes.length());
+        open = block;
+      }
+      return names;
+    }
+  }
+}

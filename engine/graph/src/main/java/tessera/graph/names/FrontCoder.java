@@ -1,0 +1,49 @@
+package tessera.graph.names;
+
+import tessera.internal.ByteSink;
+
+/**
+ * Builds a block of front-coded keys. Each entry is the length of the prefix that its key shares
+ * with the one before, the length of the rest, and the rest. A length takes one byte below 128, and
+ * otherwise two. {@link ByteString#readNext} reads them.
+ */
+final class FrontCoder {
+  final ByteSink bytes = new ByteSink(0);
+
+  private int count;
+
+  /** The length that is written at an index. */
+  static int lengthAt(byte[] entries, int at) {
+    int first = entries[at];
+    return first >= 0 ? first : (first & 0x7f) << 8 | (entries[at + 1] & 0xff);
+  }
+
+  /** How many bytes a length takes. */
+  static int sizeOf(int length) {
+    return length > Byte.MAX_VALUE ? 2 : 1;
+  }
+
+  /** Adds a key that shares so many bytes with the one before. */
+  void add(byte[] key, int start, int end, int shared) {
+    writeLength(shared);
+    writeLength(end - start - shared);
+    bytes.write(key, start + shared, end - start - shared);
+    count++;
+  }
+
+  int count() {
+    return count;
+  }
+
+  void clear() {
+    bytes.clear();
+    count = 0;
+  }
+
+  private void writeLength(int value) {
+    if (value > Byte.MAX_VALUE) {
+      bytes.write(value >>> 8 | 0x80);
+    }
+    bytes.write(value);
+  }
+}

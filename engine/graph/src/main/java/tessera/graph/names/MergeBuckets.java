@@ -1,0 +1,198 @@
+package tessera.graph.names;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import tessera.api.BadInputException;
+import tessera.core.spi.FileStore;
+import tessera.core.stage.Block;
+import tessera.core.stage.Result;
+import tessera.core.stage.Task;
+import tessera.core.stage.Work;
+import tessera.formats.compression.BlockCodec;
+import tessera.formats.compression.Compression;
+import tessera.internal.ByteSink;
+import tessera.internal.Varints;
+import tessera.protocol.Wire;
+
+/**
+ * The stage that numbers names. Each task merges the keys that all {@link Runs}, and perhaps a
+ * saved graph, have in one of the {@link Buckets}. A key's <em>number</em> is its position there,
+ * and its id is that plus the sizes of the buckets before. In a list of numbered names it is the
+ * list's.
+ *
+ * <pre>
+ * section KEYS       the bucket's part of the dictionary, in {@link NameBlock}s
+ * section INDEX      their {@link KeyIndex}
+ * section NUMBERS    under each run's {@link Run#key}, its keys' numbers, as varint differences
+ * section SHIFTS     a {@link StepFunction.Part}: each key's number less that in the saved graph
+ * </pre>
+ */
+final class MergeBuckets implements Work {
+  static final String KIND = "numbering the text ids";
+
+  static final int KEYS = 0;
+  static final int INDEX = 1;
+  static final int SHIFTS = 3;
+  private static final int NUMBERS = 2;
+
+  private static final int NUMBERS_BLOCK_BYTES = 32 << 10;
+  private static final int KEYS_PER_ABORT_CHECK = 1 << 14;
+
+  /**
+   * @param location the input's, which is where a saved graph's names are
+   * @param numbered whether the keys are {@link SortKeys#numbered}
+   */
+  record Command(String location, boolean numbered) {}
+
+  record Argument(KeyRange range, List<SavedNames.Block> saved) {}
+
+  /** One of the runs of a task, and how many keys it has. */
+  record Run(int task, int index, int keys) {
+    static long key(int task, int index) {
+      return (long) task << Integer.SIZE | index;
+    }
+  }
+
+  private final Command command;
+  private final FileStore store;
+  private final Map<Result, List<KeyIndex>> indexes = new ConcurrentHashMap<>();
+
+  MergeBuckets(Command command, FileStore store) {
+    this.command = command;
+    this.store = store;
+  }
+
+  /**
+   * For a task of {@link Numbering#forEachRun}: the ids of its run's keys, by their positions.
+   *
+   * @param firstIds those of the buckets
+   */
+  static long[] idsOf(Run run, Task task, long[] firstIds) {
+    long[] ids = new long[run.keys];
+    long key = Run.key(run.task, run.index);
+    byte[] bytes = new byte[NUMBERS_BLOCK_BYTES + Varints.MAX_BYTES];
+    int count = 0;
+    for (Block block : task.read(1, NUMBERS, key, key)) {
+      ByteBuffer differences =
+          ByteBuffer.wrap(block.bytes().read(bytes), 0, block.bytes().length());
+      for (long id = firstIds[block.task()]; differences.hasRemaining(); ) {
+        id += Varints.read(differences);
+        ids[count++] = id;
+      }
+    }
+    if (count != run.keys) {
+      throw new IllegalStateException(
+          "the buckets numbered %d of a run's %d names".formatted(count, run.keys));
+    }
+    return ids;
+  }
+
+  @Override
+  public List<Block> select(Result result, byte[] question) {
+    KeyRange range = Wire.decode(KeyRange.class, question);
+    return Runs.select(result, indexes.computeIfAbsent(result, Runs::indexesIn), range);
+  }
+
+  /** Returns how many distinct keys the bucket has. */
+  @Override
+  public byte[] run(Task task) throws IOException {
+    Argument argument = Wire.decode(Argument.class, task.argument());
+    Map<Long, List<Block>> byRun = new LinkedHashMap<>();
+    for (Block block : task.select(0, Wire.encode(KeyRange.class, argument.range))) {
+      byRun
+          .computeIfAbsent(Run.key(block.task(), Runs.runOf(block)), _ -> new ArrayList<>())
+          .add(block);
+    }
+    try (BlockCodec codec = Compression.libraries().blocks()) {
+      Runs.Reader reader = new Runs.Reader(codec);
+      List<KeyMerge.Run> runs = new ArrayList<>();
+      byRun.values().forEach(blocks -> runs.add(reader.open(blocks)));
+      SavedNames.Reader saved =
+          new SavedNames.Reader(store, command.location, argument.saved, argument.range);
+      runs.add(saved);
+      Numbers[] lists =
+          byRun.keySet().stream()
+              .map(key -> new Numbers(key, task.output()))
+              .toArray(Numbers[]::new);
+      return Wire.encode(Long.class, merge(new KeyMerge(runs, argument.range), lists, saved, task));
+    }
+  }
+
+  private long merge(KeyMerge merge, Numbers[] lists, SavedNames.Reader saved, Task task)
+      throws IOException {
+    NameBlock.Writer keys = new NameBlock.Writer(task.output(), KEYS);
+    StepFunction.Part shifts = new StepFunction.Part(task.output(), SHIFTS);
+    long count = 0;
+    for (int visited = 1; merge.next(); visited++) {
+      if (!merge.isRepeat()) {
+        keys.add(command.numbered ? listedNumber(merge) : count, merge.key(), merge.shared());
+        count++;
+      }
+      if (command.numbered) {
+        // The rows have their numbers already.
+      } else if (merge.run() < lists.length) {
+        lists[merge.run()].add(count - 1);
+      } else {
+        long before = saved.nextNumber();
+        shifts.add(before, count - 1 - before);
+      }
+      if (visited % KEYS_PER_ABORT_CHECK == 0) {
+        task.thread().checkAborted();
+      }
+    }
+    keys.flush();
+    keys.index.addTo(task.output(), INDEX);
+    shifts.flush();
+    for (Numbers list : lists) {
+      list.flush();
+    }
+    return count;
+  }
+
+  private long listedNumber(KeyMerge merge) {
+    long number = SortKeys.numberOf(merge.key());
+    if (merge.shared() >= Long.BYTES) {
+      throw new BadInputException(
+          "%s: names the vertex %s twice"
+              .formatted(command.location, Long.toUnsignedString(number)));
+    }
+    return number;
+  }
+
+  /** The numbers of one run's keys. */
+  private static final class Numbers {
+    private final long key;
+    private final Result.Writer output;
+
+    /** Grows as needed: a merge has thousands of runs, and most have few keys in the bucket. */
+    private final ByteSink pending = new ByteSink(0);
+
+    private long last;
+
+    Numbers(long key, Result.Writer output) {
+      this.key = key;
+      this.output = output;
+    }
+
+    void add(long number) {
+      pending.writeVarint(number - last);
+      last = number;
+      if (pending.length() >= NUMBERS_BLOCK_BYTES) {
+        flush();
+      }
+    }
+
+    void flush() {
+      if (pending.length() > 0) {
+        output.add(NUMBERS, key, key, 0, pending.array(), 0, pending.length());
+        pending.clear();
+        last = 0;
+      }
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package tessera.graph.names;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tessera.core.input.Scan;
+import tessera.core.input.ScanStep;
+import tessera.core.stage.ScanStage;
+import tessera.core.stage.Stage;
+import tessera.core.stage.StageRunner;
+import tessera.core.stage.Stages;
+import tessera.core.stage.Task;
+import tessera.core.step.TaskThread;
+import tessera.formats.edges.ReadSummary;
+import tessera.protocol.Wire;
+
+/** The driver's side of the stage that reads names from files into {@link Runs}, in one epoch. */
+final class NameScan implements Numbering.Source {
+  /** What the first read settles. The ids follow from that. */
+  record Recorded(Scan.Fingerprint splits, int savedNames, long badRecords) {}
+
+  /** Reads one split on a worker. Its report is empty, or an encoded {@link ReadSummary}. */
+  interface Parser {
+    ScanStep.Outcome read(ScanStep.Task split, ChunkWriter writer, TaskThread thread)
+        throws IOException;
+  }
+
+  private final Stages stages;
+  private final String kind;
+  private final Scan.Source files;
+  private final String location;
+  private final RunSizes sizes;
+  private @Nullable ScanStage scan;
+  private @Nullable List<byte[]> summaries;
+
+  final Recorded recorded;
+  final Numbering numbering;
+
+  /**
+   * Reads and numbers the names, as far as no earlier epoch has.
+   *
+   * @param before what the load has recorded, if it is complete
+   */
+  NameScan(
+      Stages stages,
+      String kind,
+      Scan.Source files,
+      MergeBuckets.Command command,
+      SavedNames saved,
+      Optional<Recorded> before)
+      throws IOException {
+    this.stages = stages;
+    this.kind = kind;
+    this.files = files;
+    location = command.location();
+    sizes = RunSizes.decide(stages);
+    recorded = before.isPresent() ? before.get() : readFirst(saved);
+    if (recorded.savedNames != saved.fingerprint()) {
+      throw Scan.changed(location);
+    }
+    long key = Stage.hash(kind.hashCode(), Wire.encode(Recorded.class, recorded));
+    numbering = new Numbering(stages, key, this, sizes, command, saved);
+  }
+
+  /**
+   * On a worker: defines the stage.
+   *
+   * @param numbered whether the parser gives {@link SortKeys#numbered} keys
+   */
+  static void define(
+      StageRunner runner, String kind, boolean weighted, boolean numbered, Parser parser) {
+    runner.define(
+        kind,
+        (command, machine) -> {
+          RunSizes sizes = Wire.decode(RunSizes.class, command);
+          Queue<Chunk> idle = new ConcurrentLinkedQueue<>();
+          Function<Task, ScanStage.Reader> readers =
+              task -> {
+                Chunk chunk =
+                    Objects.requireNonNullElseGet(
+                        idle.poll(), () -> new Chunk(sizes.chunkBytes(), weighted));
+                ChunkWriter writer = new ChunkWriter(chunk, task, sizes, numbered);
+                return new ScanStage.Reader() {
+                  @Override
+                  public ScanStep.Outcome read(ScanStep.Task split) throws IOException {
+                    return parser.read(split, writer, task.thread());
+                  }
+
+                  @Override
+                  public byte[] finish() {
+                    byte[] summary = writer.finish();
+                    idle.add(chunk);
+                    return summary;
+                  }
+                };
+              };
+          return ScanStage.work(readers).atMost(sizes.chunksOn(machine));
+        });
+  }
+
+  @Override
+  public Stage stage() throws IOException {
+    return listed().stage();
+  }
+
+  @Override
+  public List<byte[]> summaries() throws IOException {
+    return summaries == null ? listed().read().summaries() : summaries;
+  }
+
+  /** Deletes the runs, if this epoch has had to do with them. */
+  void drop() {
+    if (scan != null) {
+      stages.drop(scan.stage());
+    }
+  }
+
+  private Recorded readFirst(SavedNames saved) throws IOException {
+    ScanStage first = ScanStage.first(stages, kind, Wire.encode(RunSizes.class, sizes), files);
+    long key = Stage.hash(first.stage().identity(), saved.fingerprint());
+    Recorded settled =
+        stages.decide(
+            "names",
+            key,
+            Recorded.class,
+            () -> {
+              ScanStage.Found found = first.read();
+              found.reports().stream()
+                  .filter(report -> report.length > 0)
+                  .map(report -> Wire.decode(ReadSummary.class, report))
+                  .reduce(ReadSummary.EMPTY, ReadSummary::with)
+                  .notes()
+                  .forEach(stages::note);
+              summaries = found.summaries();
+              return new Recorded(found.fingerprint(), saved.fingerprint(), found.badRecords());
+            });
+    scan = first.verifiedBy(settled.splits);
+    return settled;
+  }
+
+  private ScanStage listed() throws IOException {
+    if (scan == null) {
+      scan =
+          ScanStage.again(
+              stages, kind, Wire.encode(RunSizes.class, sizes), files, recorded.splits, location);
+    }
+    return scan;
+  }
+}

@@ -1,0 +1,196 @@
+package tessera.graph.names;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tessera.core.input.LocalFiles;
+import tessera.core.input.ScanStep;
+import tessera.core.input.Split;
+import tessera.core.stage.Block;
+import tessera.core.stage.Stage;
+import tessera.core.stage.StageRunner;
+import tessera.core.stage.Stages;
+import tessera.core.stage.Work;
+import tessera.core.step.TaskThread;
+import tessera.formats.edges.EdgeReader.Columns;
+import tessera.formats.edges.ReadSummary;
+import tessera.graph.GraphInput;
+import tessera.graph.load.FileRows;
+import tessera.graph.load.GraphFiles;
+import tessera.graph.load.RowSource;
+import tessera.graph.load.RowStage;
+import tessera.graph.rows.RowBatch;
+import tessera.graph.rows.RowBlocks;
+import tessera.graph.rows.RowOutput;
+import tessera.graph.rows.RowWriter;
+import tessera.graph.values.ListedIds;
+import tessera.protocol.Placement;
+import tessera.protocol.Wire;
+
+/**
+ * The stages that take files with text ids to rows of numbers.
+ *
+ * <pre>
+ * read        each task turns some splits into sorted {@link Runs} of names, and rows of their positions
+ * number      {@link MergeBuckets} gives every name its id
+ * translate   each run's rows are written with those ids. They stay sorted, as the ids ascend
+ * renumber    the same for a saved graph's rows, by what has shifted among its names
+ * </pre>
+ */
+final class NamedRows {
+  private final GraphInput input;
+  private final GraphFiles files;
+  private final SharedFunction shifts;
+  private final String read;
+  private final String translate;
+  private final String renumber;
+
+  /**
+   * @param whose ends the names of its stages, to tell them from another's in the same table
+   */
+  NamedRows(GraphInput input, GraphFiles files, LocalFiles localFiles, String whose) {
+    this.input = input;
+    this.files = files;
+    shifts = new SharedFunction("matching saved names" + whose, localFiles);
+    read = "reading names" + whose;
+    translate = "numbering rows" + whose;
+    renumber = "reading saved rows" + whose;
+  }
+
+  /** In the driver: numbers the names. */
+  Numbered number(Stages stages, SavedNames saved, Optional<NameScan.Recorded> before)
+      throws IOException {
+    var command = new MergeBuckets.Command(input.location(), false);
+    return new Numbered(new NameScan(stages, read, this::splitText, command, saved, before), saved);
+  }
+
+  /** On a worker. */
+  void define(StageRunner runner, Function<Placement.Machine, RowOutput> outputs) {
+    NameScan.define(runner, read, input.weighted(), false, this::parse);
+    runner.define(
+        translate,
+        (command, machine) ->
+            translating(Wire.decode(long[].class, command), outputs.apply(machine)));
+    shifts.define(runner);
+    savedRows(0).define(runner, outputs);
+  }
+
+  /** On a worker: frees what only a load needs. */
+  void release() {
+    shifts.release();
+  }
+
+  /** The rows of numbered names, in the driver. */
+  final class Numbered implements RowSource {
+    final NameScan names;
+    private final SavedNames saved;
+
+    private Numbered(NameScan names, SavedNames saved) {
+      this.names = names;
+      this.saved = saved;
+    }
+
+    @Override
+    public Scanned scan(Stages stages) throws IOException {
+      Map<String, Long> counts = Map.of("bad_records", names.recorded.badRecords());
+      if (saved.blocks().isEmpty()) {
+        return new Scanned(
+            List.of(translated()), new byte[0], counts, stages.speeds(names.stage()));
+      }
+      Scanned old = renumbered(stages).scan(stages);
+      return new Scanned(withTranslated(old.rows()), old.recorded(), counts, old.speeds());
+    }
+
+    @Override
+    public List<RowStage> again(Stages stages, byte[] recorded) throws IOException {
+      return withTranslated(
+          saved.blocks().isEmpty() ? List.of() : renumbered(stages).again(stages, recorded));
+    }
+
+    private List<RowStage> withTranslated(List<RowStage> others) throws IOException {
+      return Stream.concat(Stream.of(translated()), others.stream()).toList();
+    }
+
+    /** A run's sites lie all over the order of the ids, so any run may feed any partition. */
+    private RowStage translated() throws IOException {
+      return new RowStage(names.numbering.forEachRun(translate), List.of());
+    }
+
+    private FileRows renumbered(Stages stages) throws IOException {
+      Stage buckets = names.numbering.buckets();
+      shifts.distribute(
+          stages, buckets, MergeBuckets.SHIFTS, names.numbering.firstIds(), saved.endOfNumbers());
+      return savedRows(buckets.version());
+    }
+  }
+
+  private FileRows savedRows(long numbering) {
+    return new FileRows(
+        renumber, input, files.edgesAlone(), numbering, rows -> shifts.get().addTo(rows));
+  }
+
+  /** All files but a saved graph's, whose rows are read once its names have their ids. */
+  private List<List<Split>> splitText(long splitBytes) throws IOException {
+    List<List<Split>> inputs = files.split(splitBytes);
+    return IntStream.range(0, inputs.size())
+        .mapToObj(each -> GraphFiles.isSaved(each) ? List.<Split>of() : inputs.get(each))
+        .toList();
+  }
+
+  private ScanStep.Outcome parse(ScanStep.Task task, ChunkWriter writer, TaskThread thread)
+      throws IOException {
+    Columns ofEdges = input.weighted() ? Columns.WEIGHTED_LINKS : Columns.LINKS;
+    Columns columns = GraphFiles.columnsOf(task.input(), ofEdges);
+    int precedence = GraphFiles.precedenceOf(task.input());
+    ReadSummary summary =
+        files
+            .reader()
+            .readText(
+                columns == Columns.IDS
+                    ? new ListedIds(input, files.store()).withSyntax(task.split())
+                    : task.split(),
+                columns,
+                edges -> {
+                  thread.checkAborted();
+                  writer.add(edges, precedence);
+                });
+    return new ScanStep.Outcome(
+        summary.checksum(),
+        summary.badRecords(),
+        Wire.encode(ReadSummary.class, summary.withoutBadRecords()));
+  }
+
+  private static Work translating(long[] firstIds, RowOutput output) {
+    Work work =
+        task -> {
+          MergeBuckets.Run run = Wire.decode(MergeBuckets.Run.class, task.argument());
+          long[] ids = MergeBuckets.idsOf(run, task, firstIds);
+          RowWriter writer = output.writer(task);
+          RowBlocks coding = new RowBlocks();
+          RowBatch rows = new RowBatch(output.weighted());
+          for (Block block : task.read(0, Runs.usesOf(run.index()))) {
+            task.thread().checkAborted();
+            int length = block.bytes().length();
+            coding.decode(
+                block.bytes().read(coding.buffer(length)), length - RowBlocks.PADDING, true, rows);
+            replace(rows.sources, rows.rows, ids);
+            replace(rows.targets, rows.edges(), ids);
+            writer.precedence((int) block.tag());
+            writer.addRows(rows);
+          }
+          writer.finish();
+          return new byte[0];
+        };
+    return work.atMost(output.maxThreads());
+  }
+
+  private static void replace(long[] positions, int count, long[] ids) {
+    for (int i = 0; i < count; i++) {
+      positions[i] = ids[(int) positions[i]];
+    }
+  }
+}

@@ -1,0 +1,134 @@
+package tessera.graph.names;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import tessera.core.stage.Stage;
+import tessera.core.stage.Stages;
+import tessera.graph.names.MergeBuckets.Run;
+import tessera.protocol.Wire;
+
+/**
+ * The driver's plan for numbering one set of names, in one epoch. An id is a key's position among
+ * all keys, however the runs and the buckets were cut. So a plan that is lost with all its workers
+ * is simply made anew.
+ */
+final class Numbering {
+  /** A stage whose results are {@link Runs}. Neither method is called unless work is to be done. */
+  interface Source {
+    Stage stage() throws IOException;
+
+    /** Each task's, as it was encoded. */
+    List<byte[]> summaries() throws IOException;
+  }
+
+  private record Cut(long source, List<Run> runs, Buckets buckets) {}
+
+  private final Stages stages;
+  private final Source source;
+  private final MergeBuckets.Command command;
+  private final SavedNames saved;
+  private final Cut cut;
+
+  /** How many keys lie before each bucket, and then how many there are. */
+  private final long[] keysBefore;
+
+  /**
+   * Numbers the names, unless an earlier epoch has.
+   *
+   * @param key a hash of all that the source's results depend on
+   * @param saved further keys, which are sorted already
+   */
+  Numbering(
+      Stages stages,
+      long key,
+      Source source,
+      RunSizes sizes,
+      MergeBuckets.Command command,
+      SavedNames saved)
+      throws IOException {
+    this.stages = stages;
+    this.source = source;
+    this.command = command;
+    this.saved = saved;
+    long all = Stage.hash(Stage.hash(key, saved.fingerprint()), Wire.encode(RunSizes.class, sizes));
+    cut = stages.decide("buckets", all, Cut.class, () -> cut(sizes));
+    keysBefore = stages.decide("sizes of buckets", all, long[].class, this::countKeys);
+  }
+
+  long keys() {
+    return keysBefore[cut.buckets.count()];
+  }
+
+  List<Run> runs() {
+    return cut.runs;
+  }
+
+  /** No id in each bucket is less. */
+  long[] firstIds() {
+    return command.numbered()
+        ? cut.buckets.lowers().stream().map(ByteString::of).mapToLong(SortKeys::numberOf).toArray()
+        : Arrays.copyOf(keysBefore, cut.buckets.count());
+  }
+
+  /** That of {@link MergeBuckets}. */
+  Stage buckets() throws IOException {
+    return withoutInput().withArguments(this::argumentOf).reading(source.stage());
+  }
+
+  /** A stage with a task for each run, whose inputs are the run's own result and the buckets. */
+  Stage forEachRun(String kind) throws IOException {
+    return Stage.of(kind, Wire.encode(long[].class, firstIds()), cut.runs.size())
+        .withArguments(run -> Wire.encode(Run.class, cut.runs.get(run)))
+        .withCosts(run -> cut.runs.get(run).keys())
+        .reading(source.stage(), run -> new int[] {cut.runs.get(run).task()})
+        .reading(buckets());
+  }
+
+  /** Has lost buckets merged again, and says where all are. If none is lost, no file is listed. */
+  Dictionary.Layout locate() throws IOException {
+    Stage buckets = withoutInput().identifiedBy(cut.source);
+    if (Arrays.stream(stages.holders(buckets)).anyMatch(holder -> holder == Stages.NOBODY)) {
+      stages.require(buckets());
+    }
+    return new Dictionary.Layout(
+        buckets.identity(), cut.buckets, firstIds(), stages.holders(buckets), command.numbered());
+  }
+
+  private Cut cut(RunSizes sizes) throws IOException {
+    List<Run> runs = new ArrayList<>();
+    List<Buckets.Sample> samples = new ArrayList<>(saved.samples());
+    List<byte[]> summaries = source.summaries();
+    for (int task = 0; task < summaries.size(); task++) {
+      Runs.Summary summary = Wire.decode(Runs.Summary.class, summaries.get(task));
+      for (int run = 0; run < summary.keys().size(); run++) {
+        runs.add(new Run(task, run, summary.keys().get(run)));
+      }
+      samples.addAll(summary.samples());
+    }
+    return new Cut(source.stage().version(), runs, Buckets.cut(samples, sizes.threads()));
+  }
+
+  private long[] countKeys() throws IOException {
+    long[] before = new long[cut.buckets.count() + 1];
+    stages.forEachSummary(
+        buckets(),
+        (keys, bucket) -> before[bucket + 1] = before[bucket] + Wire.decode(Long.class, keys));
+    return before;
+  }
+
+  private Stage withoutInput() {
+    return Stage.of(
+            MergeBuckets.KIND,
+            Wire.encode(MergeBuckets.Command.class, command),
+            cut.buckets.count())
+        .identifiedBy(Stage.hash(saved.fingerprint(), Wire.encode(Buckets.class, cut.buckets)));
+  }
+
+  private byte[] argumentOf(int bucket) {
+    KeyRange range = cut.buckets.range(bucket);
+    return Wire.encode(
+        MergeBuckets.Argument.class, new MergeBuckets.Argument(range, saved.overlapping(range)));
+  }
+}

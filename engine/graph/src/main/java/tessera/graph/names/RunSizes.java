@@ -1,0 +1,72 @@
+package tessera.graph.names;
+
+import java.io.IOException;
+import tessera.core.stage.Stages;
+import tessera.protocol.Placement;
+
+/**
+ * How names are cut into sorted runs. It is decided once for a load, since a run that another
+ * worker makes again must be the same.
+ *
+ * @param chunkBytes the memory that a thread fills before it writes a run
+ * @param threads how many the workers had then
+ */
+record RunSizes(int chunkBytes, int threads) {
+  /** The threads' chunks take this share of the smallest heap together. */
+  private static final int HEAP_SHARES = 5;
+
+  /**
+   * Larger chunks find few more repeats, and miss the processor's caches more often. But every
+   * bucket reads from every run, so a large cluster needs fewer runs.
+   */
+  private static final int USUAL_CHUNK_BYTES = 128 << 20;
+
+  private static final int MAX_CHUNK_BYTES = 512 << 20;
+  private static final int CHUNK_BYTES_PER_THREAD = 2 << 20;
+
+  /** About how many runs each thread writes in a large load. A merge holds a block of each. */
+  private static final int RUNS_PER_THREAD = 64;
+
+  private static final int MIN_BLOCK_BYTES = 2 << 10;
+  private static final int MAX_BLOCK_BYTES = 32 << 10;
+
+  /**
+   * A bucket reads a block of each run in vain, so even a short run has several for each bucket.
+   */
+  private static final int BLOCKS_PER_THREAD = 16;
+
+  private static final int USUAL_ENTRY_BYTES = 32;
+
+  static RunSizes decide(Stages stages) throws IOException {
+    return stages.decide("sizes of runs", 0, RunSizes.class, () -> of(stages.placement()));
+  }
+
+  private static RunSizes of(Placement placement) {
+    int threads = placement.machines().stream().mapToInt(Placement.Machine::threads).sum();
+    long room = placement.machines().stream().mapToLong(RunSizes::roomOf).min().orElseThrow();
+    long wanted =
+        Math.clamp((long) CHUNK_BYTES_PER_THREAD * threads, USUAL_CHUNK_BYTES, MAX_CHUNK_BYTES);
+    return new RunSizes((int) Math.min(room, wanted), threads);
+  }
+
+  /** How many chunks a machine can fill at once, which is fewer if it is smaller than the first. */
+  int chunksOn(Placement.Machine machine) {
+    return (int) Math.clamp(machine.heapBytes() / HEAP_SHARES / chunkBytes, 1, machine.threads());
+  }
+
+  /** The size of the blocks of a run that has so many keys. */
+  int blockBytes(int keys) {
+    int mergeable =
+        Math.clamp(chunkBytes / 2 / RUNS_PER_THREAD / threads, MIN_BLOCK_BYTES, MAX_BLOCK_BYTES);
+    return (int) Math.min(mergeable, (long) USUAL_ENTRY_BYTES * keys / BLOCKS_PER_THREAD / threads);
+  }
+
+  /** How many keys of each run are sampled. A large cluster has many more runs than buckets. */
+  int samples() {
+    return Math.clamp(4096 / threads, 8, 64);
+  }
+
+  private static long roomOf(Placement.Machine machine) {
+    return machine.heapBytes() / HEAP_SHARES / machine.threads();
+  }
+}

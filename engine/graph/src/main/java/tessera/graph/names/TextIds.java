@@ -1,0 +1,205 @@
+package tessera.graph.names;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.PrimitiveIterator;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import tessera.api.BadInputException;
+import tessera.api.DoubleTable;
+import tessera.api.KeyHash;
+import tessera.api.Output;
+import tessera.api.PublishedInput;
+import tessera.core.input.Split;
+import tessera.core.kernel.view.KernelRun;
+import tessera.core.table.dense.DenseKeys;
+import tessera.formats.edges.EdgeReader;
+import tessera.graph.VertexIds;
+import tessera.graph.VertexValues;
+import tessera.graph.saved.Import;
+import tessera.graph.values.ListedIds;
+import tessera.internal.Wtf8;
+
+/** A graph's names, as one run of a kernel uses them. */
+public final class TextIds implements VertexIds, Import.Names {
+  private static final int KEY_BYTES_PER_BATCH = 8 << 20;
+
+  private final Speller speller;
+  private final Dictionary dictionary;
+  private final DenseKeys own;
+  private final KernelRun run;
+  private final ListedIds listed;
+  private final SortKeys sortKeys = new SortKeys();
+
+  TextIds(Speller speller, DenseKeys own, KernelRun run, ListedIds listed) {
+    this.speller = speller;
+    dictionary = speller.dictionary;
+    this.own = own;
+    this.run = run;
+    this.listed = listed;
+  }
+
+  @Override
+  public Output.Lines write(Output.Lines lines, long vertex) {
+    ByteString name = find(vertex);
+    return lines.add(name.array(), 0, name.length());
+  }
+
+  @Override
+  public String format(long vertex) {
+    return vertex == DictionaryServer.ABSENT && !dictionary.layout.numbered()
+        ? "(not in the graph)"
+        : find(vertex).text();
+  }
+
+  @Override
+  public long hash(long vertex) {
+    return dictionary.layout.numbered() ? vertex : find(vertex).hash();
+  }
+
+  @Override
+  public OptionalLong parse(String id) {
+    run.checkRunning();
+    if (!dictionary.layout.numbered()) {
+      byte[] text = Wtf8.encode(id);
+      long vertex = dictionary.idsOf(List.of(keyOf(listed.name(text, 0, text.length))))[0];
+      return vertex == DictionaryServer.ABSENT ? OptionalLong.empty() : OptionalLong.of(vertex);
+    }
+    // A list of vertices is in the order of their numbers, so a name is sought among this
+    // partition's.
+    return id.matches("[0-9]{1,19}")
+        ? OptionalLong.of(Long.parseUnsignedLong(id))
+        : IntStream.range(0, own.count())
+            .mapToLong(own::id)
+            .filter(vertex -> format(vertex).equals(id))
+            .findFirst();
+  }
+
+  @Override
+  public void prefetch(long[] vertices, int count) {
+    run.checkRunning();
+    speller.prefetch(vertices, count);
+  }
+
+  /** Visits the {@code id value} records of a split, with -1 for an id that the graph lacks. */
+  public void readValues(
+      EdgeReader source,
+      Split split,
+      EdgeReader.Columns columns,
+      VertexValues.WeightedVisitor visitor)
+      throws IOException {
+    ValueBatch batch = new ValueBatch(visitor);
+    // Spaces beside a tab are part of an id that a job wrote, but no part of one among the edges.
+    boolean mayBePadded = columns == EdgeReader.Columns.VALUES;
+    source.readText(
+        mayBePadded ? split : listed.withSyntax(split),
+        columns,
+        records -> {
+          run.thread().checkAborted();
+          for (int i = 0; i < records.count(); i++) {
+            if (mayBePadded) {
+              batch.orElseTrimmed(records.bytes(), records.sourceStarts[i], records.sourceEnds[i]);
+            }
+            byte[] name =
+                listed.name(records.bytes(), records.sourceStarts[i], records.sourceEnds[i]);
+            batch.add(keyOf(name), KeyHash.of(name, 0, name.length) >>> 11, records.weights[i]);
+          }
+        });
+    batch.flush();
+  }
+
+  @Override
+  public void forEachValue(PublishedInput.View table, DoubleTable.Visitor visitor) {
+    ValueBatch batch = new ValueBatch((id, _, value) -> visitor.visit(id, value));
+    table.forEach(row -> batch.add(keyOf(row.getBytes(0)), 0, row.getDouble(1)));
+    batch.flush();
+  }
+
+  @Override
+  public byte[] save(String file, OutputStream out, LongStream ids) throws IOException {
+    SavedNames.Writer writer = new SavedNames.Writer(file, out);
+    for (PrimitiveIterator.OfLong unwritten = ids.iterator(); unwritten.hasNext(); ) {
+      long vertex = unwritten.nextLong();
+      writer.add(vertex, speller.keyOf(vertex));
+    }
+    return new SavedNames(dictionary.layout.numbered(), writer.finish()).encode();
+  }
+
+  private byte[] keyOf(byte[] name) {
+    return sortKeys.toKey(ByteString.of(name)).toArray();
+  }
+
+  /** The result may be overwritten by the next call. */
+  private ByteString find(long vertex) {
+    run.checkRunning();
+    return speller.nameOf(vertex);
+  }
+
+  /** Records whose keys are looked up together. */
+  private final class ValueBatch {
+    private final VertexValues.WeightedVisitor visitor;
+    private final List<byte[]> keys = new ArrayList<>();
+    private final List<Long> hashes = new ArrayList<>();
+    private final List<Double> values = new ArrayList<>();
+    private int keyBytes;
+
+    /** By the place of a key that has spaces around it, the key without them. */
+    private final Map<Integer, byte[]> trimmed = new TreeMap<>();
+
+    ValueBatch(VertexValues.WeightedVisitor visitor) {
+      if (dictionary.layout.numbered()) {
+        throw new BadInputException(
+            "seeds and earlier results cannot be read when the list of vertices gives them names");
+      }
+      this.visitor = visitor;
+    }
+
+    /** If the graph lacks the next name, tries it without the spaces around it. */
+    void orElseTrimmed(byte[] text, int start, int end) {
+      int from = start;
+      int to = end;
+      while (from < to && text[from] == ' ') {
+        from++;
+      }
+      while (from < to && text[to - 1] == ' ') {
+        to--;
+      }
+      if (from < to && to - from < end - start) {
+        trimmed.put(keys.size(), sortKeys.toKey(text, from, to).toArray());
+      }
+    }
+
+    void add(byte[] key, long hash, double value) {
+      hashes.add(hash);
+      keys.add(key);
+      values.add(value);
+      keyBytes += Math.max(key.length, Long.SIZE);
+      if (keyBytes >= KEY_BYTES_PER_BATCH) {
+        flush();
+      }
+    }
+
+    void flush() {
+      long[] ids = dictionary.idsOf(keys);
+      trimmed.keySet().removeIf(place -> ids[place] != DictionaryServer.ABSENT);
+      long[] others = dictionary.idsOf(List.copyOf(trimmed.values()));
+      int next = 0;
+      for (int place : trimmed.keySet()) {
+        ids[place] = others[next++];
+      }
+      trimmed.clear();
+      for (int i = 0; i < ids.length; i++) {
+        visitor.visit(ids[i], hashes.get(i), values.get(i));
+      }
+      keys.clear();
+      hashes.clear();
+      values.clear();
+      keyBytes = 0;
+    }
+  }
+}

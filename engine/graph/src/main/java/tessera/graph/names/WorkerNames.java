@@ -1,0 +1,156 @@
+package tessera.graph.names;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import tessera.api.BadInputException;
+import tessera.core.input.LocalFiles;
+import tessera.core.step.Step;
+import tessera.core.step.Steps;
+import tessera.core.step.TaskThread;
+import tessera.core.step.TaskThreads;
+import tessera.core.table.dense.DenseKeys;
+import tessera.graph.load.GraphTable;
+import tessera.protocol.Placement;
+import tessera.protocol.Wire;
+
+/**
+ * What a worker knows of a graph's names once it is loaded, and the steps that end every epoch's
+ * load by telling it.
+ */
+final class WorkerNames {
+  sealed interface Command {
+    /** Does nothing but answer, since a request may reach a worker in the step before its own. */
+    record Serve() implements Command {}
+
+    /**
+     * Workers learn where the dictionary is, and fetch the names of their hot vertices. They report
+     * whether any has less room on its disk than its results take.
+     *
+     * @param checked if present, the list in which each of their vertices must have a name
+     */
+    record Locate(Dictionary.Layout layout, Optional<String> checked) implements Command {}
+  }
+
+  private final GraphTable edges;
+  private final LocalFiles files;
+  private final DictionaryServer server;
+
+  private volatile @Nullable Located located;
+  private volatile Map<String, String> hotNames = Map.of();
+
+  private record Located(Dictionary.Layout layout, Speller.Copies copies, int worker) {}
+
+  WorkerNames(GraphTable edges, LocalFiles files) {
+    this.edges = edges;
+    this.files = files;
+    server = new DictionaryServer(edges.runner());
+  }
+
+  /** In the driver. Returns whether a worker is short of disk. */
+  static boolean announce(Steps steps, Dictionary.Layout layout, Optional<String> checked) {
+    steps.run(Wire.encode(Command.class, new Command.Serve()), Map.of());
+    byte[] locate = Wire.encode(Command.class, new Command.Locate(layout, checked));
+    return Wire.decode(Boolean.class, steps.run(locate, Map.of()));
+  }
+
+  Step step(Placement placement, int worker, byte[] common) {
+    Command command = Wire.decode(Command.class, common);
+    return new Step() {
+      @Override
+      public void run(TaskThreads threads) throws IOException {
+        if (command instanceof Command.Locate locate) {
+          Optional.ofNullable(located).ifPresent(old -> old.copies.delete());
+          var copies = new Speller.Copies(files, placement.machines().get(worker).heapBytes());
+          located = new Located(locate.layout, copies, worker);
+          int[] partitions =
+              locate.checked.isPresent() ? placement.partitionsOf(worker) : new int[0];
+          try {
+            threads.forEach(
+                partitions.length,
+                (thread, item) -> spellAll(edges.keysOf(partitions[item]), thread));
+            threads.forEach(1, (thread, _) -> nameHotVertices(thread));
+          } catch (Dictionary.NoSuchId missing) {
+            throw new BadInputException(
+                "%s: has no name for the vertex %s"
+                    .formatted(
+                        locate.checked.orElse(edges.name()), Long.toUnsignedString(missing.id)));
+          }
+        }
+      }
+
+      @Override
+      public byte[] answer(byte[] request) {
+        return WorkerNames.this.answer(request);
+      }
+
+      @Override
+      public byte[] finish(TaskThreads threads) {
+        return Wire.encode(
+            Boolean.class, edges.runner().diskBytes() > Math.max(0, files.freeBytes()));
+      }
+
+      @Override
+      public byte[] combine(byte[] report, byte[] other) {
+        return Wire.combine(Boolean.class, report, other, Boolean::logicalOr);
+      }
+    };
+  }
+
+  /** Whether the graph's vertices have names. Every epoch settles it before any kernel runs. */
+  boolean exist() {
+    return located != null;
+  }
+
+  byte[] answer(byte[] request) {
+    return server.answer(Wire.decode(DictionaryServer.Request.class, request));
+  }
+
+  /**
+   * @param envelope prepares a request for {@link TaskThread#ask}
+   */
+  Speller speller(TaskThread thread, UnaryOperator<byte[]> envelope) {
+    Located now = Objects.requireNonNull(located);
+    Dictionary.Holders holders =
+        (worker, request) ->
+            worker == now.worker
+                ? CompletableFuture.completedFuture(server.answer(request))
+                : thread.ask(
+                    worker, envelope.apply(Wire.encode(DictionaryServer.Request.class, request)));
+    return new Speller(new Dictionary(now.layout, holders, thread), now.copies);
+  }
+
+  /** It knows the names of the vertices that most of this worker's edges lead to. */
+  String nameOf(String number) {
+    return hotNames.getOrDefault(number, number);
+  }
+
+  long heapBytes() {
+    Located now = located;
+    return now == null ? 0 : now.copies.heapBytes();
+  }
+
+  private void spellAll(DenseKeys vertices, TaskThread thread) {
+    Speller speller = speller(thread, request -> request);
+    for (int index = 0; index < vertices.count(); index++) {
+      speller.nameOf(vertices.id(index));
+    }
+  }
+
+  private void nameHotVertices(TaskThread thread) {
+    long[] ids =
+        edges.hotKeys().stream().mapToLong(hot -> Long.parseUnsignedLong(hot.key())).toArray();
+    Speller speller = speller(thread, request -> request);
+    speller.prefetch(ids, ids.length);
+    Map<String, String> byNumber = new HashMap<>();
+    Arrays.stream(ids)
+        .forEach(id -> byNumber.put(Long.toUnsignedString(id), speller.nameOf(id).text()));
+    hotNames = byNumber;
+  }
+}

@@ -1,0 +1,521 @@
+package tessera.graph.names;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.BadInputException;
+import tessera.api.FileInput;
+import tessera.api.Hosts;
+import tessera.core.input.LocalFiles;
+import tessera.core.step.Aborted;
+import tessera.core.step.InputTable.Loaded;
+import tessera.core.step.Step;
+import tessera.core.step.TaskThreads;
+import tessera.formats.Storage;
+import tessera.formats.edges.EdgeOptions;
+import tessera.graph.Graph;
+import tessera.graph.GraphInput;
+import tessera.graph.layout.BlockSizes;
+import tessera.graph.load.GraphTable;
+import tessera.graph.rows.RowBatch;
+import tessera.graph.rows.RowCursor;
+import tessera.graph.saved.SavedGraphs;
+import tessera.graph.view.FakeSteps;
+
+/** Whole loads of text ids from files. After each, every row, name and id is checked. */
+class NumberingTest {
+  private static final int PARTITIONS = 12;
+  private static final byte[] LOOK = {Byte.MAX_VALUE};
+
+  private record Edge(String source, String target) {}
+
+  @TempDir private Path directory;
+
+  @AutoClose
+  private final LocalFiles files =
+      new LocalFiles(Storage.localDisk(Path.of(System.getProperty("java.io.tmpdir"))));
+
+  private final Random random = new Random(1);
+  private final List<Edge> edges = new ArrayList<>();
+  private final List<Worker> workers = new ArrayList<>();
+  private final Worker driver = new Worker();
+  private long heapBytes = 1L << 32;
+  private long itemsLeft = Long.MAX_VALUE;
+  private boolean stealing;
+  private boolean byHost;
+
+  /** Where the input is, and its changes. */
+  private List<String> paths = List.of("edges");
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 7})
+  void idsAreTheOrderOfTheKeysOnAnyCluster(int count) throws IOException {
+    List<String> names = Names.awkward(3000, random);
+    for (int edge = 0; edge < 9000; edge++) {
+      edges.add(new Edge(names.get(random.nextInt(3000)), names.get(random.nextInt(3000))));
+    }
+    heapBytes = count == 2 ? 4 << 20 : heapBytes;
+    write("edges", edges, 30);
+    addWorkers(count);
+    epoch(Optional.empty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sorted", "shuffled", "one site", "one file", "hub"})
+  void namesThatExceedTheHeapGoThroughTheDiskAndSpreadEvenly(String shape) throws IOException {
+    addCrawl(150_000);
+    switch (shape) {
+      case "shuffled" -> Collections.shuffle(edges, random);
+      case "one site" ->
+          edges.replaceAll(
+              edge -> new Edge("https://a.com/" + edge.source, "https://a.com/" + edge.target));
+      case "hub" -> edges.replaceAll(edge -> new Edge(url(0), edge.target));
+      default -> edges.sort(Comparator.comparing(Edge::source));
+    }
+    heapBytes = 4 << 20;
+    write("edges", edges, shape.equals("one file") ? 1 : 30);
+    addWorkers(3);
+    epoch(Optional.empty());
+
+    long[] firstIds = workers.getFirst().layout.orElseThrow().firstIds();
+    int names = inOrder(edges).size();
+    assertThat(firstIds).hasSizeGreaterThan(30);
+    for (int bucket = 0; bucket < firstIds.length; bucket++) {
+      assertThat((bucket + 1 < firstIds.length ? firstIds[bucket + 1] : names) - firstIds[bucket])
+          .isLessThan(names / 12);
+    }
+  }
+
+  @Test
+  void stolenSplitsAreHeldByTheirThiefAndReadAgainIfItDies() throws IOException {
+    addCrawl(90_000);
+    write("edges", edges, 30);
+    stealing = true;
+    addWorkers(3);
+    Loaded loaded = epoch(Optional.empty());
+    long stolen = workers.removeFirst().edgesRead;
+    assertThat(stolen).isGreaterThan(edges.size() / 2);
+
+    assertThat(edgesReadIn(Optional.of(loaded))).isEqualTo(stolen);
+  }
+
+  @Test
+  void afterEachDeathOnlyTheDeadWorkersSplitsAreReadAgain() throws IOException {
+    addCrawl(30_000);
+    write("edges", edges, 30);
+    heapBytes = 2 << 20;
+    addWorkers(6);
+    Loaded loaded = epoch(Optional.empty());
+    while (workers.size() > 1) {
+      long lost = workers.remove(random.nextInt(workers.size())).edgesRead;
+      assertThat(edgesReadIn(Optional.of(loaded))).isPositive().isEqualTo(lost);
+    }
+  }
+
+  @Test
+  void firstLoadThatIsInterruptedAfterEveryFewTasksEndsAndReadsEachSplitOnce() throws IOException {
+    addCrawl(6000);
+    write("edges", edges, 30);
+    addWorkers(2);
+    itemsLeft = 40;
+    int epochs = 1;
+    while (!tryEpoch(Optional.empty())) {
+      assertThat(++epochs).isLessThan(200);
+    }
+    assertThat(epochs).isGreaterThan(1);
+    assertThat(edgesRead()).isEqualTo(edges.size());
+  }
+
+  @Test
+  void epochThatLosesNothingNeedsNoFile() throws IOException {
+    addCrawl(600);
+    write("edges", edges, 1);
+    addWorkers(3);
+    Loaded loaded = epoch(Optional.empty());
+    Files.delete(directory.resolve("edges/0.csv"));
+
+    assertThat(edgesReadIn(Optional.of(loaded))).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"files", "saved", "saved by host"})
+  void anyLossesReturnsAndAbortedEpochsLeaveTheSameIds(String input) throws IOException {
+    addCrawl(1500);
+    write("edges", edges, 30);
+    if (!input.equals("files")) {
+      saveAndChange();
+    }
+    byHost = input.endsWith("host");
+    Optional<Loaded> loaded = Optional.empty();
+    List<Worker> away = new ArrayList<>();
+    int ended = 0;
+    for (int epoch = 0; epoch < 200; epoch++) {
+      away.addAll(workers);
+      away.add(new Worker());
+      Collections.shuffle(away, random);
+      away.subList(Math.min(7, away.size()), away.size()).clear();
+      workers.clear();
+      for (int count = 1 + random.nextInt(6); count > 0 && !away.isEmpty(); count--) {
+        workers.add(away.removeLast());
+      }
+      // Now and then no worker is left that knows the plan.
+      if (epoch % 20 == 19) {
+        workers.replaceAll(_ -> new Worker());
+      }
+      heapBytes = 1L << 21 + random.nextInt(10);
+      itemsLeft = epoch < 10 || random.nextBoolean() ? random.nextInt(100) : Long.MAX_VALUE;
+      try {
+        loaded = Optional.of(epoch(loaded));
+        ended++;
+      } catch (Aborted _) {
+        // The next epoch starts from whatever this one left.
+      }
+    }
+    assertThat(ended).isBetween(80, 190);
+  }
+
+  @Test
+  void nameThatChangedAfterTheLoadIsRefused() throws IOException {
+    addCrawl(600);
+    write("edges", edges, 1);
+    addWorkers(3);
+    Loaded loaded = epoch(Optional.empty());
+    workers.removeIf(worker -> worker.edgesRead > 0);
+    Path file = directory.resolve("edges/0.csv");
+    FileTime time = Files.getLastModifiedTime(file);
+    Files.writeString(file, Files.readString(file).replaceFirst("site0", "sitf0"));
+    Files.setLastModifiedTime(file, time);
+
+    assertThatThrownBy(() -> epoch(Optional.of(loaded)))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("changed after the job started");
+  }
+
+  @Test
+  void damagedSavedNamesAreRefused() throws IOException {
+    addCrawl(600);
+    saveAndChange();
+    byte[] bytes = Files.readAllBytes(directory.resolve("saved/names-0"));
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(directory.resolve("saved/names-0"), bytes);
+    addWorkers(2);
+
+    assertThatThrownBy(() -> epoch(Optional.empty()))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("names-0 does not match its checksum");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ascending", "descending", "random", "with a hub"})
+  void namesInAnyOrderCostAboutOneReadOfTheDictionary(String order) throws IOException {
+    int count = 100_000;
+    IntStream.range(0, count).forEach(page -> edges.add(new Edge(url(page), url(page))));
+    write("edges", edges, 4);
+    addWorkers(4);
+    epoch(Optional.empty());
+    List<String> names = inOrder(edges);
+    int[] ids =
+        switch (order) {
+          case "ascending" -> IntStream.range(0, count).toArray();
+          case "descending" -> IntStream.range(0, count).map(id -> count - 1 - id).toArray();
+          case "random" -> random.ints(3L * count, 0, count).toArray();
+          default ->
+              IntStream.range(0, count).flatMap(id -> IntStream.of(id, 7, count - 7)).toArray();
+        };
+    workers.forEach(worker -> worker.bytesAnswered = 0);
+
+    look(
+        (worker, speller) -> {
+          for (int i = 0; worker == 0 && i < ids.length; i++) {
+            assertThat(Names.text(speller.nameOf(ids[i]))).isEqualTo(names.get(ids[i]));
+          }
+        });
+
+    // The three other workers hold about 0.7 MB.
+    assertThat(workers.stream().mapToLong(worker -> worker.bytesAnswered).sum())
+        .isBetween(300_000L, 1_500_000L);
+  }
+
+  /** With ten edges a page and ten pages a site. */
+  private void addCrawl(int count) {
+    for (int edge = 0; edge < count; edge++) {
+      int target =
+          edge % 10 == 0 ? random.nextInt(count / 5) : edge / 100 * 10 + random.nextInt(10);
+      edges.add(new Edge(url(edge / 10), url(target)));
+    }
+  }
+
+  private static String url(int page) {
+    return "https://www.site" + page / 10 + ".com/" + page;
+  }
+
+  private void write(String name, List<Edge> all, int parts) throws IOException {
+    Files.createDirectories(directory.resolve(name));
+    for (int part = 0; part < parts; part++) {
+      String lines =
+          all.subList(part * all.size() / parts, (part + 1) * all.size() / parts).stream()
+              .map(edge -> "\"%s\",\"%s\"\n".formatted(edge.source, edge.target))
+              .collect(Collectors.joining());
+      Files.writeString(directory.resolve(name + "/" + part + ".csv"), lines, ISO_8859_1);
+    }
+  }
+
+  /** Saves the edges with gaps in their numbers, in several parts. Changes then add a few pages. */
+  private void saveAndChange() throws IOException {
+    List<String> names = inOrder(edges);
+    Map<String, Long> numbers = new HashMap<>();
+    long number = 0;
+    for (String name : names) {
+      number += random.nextInt(20) == 0 ? 1 + random.nextInt(600) : 1;
+      numbers.put(name, number);
+    }
+    SavedGraphs graph = new SavedGraphs(directory.resolve("saved"));
+    for (int from = 0; from < names.size(); from += 50) {
+      RowBatch rows = new RowBatch(true);
+      ByteArrayOutputStream file = new ByteArrayOutputStream();
+      SavedNames.Writer writer = new SavedNames.Writer("names-" + from, file);
+      for (String name : names.subList(from, Math.min(names.size(), from + 50))) {
+        long[] source = {Objects.requireNonNull(numbers.get(name))};
+        writer.add(source[0], Names.bytes(Names.keyOf(name)));
+        edges.stream()
+            .filter(edge -> edge.source.equals(name))
+            .forEach(
+                edge ->
+                    rows.addEdges(
+                        source,
+                        new long[] {Objects.requireNonNull(numbers.get(edge.target))},
+                        new double[] {1},
+                        0,
+                        1));
+      }
+      graph.addPart(rows, new SavedNames(false, writer.finish()).encode());
+      Files.write(directory.resolve("saved/names-" + from), file.toByteArray());
+    }
+    graph.finish();
+    // A changed page keeps its old links, so that every name stays a vertex.
+    List<Edge> changes = new ArrayList<>();
+    for (int page = 0; page < 200; page += 7) {
+      String source = url(page);
+      edges.add(new Edge(source, url(random.nextInt(400)) + "/new"));
+      edges.stream().filter(edge -> edge.source.equals(source)).forEach(changes::add);
+    }
+    write("changes", changes, 3);
+    paths = List.of("saved", "changes");
+  }
+
+  private static List<String> inOrder(List<Edge> all) {
+    Map<String, String> byKey = new TreeMap<>();
+    all.stream()
+        .flatMap(edge -> Stream.of(edge.source, edge.target))
+        .forEach(name -> byKey.put(Names.keyOf(name), name));
+    return List.copyOf(byKey.values());
+  }
+
+  private void addWorkers(int count) {
+    Stream.generate(Worker::new).limit(count).forEach(workers::add);
+  }
+
+  private long edgesRead() {
+    return workers.stream().mapToLong(worker -> worker.edgesRead).sum();
+  }
+
+  private long edgesReadIn(Optional<Loaded> before) throws IOException {
+    long earlier = edgesRead();
+    epoch(before);
+    return edgesRead() - earlier;
+  }
+
+  private boolean tryEpoch(Optional<Loaded> before) throws IOException {
+    try {
+      epoch(before);
+      return true;
+    } catch (Aborted _) {
+      return false;
+    }
+  }
+
+  private FakeSteps steps(List<FakeSteps.Participant> participants) {
+    int[] owners = IntStream.range(0, PARTITIONS).map(each -> each % workers.size()).toArray();
+    FakeSteps steps = FakeSteps.among(participants, owners, random);
+    steps.heapBytes = heapBytes;
+    steps.stealing = stealing;
+    return steps;
+  }
+
+  private Loaded epoch(Optional<Loaded> before) throws IOException {
+    FakeSteps steps =
+        steps(workers.stream().<FakeSteps.Participant>map(worker -> worker.table()::step).toList());
+    steps.itemsLeft = itemsLeft;
+    Loaded loaded = driver.table().load(steps, before);
+    check();
+    return loaded;
+  }
+
+  private void check() {
+    UnaryOperator<String> vertexOf = name -> byHost ? name.split("/", -1)[2] : name;
+    List<Edge> grouped =
+        edges.stream()
+            .map(edge -> new Edge(vertexOf.apply(edge.source), vertexOf.apply(edge.target)))
+            .toList();
+    List<String> names = inOrder(grouped);
+    List<Edge> found = new ArrayList<>();
+    look(
+        (worker, speller) -> {
+          for (int partition = worker; partition < PARTITIONS; partition += workers.size()) {
+            found.addAll(workers.get(worker).edgesOf(partition, speller));
+          }
+          workers.get(worker).layout = Optional.of(speller.dictionary.layout);
+          if (worker == workers.size() - 1) {
+            checkLookups(names, speller);
+          }
+        });
+    Comparator<Edge> order = Comparator.comparing(Edge::source).thenComparing(Edge::target);
+    assertThat(found.stream().sorted(order).toList())
+        .isEqualTo(
+            grouped.stream()
+                .filter(edge -> !byHost || !edge.source.equals(edge.target))
+                .sorted(order)
+                .toList());
+  }
+
+  private static void checkLookups(List<String> names, Speller speller) {
+    long[] ids = LongStream.range(0, names.size()).toArray();
+    List<byte[]> keys =
+        names.stream().map(name -> Names.bytes(Names.keyOf(name)).toArray()).toList();
+    List<byte[]> absent =
+        names.stream().map(name -> Names.bytes(Names.keyOf(name + "~")).toArray()).toList();
+    assertThat(speller.dictionary.idsOf(keys)).isEqualTo(ids);
+    assertThat(Arrays.stream(speller.dictionary.idsOf(absent)).distinct())
+        .containsExactly(DictionaryServer.ABSENT);
+    assertThat(speller.dictionary.keysOf(ids).stream().map(Names::text).toList())
+        .isEqualTo(names.stream().map(Names::keyOf).toList());
+    assertThatThrownBy(() -> speller.nameOf(names.size())).isInstanceOf(Dictionary.NoSuchId.class);
+  }
+
+  /** Runs a step in which each worker reads the dictionary, as a kernel would. */
+  private void look(BiConsumer<Integer, Speller> reader) {
+    FakeSteps.Participant each =
+        (_, index, _, _) ->
+            new Step() {
+              private final Worker worker = workers.get(index);
+
+              @Override
+              public void run(TaskThreads threads) throws IOException {
+                threads.forEach(
+                    1,
+                    (thread, _) ->
+                        reader.accept(
+                            index, worker.table().names.speller(thread, request -> request)));
+              }
+
+              @Override
+              public byte[] answer(byte[] request) {
+                byte[] answer = worker.table().answer(ByteBuffer.wrap(request));
+                worker.bytesAnswered += answer.length;
+                return answer;
+              }
+
+              @Override
+              public byte[] finish(TaskThreads threads) {
+                return new byte[0];
+              }
+
+              @Override
+              public byte[] combine(byte[] report, byte[] other) {
+                return report;
+              }
+            };
+    steps(Collections.nCopies(workers.size(), each)).run(LOOK, Map.of());
+  }
+
+  private final class Worker {
+    long edgesRead;
+    long bytesAnswered;
+    Optional<Dictionary.Layout> layout = Optional.empty();
+
+    private final List<GraphTable> numbered = new ArrayList<>();
+    private @Nullable AnyIdGraphTable table;
+
+    AnyIdGraphTable table() {
+      if (table == null) {
+        List<String> locations =
+            paths.stream().map(path -> directory.resolve(path).toString()).toList();
+        GraphInput pages =
+            new GraphInput(
+                FileInput.of(locations.getFirst()),
+                Optional.empty(),
+                Optional.empty(),
+                false,
+                false,
+                GraphInput.Use.SAVE,
+                GraphInput.Ids.TEXT,
+                EdgeOptions.NONE,
+                new GraphInput.Changes(locations.subList(1, locations.size()), Optional.empty()));
+        GraphInput counted = pages.filter(List.of("0"), _ -> ++edgesRead > 0);
+        GraphInput input = byHost ? counted.groupBy(Hosts::of) : counted;
+        Graph graph = new Graph(0, "links", input, Graph.Reservation.NONE);
+        table =
+            new AnyIdGraphTable(
+                graph,
+                input,
+                Storage.files(),
+                files,
+                rows -> {
+                  numbered.add(new GraphTable(graph, input, rows, BlockSizes.DEFAULT, files, 0));
+                  return numbered.getFirst();
+                });
+      }
+      return table;
+    }
+
+    List<Edge> edgesOf(int partition, Speller speller) {
+      List<Edge> found = new ArrayList<>();
+      try {
+        for (RowCursor rows = numbered.getFirst().rowsOf(partition).open(speller.dictionary.thread);
+            rows.next(); ) {
+          RowBatch batch = rows.batch();
+          for (int row = 0; row < batch.rows; row++) {
+            String source = Names.text(speller.nameOf(batch.sources[row]));
+            for (int edge = batch.starts[row]; edge < batch.starts[row + 1]; edge++) {
+              found.add(new Edge(source, Names.text(speller.nameOf(batch.targets[edge]))));
+            }
+          }
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      return found;
+    }
+  }
+}
