@@ -79,6 +79,9 @@ public final class Simulation {
   /** The same, and half of the faults are {@link Fault#lostCopies}. */
   public static final long FIRST_LOST_SAVED_INPUT_SEED = 24_000_000_000L;
 
+  /** In the billion seeds from this one, jobs are mostly loads, and faults aim at their steps. */
+  public static final long FIRST_LOAD_SEED = 31_000_000_000L;
+
   private static final Map<Long, List<Fault>> FAVOURED_FAULTS =
       Map.of(
           FIRST_LOST_COPIES_SEED, Fault.lostCopies(),
@@ -196,6 +199,9 @@ public final class Simulation {
         oneSlowMachine
             ? new Nemesis(cluster, Fault.slowForLong(), 1)
             : new Nemesis(cluster, harmless ? Fault.harmless() : someFaults(), faults);
+    if (firstSeedOfRange == FIRST_LOAD_SEED) {
+      nemesis.aimAtLoads();
+    }
     if (oneSlowMachine) {
       new SlowWorkerIsLeftOut(
               cluster,
@@ -299,6 +305,9 @@ public final class Simulation {
     }
     if (firstSeedOfRange == FIRST_EXPIRING_ID_SEED) {
       return CountersWorkload.withExpiringIds(cluster, name);
+    }
+    if (firstSeedOfRange == FIRST_LOAD_SEED) {
+      return ComparedWorkload.mostlyLoading(cluster, name);
     }
     if (firstSeedOfRange == FIRST_TEXT_ID_SEED) {
       return ComparedWorkload.withTextIds(cluster, name);

@@ -4,6 +4,7 @@ import static tessera.testkit.world.EventQueue.MICROSECOND;
 import static tessera.testkit.world.EventQueue.MILLISECOND;
 import static tessera.testkit.world.EventQueue.SECOND;
 
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,13 +32,15 @@ public final class Nemesis implements Observer {
   private int faultsLeft;
   private int undosLeft;
   private int armings;
+  private boolean aimsAtLoads;
   private Moment awaited = Moment.TASK;
   private long countdown;
 
   private enum Moment {
     TASK(100),
     FILE(10),
-    METADATA_WRITE(2);
+    METADATA_WRITE(2),
+    LOAD_STEP(5);
 
     /** Roughly how many of these a few rounds bring. */
     final int often;
@@ -71,6 +74,12 @@ public final class Nemesis implements Observer {
     faultsLeft = Math.min(faultsLeft, count);
   }
 
+  /** From now on, each fault comes in some step of a load, if there is one soon. */
+  public void aimAtLoads() {
+    aimsAtLoads = true;
+    arm();
+  }
+
   /** Injects the next fault at once. */
   public void injectNow() {
     inject(random.among(cluster.machines()));
@@ -101,7 +110,10 @@ public final class Nemesis implements Observer {
   }
 
   private void arm() {
-    awaited = random.among(List.of(Moment.TASK, Moment.TASK, Moment.FILE, Moment.METADATA_WRITE));
+    awaited =
+        aimsAtLoads
+            ? Moment.LOAD_STEP
+            : random.among(List.of(Moment.TASK, Moment.TASK, Moment.FILE, Moment.METADATA_WRITE));
     countdown = 1L + random.below((random.oneIn(3) ? 1 : 4) * awaited.often);
     int arming = ++armings;
     world
@@ -151,6 +163,14 @@ public final class Nemesis implements Observer {
   @Override
   public void taskStarted(Machine machine) {
     count(Moment.TASK, machine);
+  }
+
+  @Override
+  public void sent(Machine from, Machine to, ByteBuffer frame) {
+    if (aimsAtLoads && LoadSteps.begins(cluster, from, to, frame)) {
+      world.reach("faults in a step of a load", faultsLeft > 0 && countdown == 1 ? 1 : 0);
+      count(Moment.LOAD_STEP, random.among(cluster.workers()));
+    }
   }
 
   @Override

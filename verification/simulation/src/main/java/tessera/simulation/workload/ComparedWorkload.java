@@ -28,6 +28,11 @@ public final class ComparedWorkload extends Batch {
         cluster, name, BundledJobs.ALL.size() + index, TextIdJobs.ALL.get(index));
   }
 
+  public static ComparedWorkload mostlyLoading(Cluster cluster, String name) {
+    int index = cluster.world().random().below(LoadJobs.ALL.size());
+    return new ComparedWorkload(cluster, name, ~index, LoadJobs.ALL.get(index));
+  }
+
   private ComparedWorkload(Cluster cluster, String name, int number, SingleJobRun job) {
     super(cluster, name, job.job(), job.options(), Workload.anyPartitions(cluster));
     this.number = number;

@@ -1,0 +1,187 @@
+package tessera.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.testkit.world.EventQueue.MILLISECOND;
+import static tessera.testkit.world.EventQueue.SECOND;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.Options;
+import tessera.api.Program;
+import tessera.api.Tables;
+import tessera.graph.Graph;
+import tessera.graph.GraphInput;
+import tessera.protocol.Event;
+import tessera.simulation.fault.LoadSteps;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.SingleJobRun;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.Observer;
+import tessera.testkit.world.World;
+
+/** What a fault costs a load, counted in the lines that are parsed again. */
+class LoadFaultsTest {
+  private static final int WORKERS = 6;
+  private static final int FILES = 120;
+  private static final int LINES_EACH = 40;
+  private static final int LINES = FILES * LINES_EACH;
+
+  /** What all workers may be reading when an epoch ends. */
+  private static final int IN_FLIGHT = WORKERS * 2 * LINES_EACH;
+
+  private static final String LINKS = World.SHARED + "/links";
+
+  private World world;
+  private int parsed;
+  private int steps;
+  private final Map<Machine, Integer> parsedOn = new HashMap<>();
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "--undirected --changes /shared/links/000.csv"})
+  void lostDiskInAnyStepCostsOnlyItsOwnLines(String options) {
+    inEveryStep(
+        options,
+        cluster -> cluster.workers().get(2).cutPower(),
+        () -> LINES + LINES_EACH + IN_FLIGHT + 2 * LINES / WORKERS);
+  }
+
+  @Test
+  void newLeaderInAnyStepCostsOnlyTheTasksInFlight() {
+    inEveryStep(
+        "",
+        cluster -> {
+          Machine leader = cluster.controllers().getFirst();
+          leader.kill();
+          cluster.start(leader);
+        },
+        () -> LINES + IN_FLIGHT);
+  }
+
+  @Test
+  void workersThatJoinDuringALoadReadPartOfIt() {
+    List<Machine> newcomers = new ArrayList<>();
+    SingleJobRun.Ending ending =
+        run(
+            "",
+            2,
+            1,
+            cluster -> {
+              IntStream.range(0, 4).forEach(_ -> cluster.addWorker());
+              newcomers.addAll(cluster.workers().subList(2, 6));
+              cluster.workers().forEach(each -> each.setSlowness(3));
+            });
+
+    assertThat(linksOf(ending)).isEqualTo(LINES);
+    assertThat(parsedOn).containsKeys(newcomers.toArray(Machine[]::new));
+    assertThat(parsed).isLessThanOrEqualTo(LINES + IN_FLIGHT);
+  }
+
+  @Test
+  void tasksThatStraggleAreRunAgainElsewhereAndCountOnce() {
+    Machine[] slow = new Machine[1];
+    SingleJobRun.Ending ending =
+        run("", WORKERS, 1, cluster -> stalled = slow[0] = cluster.workers().get(2));
+
+    assertThat(linksOf(ending)).isEqualTo(LINES);
+    assertThat(ending.events()).noneMatch(event -> event.kind().equals("recovery"));
+    assertThat(parsed - parsedOn.get(slow[0])).as("the others read every line").isEqualTo(LINES);
+  }
+
+  /** Its lines take a hundred times as long. */
+  private Machine stalled;
+
+  private void inEveryStep(String options, Consumer<Cluster> fault, IntSupplier mostParsed) {
+    long links = linksOf(run(options, WORKERS, 0, _ -> {}));
+    int all = steps;
+    assertThat(all).isGreaterThan(10);
+    for (int step = 1; step <= all; step++) {
+      assertThat(linksOf(run(options, WORKERS, step, fault))).as("step %d", step).isEqualTo(links);
+      assertThat(parsed).as("step %d", step).isLessThanOrEqualTo(mostParsed.getAsInt());
+    }
+  }
+
+  /** Strikes soon after a step of the load is ordered, or well into it if that reads the input. */
+  private SingleJobRun.Ending run(String options, int workers, int step, Consumer<Cluster> fault) {
+    parsed = 0;
+    steps = 0;
+    parsedOn.clear();
+    List<String> arguments = List.of(("--input " + LINKS + " " + options).split(" "));
+    return new SingleJobRun(() -> this::declare, arguments, files())
+        .run(
+            workers,
+            0,
+            step,
+            stage -> {
+              Cluster cluster = stage.cluster();
+              world = cluster.world();
+              world.addObserver(
+                  new Observer() {
+                    @Override
+                    public void sent(Machine from, Machine to, ByteBuffer frame) {
+                      if (LoadSteps.begins(cluster, from, to, frame) && ++steps == step) {
+                        long delay = step == 3 ? 2 * SECOND : MILLISECOND;
+                        world.eventQueue().after(delay, () -> fault.accept(cluster));
+                      }
+                    }
+                  });
+            })
+        .requireDone();
+  }
+
+  private static long linksOf(SingleJobRun.Ending ending) {
+    Event loaded =
+        ending.events().stream()
+            .filter(each -> each.kind().equals("loaded"))
+            .findFirst()
+            .orElseThrow();
+    return Long.parseLong(loaded.get("links").orElseThrow());
+  }
+
+  /** In no order, so that every file feeds every partition. */
+  private static Map<String, byte[]> files() {
+    Random random = new Random(1);
+    Map<String, byte[]> files = new TreeMap<>();
+    for (int file = 0; file < FILES; file++) {
+      StringBuilder lines = new StringBuilder();
+      for (int line = 0; line < LINES_EACH; line++) {
+        lines.append(random.nextInt(1000)).append(',').append(random.nextInt(1000)).append('\n');
+      }
+      files.put(
+          "%s/%03d.csv".formatted(LINKS, file), lines.toString().getBytes(StandardCharsets.UTF_8));
+    }
+    return files;
+  }
+
+  /** Each line takes as long as a kernel. */
+  private Program declare(Tables tables, Options options) {
+    GraphInput input =
+        GraphInput.from(options, GraphInput.Use.SEND_ALONG)
+            .filter(
+                List.of("0"),
+                _ -> {
+                  Machine machine = world.currentMachine();
+                  if (stalled == machine) {
+                    IntStream.range(0, 100).forEach(_ -> world.compute());
+                  }
+                  world.compute();
+                  parsed++;
+                  parsedOn.merge(machine, 1, Integer::sum);
+                  return true;
+                });
+    var _ = Graph.declare(tables, "links", input);
+    var idle = tables.kernel("idle", _ -> {});
+    return controller -> controller.round(idle);
+  }
+}
