@@ -1,6 +1,6 @@
 # A failover during a drain that waits stops a serving job
 
-Date: 2027-01-07. Status: open.
+Date: 2027-01-07. Status: fixed since, by [recorded states of a drain](../../decisions/job-fate.md#drains).
 
 **Who found it.** A tester of the fixes to `drain`. 39fadd69 has it too.
 

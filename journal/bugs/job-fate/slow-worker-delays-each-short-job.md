@@ -11,4 +11,4 @@ Together they waited for 46 s, which is more than `SlowWorkerIsLeftOut` allows. 
 
 **Why it is open.** It was found in the last run of seeds, and no fix was tried.
 
-**The test.** `SimulationTest.slowWorkerDelaysNoSeriesOfShortJobsForLong` is expected to fail.
+**The test.** `JobFateTest.slowWorkerThatOneJobLeftOutDoesNotDelayTheNext` shows that the second job must find the worker again. The seed no longer shows it.

@@ -42,8 +42,8 @@ public sealed interface Fault {
   record Outage() implements Fault {}
 
   /**
-   * A directory or a NameNode that the job was admitted with is unknown here. That is an outage if
-   * the job has used it before, or if other machines know it.
+   * A directory or a NameNode is unknown here, or this machine lacks the settings for a store. That
+   * is an outage if the job has used it before, or if other machines know it.
    */
   record UnknownStore(String location) implements Fault {}
 
@@ -53,7 +53,7 @@ public sealed interface Fault {
   /**
    * A store has answered that a location is wrong or forbidden. It gets a few attempts. A {@code
    * NoSuchFileException}, {@code FileNotFoundException}, {@code AccessDeniedException}, {@code
-   * NotDirectoryException} or {@code FileSystemLoopException}.
+   * NotDirectoryException} or {@code FileSystemLoopException}. Stores tag their other such answers.
    */
   record Refused() implements Fault {}
 

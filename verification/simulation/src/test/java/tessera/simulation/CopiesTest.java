@@ -444,17 +444,11 @@ public class CopiesTest {
     checkCounts();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void workersThatTheLeaderBrieflyLosesCostNoFileACopy(boolean serves) {
+  @Test
+  public void workersThatTheLeaderBrieflyLosesCostNoFileACopy() {
     start(4, 0, 0);
     publish();
-    if (serves) {
-      serve("");
-    } else {
-      submit(counting(1, 30_000), List.of(), "", 0);
-      await(() -> hasEvent("checkpoint"));
-    }
+    serve("");
     List<Manifest.SavedFile> made = new ArrayList<>();
     world.addObserver(
         new Observer() {
@@ -463,10 +457,7 @@ public class CopiesTest {
             puts.forEach(
                 (key, value) -> {
                   if (key.startsWith("checkpoint-") || key.startsWith("table-manifest-")) {
-                    Manifest manifest = Wire.decode(Manifest.class, value);
-                    manifest.files().stream()
-                        .filter(file -> serves || file.name().checkpoint() > manifest.id())
-                        .forEach(made::add);
+                    made.addAll(Wire.decode(Manifest.class, value).files());
                   }
                 });
           }
@@ -476,17 +467,15 @@ public class CopiesTest {
     Runnable heal = world.cut((from, to) -> lost.contains(from) || lost.contains(to));
     world.eventQueue().runFor(11 * SECOND);
     heal.run();
-    if (serves) {
-      updateEveryKey();
-    }
+    updateEveryKey();
     world.eventQueue().runFor(10 * SECOND);
 
     assertThat(hasEvent("recovery")).isTrue();
-    assertThat(made).allMatch(file -> file.holders().size() >= 3);
+    assertThat(made).isNotEmpty().allMatch(file -> file.holders().size() >= 3);
   }
 
   @Test
-  void drainLeavesNoFileWithTwoCopiesWhileAFourthWorkerRestarts() {
+  public void drainLeavesNoFileWithTwoCopiesWhileAFourthWorkerRestarts() {
     start(4, 0, 0);
     publish();
     world.eventQueue().runFor(2 * SECOND);

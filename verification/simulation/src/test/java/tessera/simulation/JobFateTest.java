@@ -20,6 +20,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -34,7 +35,6 @@ import tessera.api.Partitioner;
 import tessera.api.Points;
 import tessera.api.Records;
 import tessera.api.ServedTable;
-import tessera.core.health.Symptom;
 import tessera.core.input.MemoryCheck;
 import tessera.core.shuffle.ShuffleSettings;
 import tessera.graph.Graph;
@@ -64,7 +64,7 @@ import tessera.testkit.world.SimulatedLauncher.SimulatedChild;
 import tessera.testkit.world.SimulatedProcess;
 import tessera.testkit.world.World;
 
-/** The rules of {@link tessera.core.health.Retries}: what ends a job, and what only delays it. */
+/** The rules of {@link tessera.core.health.Fate}: what ends a job, and what only delays it. */
 class JobFateTest {
   private static final String INPUT = World.SHARED + "/input";
   private static final int VERTICES = 20_000;
@@ -420,33 +420,6 @@ class JobFateTest {
     await(() -> job.state() == JobState.FAILED);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"Not a directory", "Is a directory", "Too many levels of symbolic links"})
-  void pathThatCannotBeFollowedIsNoOutage(String reason) {
-    Failure failure = new Failure(Failure.Kind.STORAGE, "/out/a: " + reason, "");
-    assertThat(Symptom.of(failure, false)).isEqualTo(Symptom.REFUSED);
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "a: no such file or directory",
-        "a: permission denied",
-        "a: not a known NameNode: a",
-        "a is not the same directory on b"
-      })
-  void textOfABadRecordIsNoSymptom(String text) {
-    String message = "/in:3: not an id: \"%s\"; --max-bad-records N skips up to N bad records";
-    Failure failure = new Failure(Failure.Kind.BAD_INPUT, message.formatted(text), "");
-    assertThat(Symptom.of(failure, true)).isEqualTo(Symptom.OWN);
-  }
-
-  @Test
-  void nameThatIsTooLongIsNoOutage() {
-    Failure failure = new Failure(Failure.Kind.STORAGE, "/out/a: File name too long", "");
-    assertThat(Symptom.of(failure, false)).isEqualTo(Symptom.REFUSED);
-  }
-
   @Test
   void storeThatIsDownForMinutesIsWaitedFor() {
     start(4);
@@ -592,6 +565,25 @@ class JobFateTest {
 
     assertThat(job.state()).isEqualTo(JobState.DONE);
     assertThat(count("recovery")).isPositive();
+  }
+
+  /** Each job forgets what the last one learnt, and waits for the worker anew. */
+  @Test
+  @Tag("known-bug")
+  void slowWorkerThatOneJobLeftOutDoesNotDelayTheNext() {
+    start(5);
+    cluster.workers().getLast().setSlowness(100);
+    Job busy = rounds(_ -> IntStream.range(0, 25).forEach(_ -> world.compute()));
+    run(busy);
+    await(() -> count("moved") + count("recovery") > 0);
+    finishes();
+    mayEnd = false;
+
+    run(busy);
+
+    await(() -> count("moved") + count("recovery") > 0);
+    assertThat(job.events())
+        .anyMatch(each -> each.get("cause").equals(Optional.of("worker-4 is slow")));
   }
 
   @Test

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -172,15 +171,6 @@ public class SimulationTest {
   @ValueSource(longs = {9_420_093, 9_423_096})
   void repeatedPausesOfEveryoneGetNoProcessorBlamed(long seed) {
     assertThat(Simulation.run(seed).failure()).isEmpty();
-  }
-
-  /** Any change to the core may reshuffle this run, so that it passes while the bug remains. */
-  @Test
-  @Tag("known-bug")
-  void slowWorkerDelaysNoSeriesOfShortJobsForLong() {
-    assertThat(
-            Simulation.run(Simulation.FIRST_DEPOSED_LEADER_SEED + 8_303_247).failure().toString())
-        .contains("SlowWorkerIsLeftOut");
   }
 
   @Test

@@ -15,17 +15,16 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import tessera.api.BadInputException;
 import tessera.api.PublishedInput;
 import tessera.core.driver.RestoreCheck;
 import tessera.core.driver.program.History;
-import tessera.core.health.Symptom;
 import tessera.core.jar.PartialJar;
 import tessera.core.spi.FileStore;
 import tessera.core.store.DatasetDirectory;
 import tessera.internal.volume.Volume;
 import tessera.protocol.Failure;
+import tessera.protocol.Fault;
 import tessera.protocol.JarPart;
 import tessera.protocol.JobSpec;
 import tessera.protocol.Reply;
@@ -44,10 +43,6 @@ import tessera.protocol.Wire;
  */
 public record BackupClient(BackupDirectory directory, Session session, Duration timeout) {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
-
-  /** What S3's client says of missing or expired credentials, and of a wrong region. */
-  private static final Pattern WRONG_SETTINGS =
-      Pattern.compile("Unable to load (credentials|region)|Status Code: (301|400|401)");
 
   /** The cluster and the passing of time, as a client sees them. */
   public interface Session {
@@ -142,12 +137,7 @@ public record BackupClient(BackupDirectory directory, Session session, Duration 
 
   /** Waits for a store that is out of reach, but not for a location that it refuses. */
   private void duringOutages(StoreCall call) throws IOException {
-    repeat(
-        call,
-        e ->
-            !(e instanceof FileSystemException)
-                && !WRONG_SETTINGS.matcher(String.valueOf(e.getMessage())).find()
-                && Symptom.of(Failure.of(e), /* onWorker= */ false) != Symptom.REFUSED);
+    repeat(call, e -> !(e instanceof FileSystemException) && Fault.of(e) instanceof Fault.Outage);
   }
 
   private void repeat(StoreCall call, Predicate<IOException> mayPass) throws IOException {

@@ -19,7 +19,6 @@ import tessera.core.coordinator.catalog.Catalog;
 import tessera.core.coordinator.checkpoint.SavedHistory;
 import tessera.core.coordinator.job.JobRun;
 import tessera.core.coordinator.job.Jobs;
-import tessera.core.driver.Admission;
 import tessera.core.driver.DriverMessage;
 import tessera.core.driver.program.History;
 import tessera.core.health.HealthLedger;
@@ -36,6 +35,7 @@ import tessera.core.task.TickClock;
 import tessera.core.task.Ticks;
 import tessera.internal.volume.Volume;
 import tessera.protocol.Failure;
+import tessera.protocol.Fault;
 import tessera.protocol.JobSpec;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
@@ -551,7 +551,8 @@ final class BackupRequests {
           reply -> {
             writing = false;
             unpin.run();
-            if (reply instanceof Reply.Refused(Failure failure) && Admission.isOutage(failure)) {
+            if (reply instanceof Reply.Refused(Failure failure)
+                && failure.fault() instanceof Fault.Outage) {
               // The copies are kept, and the command decides when to give up.
               outage = failure.message();
               nextAdmissionTick = clock.now() + OUTAGE_TICKS;

@@ -1,12 +1,8 @@
 package tessera.core.driver;
 
-import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.NotDirectoryException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -21,7 +17,7 @@ import tessera.api.Input;
 import tessera.api.Output;
 import tessera.api.Partitioner;
 import tessera.api.PublishedInput;
-import tessera.core.health.Retries;
+import tessera.core.health.Patience;
 import tessera.core.job.Arguments;
 import tessera.core.job.Declarations;
 import tessera.core.job.Glob;
@@ -39,22 +35,17 @@ import tessera.core.store.DatasetDirectory;
 import tessera.core.task.Ticks;
 import tessera.internal.volume.Mounts;
 import tessera.protocol.Failure;
+import tessera.protocol.Fault;
 import tessera.protocol.JobSpec;
 import tessera.protocol.Volumes;
 
 /** The checks that a job passes before it is recorded. They run on a task of its driver. */
 public record Admission(Environment environment) {
   private static final long MIN_MEMORY_BYTES = 32 << 20;
-  private static final String UNUSABLE = "cannot use the job's ";
   private static final int ATTEMPTS = 3;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
   /** The system's errors that Java has no class for, and Hadoop's, which the core cannot name. */
-  private static final Pattern WRONG_LOCATION =
-      Pattern.compile(
-          "Not a directory|Read-only file system|Operation not permitted|File name too long|Too many levels of symbolic"
-              + "|(AccessControl|ParentNotDirectory|FileAlreadyExists|UnsupportedFileSystem)Exception");
-
   /**
    * Checks a job and makes its directories. Throws {@link BadInputException} if the job is at
    * fault, and {@link Failure.Expected} if a store keeps failing.
@@ -190,29 +181,17 @@ public record Admission(Environment environment) {
     }
   }
 
-  /** Whether a job was refused only because a store kept failing. */
-  public static boolean isOutage(Failure refusal) {
-    return refusal.kind() != Failure.Kind.BAD_INPUT && refusal.message().startsWith(UNUSABLE);
-  }
-
   private static RuntimeException unusable(String what, Exception cause) {
-    String message = UNUSABLE + what + ": " + cause;
-    return isWrongLocation(cause) ? new BadInputException(message) : new Failure.Expected(message);
+    String message = "cannot use the job's " + what + ": " + cause;
+    return isWrongLocation(cause)
+        ? new BadInputException(message)
+        : new Fault.Outage().tag(new Failure.Expected(message));
   }
 
   /** Whether the store has answered that a location cannot be used, and has not merely failed. */
   private static boolean isWrongLocation(Exception thrown) {
-    for (Throwable each = thrown; each != null; each = each.getCause()) {
-      if (each instanceof NoSuchFileException
-          || each instanceof FileNotFoundException
-          || each instanceof AccessDeniedException
-          || each instanceof NotDirectoryException
-          || each instanceof FileAlreadyExistsException
-          || WRONG_LOCATION.matcher(each.toString()).find()) {
-        return true;
-      }
-    }
-    return false;
+    return thrown instanceof FileAlreadyExistsException
+        || Fault.of(thrown) instanceof Fault.Refused;
   }
 
   private Declarations check(
@@ -310,7 +289,6 @@ public record Admission(Environment environment) {
 
   /** Waits while a check finds that this machine lacks a file system, but only so long. */
   private void awaitVolume(VolumeCheck check, LeaderProxy leader) throws IOException {
-    Retries retries = new Retries(false);
     for (long tick = 0; ; tick += Ticks.PER_SECOND) {
       try {
         check.run(environment.files().mounts());
@@ -320,7 +298,7 @@ public record Admission(Environment environment) {
         return;
       } catch (Volumes.MissingException e) {
         String why = String.valueOf(e.getMessage());
-        if (!retries.mayWait(tick, false)) {
+        if (tick >= Patience.OF_NEW_JOB.outageTicks()) {
           throw new Failure.Expected(why);
         }
         leader.note("waiting for storage: " + why);

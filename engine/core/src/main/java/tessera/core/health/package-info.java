@@ -10,7 +10,8 @@
  *       each machine, and where it has failed.
  *   <li>{@link tessera.core.health.Judge} turns that and the job's costs into stay, move or roll
  *       back. It has no state.
- *   <li>{@link tessera.core.health.Retries} has the rules for whether a failure ends a job.
+ *   <li>{@link tessera.core.health.Fate} decides whether a failure ends a job, and whom it counts
+ *       against. It has no state either.
  * </ul>
  *
  * <p>As in Lifeguard (Dadgar et al., 2018), time in which the observer was paused or starved is no

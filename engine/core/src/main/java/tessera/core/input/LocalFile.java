@@ -48,16 +48,6 @@ public final class LocalFile implements AutoCloseable {
           cause);
       new Fault.OfDisk(action.equals("write")).tag(this);
     }
-
-    /** Whether a failure's message, which is all that reaches the leader, tells of one of these. */
-    public static boolean isIn(String message) {
-      return isFailedWrite(message) || message.contains("cannot read a temporary file in ");
-    }
-
-    /** Whether it tells of a disk that is full or hung, rather than of damage. */
-    public static boolean isFailedWrite(String message) {
-      return message.contains("cannot write a temporary file in ");
-    }
   }
 
   private final LocalFiles owner;

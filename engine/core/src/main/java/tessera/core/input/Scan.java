@@ -30,9 +30,6 @@ import tessera.protocol.Wire;
  * checksum.
  */
 public final class Scan {
-  /** How the message of {@link #missing} ends. */
-  public static final String MISSING = ": no such file; the input changed after the job started";
-
   public static final long MAX_SPLIT_BYTES = 32 << 20;
 
   private static final long MIN_SPLIT_BYTES = 1 << 20;
@@ -145,11 +142,14 @@ public final class Scan {
   }
 
   /**
-   * The error for a file that was listed and that this machine cannot find. The leader knows it by
-   * its words, and allows that the machine may lack a mount.
+   * The error for a file that was listed and that this machine cannot find. The leader allows that
+   * the machine may lack a mount.
    */
   public static BadInputException missing(String location) {
-    return new Fault.MissingFile().tag(new BadInputException(location + MISSING));
+    return new Fault.MissingFile()
+        .tag(
+            new BadInputException(
+                location + ": no such file; the input changed after the job started"));
   }
 
   /** Depends neither on how the files were split, nor on where the store keeps their replicas. */

@@ -14,6 +14,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import tessera.api.BadInputException;
 import tessera.core.spi.FileStore;
+import tessera.protocol.Fault;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
 
@@ -53,7 +54,7 @@ class BackupClientTest implements BackupClient.Session {
 
   @Test
   void missingCredentialsAreNotWaitedFor() {
-    IOException missing = new IOException("s3://a/b: Unable to load credentials from any provider");
+    IOException missing = new Fault.UnknownStore("s3://a/b").tag(new IOException("no credentials"));
     assertThatThrownBy(clientFor(missing, 40)::open).isSameAs(missing);
   }
 

@@ -7,9 +7,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import tessera.core.health.Symptom;
 import tessera.core.task.Ticks;
-import tessera.protocol.Failure;
+import tessera.protocol.Fault;
 
 class WatchedDiskTest {
   private final List<LocalFile.DiskException> errors = new ArrayList<>();
@@ -30,7 +29,7 @@ class WatchedDiskTest {
     secondsACall = 21;
     var _ = disk.freeBytes();
 
-    assertThat(Symptom.of(Failure.of(errors.getFirst()), true)).isEqualTo(Symptom.LOCAL_DISK);
+    assertThat(Fault.of(errors.getFirst())).isEqualTo(new Fault.OfDisk(true));
     assertThat(disk.tick()).isEmpty();
   }
 

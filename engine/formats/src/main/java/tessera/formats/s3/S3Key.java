@@ -154,7 +154,7 @@ record S3Key(String location, String bucket, String key) {
         case FORBIDDEN -> new AccessDeniedException(location, null, whyForbidden(e));
         default -> {
           IOException failure = new IOException(location + ": " + e.getMessage(), e);
-          yield isAboutSettings(e) ? new Fault.OfMachine().tag(failure) : failure;
+          yield isAboutSettings(e) ? new Fault.UnknownStore(location).tag(failure) : failure;
         }
       };
     } catch (SdkException | UncheckedIOException e) {
@@ -168,7 +168,7 @@ record S3Key(String location, String bucket, String key) {
                   + e.getMessage()
                   + lack.map(why -> "; " + why.getMessage()).orElse(""),
               e);
-      throw lack.isPresent() ? new Fault.OfMachine().tag(failure) : failure;
+      throw lack.isPresent() ? new Fault.UnknownStore(location).tag(failure) : failure;
     }
   }
 

@@ -370,7 +370,7 @@ class S3FilesTest {
         Operation.PUT, request -> answer(request, 400, "<Error><Code>ExpiredToken</Code></Error>"));
     assertThatIOException()
         .isThrownBy(() -> files.write(FILE, CONTENT))
-        .satisfies(e -> assertThat(Fault.of(e)).isEqualTo(new Fault.OfMachine()));
+        .satisfies(e -> assertThat(Fault.of(e)).isInstanceOf(Fault.UnknownStore.class));
   }
 
   @Test

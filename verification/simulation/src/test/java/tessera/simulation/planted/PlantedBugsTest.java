@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.FieldSource;
 import tessera.simulation.CopiesTest;
 import tessera.simulation.DrainAfterRestartTest;
@@ -174,8 +175,8 @@ class PlantedBugsTest {
           new PlantedBug(
               "re-replication that makes only two copies",
               "core/store/Repair",
-              "Math.min(ReplicaSet.COPIES, candidates.size())",
-              "Math.min(2, candidates.size())",
+              "Math.min(ReplicaSet.COPIES, candidates.size()); private final int neededCopies = store.copyCount.needed();",
+              "Math.min(2, candidates.size()); private final int neededCopies = possibleCopies;",
               "SavedMeansDurable"),
           new PlantedBug(
               "a new leader that forgets drains",
@@ -355,6 +356,23 @@ scheduler.schedule(LENGTH, () -> {
         CopiesTest.class,
         "tableOfAJobOnOneWorkerIsOnThreeDisksWhenItIsPublished",
         classes);
+  }
+
+  /** Few seeds lose two workers for a moment, beside a job that saves or is repaired. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          core/store/Membership | ticks > Store.GRACE_TICKS | ticks > 0 | drainLeavesNoFileWithTwoCopiesWhileAFourthWorkerRestarts
+          core/store/Repair | Math.min(neededCopies, census.held(file)) | 0 | workersThatTheLeaderBrieflyLosesCostNoFileACopy
+          """)
+  void forgettingAnAbsentWorkerAtOnceIsCaught(
+      String source, String right, String wrong, String test, @TempDir Path classes)
+      throws Exception {
+    PlantedBug bug =
+        new PlantedBug("an absence that counts at once", source, right, wrong, "Expecting");
+    assertCaught(bug, CopiesTest.class, test, classes);
   }
 
   /** The same bug as in {@link #BUGS}, which a directed test must catch too. */

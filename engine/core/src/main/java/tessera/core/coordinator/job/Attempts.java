@@ -43,7 +43,6 @@ final class Attempts {
   private final EpochMembers members;
   private final List<Attempt> sinceProgress = new ArrayList<>();
   private long furthestRound = -1;
-  private final OldFate old;
 
   /** What the present epoch's workers have reported, and when that is to be acted on. */
   private final Map<Member, Failure> gathered = new LinkedHashMap<>();
@@ -57,7 +56,6 @@ final class Attempts {
     this.metadata = metadata;
     this.health = health;
     this.members = members;
-    old = new OldFate(metadata.job().serves());
   }
 
   void epochBegan() {
@@ -76,7 +74,6 @@ final class Attempts {
     if (epoch.round() > furthestRound || epoch.isIdle()) {
       furthestRound = Math.max(furthestRound, epoch.round());
       sinceProgress.clear();
-      old.progressed();
       if (restored) {
         members.sufficed(epoch.members());
       }
@@ -94,7 +91,6 @@ final class Attempts {
       sinceProgress.removeFirst();
     }
     Decision decision = Fate.decide(sinceProgress, patience());
-    old.compare(metadata, epoch, sinceProgress, patience(), setback, decision);
     if (decision instanceof Decision.Retry retry) {
       retry.pardoned().forEach(health::pardon);
       boolean small = retry.remedy() == Decision.Remedy.LEAVE_OUT_SMALL_WORKERS;

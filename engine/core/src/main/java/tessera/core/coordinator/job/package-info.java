@@ -5,8 +5,8 @@
  *
  * <ol>
  *   <li>{@link tessera.core.coordinator.job.JobRun} replaces an epoch that has ended, or ends the
- *       job with its {@code JobCompletion}. It asks {@code Readiness}, {@code Retries} and {@code
- *       ExecutorAllocation} whether and when to begin the next.
+ *       job with its {@code JobCompletion}. It asks {@code Attempts} whether to go on, {@code
+ *       Readiness} when, and {@code EpochMembers} on which workers.
  *   <li>{@code Epoch} runs the steps that {@code DriverEpoch}, in the driver process, asks for, and
  *       watches its members for faults.
  *   <li>{@code Rebalancing} says when the members could be better chosen.
