@@ -90,6 +90,12 @@ class ClusterTest(unittest.TestCase):
         self.cluster.run("components", **arguments).wait()
         self.assertEqual(self.cluster.table("mended").get(3), 1)
 
+        Path("broken").write_text("1 2\n3 4\n4 5\n")
+        with self.assertRaisesRegex(tessera.Refused, "broken has changed"):
+            self.cluster.run("components", **arguments)
+        self.cluster.run("components", rerun=True, **arguments).wait()
+        self.assertEqual(self.cluster.table("mended").get(5), 3)
+
     def test_cancelled_job_raises_and_its_successor_is_not_mistaken_for_it(self):
         first = self.cluster.run("counters", name="waiting", min_workers=100)
         self.assertRaises(TimeoutError, first.wait, timeout=0)

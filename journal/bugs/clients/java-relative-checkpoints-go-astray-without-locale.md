@@ -1,6 +1,6 @@
 # Without a locale, the Java client garbles the directory of a relative path
 
-Date: 2027-01-07. Status: open.
+Date: 2027-01-07. Status: fixed.
 
 **Who found it.** A tester of [the fix for paths beyond ASCII](java-checkpoints-beyond-ascii-need-a-locale.md).
 
@@ -8,6 +8,4 @@ Date: 2027-01-07. Status: open.
 
 **The cause.** Java has already garbled `user.dir`, from which a relative path starts.
 
-**Why it is open.** It was found after the last fixes. The client could refuse such a directory.
-
-**The test.** The case `java-relative-checkpoints-go-astray-without-locale` is expected to fail.
+**The fix.** If `user.dir` has a character that could not be decoded, the client asks the system for the directory's bytes. The case `java-relative-checkpoints-go-astray-without-locale` shows it.

@@ -1,6 +1,6 @@
 # A backup of format 5 was not checked against a new jar
 
-Date: 2027-01-06. Status: fixed, unless the backup's own jar no longer runs.
+Date: 2027-01-06. Status: fixed.
 
 **Found by** a developer, as what [an earlier fix](restore-accepts-jar-that-does-not-fit.md) left. `restore --jar` accepted a jar that declared its tables in another order, and each then answered with another's data.
 
@@ -21,4 +21,6 @@ Take two jobs that declare the same two tables in opposite orders, and hold the 
 So only running that code can tell. If it fails before it declares the tables, as when a library that it needs has gone, nothing can. Refusing then would strand the data of the very jobs that `--jar` is for, so the new jar is accepted.
 No part of the API has been removed since format 5, so a jar that uses only the API does run.
 
-`ServingStateTest.jarWithTablesInAnotherOrderIsRefusedThoughTheOldJarNoLongerRuns` shows what is left, and is expected to fail.
+
+
+**Later.** Such a jar is now [refused without `--unchecked`](../../decisions/schemas.md#backups-of-010).

@@ -134,6 +134,7 @@ class ExitStatusIT {
     String other = Command.start(work, grant, "alice/prod").succeeds().out().strip();
     String own = Command.start(work, grant, "bob/prod").succeeds().out().strip();
     Files.delete(work.resolve("bob/prod/replaced").resolve(own));
+    Files.delete(work.resolve("bob/prod/replaced/granted-at"));
     Files.delete(work.resolve("bob/prod/replaced"));
 
     Command revoke = Command.start(work, "cluster", "revoke", "cluster", "bob/prod");

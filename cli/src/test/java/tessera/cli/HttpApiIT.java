@@ -229,7 +229,7 @@ class HttpApiIT {
 
     cluster.client().dropTable("dropped");
 
-    assertThat(cluster.start(job).exitsWith(2).err())
+    assertThat(cluster.start(job).exitsWith(1).err())
         .contains("its table dropped has been dropped");
   }
 

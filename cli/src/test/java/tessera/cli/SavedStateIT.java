@@ -18,8 +18,10 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -126,6 +128,11 @@ class SavedStateIT {
         checkVisits(cluster.client(), job + "-2", stride);
       }
 
+      cluster
+          .start("restore", "reordered", "--from=backups/visits", "--jar", reorderedJar())
+          .succeeds();
+      checkVisits(cluster.client(), "reordered", 1000);
+
       cluster.start("resume", "unfinished", "--events=events").succeeds();
       assertThat(Results.events(work.resolve("events"), "checkpoint_lost"))
           .hasSize(archive.startsWith("0.1.0") ? 1 : 0);
@@ -137,6 +144,17 @@ class SavedStateIT {
       assertThat(distancesIn(cluster, "graph-of-text", "page-0"))
           .containsExactlyInAnyOrderElementsOf(lines(i -> "page-" + i + " " + i / 2.0));
     }
+  }
+
+  /** The user's job, with the fields of its record in the other order. */
+  private Path reorderedJar() throws IOException {
+    String source =
+        Files.readString(ARCHIVES.resolve("jobs/Visits.java"))
+            .replace("long fetches, long due", "long due, long fetches")
+            .replace("3, 1_800_000_000", "1_800_000_000, 3");
+    Path jar = work.resolve("reordered.jar");
+    Tools.run("jar", "cf", jar, "-C", Tools.compile(work, "Visits", source), ".");
+    return jar;
   }
 
   private static List<String> lines(IntFunction<String> ofVertex) {
@@ -194,16 +212,21 @@ class SavedStateIT {
   private static void checkFrontier(int port) {
     ManagedChannel channel = connect(port);
     try {
-      List<String> leased = new ArrayList<>();
-      URLFrontierGrpc.newBlockingStub(channel)
-          .getURLs(GetParams.getDefaultInstance())
-          .forEachRemaining(info -> leased.add(info.getUrl()));
       List<String> expected = new ArrayList<>(URLS.subList(COMPLETED_URLS, URLS.size()));
       URLS.stream()
           .filter(url -> url.contains(LIMIT.getKey()))
           .skip(LIMIT.getLimit())
           .forEach(expected::remove);
-      assertThat(leased).containsExactlyInAnyOrderElementsOf(expected);
+      // One answer need not have every queue that is due.
+      Set<String> leased = new HashSet<>();
+      Command.eventually()
+          .untilAsserted(
+              () -> {
+                URLFrontierGrpc.newBlockingStub(channel)
+                    .getURLs(GetParams.getDefaultInstance())
+                    .forEachRemaining(info -> leased.add(info.getUrl()));
+                assertThat(leased).containsExactlyInAnyOrderElementsOf(expected);
+              });
     } finally {
       channel.shutdownNow();
     }

@@ -16,7 +16,6 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -274,16 +273,16 @@ class OutputDirectoryTest {
 
   /** Without checksums, a moved part cannot be told from an old one that was put back. */
   @Test
-  @Tag("known-bug")
-  void aCommitOfAnEarlierReleaseIsFinishedOnceItsJobIsForgotten() throws IOException {
+  void aForgottenCommitWithoutChecksumsKeepsItsFilesAndGetsNoMarker() throws IOException {
     OutputDirectory output = claim(true);
     moveFirstPart(output, prepare(output, "part-00000", "part-00001"));
     removeVersionsAndChecksums(output);
 
     output.finishInterruptedCommit();
 
-    assertThatThrownBy(() -> assertThat(directory.resolve("_SUCCESS")).exists())
-        .isInstanceOf(AssertionError.class);
+    assertThat(directory.resolve("_SUCCESS")).doesNotExist();
+    assertThat(Path.of(output.staging()).toFile().list())
+        .anyMatch(name -> name.startsWith("part-00001"));
   }
 
   @Test
