@@ -7,6 +7,8 @@ import static tessera.testkit.world.EventQueue.SECOND;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tessera.api.Options;
 import tessera.api.Program;
 import tessera.api.Tables;
@@ -14,6 +16,7 @@ import tessera.graph.Graph;
 import tessera.graph.GraphInput;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
+import tessera.protocol.ProcessExit;
 import tessera.testkit.cluster.Cluster;
 import tessera.testkit.cluster.ClusterShape;
 import tessera.testkit.cluster.Submission;
@@ -41,22 +44,39 @@ class InterruptedLoadTest {
     assertThat(loadWhileWorkersRestart("text")).isEqualTo(JobState.DONE);
   }
 
+  @ParameterizedTest
+  @CsvSource({"numbers, driver", "text, driver", "numbers, executor", "text, executor"})
+  void loadThatAdvancesNeverRunsOutOfAttempts(String ids, String victim) {
+    // Each task must fit between two kills, or no load could advance.
+    long loadNanos = timeOfLoad(ids, 480, 25);
+    Machine machine =
+        victim.equals("driver") ? cluster.controllers().getFirst() : cluster.workers().getLast();
+
+    Submission job = submit(2, ids);
+    int kills = 0;
+    while (kills < 100 && !job.state().stopped()) {
+      world.eventQueue().runFor(loadNanos / 10);
+      // An executor that has been killed twice is left out, so each is killed once.
+      if (victim.equals("executor")) {
+        cluster.addWorker();
+        machine = cluster.workers().get(kills);
+      }
+      machine.process().orElseThrow().children().stream()
+          .filter(child -> child.process().running())
+          .toList()
+          .forEach(child -> child.end(new ProcessExit(ProcessExit.Cause.KILLED, "was killed")));
+      kills++;
+    }
+
+    awaitDone(job);
+    assertThat(job.events())
+        .filteredOn(event -> event.kind().equals("fault"))
+        .hasSizeGreaterThan(6);
+  }
+
   /** Restarts four workers in turn, each after three quarters of an undisturbed load's time. */
   private JobState loadWhileWorkersRestart(String ids) {
-    for (int file = 0; file < 60; file++) {
-      StringBuilder lines = new StringBuilder();
-      for (int line = 0; line < 200; line++) {
-        lines.append(200 * file + line).append(',').append(line).append('\n');
-      }
-      world.shared().put("%s/%02d.csv".formatted(LINKS, file), lines.toString().getBytes(UTF_8));
-    }
-    cluster.offer("load", () -> this::declare);
-    world.eventQueue().runFor(5 * SECOND);
-    long start = world.eventQueue().now();
-    awaitDone(submit(1, ids));
-    long loadNanos = world.eventQueue().now() - start;
-    assertThat(loadNanos).isGreaterThan(5 * SECOND);
-
+    long loadNanos = timeOfLoad(ids, 60, 200);
     Submission job = submit(2, ids);
     for (Machine worker : cluster.workers().subList(0, 4)) {
       world.eventQueue().runFor(loadNanos / 4 * 3);
@@ -66,6 +86,23 @@ class InterruptedLoadTest {
     JobState state = job.state();
     awaitDone(job);
     return state;
+  }
+
+  private long timeOfLoad(String ids, int files, int linesEach) {
+    for (int file = 0; file < files; file++) {
+      StringBuilder lines = new StringBuilder();
+      for (int line = 0; line < linesEach; line++) {
+        lines.append(linesEach * file + line).append(',').append(line).append('\n');
+      }
+      world.shared().put("%s/%02d.csv".formatted(LINKS, file), lines.toString().getBytes(UTF_8));
+    }
+    cluster.offer("load", () -> this::declare);
+    world.eventQueue().runFor(5 * SECOND);
+    long start = world.eventQueue().now();
+    awaitDone(submit(1, ids));
+    long loadNanos = world.eventQueue().now() - start;
+    assertThat(loadNanos).isGreaterThan(5 * SECOND);
+    return loadNanos;
   }
 
   private void awaitDone(Submission job) {

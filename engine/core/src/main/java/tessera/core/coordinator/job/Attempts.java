@@ -27,8 +27,8 @@ import tessera.protocol.ProcessExit.Cause;
  * A job's attempts since its last progress. It takes down the facts of each {@link Setback}, and
  * has {@link Fate} decide. Runs on the event loop.
  *
- * <p>Progress is a round that no attempt has reached before, more of a load than any has had, or a
- * serving job that has nothing left to do.
+ * <p>Progress is a round that no attempt has reached before, more of the first load than any has
+ * had, or a serving job that has nothing left to do.
  */
 final class Attempts {
   /** On a large cluster an epoch outlives a machine's fault by this long, to hear of others. */
@@ -43,6 +43,7 @@ final class Attempts {
   private final EpochMembers members;
   private final List<Attempt> sinceProgress = new ArrayList<>();
   private long furthestRound = -1;
+  private long furthestLoad;
 
   /** What the present epoch's workers have reported, and when that is to be acted on. */
   private final Map<Member, Failure> gathered = new LinkedHashMap<>();
@@ -71,7 +72,9 @@ final class Attempts {
 
   /** Forgets the earlier attempts, if this epoch has got further. */
   void noteProgress(Epoch epoch) {
-    if (epoch.round() > furthestRound || epoch.isIdle()) {
+    long load = metadata.inputs.get().isEmpty() ? epoch.loadProgress() : Long.MAX_VALUE;
+    if (epoch.round() > furthestRound || load > furthestLoad || epoch.isIdle()) {
+      furthestLoad = Math.max(furthestLoad, load);
       furthestRound = Math.max(furthestRound, epoch.round());
       sinceProgress.clear();
       if (restored) {
