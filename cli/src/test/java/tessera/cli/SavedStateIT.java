@@ -143,6 +143,24 @@ class SavedStateIT {
           .containsExactlyInAnyOrderElementsOf(lines(i -> 1000 * i + " " + i / 2.0));
       assertThat(distancesIn(cluster, "graph-of-text", "page-0"))
           .containsExactlyInAnyOrderElementsOf(lines(i -> "page-" + i + " " + i / 2.0));
+
+      checkVisitsWithoutInput(cluster);
+    }
+  }
+
+  /** Each job has answered since the upgrade, and so has saved its input. */
+  private static void checkVisitsWithoutInput(TestCluster cluster) throws Exception {
+    Files.delete(FILES.resolve("numbers.txt"));
+    Files.delete(FILES.resolve("text.txt"));
+    cluster.killEverything();
+    cluster.up();
+    for (String job : List.of("visits", "text-visits")) {
+      long stride = job.equals("visits") ? 1000 : 1;
+      checkVisits(cluster.client(), job, stride);
+      cluster.start("cancel", job + "-2").succeeds();
+      cluster.start("backup", job, "--to=later/" + job).succeeds();
+      cluster.start("restore", job + "-3", "--from=later/" + job).succeeds();
+      checkVisits(cluster.client(), job + "-3", stride);
     }
   }
 
