@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import tessera.internal.Schema;
 
 /** {@code Old} stands for the jar that saved a value, and {@code New} for the one that reads it. */
+@SuppressWarnings("SameNameButDifferent") // Types are matched by their names.
 class SchemaTest {
   interface Old {
     enum State {
