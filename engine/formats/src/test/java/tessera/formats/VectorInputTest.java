@@ -203,8 +203,9 @@ class VectorInputTest {
     assertThatThrownBy(() -> workers.load(Optional.of(loaded), 1))
         .isInstanceOf(BadInputException.class)
         .hasMessageContaining("the input changed");
-    workers.load(Optional.empty(), 0);
-    assertThat(workers.points()).containsExactly(List.of(2f));
+    PointWorkers nextJob = new PointWorkers(input.toString(), 2);
+    nextJob.load(Optional.empty(), 0);
+    assertThat(nextJob.points()).containsExactly(List.of(2f));
   }
 
   @Test

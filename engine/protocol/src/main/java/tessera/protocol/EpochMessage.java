@@ -41,9 +41,7 @@ public sealed interface EpochMessage {
     /** Says which file systems a worker has within the input that the driver has listed. */
     COMPARE_VOLUMES,
     /** Keep what you are told: it is the beginning of what the next other step tells you alone. */
-    SEND_AHEAD,
-    /** Report more of what the last step of loading found, which did not fit in its report. */
-    CONTINUE_REPORT;
+    SEND_AHEAD;
 
     public boolean isLoad() {
       return this == LOAD || this == SAVE_INPUT;

@@ -18,8 +18,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.Codec;
+import tessera.api.FileInput;
 import tessera.api.Options;
 import tessera.api.Program;
+import tessera.api.Records;
 import tessera.api.Tables;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
@@ -41,11 +44,18 @@ class LoadFaultsTest {
   /** What all workers may be reading when an epoch ends. */
   private static final int IN_FLIGHT = WORKERS * 2 * LINES_EACH;
 
+  private static final String RECORDS = "--records";
+
   private static final String LINKS = World.SHARED + "/links";
 
   private World world;
+  private List<Machine> controllers = List.of();
   private int parsed;
   private int steps;
+
+  /** Its lines take a hundred times as long. */
+  private Machine stalled;
+
   private final Map<Machine, Integer> parsedOn = new HashMap<>();
 
   @ParameterizedTest
@@ -70,6 +80,14 @@ class LoadFaultsTest {
   }
 
   @Test
+  void lostDiskInAnyStepOfRecordsCostsOnlyItsOwnLines() {
+    inEveryStep(
+        RECORDS,
+        cluster -> cluster.workers().get(2).cutPower(),
+        () -> LINES + IN_FLIGHT + 2 * LINES / WORKERS);
+  }
+
+  @Test
   void workersThatJoinDuringALoadReadPartOfIt() {
     List<Machine> newcomers = new ArrayList<>();
     SingleJobRun.Ending ending =
@@ -90,22 +108,19 @@ class LoadFaultsTest {
 
   @Test
   void tasksThatStraggleAreRunAgainElsewhereAndCountOnce() {
-    Machine[] slow = new Machine[1];
-    SingleJobRun.Ending ending =
-        run("", WORKERS, 1, cluster -> stalled = slow[0] = cluster.workers().get(2));
+
+    SingleJobRun.Ending ending = run("", WORKERS, 1, cluster -> stalled = cluster.workers().get(2));
 
     assertThat(linksOf(ending)).isEqualTo(LINES);
-    assertThat(ending.events()).noneMatch(event -> event.kind().equals("recovery"));
-    assertThat(parsed - parsedOn.get(slow[0])).as("the others read every line").isEqualTo(LINES);
-  }
 
-  /** Its lines take a hundred times as long. */
-  private Machine stalled;
+    assertThat(ending.events()).noneMatch(event -> event.kind().equals("recovery"));
+    assertThat(parsed - parsedOn.get(stalled)).as("the others read every line").isEqualTo(LINES);
+  }
 
   private void inEveryStep(String options, Consumer<Cluster> fault, IntSupplier mostParsed) {
     long links = linksOf(run(options, WORKERS, 0, _ -> {}));
     int all = steps;
-    assertThat(all).isGreaterThan(10);
+    assertThat(all).isGreaterThan(5);
     for (int step = 1; step <= all; step++) {
       assertThat(linksOf(run(options, WORKERS, step, fault))).as("step %d", step).isEqualTo(links);
       assertThat(parsed).as("step %d", step).isLessThanOrEqualTo(mostParsed.getAsInt());
@@ -126,6 +141,7 @@ class LoadFaultsTest {
             stage -> {
               Cluster cluster = stage.cluster();
               world = cluster.world();
+              controllers = cluster.controllers();
               world.addObserver(
                   new Observer() {
                     @Override
@@ -146,7 +162,7 @@ class LoadFaultsTest {
             .filter(each -> each.kind().equals("loaded"))
             .findFirst()
             .orElseThrow();
-    return Long.parseLong(loaded.get("links").orElseThrow());
+    return Long.parseLong(loaded.get("links").or(() -> loaded.get("records")).orElseThrow());
   }
 
   /** In no order, so that every file feeds every partition. */
@@ -164,24 +180,29 @@ class LoadFaultsTest {
     return files;
   }
 
-  /** Each line takes as long as a kernel. */
   private Program declare(Tables tables, Options options) {
-    GraphInput input =
-        GraphInput.from(options, GraphInput.Use.SEND_ALONG)
-            .filter(
-                List.of("0"),
-                _ -> {
-                  Machine machine = world.currentMachine();
-                  if (stalled == machine) {
-                    IntStream.range(0, 100).forEach(_ -> world.compute());
-                  }
-                  world.compute();
-                  parsed++;
-                  parsedOn.merge(machine, 1, Integer::sum);
-                  return true;
-                });
-    var _ = Graph.declare(tables, "links", input);
+    if (options.flag(RECORDS)) {
+      var source = Records.lines(FileInput.of(options.location("--input")), _ -> parseLine());
+      var _ = Records.declare(tables, "lines", source.cached(Codec.BOOLEAN));
+    } else {
+      GraphInput input =
+          GraphInput.from(options, GraphInput.Use.SEND_ALONG)
+              .filter(List.of("0"), _ -> parseLine());
+      var _ = Graph.declare(tables, "links", input);
+    }
     var idle = tables.kernel("idle", _ -> {});
     return controller -> controller.round(idle);
+  }
+
+  /** Each line takes as long as a kernel. */
+  private boolean parseLine() {
+    Machine machine = world.currentMachine();
+    for (int times = stalled == machine ? 100 : 1; times > 0; times--) {
+      world.compute();
+    }
+    // The driver parses a sample, to check the options.
+    parsed += controllers.contains(machine) ? 0 : 1;
+    parsedOn.merge(machine, 1, Integer::sum);
+    return true;
   }
 }

@@ -366,13 +366,6 @@ public final class DriverEpoch {
       public byte[] run(byte[] common, Map<Integer, byte[]> own) {
         return leader.run(new Step(place, kind, input, common, sendAhead(own))).report();
       }
-
-      @Override
-      public byte[] continueReport(byte[] position) {
-        return leader
-            .run(new Step("loading", StepKind.CONTINUE_REPORT, input, position, Map.of()))
-            .report();
-      }
     };
   }
 

@@ -79,8 +79,14 @@ final class Backlog {
   /** A task, and the workers that may steal it, ascending. */
   record Unclaimed(Entry entry, int[] thieves) {}
 
-  /** What one worker is told: its tasks in the order of running, and whom it may steal from. */
-  record Share(List<Unclaimed> tasks, int[] victims) {}
+  /**
+   * What one worker is told.
+   *
+   * @param tasks in the order of running
+   * @param victims whom it may steal from
+   * @param backsUp whether any task of the step may be run twice
+   */
+  record Share(List<Unclaimed> tasks, int[] victims, boolean backsUp) {}
 
   /**
    * @param count how many tasks are unclaimed, or are running and might yet need a backup
@@ -156,9 +162,11 @@ final class Backlog {
         stealable.get(thief).merge(offer.worker(), 1, Integer::sum);
       }
     }
+    boolean backsUp = !entries.stream().allMatch(Entry::pinned);
     Map<Integer, byte[]> shares = new HashMap<>();
     for (int worker = 0; worker < workers; worker++) {
-      Share share = new Share(inRunningOrder(own.get(worker)), withMost(stealable.get(worker)));
+      Share share =
+          new Share(inRunningOrder(own.get(worker)), withMost(stealable.get(worker)), backsUp);
       shares.put(worker, Wire.encode(Share.class, share));
     }
     return shares;
@@ -173,7 +181,8 @@ final class Backlog {
   /** Waits for a neighbour's task to become overdue. Empty once none can. */
   Optional<Run> backUp(TaskThread thread) {
     List<Double> paces = paces();
-    int[] watched = paces.stream().allMatch(pace -> pace == 0) ? new int[0] : near(WATCHED);
+    int[] watched =
+        share.backsUp && paces.stream().anyMatch(pace -> pace > 0) ? near(WATCHED) : new int[0];
     long sinceNanos = thread.nowNanos();
     while (true) {
       List<Reply> replies = askAll(watched, new Request.BackUp(worker, false, paces), thread);

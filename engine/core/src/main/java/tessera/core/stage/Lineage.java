@@ -131,7 +131,7 @@ final class Lineage {
 
   private Backlog.Entry entry(int part, Stage stage, int task, boolean pinned) {
     long cost = Math.max(1, stage.costs.applyAsLong(task));
-    Optional<Holding> original = holdings.of(stage, task);
+    Optional<Holding> original = holdings.of(stage, task).filter(_ -> stage.canBeCopied);
     if (original.isPresent()) {
       return new Backlog.Entry(
           part, task, cost, new byte[0], List.of(), true, original.get().worker());

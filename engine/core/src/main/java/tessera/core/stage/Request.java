@@ -8,10 +8,12 @@ sealed interface Request {
   /**
    * Send blocks of some results, as {@link Transfer} describes.
    *
-   * @param skipped how many blocks of the first task have been sent already
+   * @param skipped how many blocks of the first task are in earlier answers
    * @param maxBytes an answer ends with the block that reaches this size
+   * @param first whether the answer must say where the later ones begin
    */
-  record Fetch(long stage, int[] tasks, Selection selection, int skipped, int maxBytes)
+  record Fetch(
+      long stage, int[] tasks, Selection selection, int skipped, int maxBytes, boolean first)
       implements Request {}
 
   /** Which of a result's blocks are wanted. */

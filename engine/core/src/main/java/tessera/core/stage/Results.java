@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import tessera.core.input.LocalFile;
 import tessera.core.input.LocalFiles;
 import tessera.core.input.PagePool;
@@ -87,6 +88,17 @@ final class Results {
     for (long stage : stages) {
       byStage.remove(stage);
     }
+    closeUnused();
+  }
+
+  /** Drops all but some results of one stage. Only while no task runs. */
+  synchronized void keepOnly(long stage, IntPredicate tasks) {
+    byStage.keySet().retainAll(Set.of(stage));
+    byStage.values().forEach(results -> results.keySet().removeIf(task -> !tasks.test(task)));
+    closeUnused();
+  }
+
+  private void closeUnused() {
     Set<LocalFile> used = new HashSet<>();
     for (Map<Integer, Result> results : byStage.values()) {
       results.values().forEach(each -> each.blocks().forEach(b -> used.add(b.bytes().file())));

@@ -9,9 +9,9 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import tessera.core.input.BadRecords;
 import tessera.core.input.Scan;
-import tessera.core.input.ScanStep;
 import tessera.core.input.Split;
 import tessera.core.input.SplitAssignment;
+import tessera.core.input.SplitRead;
 import tessera.protocol.Placement;
 import tessera.protocol.Wire;
 
@@ -28,7 +28,7 @@ public final class ScanStage {
   @FunctionalInterface
   public interface Reader {
     /** Called for each of its splits, in order. */
-    ScanStep.Outcome read(ScanStep.Task split) throws IOException;
+    SplitRead.Outcome read(SplitRead split) throws IOException;
 
     /** Returns the task's entry in {@link Found#summaries}. */
     default byte[] finish() throws IOException {
@@ -39,7 +39,7 @@ public final class ScanStage {
   /**
    * What the first read of all splits found.
    *
-   * @param reports each split's {@link ScanStep.Outcome#report}
+   * @param reports each split's {@link SplitRead.Outcome#report}
    * @param summaries each task's
    */
   public record Found(
@@ -50,9 +50,9 @@ public final class ScanStage {
 
   private record Sizes(long splitBytes, long taskBytes) {}
 
-  private record Argument(List<ScanStep.Task> splits) {}
+  private record Argument(List<SplitRead> splits) {}
 
-  private record Summary(List<ScanStep.Outcome> splits, byte[] own) {}
+  private record Summary(List<SplitRead.Outcome> splits, byte[] own) {}
 
   private final Stages stages;
   private final Stage unlisted;
@@ -79,7 +79,8 @@ public final class ScanStage {
             .withCosts(task -> bytesOf(splitsOf(task)))
             .dealtBy(this::deal);
     boolean settled =
-        Arrays.stream(fingerprint.checksums()).noneMatch(each -> each == ScanStep.UNKNOWN_CHECKSUM);
+        Arrays.stream(fingerprint.checksums())
+            .noneMatch(each -> each == SplitRead.UNKNOWN_CHECKSUM);
     stage =
         settled
             ? listed.expecting(task -> digest(splitsOf(task).mapToLong(this::checksumOf)))
@@ -132,13 +133,13 @@ public final class ScanStage {
   public static Work work(Function<Task, Reader> readers) {
     return task -> {
       Reader reader = readers.apply(task);
-      List<ScanStep.Outcome> outcomes = new ArrayList<>();
-      for (ScanStep.Task split : Wire.decode(Argument.class, task.argument()).splits) {
+      List<SplitRead.Outcome> outcomes = new ArrayList<>();
+      for (SplitRead split : Wire.decode(Argument.class, task.argument()).splits) {
         task.thread().checkAborted();
         outcomes.add(reader.read(split));
         split.verify(outcomes.getLast().checksum());
       }
-      task.output().digest(digest(outcomes.stream().mapToLong(ScanStep.Outcome::checksum)));
+      task.output().digest(digest(outcomes.stream().mapToLong(SplitRead.Outcome::checksum)));
       return Wire.encode(Summary.class, new Summary(outcomes, reader.finish()));
     };
   }
@@ -161,18 +162,28 @@ public final class ScanStage {
     return new ScanStage(stages, unlisted, scan, settled);
   }
 
-  /** Has every split read, and tells of its bad records. It belongs in a decision. */
-  public Found read() {
+  /** Tells the user how much of an interrupted load is left. */
+  void noteHeld() {
     int[] holders = stages.holders(stage);
     int held =
         IntStream.range(0, holders.length)
             .map(task -> holders[task] == Stages.NOBODY ? 0 : starts[task + 1] - starts[task])
             .sum();
-    long[] checksums = new long[scan.splits().size()];
     if (held > 0) {
       stages.note(
-          "workers still hold %d of the input's %d splits".formatted(held, checksums.length));
+          "workers still hold %d of the input's %d splits".formatted(held, scan.splits().size()));
     }
+  }
+
+  /** Has every split read, and tells of its bad records. It belongs in a decision. */
+  public Found read() {
+    noteHeld();
+    return collect();
+  }
+
+  /** The same without the note. */
+  Found collect() {
+    long[] checksums = new long[scan.splits().size()];
     List<byte[]> reports = new ArrayList<>();
     List<byte[]> summaries = new ArrayList<>();
     BadRecords[] bad = {BadRecords.NONE};
@@ -181,7 +192,7 @@ public final class ScanStage {
         (bytes, _) -> {
           Summary summary = Wire.decode(Summary.class, bytes);
           summaries.add(summary.own);
-          for (ScanStep.Outcome split : summary.splits) {
+          for (SplitRead.Outcome split : summary.splits) {
             checksums[reports.size()] = split.checksum();
             reports.add(split.report());
             bad[0] = split.badRecords().count() == 0 ? bad[0] : bad[0].with(split.badRecords());

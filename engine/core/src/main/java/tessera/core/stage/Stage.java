@@ -51,6 +51,7 @@ public final class Stage {
   IntToLongFunction costs = _ -> 1;
   Optional<Dealer> dealer = Optional.empty();
   Optional<IntToLongFunction> digests = Optional.empty();
+  boolean canBeCopied = true;
 
   private Stage(String kind, byte[] command, int tasks, long identity) {
     this.kind = kind;
@@ -123,6 +124,11 @@ public final class Stage {
     return with(copy -> copy.dealer = Optional.of(chosen));
   }
 
+  /** Its tasks leave something beside their results, so a worker that needs one must run it. */
+  Stage withoutCopies() {
+    return with(copy -> copy.canBeCopied = false);
+  }
+
   /** Results with another {@linkplain Result.Writer#digest digest} do not count. */
   Stage expecting(IntToLongFunction digestOfTask) {
     return with(
@@ -163,6 +169,7 @@ public final class Stage {
     copy.costs = costs;
     copy.dealer = dealer;
     copy.digests = digests;
+    copy.canBeCopied = canBeCopied;
     copy.digested = digested;
     change.accept(copy);
     return copy;

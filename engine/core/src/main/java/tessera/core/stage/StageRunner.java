@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.IntPredicate;
 import tessera.core.input.LocalFiles;
 import tessera.core.step.Step;
 import tessera.protocol.Placement;
@@ -90,6 +91,11 @@ public final class StageRunner {
    */
   public void makeWay(long heapBytes) {
     results.makeWay(heapBytes);
+  }
+
+  /** Drops all other results. The driver's {@link Stages} does not learn of it. */
+  void keepOnly(long stage, IntPredicate tasks) {
+    results.keepOnly(stage, tasks);
   }
 
   private BiFunction<byte[], Placement.Machine, Work> definitionOf(String kind) {

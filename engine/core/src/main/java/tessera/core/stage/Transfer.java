@@ -8,12 +8,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import tessera.core.input.LocalFile;
 import tessera.core.step.TaskThread;
 import tessera.protocol.Placement;
@@ -21,17 +21,17 @@ import tessera.protocol.encoding.Bytes;
 
 /**
  * Brings blocks of other workers' results into a local file. Each holder is asked once for all its
- * results, and then for the rest of whatever did not fit in an answer. Several holders are asked at
- * a time.
+ * results. Its first answer says where the later ones begin, so several requests are always on
+ * their way, to one holder or to many.
  *
  * <pre>
- * answer:  blocks, how many tasks are done, how many blocks of the next, CRC32C
+ * answer:  the number of later answers, and for each its task and block; blocks; CRC32C
  * block:   task, section, first, last, tag, length, bytes
  * </pre>
  */
 final class Transfer {
   private static final int HEADER_BYTES = 3 * Integer.BYTES + 3 * Long.BYTES;
-  private static final int TRAILER_BYTES = 3 * Integer.BYTES;
+
   private static final int REQUESTS_AT_ONCE = 6;
 
   /** Larger arrays would each take whole regions of a small heap. */
@@ -40,7 +40,9 @@ final class Transfer {
   /** Answers in flight take at most this fraction of the heap. */
   private static final int HEAP_FRACTION = 64;
 
-  private record Asked(int holder, Request.Fetch request, CompletableFuture<byte[]> answer) {}
+  private record Wanted(int holder, Request.Fetch request) {}
+
+  private record Asked(Wanted wanted, CompletableFuture<byte[]> answer) {}
 
   private final TaskThread thread;
   private final int self;
@@ -60,20 +62,26 @@ final class Transfer {
       Request.Selection selection,
       LocalFile into) {
     // Each worker starts just past itself, so that they do not all turn to one holder at once.
-    Queue<Integer> holders = new ArrayDeque<>(tasksByHolder.tailMap(self, true).keySet());
-    holders.addAll(tasksByHolder.headMap(self, false).keySet());
+    Queue<Wanted> unasked = new ArrayDeque<>();
+    for (var half :
+        List.of(tasksByHolder.tailMap(self, true), tasksByHolder.headMap(self, false))) {
+      half.forEach(
+          (holder, tasks) ->
+              unasked.add(
+                  new Wanted(
+                      holder, new Request.Fetch(stage, tasks, selection, 0, answerBytes, true))));
+    }
     Queue<Asked> open = new ArrayDeque<>();
     List<Block> blocks = new ArrayList<>();
-    while (!holders.isEmpty() || !open.isEmpty()) {
-      while (!holders.isEmpty() && open.size() < REQUESTS_AT_ONCE) {
-        int holder = holders.remove();
-        int[] tasks = Objects.requireNonNull(tasksByHolder.get(holder));
-        open.add(ask(holder, new Request.Fetch(stage, tasks, selection, 0, answerBytes)));
+    while (!unasked.isEmpty() || !open.isEmpty()) {
+      while (!unasked.isEmpty() && open.size() < REQUESTS_AT_ONCE) {
+        Wanted next = unasked.remove();
+        open.add(new Asked(next, thread.ask(next.holder, next.request.encode())));
       }
       Asked asked = open.remove();
-      byte[] answer = thread.await(asked.answer);
+      ByteBuffer answer = verified(thread.await(asked.answer));
       thread.checkAborted();
-      restOf(asked.request, answer).ifPresent(rest -> open.add(ask(asked.holder, rest)));
+      unasked.addAll(rest(asked.wanted, answer));
       unpack(answer, into, blocks);
     }
     return blocks;
@@ -85,22 +93,28 @@ final class Transfer {
       IntFunction<List<Block>> selected,
       Function<Block, Optional<Block>> trimmed) {
     List<Block> chosen = new ArrayList<>();
-    int bytes = 0;
-    int tasksDone = 0;
-    int sent = request.skipped();
-    while (tasksDone < request.tasks().length && bytes < request.maxBytes()) {
-      List<Block> blocks = selected.apply(request.tasks()[tasksDone]);
-      for (; sent < blocks.size() && bytes < request.maxBytes(); sent++) {
-        Optional<Block> block = trimmed.apply(blocks.get(sent));
-        block.ifPresent(chosen::add);
-        bytes += block.map(each -> HEADER_BYTES + each.bytes().length()).orElse(0);
-      }
-      if (sent == blocks.size()) {
-        tasksDone++;
-        sent = 0;
+    IntStream.Builder starts = IntStream.builder();
+    boolean full = false;
+    long filled = 0;
+    for (int task = 0; task < request.tasks().length && (request.first() || !full); task++) {
+      List<Block> blocks = selected.apply(request.tasks()[task]);
+      for (int at = task == 0 ? request.skipped() : 0; at < blocks.size(); at++) {
+        if (filled >= request.maxBytes()) {
+          starts.add(task).add(at);
+          full = true;
+          filled = 0;
+        }
+        filled += sizeOf(blocks.get(at));
+        if (!full) {
+          trimmed.apply(blocks.get(at)).ifPresent(chosen::add);
+        }
       }
     }
-    ByteBuffer out = ByteBuffer.allocate(bytes + TRAILER_BYTES);
+    int[] later = request.first() ? starts.build().toArray() : new int[0];
+    int bytes = chosen.stream().mapToInt(Transfer::sizeOf).sum();
+    ByteBuffer out = ByteBuffer.allocate((later.length + 2) * Integer.BYTES + bytes);
+    out.putInt(later.length / 2);
+    Arrays.stream(later).forEach(out::putInt);
     for (Block block : chosen) {
       int length = block.bytes().length();
       out.putInt(block.task()).putInt(block.section());
@@ -108,32 +122,41 @@ final class Transfer {
       block.bytes().copyTo(out.array(), out.position());
       out.position(out.position() + length);
     }
-    out.putInt(tasksDone).putInt(sent);
+
     return out.putInt(Bytes.checksum(out.array(), out.position())).array();
   }
 
-  private Asked ask(int holder, Request.Fetch request) {
-    return new Asked(holder, request, thread.ask(holder, request.encode()));
+  private static int sizeOf(Block block) {
+    return HEADER_BYTES + block.bytes().length();
   }
 
-  private static Optional<Request.Fetch> restOf(Request.Fetch request, byte[] answer) {
-    ByteBuffer trailer = ByteBuffer.wrap(answer).position(answer.length - TRAILER_BYTES);
-    int tasksDone = trailer.getInt();
-    int sent = trailer.getInt();
-    // TLS does not cover the buffers at both ends.
-    if (trailer.getInt() != Bytes.checksum(answer, answer.length - Integer.BYTES)) {
+  /** TLS does not cover the buffers at both ends. */
+  private static ByteBuffer verified(byte[] answer) {
+    int length = answer.length - Integer.BYTES;
+    if (ByteBuffer.wrap(answer).getInt(length) != Bytes.checksum(answer, length)) {
       throw new UncheckedIOException(new IOException("a task's result was damaged on its way"));
     }
-    int[] tasks = Arrays.copyOfRange(request.tasks(), tasksDone, request.tasks().length);
-    return tasks.length == 0
-        ? Optional.empty()
-        : Optional.of(
-            new Request.Fetch(
-                request.stage(), tasks, request.selection(), sent, request.maxBytes()));
+    return ByteBuffer.wrap(answer, 0, length);
   }
 
-  private static void unpack(byte[] answer, LocalFile into, List<Block> blocks) {
-    ByteBuffer in = ByteBuffer.wrap(answer, 0, answer.length - TRAILER_BYTES);
+  /** Each names only the tasks that its answer reaches. */
+  private static List<Wanted> rest(Wanted first, ByteBuffer answer) {
+    Request.Fetch all = first.request;
+    int[] starts = new int[2 * answer.getInt()];
+    Arrays.setAll(starts, _ -> answer.getInt());
+    List<Wanted> rest = new ArrayList<>();
+    for (int at = 0; at < starts.length; at += 2) {
+      int end = at + 2 < starts.length ? starts[at + 2] + 1 : all.tasks().length;
+      int[] tasks = Arrays.copyOfRange(all.tasks(), starts[at], end);
+      var request =
+          new Request.Fetch(
+              all.stage(), tasks, all.selection(), starts[at + 1], all.maxBytes(), false);
+      rest.add(new Wanted(first.holder, request));
+    }
+    return rest;
+  }
+
+  private static void unpack(ByteBuffer in, LocalFile into, List<Block> blocks) {
     while (in.hasRemaining()) {
       int task = in.getInt();
       int section = in.getInt();
@@ -142,7 +165,8 @@ final class Transfer {
       long tag = in.getLong();
       int length = in.getInt();
       blocks.add(
-          new Block(task, section, first, last, tag, into.append(answer, in.position(), length)));
+          new Block(
+              task, section, first, last, tag, into.append(in.array(), in.position(), length)));
       in.position(in.position() + length);
     }
   }

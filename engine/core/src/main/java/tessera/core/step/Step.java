@@ -60,13 +60,6 @@ public interface Step {
     return new byte[0];
   }
 
-  /**
-   * A step that reports what did not fit in this one's report; see {@link Steps#continueReport}.
-   */
-  default Step continueReport(byte[] position) {
-    throw new IllegalStateException(getClass().getSimpleName() + " reports all at once");
-  }
-
   /** Combines two reports into one; commutative and associative. Called after {@link #finish}. */
   byte[] combine(byte[] report, byte[] other);
 

@@ -22,11 +22,6 @@ public interface Steps {
    */
   byte[] run(byte[] common, Map<Integer, byte[]> own);
 
-  /** More of the last step's report, from the position at which that said it was cut. */
-  default byte[] continueReport(byte[] position) {
-    throw new UnsupportedOperationException();
-  }
-
   /** Tells the user something about the input, as a {@code note} event. */
   default void note(String message) {}
 
@@ -65,11 +60,6 @@ public interface Steps {
       @Override
       public byte[] run(byte[] common, Map<Integer, byte[]> own) {
         return all.run(wrapper.apply(common), own);
-      }
-
-      @Override
-      public byte[] continueReport(byte[] position) {
-        return all.continueReport(position);
       }
 
       @Override

@@ -8,11 +8,11 @@ import java.util.Map;
 import java.util.Optional;
 import tessera.api.Codec;
 import tessera.api.Partitioner;
-import tessera.core.input.OwnedSplits;
 import tessera.core.input.Scan;
-import tessera.core.input.ScanStep;
 import tessera.core.input.Split;
+import tessera.core.input.SplitRead;
 import tessera.core.spi.InputRules;
+import tessera.core.stage.OwnedSplits;
 import tessera.core.step.InputTable.Loaded;
 
 /**
@@ -99,12 +99,12 @@ public final class EarlierLoad {
 
   /** Whether a split's checksum says anything. A read on HDFS or S3 takes none, and reports 0. */
   public static boolean isTaken(long checksum) {
-    return checksum != 0 && checksum != ScanStep.UNKNOWN_CHECKSUM;
+    return checksum != 0 && checksum != SplitRead.UNKNOWN_CHECKSUM;
   }
 
   /** The fingerprint of splits that are known to be unchanged, and have no recorded checksums. */
   public static Scan.Fingerprint withoutChecksums(long splitBytes, List<Split> splits) {
-    long[] unknown = splits.stream().mapToLong(_ -> ScanStep.UNKNOWN_CHECKSUM).toArray();
+    long[] unknown = splits.stream().mapToLong(_ -> SplitRead.UNKNOWN_CHECKSUM).toArray();
     return new Scan.Fingerprint(splitBytes, Scan.hashOfFiles(splits), unknown);
   }
 

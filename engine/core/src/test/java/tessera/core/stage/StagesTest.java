@@ -18,8 +18,8 @@ import org.junit.jupiter.api.Test;
 import tessera.core.input.BadRecords;
 import tessera.core.input.LocalFiles;
 import tessera.core.input.Scan;
-import tessera.core.input.ScanStep;
 import tessera.core.input.Split;
+import tessera.core.input.SplitRead;
 import tessera.core.spi.LocalDisk;
 import tessera.core.step.Aborted;
 import tessera.protocol.Frames;
@@ -257,7 +257,7 @@ class StagesTest {
           "scan",
           (_, _) ->
               ScanStage.work(
-                  _ -> _ -> new ScanStep.Outcome(checksum[0], BadRecords.NONE, new byte[0])));
+                  _ -> _ -> new SplitRead.Outcome(checksum[0], BadRecords.NONE, new byte[0])));
     }
     Scan.Source source = _ -> List.of(List.of(new Split("file", 0, 9, 9, "1", List.of())));
     ScanStage.first(epoch(workers.subList(0, 1)), "scan", new byte[0], source).read();
@@ -354,7 +354,7 @@ class StagesTest {
   }
 
   /** Keeps no block on the heap, and counts its open files. */
-  private static final class MemoryDisk implements LocalDisk {
+  static final class MemoryDisk implements LocalDisk {
     final AtomicInteger open = new AtomicInteger();
 
     @Override

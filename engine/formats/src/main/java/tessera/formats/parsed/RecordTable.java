@@ -16,16 +16,16 @@ import tessera.api.FileInput;
 import tessera.api.Records;
 import tessera.core.input.LocalFile;
 import tessera.core.input.LocalFiles;
-import tessera.core.input.OwnedSplits;
-import tessera.core.input.OwnedSplits.Layout;
-import tessera.core.input.OwnedSplits.Read;
 import tessera.core.input.Scan;
-import tessera.core.input.ScanStep;
 import tessera.core.input.Split;
+import tessera.core.input.SplitRead;
 import tessera.core.kernel.InputEstimate;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.view.KernelRun;
 import tessera.core.spi.FileStore;
+import tessera.core.stage.OwnedSplits;
+import tessera.core.stage.OwnedSplits.Layout;
+import tessera.core.stage.OwnedSplits.Read;
 import tessera.core.step.Step;
 import tessera.core.step.Steps;
 import tessera.core.step.TaskThread;
@@ -61,14 +61,14 @@ public final class RecordTable<T> implements KernelInput {
   private final LocalFiles localFiles;
 
   // On a worker.
-  private final OwnedSplits<Optional<EncodedRecords<T>>> splits = new OwnedSplits<>();
+  private final OwnedSplits<Optional<EncodedRecords<T>>> splits;
   private volatile @Nullable LocalFile cache;
-  private volatile long hashOfFiles;
 
   public RecordTable(Records<T> records, FileStore store, LocalFiles localFiles) {
     this.records = records;
     this.localFiles = localFiles;
     files = new RecordFiles(store);
+    splits = new OwnedSplits<>(localFiles, new Cached());
   }
 
   @Override
@@ -96,16 +96,16 @@ public final class RecordTable<T> implements KernelInput {
     }
     int[] partitions = scan.assignToPartitions(steps.placement());
     byte[] hash = Wire.encode(Long.class, Scan.hashOfFiles(scan.splits()));
-    Scan.Result read = OwnedSplits.load(steps, scan, partitions, hash);
+    OwnedSplits.Settled read = OwnedSplits.load(steps, scan, partitions, hash);
 
     Map<String, Long> counts = sizesOf(scan.splits());
     if (records.source().codec().isPresent() || input().maxBadRecords() > 0) {
       counts.put(
           "records",
-          read.splits().stream().mapToLong(split -> Wire.decode(Long.class, split.report())).sum());
-      counts.put("bad_records", scan.badRecords().count());
+          read.reports().stream().mapToLong(report -> Wire.decode(Long.class, report)).sum());
+      counts.put("bad_records", read.badRecords());
     }
-    return new Loaded(counts, new Layout(scan.fingerprint(), partitions, hash).encode());
+    return new Loaded(counts, read.layout().encode());
   }
 
   /** From a sample of the records. */
@@ -143,11 +143,24 @@ public final class RecordTable<T> implements KernelInput {
 
   @Override
   public Step step(Placement placement, int worker, byte[] common, byte[] own) {
-    hashOfFiles = Wire.decode(Long.class, OwnedSplits.descriptionIn(common));
-    LocalFile file =
-        Objects.requireNonNullElseGet(cache, () -> createCache(localFiles, placement, worker));
-    cache = file;
-    return splits.step(worker, common, own, (task, thread) -> loadSplit(task, thread, file));
+    return splits.step(placement, worker, common, own);
+  }
+
+  private final class Cached implements OwnedSplits.Table<Optional<EncodedRecords<T>>> {
+    @Override
+    public OwnedSplits.Reader<Optional<EncodedRecords<T>>> reader(
+        byte[] description, Placement placement, int worker) {
+      LocalFile file =
+          Objects.requireNonNullElseGet(cache, () -> createCache(localFiles, placement, worker));
+      cache = file;
+      return (task, thread) -> loadSplit(task, thread, file);
+    }
+
+    @Override
+    public void clear() {
+      Optional.ofNullable(cache).ifPresent(LocalFile::close);
+      cache = null;
+    }
   }
 
   static LocalFile createCache(LocalFiles files, Placement placement, int worker) {
@@ -161,18 +174,18 @@ public final class RecordTable<T> implements KernelInput {
   }
 
   private Read<Optional<EncodedRecords<T>>> loadSplit(
-      ScanStep.Task task, TaskThread thread, LocalFile file) throws IOException {
+      SplitRead task, TaskThread thread, LocalFile file) throws IOException {
     Optional<EncodedRecords<T>> kept =
         records.source().codec().map(codec -> new EncodedRecords<>(codec, file));
     if (kept.isEmpty() && !(task.isFirstRead() && input().maxBadRecords() > 0)) {
-      return Read.deferred(kept);
+      return Read.deferred(kept, task);
     }
     long[] count = {0};
     Consumer<T> keep = kept.isPresent() ? kept.get()::add : _ -> {};
     RecordFiles.Result result = parse(task.split(), thread, keep.andThen(_ -> count[0]++));
     kept.ifPresent(EncodedRecords::finish);
     byte[] report = Wire.encode(Long.class, count[0]);
-    return new Read<>(kept, new ScanStep.Outcome(result.checksum(), result.badRecords(), report));
+    return new Read<>(kept, new SplitRead.Outcome(result.checksum(), result.badRecords(), report));
   }
 
   private RecordFiles.Result parse(Split split, TaskThread thread, Consumer<? super T> visitor)
@@ -209,7 +222,7 @@ public final class RecordTable<T> implements KernelInput {
 
   private void parseAll(TaskThread thread, Consumer<Object> visitor) throws IOException {
     List<Split> all = files.split(input(), Long.MAX_VALUE);
-    if (Scan.hashOfFiles(all) != hashOfFiles) {
+    if (Scan.hashOfFiles(all) != Wire.decode(Long.class, splits.description())) {
       throw Scan.changed(input().name());
     }
     for (Split split : all) {

@@ -12,7 +12,7 @@ import java.util.zip.CRC32C;
 import tessera.api.BadRecordException;
 import tessera.core.input.BadRecords;
 import tessera.core.input.Scan;
-import tessera.core.input.ScanStep;
+import tessera.core.input.SplitRead;
 import tessera.core.spi.FileStore;
 import tessera.core.step.TaskThread;
 import tessera.formats.records.RecordBatch;
@@ -46,7 +46,7 @@ final class PartitionReader {
    * Reads up to the partition's first flaw, which is reported, so that the driver can name the
    * earliest.
    */
-  ScanStep.Outcome read() throws IOException {
+  SplitRead.Outcome read() throws IOException {
     long fileFirst = 0;
     for (PointFile file : input.files()) {
       long from = Math.max(0, partition.first - fileFirst);
@@ -63,7 +63,7 @@ final class PartitionReader {
       fileFirst += file.count();
     }
     partition.finish();
-    return new ScanStep.Outcome((int) checksum.getValue(), BadRecords.NONE, flaw.getBytes(UTF_8));
+    return new SplitRead.Outcome((int) checksum.getValue(), BadRecords.NONE, flaw.getBytes(UTF_8));
   }
 
   private void readFixedSize(PointFile file, long from, long to) throws IOException {

@@ -1,5 +1,6 @@
 package tessera.formats.vectors;
 
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tessera.core.input.LocalFile;
 import tessera.core.input.LocalFiles;
@@ -37,5 +38,10 @@ final class PointCache {
     localFiles.requireRoom(owned * shape.bytesEach() - Math.max(room, heldBytes));
     MemoryCheck.require(placement, worker, stateBytes);
     return new Room(file, owned * shape.bytesEach() <= room);
+  }
+
+  void clear() {
+    Optional.ofNullable(cache).ifPresent(LocalFile::close);
+    cache = null;
   }
 }

@@ -7,14 +7,14 @@ import java.util.Optional;
 import tessera.api.BadInputException;
 import tessera.api.Points;
 import tessera.core.input.LocalFiles;
-import tessera.core.input.OwnedSplits;
-import tessera.core.input.OwnedSplits.Layout;
 import tessera.core.input.Scan;
 import tessera.core.input.Split;
 import tessera.core.kernel.InputEstimate;
 import tessera.core.kernel.KernelInput;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.InputRules;
+import tessera.core.stage.OwnedSplits;
+import tessera.core.stage.OwnedSplits.Layout;
 import tessera.core.step.Step;
 import tessera.core.step.Steps;
 import tessera.core.step.TaskThread;
@@ -34,13 +34,14 @@ public final class PointTable implements KernelInput {
   private final FileStore store;
 
   // On a worker.
-  private final OwnedSplits<PointPartition> runs = new OwnedSplits<>();
+  private final OwnedSplits<PointPartition> runs;
   private final PointCache cache;
 
   public PointTable(Points points, FileStore store, LocalFiles localFiles) {
     this.points = points;
     this.store = store;
     cache = new PointCache(localFiles);
+    runs = new OwnedSplits<>(localFiles, new Cached());
   }
 
   /** From the files' headers and footers. */
@@ -98,27 +99,36 @@ public final class PointTable implements KernelInput {
     Scan scan = Scan.list(_ -> List.of(all), steps.placement());
     int[] partitions = scan.matchToPartitions(steps.placement());
     byte[] description = Wire.encode(PointFiles.class, input);
-    for (Scan.SplitResult run : OwnedSplits.load(steps, scan, partitions, description).splits()) {
-      if (run.report().length > 0) {
-        throw new BadInputException(new String(run.report(), StandardCharsets.UTF_8));
+    OwnedSplits.Settled read = OwnedSplits.load(steps, scan, partitions, description);
+    for (byte[] flaw : read.reports()) {
+      if (flaw.length > 0) {
+        throw new BadInputException(new String(flaw, StandardCharsets.UTF_8));
       }
     }
-    return new Loaded(
-        input.counts(), new Layout(scan.fingerprint(), partitions, description).encode());
+    return new Loaded(input.counts(), read.layout().encode());
   }
 
   @Override
   public Step step(Placement placement, int worker, byte[] common, byte[] own) {
-    PointFiles input = Wire.decode(PointFiles.class, OwnedSplits.descriptionIn(common));
-    PointCache.Room room = cache.reserve(placement, worker, input.count(), input, bytes());
-    return runs.step(
-        worker,
-        common,
-        own,
-        (task, thread) -> {
-          PointPartition run =
-              new PointPartition(input, task.split(), room.file(), room.fitsOnHeap());
-          return new OwnedSplits.Read<>(run, new PartitionReader(store, input, run, thread).read());
-        });
+    return runs.step(placement, worker, common, own);
+  }
+
+  private final class Cached implements OwnedSplits.Table<PointPartition> {
+    @Override
+    public OwnedSplits.Reader<PointPartition> reader(
+        byte[] description, Placement placement, int worker) {
+      PointFiles input = Wire.decode(PointFiles.class, description);
+      PointCache.Room room = cache.reserve(placement, worker, input.count(), input, bytes());
+      return (task, thread) -> {
+        PointPartition run =
+            new PointPartition(input, task.split(), room.file(), room.fitsOnHeap());
+        return new OwnedSplits.Read<>(run, new PartitionReader(store, input, run, thread).read());
+      };
+    }
+
+    @Override
+    public void clear() {
+      cache.clear();
+    }
   }
 }

@@ -45,9 +45,12 @@ public final class GraphBuilder {
   /** Every epoch begins with this. It deletes what is not worth keeping without the others. */
   public void keepOnly(IntPredicate partitions) {
     graph.keepOnly(partitions);
-    List<GroupBuilder> lost = drafts.stream().filter(each -> !each.keepOnly(partitions)).toList();
-    lost.forEach(GroupBuilder::discard);
-    drafts.removeAll(lost);
+    for (GroupBuilder draft : List.copyOf(drafts)) {
+      if (!draft.keepOnly(partitions)) {
+        drafts.remove(draft);
+        draft.discard();
+      }
+    }
   }
 
   /** Those of these partitions that are in no group or draft. */

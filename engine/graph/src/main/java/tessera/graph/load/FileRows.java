@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import tessera.api.BadInputException;
 import tessera.core.input.Scan;
-import tessera.core.input.ScanStep;
+import tessera.core.input.SplitRead;
 import tessera.core.stage.ScanStage;
 import tessera.core.stage.Stage;
 import tessera.core.stage.StageRunner;
@@ -117,11 +117,11 @@ public final class FileRows implements RowSource {
   private ScanStage.Reader readerInto(RowWriter writer) {
     return new ScanStage.Reader() {
       @Override
-      public ScanStep.Outcome read(ScanStep.Task split) throws IOException {
+      public SplitRead.Outcome read(SplitRead split) throws IOException {
         writer.precedence(GraphFiles.precedenceOf(split.input()));
         ReadSummary summary = FileRows.this.read(split, writer);
         byte[] report = Wire.encode(ReadSummary.class, summary.withoutBadRecords());
-        return new ScanStep.Outcome(summary.checksum(), summary.badRecords(), report);
+        return new SplitRead.Outcome(summary.checksum(), summary.badRecords(), report);
       }
 
       @Override
@@ -145,7 +145,7 @@ public final class FileRows implements RowSource {
     }
   }
 
-  private ReadSummary read(ScanStep.Task task, RowWriter rows) throws IOException {
+  private ReadSummary read(SplitRead task, RowWriter rows) throws IOException {
     if (GraphFiles.isSaved(task.input())) {
       // Its checksum is its version, which is part of the scan's fingerprint.
       Consumer<RowBatch> check = this::requireUsableWeights;

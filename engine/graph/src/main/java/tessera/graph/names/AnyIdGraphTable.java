@@ -11,7 +11,7 @@ import tessera.api.FileInput;
 import tessera.core.input.BadRecords;
 import tessera.core.input.LocalFiles;
 import tessera.core.input.Scan;
-import tessera.core.input.ScanStep;
+import tessera.core.input.SplitRead;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.view.KernelRun;
 import tessera.core.spi.FileStore;
@@ -187,7 +187,7 @@ public final class AnyIdGraphTable implements KernelInput {
     return new TextIds(speller, edges.keysOf(run.partition()), run, listed);
   }
 
-  private ScanStep.Outcome readList(ScanStep.Task task, ChunkWriter writer, TaskThread thread)
+  private SplitRead.Outcome readList(SplitRead task, ChunkWriter writer, TaskThread thread)
       throws IOException {
     SortKeys sortKeys = new SortKeys();
     int checksum =
@@ -198,7 +198,7 @@ public final class AnyIdGraphTable implements KernelInput {
               writer.add(sortKeys.numbered(vertex, name, start, end));
             });
     // The graph's loader reads the same list, and counts its bad records.
-    return new ScanStep.Outcome(checksum, BadRecords.NONE, new byte[0]);
+    return new SplitRead.Outcome(checksum, BadRecords.NONE, new byte[0]);
   }
 
   /** The driver's work in one epoch. */

@@ -9,7 +9,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tessera.core.input.Scan;
-import tessera.core.input.ScanStep;
+import tessera.core.input.SplitRead;
 import tessera.core.stage.ScanStage;
 import tessera.core.stage.Stage;
 import tessera.core.stage.StageRunner;
@@ -26,7 +26,7 @@ final class NameScan implements Numbering.Source {
 
   /** Reads one split on a worker. Its report is empty, or an encoded {@link ReadSummary}. */
   interface Parser {
-    ScanStep.Outcome read(ScanStep.Task split, ChunkWriter writer, TaskThread thread)
+    SplitRead.Outcome read(SplitRead split, ChunkWriter writer, TaskThread thread)
         throws IOException;
   }
 
@@ -87,7 +87,7 @@ final class NameScan implements Numbering.Source {
                 ChunkWriter writer = new ChunkWriter(chunk, task, sizes, numbered);
                 return new ScanStage.Reader() {
                   @Override
-                  public ScanStep.Outcome read(ScanStep.Task split) throws IOException {
+                  public SplitRead.Outcome read(SplitRead split) throws IOException {
                     return parser.read(split, writer, task.thread());
                   }
 

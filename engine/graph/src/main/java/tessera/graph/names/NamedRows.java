@@ -8,8 +8,8 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.core.input.LocalFiles;
-import tessera.core.input.ScanStep;
 import tessera.core.input.Split;
+import tessera.core.input.SplitRead;
 import tessera.core.stage.Block;
 import tessera.core.stage.Stage;
 import tessera.core.stage.StageRunner;
@@ -141,7 +141,7 @@ final class NamedRows {
         .toList();
   }
 
-  private ScanStep.Outcome parse(ScanStep.Task task, ChunkWriter writer, TaskThread thread)
+  private SplitRead.Outcome parse(SplitRead task, ChunkWriter writer, TaskThread thread)
       throws IOException {
     Columns ofEdges = input.weighted() ? Columns.WEIGHTED_LINKS : Columns.LINKS;
     Columns columns = GraphFiles.columnsOf(task.input(), ofEdges);
@@ -158,7 +158,7 @@ final class NamedRows {
                   thread.checkAborted();
                   writer.add(edges, precedence);
                 });
-    return new ScanStep.Outcome(
+    return new SplitRead.Outcome(
         summary.checksum(),
         summary.badRecords(),
         Wire.encode(ReadSummary.class, summary.withoutBadRecords()));

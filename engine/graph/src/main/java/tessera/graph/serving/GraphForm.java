@@ -101,7 +101,7 @@ final class GraphForm implements SavedForm {
     GraphParser(FileStore files, LocalFiles localFiles) {
       GraphInput input = graph.input().under(files.rules()).toBeSaved();
       rules = files.rules();
-      earlierGraph = new EarlierGraph(graph.input(), files);
+      earlierGraph = new EarlierGraph(graph.input(), files, localFiles);
       table =
           GraphProvider.tableOf(
               new Graph(graph.index(), graph.name(), input, Graph.Reservation.NONE),
@@ -146,7 +146,7 @@ final class GraphForm implements SavedForm {
         throws IOException {
       byte[] command = Arrays.copyOfRange(common, 1, common.length);
       return common[0] == CHECK_STEP
-          ? earlierGraph.step(worker, command, own)
+          ? earlierGraph.step(placement, worker, command, own)
           : table.step(placement, worker, command, own);
     }
 

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Optional;
 import tessera.api.BadInputException;
 import tessera.core.input.LocalFiles;
-import tessera.core.input.OwnedSplits;
 import tessera.core.input.Scan;
 import tessera.core.input.Split;
 import tessera.core.job.Declarations;
@@ -16,6 +15,7 @@ import tessera.core.kernel.KernelInput;
 import tessera.core.saved.Parts;
 import tessera.core.saved.SavedForm;
 import tessera.core.spi.FileStore;
+import tessera.core.stage.OwnedSplits;
 import tessera.core.step.InputTable.Loaded;
 import tessera.core.step.Steps;
 import tessera.core.step.TaskThread;
@@ -55,12 +55,12 @@ final class ValueForm implements SavedForm {
 
   @Override
   public KernelInput table(Parts parts, LocalFiles localFiles) {
-    return new ValueTable(values, new SavedValues(parts));
+    return new ValueTable(values, new SavedValues(parts), localFiles);
   }
 
   @Override
   public Parser parser(FileStore files, LocalFiles localFiles) {
-    return new ValueParser(files);
+    return new ValueParser(files, localFiles);
   }
 
   private final class ValueParser implements Parser {
@@ -68,10 +68,10 @@ final class ValueForm implements SavedForm {
     private final EdgeReader reader;
     private final ValueTable table;
 
-    ValueParser(FileStore store) {
+    ValueParser(FileStore store, LocalFiles localFiles) {
       this.store = store;
       reader = Storage.links(store);
-      table = new ValueTable(values, reader);
+      table = new ValueTable(values, reader, localFiles);
     }
 
     @Override

@@ -9,11 +9,12 @@ import java.util.stream.IntStream;
 import tessera.api.Codec;
 import tessera.api.FileInput;
 import tessera.core.input.BadRecords;
-import tessera.core.input.OwnedSplits;
+import tessera.core.input.LocalFiles;
 import tessera.core.input.Scan;
-import tessera.core.input.ScanStep;
 import tessera.core.input.Split;
+import tessera.core.input.SplitRead;
 import tessera.core.spi.FileStore;
+import tessera.core.stage.OwnedSplits;
 import tessera.core.step.InputTable.Loaded;
 import tessera.core.step.Step;
 import tessera.core.step.Steps;
@@ -30,6 +31,7 @@ import tessera.graph.load.GraphFiles;
 import tessera.graph.saved.GraphManifest;
 import tessera.graph.saved.SavedGraph;
 import tessera.graph.values.ListedIds;
+import tessera.protocol.Placement;
 import tessera.protocol.Wire;
 
 /**
@@ -107,7 +109,11 @@ public final class EarlierGraph {
   private final FileStore store;
   private final List<Listing> checked = new ArrayList<>();
 
-  public EarlierGraph(GraphInput input, FileStore store) {
+  private final OwnedSplits<Boolean> splits;
+
+  public EarlierGraph(GraphInput input, FileStore store, LocalFiles files) {
+    splits =
+        new OwnedSplits<>(files, (command, _, _) -> reader(Wire.decode(Command.class, command)));
     this.input = input.under(store.rules());
     this.store = store;
   }
@@ -250,22 +256,19 @@ public final class EarlierGraph {
   }
 
   /** A worker's part in the check. */
-  public Step step(int worker, byte[] common, byte[] own) {
-    Command command = Wire.decode(Command.class, OwnedSplits.descriptionIn(common));
-    return new OwnedSplits<Boolean>()
-        .step(
-            worker,
-            common,
-            own,
-            (task, thread) -> {
-              int checksum = checksumOf(task, command, thread);
-              return new OwnedSplits.Read<>(
-                  true, new ScanStep.Outcome(checksum, BadRecords.NONE, new byte[0]));
-            });
+  public Step step(Placement placement, int worker, byte[] common, byte[] own) {
+    return splits.step(placement, worker, common, own);
   }
 
-  private int checksumOf(ScanStep.Task task, Command command, TaskThread thread)
-      throws IOException {
+  private OwnedSplits.Reader<Boolean> reader(Command command) {
+    return (task, thread) -> {
+      int checksum = checksumOf(task, command, thread);
+      return new OwnedSplits.Read<>(
+          true, new SplitRead.Outcome(checksum, BadRecords.NONE, new byte[0]));
+    };
+  }
+
+  private int checksumOf(SplitRead task, Command command, TaskThread thread) throws IOException {
     Split split = task.split();
     EdgeReader reader = readerOf(command.ungrouped);
     Columns ofEdges = input.weighted() ? Columns.WEIGHTED_LINKS : Columns.LINKS;

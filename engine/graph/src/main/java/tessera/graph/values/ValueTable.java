@@ -5,11 +5,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import tessera.api.DoubleTable;
-import tessera.core.input.OwnedSplits;
-import tessera.core.input.OwnedSplits.Layout;
+import tessera.core.input.LocalFiles;
 import tessera.core.input.Scan;
 import tessera.core.input.Split;
 import tessera.core.kernel.KernelInput;
+import tessera.core.stage.OwnedSplits;
+import tessera.core.stage.OwnedSplits.Layout;
 import tessera.core.step.Step;
 import tessera.core.step.Steps;
 import tessera.core.step.TaskThread;
@@ -27,9 +28,12 @@ import tessera.protocol.Placement;
 public final class ValueTable implements KernelInput {
   private final VertexValues values;
   private final EdgeReader source;
-  private final OwnedSplits<Split> splits = new OwnedSplits<>();
+  private final OwnedSplits<Split> splits;
 
-  public ValueTable(VertexValues values, EdgeReader source) {
+  public ValueTable(VertexValues values, EdgeReader source, LocalFiles files) {
+    splits =
+        new OwnedSplits<>(
+            files, (_, _, _) -> (read, _) -> OwnedSplits.Read.deferred(read.split(), read));
     this.values = values;
     this.source = source;
   }
@@ -101,15 +105,14 @@ public final class ValueTable implements KernelInput {
       return recorded.get();
     }
     Scan scan = Scan.list(files, steps.placement());
-    Layout layout =
-        new Layout(scan.fingerprint(), scan.assignToPartitions(steps.placement()), new byte[0]);
-    OwnedSplits.load(steps, scan, layout.partitions(), layout.description());
+    int[] partitions = scan.assignToPartitions(steps.placement());
+    Layout layout = OwnedSplits.load(steps, scan, partitions, new byte[0]).layout();
     return new Loaded(Map.of(), layout.encode());
   }
 
   @Override
   public Step step(Placement placement, int worker, byte[] common, byte[] own) {
-    return splits.step(worker, common, own, (task, _) -> OwnedSplits.Read.deferred(task.split()));
+    return splits.step(placement, worker, common, own);
   }
 
   @Override

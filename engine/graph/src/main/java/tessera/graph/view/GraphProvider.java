@@ -43,7 +43,7 @@ public final class GraphProvider implements InputProvider {
         yield Optional.of(
             tableOf(graph, input, environment.files(), localFiles, tableBytes, Optional::empty));
       }
-      case VertexValues values -> Optional.of(new ValueTable(values, source));
+      case VertexValues values -> Optional.of(new ValueTable(values, source, localFiles));
       default -> Optional.empty();
     };
   }

@@ -12,7 +12,6 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import tessera.core.input.ScanStep;
 import tessera.core.stage.Requests;
 import tessera.core.step.Aborted;
 import tessera.core.step.Step;
@@ -154,7 +153,7 @@ public final class FakeSteps implements Steps {
     @Override
     public CompletableFuture<byte[]> ask(int other, byte[] request) {
       Step step = steps.get(other);
-      boolean forTask = step instanceof ScanStep || Requests.isForTask(step, request);
+      boolean forTask = Requests.isForTask(step, request);
       byte[] answer = stealing || !forTask ? step.answer(request) : new byte[0];
       remoteBytes += forTask || other == worker ? 0 : answer.length;
       return CompletableFuture.completedFuture(answer);

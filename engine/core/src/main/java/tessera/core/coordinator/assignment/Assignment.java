@@ -37,7 +37,7 @@ public final class Assignment {
   /**
    * In even shares: a worker with more than this gives up partitions that it has begun to build.
    */
-  private static final double MAX_LOADING_SHARE = 1.15;
+  private static final double MAX_LOADING_SHARE = 1.5;
 
   private Assignment() {}
 
@@ -67,7 +67,8 @@ public final class Assignment {
     if (metadata.owners.get().isEmpty()) {
       return first(members, metadata.spec().partitions());
     } else if (metadata.inputs.get().isEmpty()) {
-      return whileLoading(metadata.owners.get().get(), members, metadata.spec().partitions());
+      return whileLoading(
+          metadata.owners.get().get(), members, moving, metadata.spec().partitions());
     }
     Owners before = metadata.owners.get().get();
     double[] sizes = sizes(metadata.inputs.get().get(), before.owners().length);
@@ -80,24 +81,39 @@ public final class Assignment {
   }
 
   /**
-   * For a first load that goes on. Survivors keep what they are building, unless the shares would
-   * be far from even. A job that has grown by half gets more partitions: those are built anew, from
-   * the rows that have been read.
+   * For a first load that goes on. Survivors keep what they are building. The load ends only once
+   * the lost partitions are built too, so those are spread as widely as they can be, and a newcomer
+   * gets no more of them than others. A job that has grown by half gets more partitions: those are
+   * built anew, from the rows that have been read.
+   *
+   * @param moving whether the last epoch ended by choice, so that newcomers take a full share
    */
-  static Owners whileLoading(Owners before, List<Member> members, int requestedPartitions) {
+  static Owners whileLoading(
+      Owners before, List<Member> members, boolean moving, int requestedPartitions) {
     Owners fresh = first(members, requestedPartitions);
     int partitions = before.owners().length;
     if (members.size() > before.members().size() && 2 * fresh.owners().length > 3 * partitions) {
       return fresh;
     }
-    double[] sizes = new double[partitions];
-    Arrays.fill(sizes, 1);
-    Owners kept = next(before, members, false, _ -> 1, sizes);
+    int[] owners = survivingOwners(before, members);
     int[] counts = new int[members.size()];
-    Arrays.stream(kept.owners()).forEach(owner -> counts[owner]++);
-    int most = Arrays.stream(counts).max().orElseThrow();
-    boolean even = most <= MAX_LOADING_SHARE * partitions / members.size();
-    return even ? kept : spread(before, members, _ -> 1);
+    Arrays.stream(owners).filter(owner -> owner >= 0).forEach(owner -> counts[owner]++);
+    int[] fewestFirst =
+        IntStream.range(0, counts.length)
+            .boxed()
+            .sorted(Comparator.comparingInt(each -> counts[each]))
+            .mapToInt(each -> each)
+            .toArray();
+    for (int partition = 0, turn = 0; partition < partitions; partition++) {
+      if (owners[partition] < 0) {
+        owners[partition] = fewestFirst[turn++ % counts.length];
+        counts[owners[partition]]++;
+      }
+    }
+    double most = Math.ceil(MAX_LOADING_SHARE * partitions / members.size());
+    return moving || Arrays.stream(counts).anyMatch(count -> count > most)
+        ? spread(before, members, _ -> 1)
+        : new Owners(members, owners, Math.max(before.mostWorkers(), members.size()));
   }
 
   /** Gives each member partitions in proportion to its weight, moving as few as it can. */

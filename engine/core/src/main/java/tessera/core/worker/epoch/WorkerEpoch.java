@@ -317,7 +317,7 @@ public final class WorkerEpoch {
       byte[] own = ownBytes(command);
       return switch (command.kind()) {
         case SEND_AHEAD -> Step.reporting(Boolean.class, true, Boolean::logicalAnd);
-        case CONTINUE_REPORT -> Objects.requireNonNull(loading).continueReport(command.common());
+
         case LOAD -> {
           Step step =
               inputs().get(command.input()).step(placement, context.self(), command.common(), own);
@@ -366,7 +366,7 @@ public final class WorkerEpoch {
       return Activity.of(
           switch (command.kind()) {
             case LOAD -> "loading " + inputs().get(command.input()).name();
-            case SEND_AHEAD, CONTINUE_REPORT -> "loading";
+            case SEND_AHEAD -> "loading";
             case SAVE_INPUT -> "saving its input";
             case RESTORE, FETCH_INPUT -> "restoring";
             case ROUND, QUIET_ROUND, SHARE -> "starting";
