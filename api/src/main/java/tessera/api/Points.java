@@ -8,12 +8,19 @@ import java.util.Optional;
  * float32 vectors of one length, numbered from 0 across the input's files in name order. Each
  * partition holds an equal run of them. Which run depends on where the files are stored.
  *
- * @param files {@code .fvecs}, {@code .npy} or Parquet files, or generated vectors. Their columns,
- *     in Parquet, are the id and the vector, or the vector alone
+ * @param files files of vectors, binary or of records, or generated vectors. The columns of records
+ *     are the id and the vector, or the vector alone
  * @param textIds whether ids that are integers in the files are written as text
+ * @param outputFormat an id that it cannot hold is a bad record. {@code BINARY} holds any
  */
-public record Points(int index, String name, FileInput files, boolean textIds)
+public record Points(
+    int index, String name, FileInput files, boolean textIds, Output.Format outputFormat)
     implements Input<Points.View> {
+  /** With ids that may be any. */
+  public Points(int index, String name, FileInput files, boolean textIds) {
+    this(index, name, files, textIds, Output.Format.BINARY);
+  }
+
   /** Adds vectors to a job's tables. */
   public static Points declare(Tables tables, String name, FileInput files) {
     return tables.input(index -> new Points(index, name, files, false));
@@ -21,11 +28,27 @@ public record Points(int index, String name, FileInput files, boolean textIds)
 
   /** Adds the vectors that {@code --input}, {@code --columns} and {@code --ids} describe. */
   public static Points declare(Tables tables, String name, Options options) {
+    return declare(tables, name, options, Output.Format.BINARY);
+  }
+
+  /**
+   * The same, for a job that writes their ids to this output. One that it cannot hold is a bad
+   * record.
+   */
+  public static Points declare(Tables tables, String name, Options options, Output output) {
+    return declare(
+        tables,
+        name,
+        options,
+        output.location().isEmpty() ? Output.Format.BINARY : output.format());
+  }
+
+  private static Points declare(Tables tables, String name, Options options, Output.Format format) {
     FileInput files = FileInput.from(options);
-    options.describe("--columns", "In Parquet, ID,VECTOR or the vector alone.");
+    options.describe("--columns", "ID,VECTOR or the vector alone, which is a list or FIRST..LAST.");
     options.describe("--ids", "How integer ids are written; as numbers by default.");
     boolean textIds = options.choice("--ids", "numbers", "text").equals(Optional.of("text"));
-    return tables.input(index -> new Points(index, name, files, textIds));
+    return tables.input(index -> new Points(index, name, files, textIds, format));
   }
 
   /** How many points were loaded; at least one. */

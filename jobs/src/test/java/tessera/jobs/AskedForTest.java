@@ -104,6 +104,26 @@ class AskedForTest {
     assertThatThrownBy(() -> rank("links --seeds sets")).hasMessageContaining("\"id [weight]\"");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "a, ' ', --header-line=after-comments",
+    "a.tsv, '\t', --header",
+    "a.csv, ',', --header",
+    "a, ' ', --rows"
+  })
+  void oneOddIdAmongManyIsFoundByEveryReader(String name, String gap, String option) {
+    String plain = "src dst\r\n".repeat(1500);
+    tester.file(
+        name,
+        (plain + "a 0123456789\rb\n" + plain + "caf\u00e9 b\n" + plain)
+            .replace(" ", gap)
+            .getBytes(ISO_8859_1));
+    assertThatThrownBy(() -> rank(name + " --ids text " + option))
+        .hasMessageContainingAll(":1501:", "line break");
+    assertThatThrownBy(() -> rank(name + " --ids text --output-format parquet " + option))
+        .hasMessageContainingAll(":3002:", "UTF-8");
+  }
+
   @Test
   void anIdThatTheOutputCannotHoldIsABadRecord() {
     tester

@@ -58,6 +58,28 @@ class KMeansTest {
   }
 
   @Test
+  void skippedVectorsLeaveTheOthersTheirNumbers(JobTester tester) {
+    tester
+        .file("in/a.csv", "0\n1,1\nx\n2\n")
+        .file("in/b.fvecs", onALine(Double.NaN, 90))
+        .file("start", onALine(3, 80));
+    JobResult result = run(tester.crashRuns(2), "--input in --centroids start --max-bad-records 3");
+    assertThat(result.lines()).containsExactly("0 0", "3 0", "5 1");
+    assertThat(result.file("centroids.fvecs")).isEqualTo(onALine(1, 90));
+    assertThatThrownBy(() -> run(tester, "--input in --centroids start --max-bad-records 2"))
+        .hasMessageContaining("has 3 bad records");
+  }
+
+  @Test
+  void anIdThatTheOutputCannotHoldIsFoundAtLoad(JobTester tester) {
+    tester.file("a.csv", "a,1,2\n\"b\nc\",3,4\n").crashRuns(0);
+    assertThatThrownBy(() -> run(tester, "--input a.csv --k 1"))
+        .hasMessageContainingAll("a.csv:2", "line break");
+    assertThat(run(tester, "--input a.csv --k 1 --max-bad-records 1").lines())
+        .containsExactly("a 0");
+  }
+
+  @Test
   void itWarnsOnlyIfItMissesAToleranceThatWasGiven(JobTester tester) {
     tester.file("vectors", onALine(0, 2, 4)).file("start", onALine(3, 1)).crashRuns(0);
     String input = "--input vectors --centroids start ";

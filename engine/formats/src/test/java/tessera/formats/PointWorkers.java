@@ -12,13 +12,11 @@ import tessera.formats.vectors.PointTable;
 /** Some workers' tables of points. */
 final class PointWorkers extends InlineWorkers<PointTable> {
   PointWorkers(String location, int workers) {
-    super(
-        () ->
-            new PointTable(
-                new Points(0, "vectors", FileInput.of(location), false),
-                Storage.files(),
-                localFiles()),
-        workers);
+    this(new Points(0, "vectors", FileInput.of(location), false), workers);
+  }
+
+  PointWorkers(Points points, int workers) {
+    super(() -> new PointTable(points, Storage.files(), localFiles()), workers);
   }
 
   /** Every point, at the place of its number. */

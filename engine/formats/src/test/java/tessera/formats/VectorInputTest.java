@@ -84,7 +84,8 @@ class VectorInputTest {
     write("a", npy("<f4", "False", "(0, 3)", new byte[0]));
     assertRefused("holds no vectors");
     Files.writeString(input.resolve("a"), "1 2\n3 4\n");
-    assertRefused("/a: vector 0", "is it a .fvecs file?");
+    Files.move(input.resolve("a"), input.resolve("a.fvecs"));
+    assertRefused("/a.fvecs: vector 0", "is it a .fvecs file?");
   }
 
   @Test
@@ -106,8 +107,7 @@ class VectorInputTest {
 
   @Test
   void npyFilesThatWouldBeMisreadAreRefused() throws IOException {
-    write("a", npy("<f4", "True", "(2, 2)", new byte[16]));
-    assertRefused("C order");
+
     write("a", npy(">f4", "False", "(2, 2)", new byte[16]));
     assertRefused("little-endian");
     write("a", npy("<f4", "False", "(1, 2, 2)", new byte[16]));

@@ -29,7 +29,7 @@ import tessera.api.Tables;
 public final class KMeans implements Job {
   @Override
   public Program declare(Tables tables, Options options) {
-    Points points = Points.declare(tables, "vectors", options);
+    Points points = Points.declare(tables, "vectors", options, tables.output());
     Start start = start(tables, options, points);
     options.describe("--iterations", "How many rounds at most.");
     // Above 0, saves the last rounds, in which centroids hardly move; that gain was not measured.

@@ -451,6 +451,7 @@ abstract sealed class EdgeRecords implements RecordSink {
       if (batch.isFirstLine(record) && looksLikeHeader(batch, record)) {
         throw new BadRecordException("an edge (to read this line as one, add --columns 0,1)");
       }
+      edges.printable = batch.isPrintable();
       edges.setSource(batch.bytes(), batch.column(0).starts[record], batch.column(0).ends[record]);
     }
 

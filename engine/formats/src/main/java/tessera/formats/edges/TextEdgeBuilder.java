@@ -23,6 +23,10 @@ final class TextEdgeBuilder {
   private final ByteSlice given = new ByteSlice();
   private byte[] groups = new byte[RecordBatch.PADDING_BYTES];
   private int usedBytes;
+
+  /** Whether the ids that are given are known to be printable ASCII, which any output holds. */
+  boolean printable;
+
   private int count;
   private int sourceStart;
   private int sourceEnd;
@@ -102,7 +106,9 @@ final class TextEdgeBuilder {
   private void take(byte[] text, int start, int end) {
     checkLength(end - start);
     if (grouping == null) {
-      OutputLimits.require(outputFormat, text, start, end);
+      if (!printable) {
+        OutputLimits.require(outputFormat, text, start, end);
+      }
       idStart = start;
       idEnd = end;
       return;
@@ -115,7 +121,9 @@ final class TextEdgeBuilder {
       idEnd = sourceEnd;
       return;
     }
-    OutputLimits.require(outputFormat, group.array(), group.offset(), group.offset() + length);
+    if (!printable || group.array() != text) {
+      OutputLimits.require(outputFormat, group.array(), group.offset(), group.offset() + length);
+    }
     idStart = usedBytes;
     usedBytes += length;
     idEnd = usedBytes;

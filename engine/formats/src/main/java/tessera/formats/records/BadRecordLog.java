@@ -63,6 +63,10 @@ public final class BadRecordLog {
     }
   }
 
+  long count() {
+    return count;
+  }
+
   BadRecords result() {
     return new BadRecords(count, List.copyOf(examples));
   }

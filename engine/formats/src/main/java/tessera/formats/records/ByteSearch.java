@@ -38,6 +38,37 @@ public final class ByteSearch {
     }
   }
 
+  /** The first byte that is below the bound, or is not ASCII. */
+  static int indexOfBelowOrHigh(byte[] text, int from, int bound) {
+    for (int position = from; ; position += Long.BYTES) {
+      long found = belowOrHigh(Bytes.getLong(text, position), bound);
+      if (found != 0) {
+        return position + firstOf(found);
+      }
+    }
+  }
+
+  /**
+   * The first separator, quote or byte that is not printable ASCII. The word is eight separators.
+   */
+  static int indexOfCsvSyntaxOrOdd(byte[] text, int from, long separators) {
+    for (int position = from; ; position += Long.BYTES) {
+      long word = Bytes.getLong(text, position);
+      long found = below(word ^ separators, 1) | equalTo(word, '"') | belowOrHigh(word, ' ');
+      if (found != 0) {
+        return position + firstOf(found);
+      }
+    }
+  }
+
+  static long eightTimes(byte each) {
+    return ONES * each;
+  }
+
+  private static long belowOrHigh(long word, int bound) {
+    return ((word - ONES * bound) | word) & (ONES << 7);
+  }
+
   /** The first separator, quote or newline. */
   static int indexOfCsvSyntax(byte[] text, int from, byte separator, byte quote) {
     for (int position = from; ; position += Long.BYTES) {

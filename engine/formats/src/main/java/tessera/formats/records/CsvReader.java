@@ -44,6 +44,7 @@ final class CsvReader {
 
   private final TextWindow window;
   private final byte delimiter;
+  private final long delimiters;
   private final boolean quotes;
   private final boolean padded;
   private final int comment;
@@ -54,6 +55,7 @@ final class CsvReader {
 
   CsvReader(TextWindow window, TextDialect dialect, Split split) {
     delimiter = (byte) dialect.separator();
+    delimiters = ByteSearch.eightTimes(delimiter);
     quotes = dialect.quotes();
     padded = dialect.padded();
     comment = dialect.comment();
@@ -196,7 +198,7 @@ final class CsvReader {
             unescape(text, from + 1, to - 1, batch.bytes(), column.starts[record]);
       }
     }
-    batch.addLine(window.position(), copy, copy + length);
+    batch.addLine(window.position(), copy, copy + length, fields);
   }
 
   private int unescape(byte[] text, int from, int to, byte[] into, int offset) {
@@ -237,6 +239,7 @@ final class CsvReader {
 
   private int scanBuffered(byte[] text, int recordStart, int limit) {
     fields.count = 0;
+    fields.printable = true;
     if (text[recordStart] == comment) {
       // It is taken for an empty line.
       fields.add(recordStart, recordStart);
@@ -247,6 +250,7 @@ final class CsvReader {
       int separator;
       start = afterPadding(text, start);
       if (text[start] == '"' && quotes) {
+        fields.printable = false;
         end = start;
         do {
           end = nextQuote(text, end + 1, limit) + 1;
@@ -257,8 +261,13 @@ final class CsvReader {
         separator = afterPadding(text, end);
         separator += text[separator] == '\r' && text[separator + 1] == '\n' ? 1 : 0;
       } else {
-        separator =
-            ByteSearch.indexOfCsvSyntax(text, start, delimiter, quotes ? (byte) '"' : delimiter);
+        separator = ByteSearch.indexOfCsvSyntaxOrOdd(text, start, delimiters);
+        if (text[separator] != delimiter && text[separator] != '\n') {
+          fields.printable &= text[separator] == '\r' && text[separator + 1] == '\n';
+          separator =
+              ByteSearch.indexOfCsvSyntax(
+                  text, separator, delimiter, quotes ? (byte) '"' : delimiter);
+        }
         boolean crlf = text[separator] == '\n' && separator > start && text[separator - 1] == '\r';
         end = crlf ? separator - 1 : separator;
         while (padded && end > start && text[end - 1] == ' ') {

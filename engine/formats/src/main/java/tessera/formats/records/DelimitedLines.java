@@ -63,7 +63,7 @@ final class DelimitedLines implements LineParser {
               || (readsNullMarker
                   && FieldRanges.isNullMarker(text, column.starts[record], column.ends[record]));
     }
-    batch.addLine(base + start, start, next);
+    batch.addLine(base + start, start, next, fields);
     return next;
   }
 

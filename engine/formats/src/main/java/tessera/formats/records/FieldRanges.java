@@ -11,6 +11,12 @@ final class FieldRanges {
   int[] ends = new int[8];
   int count;
 
+  /**
+   * Whether the fields are surely printable ASCII. The search for their ends shows that for
+   * nothing.
+   */
+  boolean printable;
+
   void add(int start, int end) {
     if (count == starts.length) {
       starts = Arrays.copyOf(starts, 2 * count);
@@ -23,9 +29,13 @@ final class FieldRanges {
   /** Splits a line at runs of spaces and tabs, and returns where the next line begins. */
   int splitAtBlanks(byte[] text, int lineStart) {
     count = 0;
+    printable = true;
     int start = lineStart;
     for (int position = lineStart; ; position++) {
-      position = ByteSearch.indexOfSpaceOrControl(text, position);
+      position =
+          printable
+              ? ByteSearch.indexOfBelowOrHigh(text, position, ' ' + 1)
+              : ByteSearch.indexOfSpaceOrControl(text, position);
       byte found = text[position];
       if (found == ' '
           || found == '\t'
@@ -38,6 +48,8 @@ final class FieldRanges {
         if (found == '\n') {
           return start;
         }
+      } else {
+        printable = false;
       }
     }
   }
@@ -45,11 +57,14 @@ final class FieldRanges {
   /** Splits a line at each tab, so that a field may be empty or have spaces inside it. */
   int splitAtTabs(byte[] text, int lineStart, boolean trim) {
     count = 0;
-    int newline = ByteSearch.indexOf(text, lineStart, (byte) '\n');
-    int lineEnd = newline > lineStart && text[newline - 1] == '\r' ? newline - 1 : newline;
-    for (int start = lineStart; start <= lineEnd; ) {
-      int tab = Math.min(lineEnd, ByteSearch.indexOf(text, start, lineEnd, (byte) '\t'));
-      int end = tab;
+    printable = true;
+    for (int start = lineStart; ; ) {
+      int stop = ByteSearch.indexOfBelowOrHigh(text, start, ' ');
+      if (text[stop] != '\t' && text[stop] != '\n') {
+        printable &= text[stop] == '\r' && text[stop + 1] == '\n';
+        stop = ByteSearch.indexOfCsvSyntax(text, stop, (byte) '\t', (byte) '\t');
+      }
+      int end = text[stop] == '\n' && stop > start && text[stop - 1] == '\r' ? stop - 1 : stop;
       while (trim && start < end && text[start] == ' ') {
         start++;
       }
@@ -57,9 +72,11 @@ final class FieldRanges {
         end--;
       }
       add(start, end);
-      start = tab + 1;
+      if (text[stop] == '\n') {
+        return stop + 1;
+      }
+      start = stop + 1;
     }
-    return newline + 1;
   }
 
   /** Forgets empty fields at the end of a line that has more than so many. */

@@ -25,7 +25,7 @@ final class FormatDetection {
 
   private static final Pattern NOT_TEXT = Pattern.compile(CONTROL + "|\\xff{4}");
   private static final Pattern NAMED_VECTORS =
-      Pattern.compile("(?s).*\\.([fib]vecs|(f|u8|i8|i)bin)");
+      Pattern.compile("(?s).*\\.([fib]vecs|(f|f16|u8|i8|i)bin)");
   private static final int TEXT_SAMPLE_BYTES = 1 << 12;
 
   private record Unsupported(String description, Pattern magic, Pattern name) {

@@ -164,6 +164,8 @@ public final class RecordBatch {
   public boolean exploded;
 
   private boolean parquet;
+  private int fieldsOfFirst;
+  private boolean printable;
   private byte[] bytes = new byte[PADDING_BYTES];
   private int usedBytes;
   private int count;
@@ -176,6 +178,29 @@ public final class RecordBatch {
 
   public int count() {
     return count;
+  }
+
+  /** In text and CSV, how many fields the first record has, whether or not they were selected. */
+  public int fieldsOfFirst() {
+    return fieldsOfFirst;
+  }
+
+  /** Whether all the records' text is known to be printable ASCII, so that it needs no check. */
+  public boolean isPrintable() {
+    return printable;
+  }
+
+  /**
+   * Says whether the record at index {@link #count} is. A format says it of all records, or of
+   * none.
+   */
+  void notePrintable(boolean known) {
+    printable = known && (printable || count == 0);
+  }
+
+  /** How many of the split's records have been bad, up to the last that the sink has been given. */
+  public long rejectedSoFar() {
+    return log.count();
   }
 
   /** A column, by its place in the {@link Selection}. */
@@ -291,6 +316,13 @@ public final class RecordBatch {
   /** Has the ranges refer to a format's own buffer. Any in the batch must be in it too. */
   void borrow(byte[] text) {
     bytes = text;
+  }
+
+  /** As {@link #addLine(long, int, int)}, for a line of these fields. */
+  void addLine(long position, int start, int end, FieldRanges fields) {
+    fieldsOfFirst = count == 0 ? fields.count : fieldsOfFirst;
+    notePrintable(fields.printable);
+    addLine(position, start, end);
   }
 
   /** For formats: adds the line whose fields were put at index {@link #count}. */

@@ -24,6 +24,9 @@ final class TextRows {
   private int keyStart;
   private int keyEnd;
 
+  /** See {@link FieldRanges#printable}. It is of the current line, so far. */
+  private boolean printable;
+
   TextRows(
       TextWindow window,
       TextDialect dialect,
@@ -60,6 +63,7 @@ final class TextRows {
 
   private void readLine(long position) throws IOException {
     keyStart = keyEnd;
+    printable = separator == ' ' || separator == '\t';
     boolean keyIsMissing =
         (tabSeparated && window.buffer[window.cursor] == '\t')
             || (separator != ' ' && separator != '\t' && window.buffer[window.cursor] == separator);
@@ -137,10 +141,14 @@ final class TextRows {
       return endOfSeparatedField(text, start);
     }
     for (int end = start; end < window.filled; end++) {
-      end = ByteSearch.indexOfSpaceOrControl(text, end);
+      end =
+          printable
+              ? ByteSearch.indexOfBelowOrHigh(text, end, ' ' + 1)
+              : ByteSearch.indexOfSpaceOrControl(text, end);
       if (text[end] == ' ' || text[end] == '\n' || text[end] == '\t') {
         return Math.min(end, window.filled);
       }
+      printable &= text[end] == '\r' && text[end + 1] == '\n';
     }
     return window.filled;
   }
@@ -166,6 +174,7 @@ final class TextRows {
     batch.column(1).ends[batch.count()] = end;
     batch.column(0).missing[batch.count()] = isNull(keyStart, keyEnd);
     batch.column(1).missing[batch.count()] = isNull(start, end);
+    batch.notePrintable(printable);
     batch.markElement(continuesRow, start == end);
     batch.addLine(position, start, end);
   }

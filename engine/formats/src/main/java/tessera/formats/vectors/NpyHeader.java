@@ -11,13 +11,13 @@ import tessera.core.spi.FileStore;
 import tessera.formats.vectors.PointFile.Encoding;
 
 /** The header of a NumPy {@code .npy} file, of format 1 to 3, that holds a matrix. */
-record NpyHeader(Encoding encoding, long rows, long columns, long bytes) {
+record NpyHeader(Encoding encoding, long rows, long columns, long bytes, boolean byColumn) {
   static final String MAGIC = "\u0093NUMPY";
 
   private static final int LONGEST_BYTES = 1 << 16;
   private static final Pattern TYPE =
       Pattern.compile("['\"]descr['\"]\\s*:\\s*['\"]([^'\"]*)['\"]");
-  private static final Pattern ROW_MAJOR = Pattern.compile("['\"]fortran_order['\"]\\s*:\\s*False");
+  private static final Pattern BY_COLUMN = Pattern.compile("['\"]fortran_order['\"]\\s*:\\s*True");
   private static final Pattern MATRIX =
       Pattern.compile(
           "['\"]shape['\"]\\s*:\\s*\\(\\s*([0-9]{1,12})L?\\s*,\\s*([0-9]{1,12})L?\\s*,?\\s*\\)");
@@ -37,20 +37,27 @@ record NpyHeader(Encoding encoding, long rows, long columns, long bytes) {
     if (!shape.find()) {
       throw refusal(location, "two dimensions, with a vector in each row", "reshape(count, -1)");
     }
-    if (!ROW_MAJOR.matcher(fields).find()) {
-      throw refusal(location, "C order, not Fortran's", "copy(order='C')");
-    }
+
     Matcher type = TYPE.matcher(fields);
     Encoding encoding =
         switch (type.find() ? type.group(1) : "") {
           case "<f2" -> Encoding.NPY_FLOAT16;
           case "<f4" -> Encoding.NPY_FLOAT32;
           case "<f8" -> Encoding.NPY_FLOAT64;
-          default ->
-              throw refusal(location, "little-endian float16, float32 or float64", "astype('<f4')");
+          case "|i1" -> Encoding.INT8;
+          case "|u1", "|b1" -> Encoding.UINT8;
+          case "<i2" -> Encoding.INT16;
+          case "<u2" -> Encoding.UINT16;
+          case "<i4" -> Encoding.INT32;
+          case "<i8" -> Encoding.INT64;
+          default -> throw refusal(location, "little-endian floats or integers", "astype('<f4')");
         };
     return new NpyHeader(
-        encoding, Long.parseLong(shape.group(1)), Long.parseLong(shape.group(2)), start + length);
+        encoding,
+        Long.parseLong(shape.group(1)),
+        Long.parseLong(shape.group(2)),
+        start + length,
+        BY_COLUMN.matcher(fields).find());
   }
 
   private static BadInputException refusal(String location, String expected, String remedy) {

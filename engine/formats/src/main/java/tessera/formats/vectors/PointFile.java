@@ -1,18 +1,40 @@
 package tessera.formats.vectors;
 
 import java.util.List;
+import java.util.Optional;
+import tessera.api.FileInput;
 import tessera.core.input.Split;
 import tessera.core.spi.FileStore;
+import tessera.protocol.Since;
 
 /**
- * One file of vectors.
+ * One file of vectors, or one piece of it.
  *
  * @param count how many it holds; a truncated one counts, so that some partition reports it
- * @param headerBytes where the first vector starts, except in Parquet
- * @param columns in Parquet, the position of the ids if there are any, and then that of the vectors
+ * @param headerBytes where the first vector starts, if they are packed
+ * @param columns for {@link Encoding#PARQUET}, the position of the ids if there are any, and then
+ *     that of the vectors
+ * @param byColumn whether packed elements are in Fortran's order: the first of every vector, and so
+ *     on
+ * @param piece present if its vectors were counted by reading them. The count is then of the good
+ *     ones
  */
 public record PointFile(
-    FileStore.Entry entry, Encoding encoding, long count, long headerBytes, List<Integer> columns) {
+    FileStore.Entry entry,
+    Encoding encoding,
+    long count,
+    long headerBytes,
+    List<Integer> columns,
+    @Since(9) boolean byColumn,
+    @Since(9) Optional<Piece> piece) {
+
+  /**
+   * A range of a file: of its vectors if they are packed, and otherwise of its bytes.
+   *
+   * @param firstNumber how many vectors the input has before it, bad ones included
+   */
+  public record Piece(long start, long end, long firstNumber) {}
+
   /** How the vectors are stored. Numbers are little-endian. */
   public enum Encoding {
     /** An int32 dimension before each vector of float32s. */
@@ -20,19 +42,57 @@ public record PointFile(
     NPY_FLOAT16(0, Short.BYTES),
     NPY_FLOAT32(0, Float.BYTES),
     NPY_FLOAT64(0, Double.BYTES),
-    PARQUET(0, 0);
+    /** A column of lists. */
+    PARQUET(0, 0),
+    /** Any other {@link VectorColumns}, in any format of records. */
+    @Since(9)
+    RECORDS(0, 0),
+    @Since(9)
+    IVECS(Integer.BYTES, Integer.BYTES),
+    @Since(9)
+    BVECS(Integer.BYTES, 1),
+    @Since(9)
+    INT8(0, 1),
+    @Since(9)
+    UINT8(0, 1),
+    @Since(9)
+    INT16(0, Short.BYTES),
+    @Since(9)
+    UINT16(0, Short.BYTES),
+    @Since(9)
+    INT32(0, Integer.BYTES),
+    @Since(9)
+    INT64(0, Long.BYTES);
 
-    private final int prefixBytes;
-    private final int elementBytes;
+    final int prefixBytes;
+    final int elementBytes;
 
     Encoding(int prefixBytes, int elementBytes) {
       this.prefixBytes = prefixBytes;
       this.elementBytes = elementBytes;
     }
 
+    boolean isPacked() {
+      return elementBytes > 0;
+    }
+
     int recordBytes(int dimensions) {
       return prefixBytes + dimensions * elementBytes;
     }
+  }
+
+  /** A whole file, in C's order. */
+  public PointFile(
+      FileStore.Entry entry,
+      Encoding encoding,
+      long count,
+      long headerBytes,
+      List<Integer> columns) {
+    this(entry, encoding, count, headerBytes, columns, false, Optional.empty());
+  }
+
+  PointFile withPiece(Piece range, long good) {
+    return new PointFile(entry, encoding, good, headerBytes, columns, byColumn, Optional.of(range));
   }
 
   String location() {
@@ -41,5 +101,19 @@ public record PointFile(
 
   public static Split wholeOf(FileStore.Entry file) {
     return new Split(file.location(), 0, file.bytes(), file.bytes(), file.version(), List.of());
+  }
+
+  /** The records of this file or piece, to be read with an input's settings. */
+  Split splitIn(FileInput input) {
+    long start = piece.map(Piece::start).orElse(0L);
+    long end = piece.map(Piece::end).orElse(entry.bytes());
+    return new Split(
+        location(),
+        start,
+        end,
+        end - start,
+        entry.version(),
+        List.of(),
+        input.withLocations(List.of()));
   }
 }

@@ -5,7 +5,6 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import tessera.api.BadRecordException;
 import tessera.api.Output;
 import tessera.api.Row;
 import tessera.core.input.LocalFile;
@@ -37,9 +36,7 @@ final class PointIds {
   /** Takes the next id from the batch's first column. */
   void add(RecordBatch batch, int record) {
     RecordBatch.Column ids = batch.column(0);
-    if (ids.missing[record]) {
-      throw new BadRecordException("expected an id, found null");
-    } else if (type == Row.Type.TEXT) {
+    if (type == Row.Type.TEXT) {
       openText.write(batch.bytes(), ids.starts[record], ids.ends[record] - ids.starts[record]);
     }
     add(type == Row.Type.TEXT ? openText.length() : ids.integers[record]);
@@ -72,7 +69,8 @@ final class PointIds {
     add(type == Row.Type.TEXT ? openText.length() : in.readLong());
   }
 
-  private void add(long number) {
+  /** Takes an id that is a number. For text, it is where the id ends. */
+  void add(long number) {
     openNumbers[openIds++] = number;
     if (openIds == IDS_A_BLOCK) {
       closeBlock();

@@ -11,12 +11,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import tessera.api.BadRecordException;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Output;
 import tessera.api.Points;
 import tessera.core.input.LocalFile;
 import tessera.core.input.Split;
 import tessera.core.step.TaskThread;
+import tessera.formats.records.RecordBatch;
 
 /** One partition's points, packed end to end in blocks of a local file. Filled in order. */
 final class PointPartition {
@@ -39,10 +40,10 @@ final class PointPartition {
   private final int pointsPerBlock;
   private final LocalFile file;
   private final List<LocalFile.Block<float[]>> blocks = new ArrayList<>();
-  final Optional<PointIds> ids;
+  private final Optional<PointIds> ids;
 
   /** The block that is being filled. */
-  float[] open = NO_POINTS;
+  private float[] open = NO_POINTS;
 
   private int openFloats;
 
@@ -57,8 +58,19 @@ final class PointPartition {
         Math.max(1, (fitsOnHeap ? LARGE_BLOCK_FLOATS : SMALL_BLOCK_FLOATS) / dimensions);
   }
 
+  /** Adds the next point. If its file has no ids and the table has, it gets its number. */
+  void add(float[] vector, long number, @Nullable RecordBatch batch, int record) {
+    int offset = addPoint();
+    System.arraycopy(vector, 0, open, offset, dimensions);
+    if (ids.isPresent() && batch != null) {
+      ids.get().add(batch, record);
+    } else if (ids.isPresent()) {
+      ids.get().add(number);
+    }
+  }
+
   /** Makes room for the next point in the {@link #open} block, and returns its offset there. */
-  int addPoint() {
+  private int addPoint() {
     if (openFloats == open.length) {
       closeBlock();
       open =
@@ -66,17 +78,6 @@ final class PointPartition {
     }
     openFloats += dimensions;
     return openFloats - dimensions;
-  }
-
-  /** Rejects the last point if an element is not finite. */
-  void checkFinite() {
-    int offset = openFloats - dimensions;
-    for (int i = 0; i < dimensions; i++) {
-      if (!Float.isFinite(open[offset + i])) {
-        throw new BadRecordException(
-            "expected a finite number in element %d, found %s".formatted(i, open[offset + i]));
-      }
-    }
   }
 
   /** Called after the last point. */

@@ -2,7 +2,10 @@ package tessera.formats.vectors;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import tessera.api.BadInputException;
 import tessera.api.Points;
@@ -19,6 +22,7 @@ import tessera.core.step.Step;
 import tessera.core.step.Steps;
 import tessera.core.step.TaskThread;
 import tessera.core.table.OwnedTables;
+import tessera.formats.records.RecordFiles;
 import tessera.protocol.Placement;
 import tessera.protocol.Wire;
 
@@ -30,11 +34,16 @@ import tessera.protocol.Wire;
 public final class PointTable implements KernelInput {
   private static final int MAX_POINTS_IN_PARTITION = Integer.MAX_VALUE - 8;
 
+  // The first bytes of the commands.
+  private static final byte COUNT = 0;
+  private static final byte FILL = 1;
+
   private final Points points;
   private final FileStore store;
 
   // On a worker.
   private final OwnedSplits<PointPartition> runs;
+  private final OwnedSplits<Long> pieces;
   private final PointCache cache;
 
   public PointTable(Points points, FileStore store, LocalFiles localFiles) {
@@ -42,11 +51,23 @@ public final class PointTable implements KernelInput {
     this.store = store;
     cache = new PointCache(localFiles);
     runs = new OwnedSplits<>(localFiles, new Cached());
+    pieces = new OwnedSplits<>(localFiles, new PointCounter(store, points));
   }
 
   /** From the files' headers and footers. */
   public static InputEstimate estimate(Points points, FileStore store) throws IOException {
-    PointFiles all = PointFiles.describe(store, points, PointFiles.blocks(store, points));
+    List<Split> blocks = PointFiles.blocks(store, points);
+    PointFiles found = new PointSurvey(store, points, _ -> {}).describe(blocks);
+    List<PointFile> files = new ArrayList<>();
+    for (PointFile file : found.files()) {
+      long count =
+          file.count() == PointSurvey.UNCOUNTED
+              ? new RecordFiles(store)
+                  .estimateRecords(List.of(file.splitIn(points.files())), _ -> Optional.empty())
+              : file.count();
+      files.add(new PointFile(file.entry(), file.encoding(), count, 0, List.of()));
+    }
+    PointFiles all = new PointFiles(found.dimensions(), found.idType(), files);
     return new InputEstimate(all.counts(), all.count() * all.bytesEach(), 0, 0);
   }
 
@@ -85,11 +106,13 @@ public final class PointTable implements KernelInput {
         input.requireSameFiles(store, points);
       }
       List<Split> all = input.runs(points.location(), count, List.of());
-      OwnedSplits.reload(steps, _ -> List.of(all), layout, points.location());
+      OwnedSplits.reload(steps.tagged(FILL), _ -> List.of(all), layout, points.location());
       return recorded.get();
     }
     List<Split> blocks = PointFiles.blocks(store, points);
-    PointFiles input = PointFiles.describe(store, points, blocks);
+    PointFiles described = new PointSurvey(store, points, steps::note).describe(blocks);
+    PointCounter.Counted counted = PointCounter.count(steps.tagged(COUNT), points, described);
+    PointFiles input = counted.input();
     if (Math.ceilDiv(input.count(), count) > MAX_POINTS_IN_PARTITION) {
       throw new BadInputException(
           "%s: %d vectors are too many for %d partitions; raise --partitions"
@@ -99,18 +122,23 @@ public final class PointTable implements KernelInput {
     Scan scan = Scan.list(_ -> List.of(all), steps.placement());
     int[] partitions = scan.matchToPartitions(steps.placement());
     byte[] description = Wire.encode(PointFiles.class, input);
-    OwnedSplits.Settled read = OwnedSplits.load(steps, scan, partitions, description);
+    OwnedSplits.Settled read = OwnedSplits.load(steps.tagged(FILL), scan, partitions, description);
     for (byte[] flaw : read.reports()) {
       if (flaw.length > 0) {
         throw new BadInputException(new String(flaw, StandardCharsets.UTF_8));
       }
     }
-    return new Loaded(input.counts(), read.layout().encode());
+    Map<String, Long> counts = input.counts();
+    if (points.files().maxBadRecords() > 0) {
+      counts.put("bad_records", counted.badRecords());
+    }
+    return new Loaded(counts, read.layout().encode());
   }
 
   @Override
   public Step step(Placement placement, int worker, byte[] common, byte[] own) {
-    return runs.step(placement, worker, common, own);
+    OwnedSplits<?> splits = common[0] == COUNT ? pieces : runs;
+    return splits.step(placement, worker, Arrays.copyOfRange(common, 1, common.length), own);
   }
 
   private final class Cached implements OwnedSplits.Table<PointPartition> {
@@ -122,7 +150,8 @@ public final class PointTable implements KernelInput {
       return (task, thread) -> {
         PointPartition run =
             new PointPartition(input, task.split(), room.file(), room.fitsOnHeap());
-        return new OwnedSplits.Read<>(run, new PartitionReader(store, input, run, thread).read());
+        return new OwnedSplits.Read<>(
+            run, new PartitionReader(store, points, input, thread).fill(run));
       };
     }
 

@@ -214,7 +214,10 @@ public final class AnyIdGraphTable implements KernelInput {
       this.before = before;
       stages = GraphTable.stagesOf(steps.tagged(EDGES_STEP));
       recorded = before.map(loaded -> Wire.decode(Recorded.class, loaded.layout()));
-      files = before.isEmpty() ? filesOf(input).checkedAgainst(input, steps::note) : filesOf(input);
+      files =
+          before.isEmpty() && !stages.isResumed()
+              ? filesOf(input).checkedAgainst(input, steps::note)
+              : filesOf(input);
     }
 
     Loaded run() throws IOException {
