@@ -70,6 +70,8 @@ Left as it is: numbering one partition of hashed ids takes about 80 bytes a vert
 
 ## A death during the first scan
 
+This was replaced by [a load of tasks](load-as-tasks.md).
+
 Workers report which splits they have parsed, and the driver has only the others read (`ScanProgress`). The split size is that of the interrupted attempt. A worker whose
 splits overlap another's, because it missed an epoch, drops them all. Once the shuffle has begun, blocks are freed as they are sent, so a later fault still repeats the whole load. Text ids do not resume.
 

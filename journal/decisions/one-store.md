@@ -25,7 +25,7 @@ reported a table or a job as restored with one copy. `RestoreCopiesTest` shows t
 - **A restored checkpoint is not saved again.** Once the restore is done, the files that lost a copy or a stripe are repaired at once. After one death that is the files of one group of
   about six workers, where saving again wrote those of all. Striped files go to the least busy workers, so that no worker gets several. A checkpoint that is taken anyway still rewrites inherited files.
 - **The checkpoint after the last round is skipped** if the job has an output, has said how many rounds it expects, has an earlier checkpoint, and has worked since that one for less than
-  ten times as long as it took. So a death during the output costs at most ten checkpoints' time more than before, and every other run saves one.
+  ten times as long as it took. So a death during the output costs at most ten checkpoints' time more than before, and every other run saves one. This was [given up later](load-as-tasks.md#the-output).
 
 ## Options that we did not take
 

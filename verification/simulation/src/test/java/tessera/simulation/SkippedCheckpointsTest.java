@@ -32,7 +32,7 @@ import tessera.testkit.world.Latencies;
 import tessera.testkit.world.SeededRandom;
 import tessera.testkit.world.World;
 
-/** The checkpoints that a batch job does not take: after a restore, and after its last round. */
+/** A batch job takes no checkpoint after a restore, but takes one after its last round. */
 class SkippedCheckpointsTest {
   private static final long PATIENCE = 120 * SECOND;
 
@@ -88,9 +88,9 @@ class SkippedCheckpointsTest {
   }
 
   /** Recording takes as long as several rounds, so that no one slow round decides the outcome. */
-  @ParameterizedTest(name = "{0} rounds, saved every {1}: the last is saved: {2}")
-  @CsvSource({"6, 3, false", "3, 3, true", "400, 200, true"})
-  void lastRoundIsSavedOnlyIfMuchWorkIsAtRisk(int rounds, int every, boolean saved) {
+  @ParameterizedTest(name = "{0} rounds, saved every {1}")
+  @CsvSource({"6, 3", "7, 4", "3, 3", "400, 200"})
+  void deathAfterTheLastRoundRepeatsNoRound(int rounds, int every) {
     Latencies usual = Latencies.USUAL;
     Latencies slowRecording =
         new Latencies(
@@ -108,10 +108,14 @@ class SkippedCheckpointsTest {
       Submission job = submit(cluster, job(world, rounds, rounds, 2000, afterRound), every);
       job.onEvent(event -> recorded.compareAndSet(false, event.kind().equals("checkpoint")));
 
+      assertThat(world.eventQueue().runUntil(() -> roundsRun(job) == rounds, PATIENCE)).isTrue();
+      world.eventQueue().runFor(SECOND);
+      cluster.workers().getLast().kill();
       assertThat(world.eventQueue().runUntil(() -> job.state().stopped(), PATIENCE)).isTrue();
 
-      assertThat(savedRounds(job)).contains((long) every);
-      assertThat(savedRounds(job).contains((long) rounds)).isEqualTo(saved);
+      assertThat(savedRounds(job)).contains((long) every, (long) rounds);
+      assertThat(job.events()).anyMatch(event -> event.kind().equals("recovery"));
+      assertThat(roundsRun(job)).isEqualTo(rounds);
     }
   }
 
@@ -170,5 +174,9 @@ class SkippedCheckpointsTest {
         .filter(event -> event.kind().equals("checkpoint"))
         .map(event -> Long.parseLong(event.get("round").orElseThrow()))
         .toList();
+  }
+
+  private static long roundsRun(Submission job) {
+    return job.events().stream().filter(event -> event.kind().equals("round")).count();
   }
 }

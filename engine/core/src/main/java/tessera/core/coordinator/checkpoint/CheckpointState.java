@@ -64,9 +64,6 @@ public final class CheckpointState {
    */
   private static final int FACTOR_AFTER_RECOVERY = 2;
 
-  /** The last round is saved only if the work since the last checkpoint took this many of them. */
-  private static final int LAST_ROUND_FACTOR = 10;
-
   private record Begun(long id, long round, byte[] history) {}
 
   private final int every;
@@ -85,7 +82,6 @@ public final class CheckpointState {
   private long lastTookNanos;
   private int factor = USUAL_FACTOR;
   private boolean nextRoundIsDue;
-  private boolean hadFault;
 
   public CheckpointState(int every, Dataset dataset) {
     this.every = every;
@@ -154,17 +150,13 @@ public final class CheckpointState {
    */
   public void saveNextRound() {
     nextRoundIsDue = true;
-    hadFault = true;
   }
 
   /**
-   * Whether a checkpoint after the last round would be worth its cost. It would only compete with
-   * the output, and is used only if a fault comes during that.
+   * Whether the last round is saved, beside the output, so that a fault in that repeats no round.
    */
-  public boolean isWorthSavingLastRound(long nowNanos) {
-    return hadFault
-        || dataset.recorded().isEmpty()
-        || nowNanos - begunNanos > LAST_ROUND_FACTOR * lastTookNanos;
+  public boolean savesLastRound() {
+    return every != JobSpec.NEVER;
   }
 
   /**

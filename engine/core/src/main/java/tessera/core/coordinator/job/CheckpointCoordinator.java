@@ -133,9 +133,7 @@ final class CheckpointCoordinator implements Dataset.Owner {
   void reached(ConsistentCut cut, boolean numbered, boolean last) {
     currentCut = cut;
     unsaved = true;
-    maybeBegin(
-        state.isDue(cut.round(), numbered, now())
-            && (!last || state.isWorthSavingLastRound(now())));
+    maybeBegin(last ? state.savesLastRound() : state.isDue(cut.round(), numbered, now()));
   }
 
   /**

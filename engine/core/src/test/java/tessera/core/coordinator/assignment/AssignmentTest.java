@@ -23,6 +23,23 @@ class AssignmentTest {
   }
 
   @Test
+  void loadThatLosesAWorkerSpreadsOnlyItsPartitionsAlthoughANewcomerIsIdle() {
+    Owners before = Assignment.first(workers(0, 16), 0);
+    Owners after = Assignment.whileLoading(before, workers(1, 17), false, 0);
+
+    assertThat(moved(before, after)).isEqualTo(8);
+    assertThat(loads(after)).containsOnly(1, 8, 9);
+  }
+
+  @Test
+  void loadThatTakesNewcomersInEvensOutOrIfItHasGrownMuchGetsMorePartitions() {
+    Owners before = Assignment.first(workers(0, 6), 0);
+
+    assertThat(loads(Assignment.whileLoading(before, workers(0, 8), true, 0))).containsOnly(6);
+    assertThat(loads(Assignment.whileLoading(before, workers(0, 16), true, 0))).containsOnly(8);
+  }
+
+  @Test
   void afterARestartOfAllWorkersEachHasItsOwnPartitionsAgain() {
     Owners before = Assignment.first(workers(0, 5), 0);
     List<Member> restarted =
