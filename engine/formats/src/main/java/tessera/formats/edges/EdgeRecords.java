@@ -51,6 +51,8 @@ abstract sealed class EdgeRecords implements RecordSink {
   /** Whether the file is text whose lines hold only the usual columns, in the usual order. */
   boolean usualLayout;
 
+  boolean needsThirdField;
+
   /** Whether the format has lists and types of its own. */
   boolean isTyped;
 
@@ -109,6 +111,7 @@ abstract sealed class EdgeRecords implements RecordSink {
       filterColumns.add(IntStream.concat(IntStream.of(0, 1), own).toArray());
     }
     isTyped = schema.isTyped();
+    needsThirdField = selection.fewestFields() > 2;
     usualLayout =
         schema.format() == Schema.Format.TEXT
             && filterColumns.isEmpty()
@@ -435,9 +438,11 @@ abstract sealed class EdgeRecords implements RecordSink {
             "(?s)\\[]|\\{}|[\\[{](?![\\[{]\\w)([\"'].*|.*(,|://).*[\\]}]|[0-9]+[,\\]}])");
 
     private final TextEdgeBuilder edges;
+    private final EdgeReader.TextSink sink;
 
     TextIds(Split split, Columns kind, EdgeOptions options, EdgeReader.TextSink sink) {
       super(split, kind, options);
+      this.sink = sink;
       boolean written = kind.areEdges() || kind == Columns.VERTICES;
       edges =
           new TextEdgeBuilder(
@@ -472,6 +477,16 @@ abstract sealed class EdgeRecords implements RecordSink {
 
     private boolean isList(RecordBatch batch, int record) {
       return !rules.isEarlier() && !isTyped && LIST.matcher(textOf(batch, record, 1)).matches();
+    }
+
+    @Override
+    public LineParser inFrontOf(LineParser general, Separators separators, int comment) {
+      boolean plain = options.rows() || (usualLayout && !needsThirdField);
+      if (!plain || !kind.areEdges() || options.grouping().isPresent()) {
+        return general;
+      }
+      boolean spaces = separators == Separators.BLANKS || separators == Separators.TABS_IF_ANY;
+      return new PlainTextLines(options.rows(), spaces, comment, options.outputFormat(), general, sink);
     }
 
     @Override

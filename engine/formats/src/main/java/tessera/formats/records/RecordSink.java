@@ -133,6 +133,14 @@ public interface RecordSink {
   /** Takes the next records. The batch is valid only during the call. */
   void accept(RecordBatch batch);
 
+  /**
+   * After {@link #select}, for rows or fields between blanks: a parser that may take the plainest
+   * lines itself, and that leaves the others to the general one.
+   */
+  default LineParser inFrontOf(LineParser general, Separators separators, int comment) {
+    return general;
+  }
+
   /** After {@link #select}, for text: a parser of the sink's own, to use in place of batches. */
   default Optional<LineParser> lineParser(Separators separators, int comment, BadRecordLog log) {
     return Optional.empty();

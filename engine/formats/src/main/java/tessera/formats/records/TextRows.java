@@ -47,9 +47,28 @@ final class TextRows {
 
   /** Hands over the lines that begin before {@code end}. */
   void read(long end) throws IOException {
+    LineParser general = (_, start, limit, _) -> readWholeLines(start, limit);
+    LineParser wholeLines =
+        separator == ' ' || separator == '\t' ? sink.inFrontOf(general, RecordSink.Separators.BLANKS, comment) : general;
     while (window.position() < end && hasText()) {
       batch.borrow(window.buffer);
-      readLine(window.position());
+      if (window.cursor < window.limit) {
+        batch.flush();
+        window.parseHeldLines(end, wholeLines);
+      } else {
+        readLine(window.position());
+      }
+    }
+    batch.flush();
+  }
+
+  private void readWholeLines(int start, int limit) {
+    try {
+      for (window.cursor = start; window.cursor < limit; ) {
+        readLine(window.position());
+      }
+    } catch (IOException e) {
+      throw new AssertionError("lines that are in the buffer need no read", e);
     }
     batch.flush();
   }

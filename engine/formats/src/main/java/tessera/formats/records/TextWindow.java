@@ -69,11 +69,16 @@ final class TextWindow {
         rejectLongLine(log, LONGEST_LINE);
         continue;
       }
-      int last = end - base < limit ? endOfLine((int) (end - base - 1)) : limit;
-      parser.parse(buffer, cursor, last, base);
-      cursor = last;
+      parseHeldLines(end, parser);
     }
     parser.finish();
+  }
+
+  /** The same for those that are whole in the buffer. There must be one. */
+  void parseHeldLines(long end, LineParser parser) {
+    int last = end - base < limit ? endOfLine((int) (end - base - 1)) : limit;
+    parser.parse(buffer, cursor, last, base);
+    cursor = last;
   }
 
   boolean atEnd() throws IOException {
