@@ -175,7 +175,7 @@ class InputFormatsTest {
     ColumnFormat.Encoder rows =
         Storage.output().parquet().begin(file, List.of(type, type), List.of(), false);
     for (int i = 0; i < ids.length; i += 2) {
-      rows.add(new long[] {ids[i], ids[i + 1]}, new byte[2][0], 2);
+      rows.add(new long[] {ids[i], ids[i + 1]}, new byte[0], 2);
     }
     rows.finish();
     return file.toByteArray();

@@ -31,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.BadInputException;
 import tessera.api.Fields;
 import tessera.api.Row;
+import tessera.core.spi.ColumnFormat;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.parquet.ParquetResults;
 import tessera.formats.records.BatchFields;
@@ -204,8 +205,9 @@ class ParquetInputTest {
     var encoder =
         new ParquetResults()
             .begin(OutputStream.nullOutputStream(), List.of(Row.Type.TEXT), List.of(), false);
-    encoder.add(new long[1], new byte[][] {{(byte) 0xc3, (byte) 0xa9}}, 1);
-    assertThatThrownBy(() -> encoder.add(new long[1], new byte[][] {{'f', (byte) 0xe9}}, 1))
+    long[] range = {ColumnFormat.Encoder.range(0, 2)};
+    encoder.add(range, new byte[] {(byte) 0xc3, (byte) 0xa9}, 1);
+    assertThatThrownBy(() -> encoder.add(range, new byte[] {'f', (byte) 0xe9}, 1))
         .isInstanceOf(BadInputException.class)
         .hasMessageContaining("UTF-8");
   }

@@ -18,8 +18,15 @@ public interface ColumnFormat {
 
   /** One file being written. */
   interface Encoder {
-    /** Adds a row. Each field's value is at its index in one array; a double is given as bits. */
-    void add(long[] numbers, byte[][] texts, int fields) throws IOException;
+    /**
+     * Adds a row. A field's number is its value, the bits of a double, or for text a {@link #range}
+     * of the array.
+     */
+    void add(long[] numbers, byte[] text, int fields) throws IOException;
+
+    static long range(int start, int end) {
+      return (long) start << Integer.SIZE | end;
+    }
 
     /** Writes the rest of the file. */
     void finish() throws IOException;

@@ -7,6 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Row;
 import tessera.core.spi.ColumnFormat;
+import tessera.internal.ByteSink;
 
 /**
  * Writes a run of a graph's links as one file of columns: a record for each link, or each source.
@@ -20,7 +21,8 @@ final class EdgeColumns {
 
   // The record that is being filled: its source, and then its targets.
   private long[] ids = new long[2];
-  private byte[][] texts = new byte[2][];
+  private final ByteSink texts = new ByteSink(0);
+  private long source;
   private int fields;
 
   EdgeColumns(GraphRecipe recipe, boolean rows) {
@@ -41,9 +43,10 @@ final class EdgeColumns {
     for (long first = start; first < end; first += GeneratedGraph.BATCH_LINKS) {
       int count = graph.fill(first, end);
       for (int i = 0; i < count; i++) {
-        if (fields == 0 || !rows || graph.sources[i] != ids[0]) {
+        if (fields == 0 || !rows || graph.sources[i] != source) {
           endRecord(file);
-          add(graph.sources[i]);
+          source = graph.sources[i];
+          add(source);
         }
         add(graph.targets[i]);
       }
@@ -55,18 +58,19 @@ final class EdgeColumns {
   private void add(long id) {
     if (fields == ids.length) {
       ids = Arrays.copyOf(ids, 2 * fields);
-      texts = Arrays.copyOf(texts, ids.length);
     }
+    int start = texts.length();
     if (urls != null) {
-      texts[fields] = Arrays.copyOf(url, urls.append(id, url, 0));
+      texts.write(url, 0, urls.append(id, url, 0));
     }
-    ids[fields++] = id;
+    ids[fields++] = urls == null ? id : ColumnFormat.Encoder.range(start, texts.length());
   }
 
   private void endRecord(ColumnFormat.Encoder file) throws IOException {
     if (fields > 0) {
-      file.add(ids, texts, fields);
+      file.add(ids, texts.array(), fields);
     }
     fields = 0;
+    texts.clear();
   }
 }

@@ -1,13 +1,8 @@
 package tessera.formats.parquet;
 
 import com.github.luben.zstd.Zstd;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.CharsetDecoder;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import org.apache.parquet.bytes.BytesInput;
@@ -15,12 +10,12 @@ import org.apache.parquet.bytes.HeapByteBufferAllocator;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.ColumnWriteStore;
 import org.apache.parquet.column.ColumnWriter;
+import org.apache.parquet.column.Encoding;
 import org.apache.parquet.column.ParquetProperties;
 import org.apache.parquet.column.values.ValuesWriter;
 import org.apache.parquet.column.values.delta.DeltaBinaryPackingValuesWriterForInteger;
 import org.apache.parquet.column.values.delta.DeltaBinaryPackingValuesWriterForLong;
 import org.apache.parquet.column.values.factory.ValuesWriterFactory;
-import org.apache.parquet.column.values.plain.PlainValuesWriter;
 import org.apache.parquet.compression.CompressionCodecFactory.BytesInputCompressor;
 import org.apache.parquet.hadoop.ColumnChunkPageWriteStore;
 import org.apache.parquet.hadoop.ParquetFileWriter;
@@ -32,9 +27,13 @@ import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.parquet.schema.Type;
 import org.apache.parquet.schema.Types;
 import tessera.api.BadInputException;
+import tessera.api.BadRecordException;
+import tessera.api.Output;
 import tessera.api.Row;
 import tessera.core.spi.ColumnFormat;
+import tessera.formats.records.OutputLimits;
 import tessera.formats.records.Printable;
+import tessera.internal.ByteSink;
 
 /**
  * Results as Parquet, in the declared columns or else in {@code id}, {@code value}, {@code value2}
@@ -95,7 +94,7 @@ public final class ParquetResults implements ColumnFormat {
             .withPageRowCountLimit(Integer.MAX_VALUE)
             .withSizeStatisticsEnabled(false)
             .build();
-    private final CharsetDecoder utf8 = StandardCharsets.UTF_8.newDecoder();
+    private final ZstdPages compressor = new ZstdPages();
     private final MessageType schema;
     private final Row.Type[] types;
     private final ColumnWriter[] writers;
@@ -131,12 +130,12 @@ public final class ParquetResults implements ColumnFormat {
     }
 
     @Override
-    public void add(long[] numbers, byte[][] texts, int fields) throws IOException {
+    public void add(long[] numbers, byte[] text, int fields) throws IOException {
       for (int field = 0; field < scalars; field++) {
-        write(field, numbers[field], texts[field], 0, 0);
+        write(field, numbers[field], text, 0, 0);
       }
       for (int field = scalars; field < fields; field++) {
-        write(scalars, numbers[field], texts[field], field == scalars ? 0 : 1, 1);
+        write(scalars, numbers[field], text, field == scalars ? 0 : 1, 1);
       }
       if (fields < writers.length) {
         // An empty list.
@@ -160,26 +159,19 @@ public final class ParquetResults implements ColumnFormat {
         case INT64, UINT64 -> writer.write(number, repetition, definition);
         case INT32, UINT32 -> writer.write((int) number, repetition, definition);
         case DOUBLE -> writer.write(Double.longBitsToDouble(number), repetition, definition);
-        case TEXT ->
-            writer.write(Binary.fromConstantByteArray(validUtf8(text)), repetition, definition);
+        case TEXT -> writer.write(validUtf8(text, (int) (number >>> Integer.SIZE), (int) number), repetition, definition);
       }
     }
 
     /** Other readers refuse a whole column of strings if one is not UTF-8. */
-    private byte[] validUtf8(byte[] text) {
-      int allBits = 0;
-      for (byte each : text) {
-        allBits |= each;
-      }
+    private static Binary validUtf8(byte[] text, int start, int end) {
       try {
-        if (allBits < 0) {
-          utf8.decode(ByteBuffer.wrap(text));
-        }
-        return text;
-      } catch (CharacterCodingException _) {
+        OutputLimits.require(Output.Format.PARQUET, text, start, end);
+        return Binary.fromReusedByteArray(text, start, end - start);
+      } catch (BadRecordException _) {
         throw new BadInputException(
             "Parquet cannot hold %s, which is not valid UTF-8; write text or tsv"
-                .formatted(Printable.quoted(text, 0, text.length)));
+                .formatted(Printable.quoted(text, start, end)));
       }
     }
 
@@ -192,7 +184,7 @@ public final class ParquetResults implements ColumnFormat {
     private void beginRowGroup() {
       pages =
           new ColumnChunkPageWriteStore(
-              new ZstdPages(),
+              compressor,
               schema,
               properties.getAllocator(),
               properties.getColumnIndexTruncateLength());
@@ -227,18 +219,74 @@ public final class ParquetResults implements ColumnFormat {
             new DeltaBinaryPackingValuesWriterForLong(FIRST_BUFFER_BYTES, PAGE_BYTES, heap);
         case INT32 ->
             new DeltaBinaryPackingValuesWriterForInteger(FIRST_BUFFER_BYTES, PAGE_BYTES, heap);
-        default -> new PlainValuesWriter(FIRST_BUFFER_BYTES, PAGE_BYTES, heap);
+        default -> new PlainValues();
       };
     }
   }
 
-  /** Parquet's own compressors load much of Hadoop first. */
+  /** Strings and doubles in one array for all pages. Parquet's own writer makes several for each. */
+  private static final class PlainValues extends ValuesWriter {
+    private final ByteSink page = new ByteSink(0);
+
+    @Override
+    public void writeDouble(double value) {
+      page.writeLittleEndianLong(Double.doubleToLongBits(value));
+    }
+
+    @Override
+    public void writeBytes(Binary value) {
+      page.writeInt(Integer.reverseBytes(value.length()));
+      try {
+        value.writeTo((OutputStream) page);
+      } catch (IOException e) {
+        throw new AssertionError("writing to an array cannot fail", e);
+      }
+    }
+
+    @Override
+    public BytesInput getBytes() {
+      return BytesInput.from(page.array(), 0, page.length());
+    }
+
+    @Override
+    public Encoding getEncoding() {
+      return Encoding.PLAIN;
+    }
+
+    @Override
+    public void reset() {
+      page.clear();
+    }
+
+    @Override
+    public long getBufferedSize() {
+      return page.length();
+    }
+
+    @Override
+    public long getAllocatedSize() {
+      return page.array().length;
+    }
+
+    @Override
+    public String memUsageString(String prefix) {
+      return prefix + " " + getAllocatedSize();
+    }
+  }
+
+  /** Parquet's own compressors load much of Hadoop first. As theirs, a result lasts until the next. */
   private static final class ZstdPages implements BytesInputCompressor {
+    private final ByteSink plain = new ByteSink(0);
+    private final ByteSink packed = new ByteSink(0);
+
     @Override
     public BytesInput compress(BytesInput page) throws IOException {
-      ByteArrayOutputStream bytes = new ByteArrayOutputStream(Math.toIntExact(page.size()));
-      page.writeAllTo(bytes);
-      return BytesInput.from(Zstd.compress(bytes.toByteArray(), /* level= */ 1));
+      plain.clear();
+      page.writeAllTo(plain);
+      packed.clear();
+      packed.reserve((int) Zstd.compressBound(plain.length()));
+      long length = Zstd.compressByteArray(packed.array(), 0, packed.length(), plain.array(), 0, plain.length(), /* level= */ 1);
+      return BytesInput.from(packed.array(), 0, (int) length);
     }
 
     @Override

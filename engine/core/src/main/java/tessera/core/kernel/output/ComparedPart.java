@@ -161,14 +161,17 @@ public final class ComparedPart extends TypedLines implements Closeable {
     }
   }
 
+  /** Each word is mixed with its place and not with the words before, so they overlap in time. */
   private static long hash(byte[] text, int offset, int length) {
     long hash = length;
-    int at = offset;
-    for (; at <= offset + length - Long.BYTES; at += Long.BYTES) {
-      hash = Partitioner.mix(hash) + Bytes.getLong(text, at);
+    long place = 0;
+    int end = offset + length;
+    for (int at = offset; at < end - Long.BYTES; at += Long.BYTES) {
+      place += 0x9e3779b97f4a7c15L;
+      hash += Partitioner.mix(Bytes.getLong(text, at) ^ place);
     }
-    long rest = 0;
-    for (; at < offset + length; at++) {
+    long rest = length < Long.BYTES ? 0 : Bytes.getLong(text, end - Long.BYTES);
+    for (int at = offset; length < Long.BYTES && at < end; at++) {
       rest = rest << Byte.SIZE | Byte.toUnsignedLong(text[at]);
     }
     return Partitioner.mix(hash) + rest;

@@ -10,11 +10,10 @@ import tessera.api.Column;
 import tessera.api.Row;
 import tessera.core.spi.ColumnFormat;
 import tessera.core.spi.FileStore;
+import tessera.internal.ByteSink;
 
 /** A part in typed columns. Its first line decides what they are, apart from a declared list. */
 final class PartRows extends PartFile {
-  private static final byte[] NO_TEXT = {};
-
   private final ColumnFormat format;
   private final List<Column> declared;
 
@@ -23,14 +22,14 @@ final class PartRows extends PartFile {
 
   private final List<Row.Type> columns = new ArrayList<>();
   private long[] numbers = {};
-  private byte[][] texts = {};
+  private final ByteSink texts = new ByteSink(0);
   private int fields;
   private long rows;
 
   private ColumnFormat.@Nullable Encoder encoder;
 
   /** Made once, so that a row allocates nothing. */
-  private final Writing addRow = file -> encoder(file).add(numbers, texts, fields);
+  private final Writing addRow = file -> encoder(file).add(numbers, texts.array(), fields);
 
   PartRows(FileStore files, String location, ColumnFormat format, List<Column> declared) {
     super(files, location);
@@ -42,15 +41,16 @@ final class PartRows extends PartFile {
 
   @Override
   public void addNumber(Row.Type type, long bits) {
-    add(type, bits, NO_TEXT);
+    add(type, bits);
   }
 
   @Override
   public void addText(byte[] text, int offset, int length) {
-    add(Row.Type.TEXT, 0, Arrays.copyOfRange(text, offset, offset + length));
+    texts.write(text, offset, length);
+    add(Row.Type.TEXT, ColumnFormat.Encoder.range(texts.length() - length, texts.length()));
   }
 
-  private void add(Row.Type type, long number, byte[] text) {
+  private void add(Row.Type type, long number) {
     if (fields < listStart && rows == 0) {
       columns.add(type);
     } else if (fields < listStart && (fields == columns.size() || columns.get(fields) != type)) {
@@ -58,10 +58,8 @@ final class PartRows extends PartFile {
     }
     if (fields == numbers.length) {
       numbers = Arrays.copyOf(numbers, 2 * fields + 1);
-      texts = Arrays.copyOf(texts, numbers.length);
     }
-    numbers[fields] = number;
-    texts[fields++] = text;
+    numbers[fields++] = number;
   }
 
   @Override
@@ -71,6 +69,7 @@ final class PartRows extends PartFile {
     }
     rows++;
     write(addRow);
+    texts.clear();
     fields = 0;
   }
 
