@@ -225,6 +225,11 @@ public final class LocalFile implements AutoCloseable {
       return LocalFile.this;
     }
 
+    /** Whether it found no room in memory, or has had to leave it. */
+    public boolean isOnDisk() {
+      return position >= 0;
+    }
+
     /** Whether {@link #read} needs no buffer. */
     public boolean isOnHeap() {
       return onHeap != null;

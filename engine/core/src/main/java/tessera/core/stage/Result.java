@@ -113,6 +113,11 @@ public final class Result {
       }
     }
 
+    /** Whether the worker still had room in memory for the last block, if there is one. */
+    public boolean staysOnHeap() {
+      return blocks.isEmpty() || !blocks.getLast().bytes().isOnDisk();
+    }
+
     /** Tells this result from those that the task would make of other bytes in outside files. */
     void digest(long ofOutsideBytes) {
       digest = ofOutsideBytes;

@@ -10,8 +10,9 @@ import tessera.protocol.Placement;
  *
  * @param chunkBytes the memory that a thread fills before it writes a run
  * @param threads how many the workers had then
+ * @param oneMachine whether all of them were on one machine
  */
-record RunSizes(int chunkBytes, int threads) {
+record RunSizes(int chunkBytes, int threads, boolean oneMachine) {
   /** The threads' chunks take this share of the smallest heap together. */
   private static final int HEAP_SHARES = 5;
 
@@ -46,7 +47,8 @@ record RunSizes(int chunkBytes, int threads) {
     long room = placement.machines().stream().mapToLong(RunSizes::roomOf).min().orElseThrow();
     long wanted =
         Math.clamp((long) CHUNK_BYTES_PER_THREAD * threads, USUAL_CHUNK_BYTES, MAX_CHUNK_BYTES);
-    return new RunSizes((int) Math.min(room, wanted), threads);
+    long hosts = placement.machines().stream().map(Placement.Machine::host).distinct().count();
+    return new RunSizes((int) Math.min(room, wanted), threads, hosts == 1);
   }
 
   /** How many chunks a machine can fill at once, which is fewer if it is smaller than the first. */

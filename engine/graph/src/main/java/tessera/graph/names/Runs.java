@@ -18,8 +18,8 @@ import tessera.protocol.Wire;
  *
  * <pre>
  * section INDEXES    a {@link KeyIndex} for each run
- * section keysOf     its blocks of {@link FrontCoder} entries, compressed with zstd, each of which begins with a
- *                    whole key; the tag is the length of the entries
+ * section keysOf     its blocks of {@link FrontCoder} entries, each of which begins with a
+ *                    whole key; the tag is their length, and a shorter block is compressed with zstd
  * section usesOf     what refers to its keys by their positions, such as rows
  * </pre>
  */
@@ -77,8 +77,12 @@ final class Runs {
 
     private int read(Block block, byte[] entries) {
       int length = block.bytes().length();
-      stored = stored.length < length ? new byte[2 * length] : stored;
-      codec.decompress(block.bytes().read(stored), 0, length, entries);
+      if (length == block.tag()) {
+        block.bytes().copyTo(entries, 0);
+      } else {
+        stored = stored.length < length ? new byte[2 * length] : stored;
+        codec.decompress(block.bytes().read(stored), 0, length, entries);
+      }
       return (int) block.tag();
     }
   }
@@ -167,13 +171,20 @@ final class Runs {
       void flush() {
         thread.checkAborted();
         int length = pending.bytes.length();
-        if (length > 0) {
-          stored = stored.length < codec.bound(length) ? new byte[2 * codec.bound(length)] : stored;
-          int compressed = codec.compress(pending.bytes.array(), length, stored, 0);
-          output.add(keysOf(run), blocks, blocks, length, stored, 0, compressed);
-          blocks++;
-          pending.clear();
+        if (length == 0) {
+          return;
         }
+        byte[] entries = pending.bytes.array();
+        // Compressing halves the bytes, at a fifth of this stage's time. Memory does not repay that.
+        int shortened = sizes.oneMachine() && output.staysOnHeap() ? length : compress(entries, length);
+        output.add(keysOf(run), blocks, blocks, length, shortened < length ? stored : entries, 0, Math.min(shortened, length));
+        blocks++;
+        pending.clear();
+      }
+
+      private int compress(byte[] entries, int length) {
+        stored = stored.length < codec.bound(length) ? new byte[2 * codec.bound(length)] : stored;
+        return codec.compress(entries, length, stored, 0);
       }
     }
   }
