@@ -3,7 +3,10 @@ package tessera.formats;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import tessera.api.Output;
+import tessera.api.Row;
 import tessera.core.spi.ColumnFormat;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.LocalDisk;
@@ -15,10 +18,12 @@ import tessera.formats.edges.EdgeReader;
 import tessera.formats.local.UnlinkedFiles;
 import tessera.formats.optional.OptionalLibraries;
 import tessera.formats.records.RecordFiles;
+import tessera.formats.remote.InterruptibleCall;
 
 /** Makes the real implementations of the core's storage interfaces. */
 public final class Storage {
   private static final FileStore FILES = new FilesByScheme();
+  private static final AtomicBoolean PARQUET_PREPARED = new AtomicBoolean();
 
   private Storage() {}
 
@@ -50,6 +55,21 @@ public final class Storage {
         return (file, columns, names, endsInList) ->
             OptionalLibraries.instance(ColumnFormat.class, "tessera.formats.parquet.ParquetResults")
                 .begin(file, columns, names, endsInList);
+      }
+
+      /** Otherwise all of a worker's threads would wait while the first loads a thousand classes. */
+      @Override
+      public void prepare(Output.Format format) {
+        if (format == Output.Format.PARQUET && !PARQUET_PREPARED.getAndSet(true)) {
+          InterruptibleCall.detach(this::writeOneRow);
+        }
+      }
+
+      private void writeOneRow() throws IOException {
+        List<Row.Type> types = List.of(Row.Type.TEXT, Row.Type.UINT64, Row.Type.DOUBLE);
+        ColumnFormat.Encoder file = parquet().begin(OutputStream.nullOutputStream(), types, List.of(), false);
+        file.add(new long[types.size()], new byte[0], types.size());
+        file.finish();
       }
 
       @Override

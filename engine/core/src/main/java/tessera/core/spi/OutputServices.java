@@ -8,6 +8,9 @@ import tessera.api.Output;
 public interface OutputServices {
   ColumnFormat parquet();
 
+  /** Says that a job will write this format, so that its library can be loaded meanwhile. */
+  default void prepare(Output.Format format) {}
+
   /** Compresses into a file. Closing the result finishes the data, and leaves the file open. */
   OutputStream compress(Output.Compression compression, OutputStream file) throws IOException;
 }

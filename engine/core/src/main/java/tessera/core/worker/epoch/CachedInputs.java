@@ -50,6 +50,7 @@ public record CachedInputs(
     Declarations job =
         earlier.isPresent() ? earlier.get().job : Declarations.of(plan, environment.jobs());
     checkSameDirectories(job, plan, environment);
+    job.allOutputs().forEach(output -> environment.output().prepare(output.format()));
     LocalFiles localFiles = new LocalFiles(environment.disk());
     InputSaving saving = new InputSaving(job, plan, environment);
     List<KernelInput> inputs =
