@@ -57,7 +57,9 @@ public final class Storage {
                 .begin(file, columns, names, endsInList);
       }
 
-      /** Otherwise all of a worker's threads would wait while the first loads a thousand classes. */
+      /**
+       * Otherwise all of a worker's threads would wait while the first loads a thousand classes.
+       */
       @Override
       public void prepare(Output.Format format) {
         if (format == Output.Format.PARQUET && !PARQUET_PREPARED.getAndSet(true)) {
@@ -67,7 +69,8 @@ public final class Storage {
 
       private void writeOneRow() throws IOException {
         List<Row.Type> types = List.of(Row.Type.TEXT, Row.Type.UINT64, Row.Type.DOUBLE);
-        ColumnFormat.Encoder file = parquet().begin(OutputStream.nullOutputStream(), types, List.of(), false);
+        ColumnFormat.Encoder file =
+            parquet().begin(OutputStream.nullOutputStream(), types, List.of(), false);
         file.add(new long[types.size()], new byte[0], types.size());
         file.finish();
       }

@@ -486,7 +486,8 @@ abstract sealed class EdgeRecords implements RecordSink {
         return general;
       }
       boolean spaces = separators == Separators.BLANKS || separators == Separators.TABS_IF_ANY;
-      return new PlainTextLines(options.rows(), spaces, comment, options.outputFormat(), general, sink);
+      return new PlainTextLines(
+          options.rows(), spaces, comment, options.outputFormat(), general, sink);
     }
 
     @Override

@@ -9,9 +9,9 @@ import tessera.protocol.encoding.Bytes;
 
 /**
  * Turns plain lines of text ids straight into edges, at a third of the cost of records. A line is
- * plain if it is a source and its targets, with one blank between each two, and each begins
- * with a letter or a digit. Any other line goes to
- * the general parser, in its turn, which alone reports bad records.
+ * plain if it is a source and its targets, with one blank between each two, and each begins with a
+ * letter or a digit. Any other line goes to the general parser, in its turn, which alone reports
+ * bad records.
  */
 final class PlainTextLines implements LineParser {
   private static final long LOW_BITS = 0x7f7f7f7f7f7f7f7fL;
@@ -37,7 +37,12 @@ final class PlainTextLines implements LineParser {
    * @param rows whether a line may have any number of targets, and not just one
    */
   PlainTextLines(
-      boolean rows, boolean spacesSeparate, int comment, Output.Format outputFormat, LineParser general, EdgeReader.TextSink sink) {
+      boolean rows,
+      boolean spacesSeparate,
+      int comment,
+      Output.Format outputFormat,
+      LineParser general,
+      EdgeReader.TextSink sink) {
     this.rows = rows;
     this.spacesSeparate = spacesSeparate;
     this.comment = comment;

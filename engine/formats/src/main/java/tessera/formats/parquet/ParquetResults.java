@@ -159,7 +159,11 @@ public final class ParquetResults implements ColumnFormat {
         case INT64, UINT64 -> writer.write(number, repetition, definition);
         case INT32, UINT32 -> writer.write((int) number, repetition, definition);
         case DOUBLE -> writer.write(Double.longBitsToDouble(number), repetition, definition);
-        case TEXT -> writer.write(validUtf8(text, (int) (number >>> Integer.SIZE), (int) number), repetition, definition);
+        case TEXT ->
+            writer.write(
+                validUtf8(text, (int) (number >>> Integer.SIZE), (int) number),
+                repetition,
+                definition);
       }
     }
 
@@ -224,7 +228,9 @@ public final class ParquetResults implements ColumnFormat {
     }
   }
 
-  /** Strings and doubles in one array for all pages. Parquet's own writer makes several for each. */
+  /**
+   * Strings and doubles in one array for all pages. Parquet's own writer makes several for each.
+   */
   private static final class PlainValues extends ValuesWriter {
     private final ByteSink page = new ByteSink(0);
 
@@ -274,7 +280,9 @@ public final class ParquetResults implements ColumnFormat {
     }
   }
 
-  /** Parquet's own compressors load much of Hadoop first. As theirs, a result lasts until the next. */
+  /**
+   * Parquet's own compressors load much of Hadoop first. As theirs, a result lasts until the next.
+   */
   private static final class ZstdPages implements BytesInputCompressor {
     private final ByteSink plain = new ByteSink(0);
     private final ByteSink packed = new ByteSink(0);
@@ -285,7 +293,9 @@ public final class ParquetResults implements ColumnFormat {
       page.writeAllTo(plain);
       packed.clear();
       packed.reserve((int) Zstd.compressBound(plain.length()));
-      long length = Zstd.compressByteArray(packed.array(), 0, packed.length(), plain.array(), 0, plain.length(), /* level= */ 1);
+      long length =
+          Zstd.compressByteArray(
+              packed.array(), 0, packed.length(), plain.array(), 0, plain.length(), /* level= */ 1);
       return BytesInput.from(packed.array(), 0, (int) length);
     }
 

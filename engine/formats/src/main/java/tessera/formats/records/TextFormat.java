@@ -135,7 +135,11 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
       LineParser parser =
           sink.lineParser(separators, dialect.comment(), log)
               .orElseGet(
-                  () -> sink.inFrontOf(new DelimitedLines(selection, separators, dialect.comment(), sink, log), separators, dialect.comment()));
+                  () ->
+                      sink.inFrontOf(
+                          new DelimitedLines(selection, separators, dialect.comment(), sink, log),
+                          separators,
+                          dialect.comment()));
       window.parseLines(end, parser, log);
     }
   }

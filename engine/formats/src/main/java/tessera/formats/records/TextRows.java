@@ -49,7 +49,9 @@ final class TextRows {
   void read(long end) throws IOException {
     LineParser general = (_, start, limit, _) -> readWholeLines(start, limit);
     LineParser wholeLines =
-        separator == ' ' || separator == '\t' ? sink.inFrontOf(general, RecordSink.Separators.BLANKS, comment) : general;
+        separator == ' ' || separator == '\t'
+            ? sink.inFrontOf(general, RecordSink.Separators.BLANKS, comment)
+            : general;
     while (window.position() < end && hasText()) {
       batch.borrow(window.buffer);
       if (window.cursor < window.limit) {

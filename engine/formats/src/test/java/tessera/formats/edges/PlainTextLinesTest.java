@@ -29,9 +29,30 @@ import tessera.formats.records.RecordSink;
 /** Whichever parser meets a line, the edges, their order and the bad records are the same. */
 class PlainTextLinesTest {
   private static final List<String> PLAIN =
-      List.of("a", "b7", "12345678", "source", "target", "x!", "a#b", "https://example.com/a/rather/long/path?of=some&length=1", "caf\303\251");
+      List.of(
+          "a",
+          "b7",
+          "12345678",
+          "source",
+          "target",
+          "x!",
+          "a#b",
+          "https://example.com/a/rather/long/path?of=some&length=1",
+          "caf\303\251");
   private static final List<String> ODD =
-      List.of("", "#c", "\\N", "[a,b]", "\"q\"", "!", "a\rb", "a\001", "caf\351", "a\177", "z".repeat(16_384), "z".repeat(16_385));
+      List.of(
+          "",
+          "#c",
+          "\\N",
+          "[a,b]",
+          "\"q\"",
+          "!",
+          "a\rb",
+          "a\001",
+          "caf\351",
+          "a\177",
+          "z".repeat(16_384),
+          "z".repeat(16_385));
   private static final List<String> GAPS = List.of(" ", "\t", "  ", "\t\t", " \t");
   private static final List<String> ENDS = List.of("\r", " ", "\t", "\n", " #");
 
@@ -40,34 +61,56 @@ class PlainTextLinesTest {
   @TempDir private Path directory;
 
   @ParameterizedTest
-  @CsvSource({"a, ' ', true", "a.tsv, '\t', true", "a, ' ', false", "a, '\t', false", "a.tsv, '\t', false", "a.tsv, ' ', false"})
-  void plainLinesAreReadAsTheGeneralParserReadsThem(String name, String gap, boolean rows) throws IOException {
+  @CsvSource({
+    "a, ' ', true",
+    "a.tsv, '\t', true",
+    "a, ' ', false",
+    "a, '\t', false",
+    "a.tsv, '\t', false",
+    "a.tsv, ' ', false"
+  })
+  void plainLinesAreReadAsTheGeneralParserReadsThem(String name, String gap, boolean rows)
+      throws IOException {
     Path file = directory.resolve(name);
     for (int attempt = 0; attempt < 60; attempt++) {
       int oddOneIn = 1 << 2 + attempt % 10;
       Files.writeString(
           file,
-          pick(List.of("source", "a")) + gap + "target\n" + Stream.generate(() -> line(gap, rows, oddOneIn)).limit(attempt % 6 == 0 ? 3000 : 80).collect(Collectors.joining("\n")),
+          pick(List.of("source", "a"))
+              + gap
+              + "target\n"
+              + Stream.generate(() -> line(gap, rows, oddOneIn))
+                  .limit(attempt % 6 == 0 ? 3000 : 80)
+                  .collect(Collectors.joining("\n")),
           ISO_8859_1);
       EdgeOptions options =
-          EdgeOptions.NONE.withRows(rows).withOutputFormat(Output.Format.values()[attempt % Output.Format.values().length]);
+          EdgeOptions.NONE
+              .withRows(rows)
+              .withOutputFormat(Output.Format.values()[attempt % Output.Format.values().length]);
       Columns kind = random.nextBoolean() ? Columns.LINKS : Columns.WEIGHTED_LINKS;
       long splitBytes = random.nextBoolean() ? 1 << 30 : 1 + Files.size(file) / 7;
 
       List<String> general = read(file, options, kind, splitBytes, true);
 
-      assertThat(read(file, options, kind, splitBytes, false)).isEqualTo(general).hasSizeGreaterThan(1);
+      assertThat(read(file, options, kind, splitBytes, false))
+          .isEqualTo(general)
+          .hasSizeGreaterThan(1);
     }
   }
 
   private String line(String gap, boolean rows, int oddOneIn) {
     int targets = !rows ? 1 : random.nextInt(200) == 0 ? 3000 : random.nextInt(8);
     StringBuilder line = new StringBuilder();
-    for (int field = random.nextInt(oddOneIn) == 0 ? random.nextInt(3) : targets; field >= 0; field--) {
+    for (int field = random.nextInt(oddOneIn) == 0 ? random.nextInt(3) : targets;
+        field >= 0;
+        field--) {
       // A line with many fields would otherwise never be plain.
       boolean odd = field < 8 && random.nextInt(oddOneIn) == 0;
       line.append(pick(odd ? ODD : PLAIN));
-      line.append(field < 8 && random.nextInt(oddOneIn) == 0 ? pick(field > 0 ? GAPS : ENDS) : field > 0 ? gap : "");
+      line.append(
+          field < 8 && random.nextInt(oddOneIn) == 0
+              ? pick(field > 0 ? GAPS : ENDS)
+              : field > 0 ? gap : "");
     }
     return line.toString();
   }
@@ -76,13 +119,19 @@ class PlainTextLinesTest {
     return choices.get(random.nextInt(choices.size()));
   }
 
-  private static List<String> read(Path file, EdgeOptions options, Columns kind, long splitBytes, boolean generalAlone) throws IOException {
+  private static List<String> read(
+      Path file, EdgeOptions options, Columns kind, long splitBytes, boolean generalAlone)
+      throws IOException {
     RecordFiles records = new RecordFiles(Storage.files());
     List<String> found = new ArrayList<>();
-    FileInput input = FileInput.from(new Arguments(List.of("--input", file.toString(), "--max-bad-records=100000"), "/"));
+    FileInput input =
+        FileInput.from(
+            new Arguments(List.of("--input", file.toString(), "--max-bad-records=100000"), "/"));
     for (Split split : records.split(input, splitBytes)) {
-      EdgeRecords sink = new EdgeRecords.TextIds(split, kind, options, edges -> describe(edges, found));
-      BadRecords bad = records.read(split, generalAlone ? withoutOwnParser(sink) : sink).badRecords();
+      EdgeRecords sink =
+          new EdgeRecords.TextIds(split, kind, options, edges -> describe(edges, found));
+      BadRecords bad =
+          records.read(split, generalAlone ? withoutOwnParser(sink) : sink).badRecords();
       found.add(bad.count() + " bad: " + bad.report());
     }
     return found;
@@ -90,16 +139,30 @@ class PlainTextLinesTest {
 
   private static void describe(TextEdges edges, List<String> into) {
     for (int i = 0; i < edges.count(); i++) {
-      String source = new String(edges.bytes(), edges.sourceStarts[i], edges.sourceEnds[i] - edges.sourceStarts[i], ISO_8859_1);
+      String source =
+          new String(
+              edges.bytes(),
+              edges.sourceStarts[i],
+              edges.sourceEnds[i] - edges.sourceStarts[i],
+              ISO_8859_1);
       String target =
-          edges.hasTarget(i) ? new String(edges.bytes(), edges.targetStarts[i], edges.targetEnds[i] - edges.targetStarts[i], ISO_8859_1) : "";
+          edges.hasTarget(i)
+              ? new String(
+                  edges.bytes(),
+                  edges.targetStarts[i],
+                  edges.targetEnds[i] - edges.targetStarts[i],
+                  ISO_8859_1)
+              : "";
       into.add(source + " to " + target + " weighs " + edges.weights[i]);
     }
   }
 
   private static RecordSink withoutOwnParser(RecordSink sink) {
     InvocationHandler handler =
-        (_, method, arguments) -> method.getName().equals("inFrontOf") ? arguments[0] : method.invoke(sink, arguments);
-    return (RecordSink) Proxy.newProxyInstance(RecordSink.class.getClassLoader(), new Class<?>[] {RecordSink.class}, handler);
+        (_, method, arguments) ->
+            method.getName().equals("inFrontOf") ? arguments[0] : method.invoke(sink, arguments);
+    return (RecordSink)
+        Proxy.newProxyInstance(
+            RecordSink.class.getClassLoader(), new Class<?>[] {RecordSink.class}, handler);
   }
 }

@@ -5,7 +5,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
-import tessera.core.input.LocalFile;
 import tessera.core.stage.Block;
 import tessera.core.stage.Result;
 import tessera.core.stage.StageRunner;
@@ -23,7 +22,7 @@ final class DictionaryServer {
   sealed interface Question {
     /**
      * For the blocks from the one that would hold a number on, until they have so many bytes. Each
-     * comes after its first and last number and its length.
+     * comes after its first and last number, and its plain and stored length.
      */
     record Blocks(long number, int bytes) implements Question {}
 
@@ -34,7 +33,7 @@ final class DictionaryServer {
     record NumbersOf(List<byte[]> keys) implements Question {}
   }
 
-  static final int BLOCK_HEADER_BYTES = 2 * Long.BYTES + Integer.BYTES;
+  private static final int BLOCK_HEADER_BYTES = 2 * Long.BYTES + 2 * Integer.BYTES;
 
   private record Bucket(List<Block> blocks, KeyIndex index) {
     static Bucket of(Result result) {
@@ -63,12 +62,15 @@ final class DictionaryServer {
     Bucket bucket =
         buckets.computeIfAbsent(
             runner.result(request.stage, request.bucket).orElseThrow(), Bucket::of);
-    return switch (request.question) {
-      case Question.Blocks(long number, int bytes) -> blocksFrom(bucket, number, bytes);
-      case Question.KeysOf(long[] numbers) -> keysOf(bucket, numbers);
-      case Question.NumbersOf(List<byte[]> keys) ->
-          Wire.encode(long[].class, numbersOf(bucket, keys));
-    };
+    try (Packer packer = new Packer()) {
+      Cursor cursor = new Cursor(bucket, packer);
+      return switch (request.question) {
+        case Question.Blocks(long number, int bytes) -> blocksFrom(bucket, number, bytes);
+        case Question.KeysOf(long[] numbers) -> keysOf(cursor, numbers);
+        case Question.NumbersOf(List<byte[]> keys) ->
+            Wire.encode(long[].class, numbersOf(cursor, keys));
+      };
+    }
   }
 
   private static byte[] blocksFrom(Bucket bucket, long number, int wantedBytes) {
@@ -80,15 +82,19 @@ final class DictionaryServer {
     }
     ByteBuffer answer = ByteBuffer.allocate(bytes);
     for (Block block : bucket.blocks.subList(first, end)) {
-      answer.putLong(block.first()).putLong(block.last()).putInt(block.bytes().length());
+      answer
+          .putLong(block.first())
+          .putLong(block.last())
+          .putInt((int) block.tag())
+          .putInt(block.bytes().length());
       block.bytes().copyTo(answer.array(), answer.position());
       answer.position(answer.position() + block.bytes().length());
     }
     return answer.array();
   }
 
-  private static byte[] keysOf(Bucket bucket, long[] numbers) {
-    Cursor cursor = new Cursor(bucket);
+  private static byte[] keysOf(Cursor cursor, long[] numbers) {
+    Bucket bucket = cursor.bucket;
     ByteSink answer = new ByteSink(0);
     for (long number : numbers) {
       int block = bucket.blockFrom(number);
@@ -100,8 +106,8 @@ final class DictionaryServer {
     return answer.toArray();
   }
 
-  private static long[] numbersOf(Bucket bucket, List<byte[]> keys) {
-    Cursor cursor = new Cursor(bucket);
+  private static long[] numbersOf(Cursor cursor, List<byte[]> keys) {
+    Bucket bucket = cursor.bucket;
     long[] numbers = new long[keys.size()];
     for (int i = 0; i < numbers.length; i++) {
       boolean found =
@@ -115,20 +121,20 @@ final class DictionaryServer {
   /** Reads a block only if it is not the last one again. */
   private static final class Cursor {
     final NameBlock names = new NameBlock();
-    private final Bucket bucket;
+    final Bucket bucket;
+    private final Packer packer;
     private byte[] buffer = {};
     private int open = -1;
 
-    Cursor(Bucket bucket) {
+    Cursor(Bucket bucket, Packer packer) {
+      this.packer = packer;
       this.bucket = bucket;
     }
 
     NameBlock in(int block) {
       if (block != open) {
-        LocalFile.Block<byte[]> bytes = bucket.blocks.get(block).bytes();
-        buffer =
-            bytes.isOnHeap() || buffer.length >= bytes.length() ? buffer : new byte[bytes.length()];
-        names.open(bytes.read(buffer), 0, bytes.length());
+        buffer = packer.read(bucket.blocks.get(block), buffer);
+        names.open(buffer, 0, (int) bucket.blocks.get(block).tag());
         open = block;
       }
       return names;

@@ -218,13 +218,17 @@ final class Groups {
     Found find() {
       NameBlock names = new NameBlock();
       SortKeys sortKeys = new SortKeys();
-      for (Block block : task.read(0, MergeBuckets.KEYS)) {
-        task.thread().checkAborted();
-        names.open(block.bytes().read(new byte[0]), 0, block.bytes().length());
-        while (names.next()) {
-          add(firstId + names.number(), sortKeys.toName(names.key()));
-          if (chunk.bytes() + (long) BYTES_PER_STRETCH * (stretches.size() / 2) >= chunkBytes) {
-            endChunk();
+      byte[] buffer = {};
+      try (Packer packer = new Packer()) {
+        for (Block block : task.read(0, MergeBuckets.KEYS)) {
+          task.thread().checkAborted();
+          buffer = packer.read(block, buffer);
+          names.open(buffer, 0, (int) block.tag());
+          while (names.next()) {
+            add(firstId + names.number(), sortKeys.toName(names.key()));
+            if (chunk.bytes() + (long) BYTES_PER_STRETCH * (stretches.size() / 2) >= chunkBytes) {
+              endChunk();
+            }
           }
         }
       }

@@ -13,8 +13,6 @@ import tessera.core.stage.Block;
 import tessera.core.stage.Result;
 import tessera.core.stage.Task;
 import tessera.core.stage.Work;
-import tessera.formats.compression.BlockCodec;
-import tessera.formats.compression.Compression;
 import tessera.internal.ByteSink;
 import tessera.internal.Varints;
 import tessera.protocol.Wire;
@@ -26,7 +24,7 @@ import tessera.protocol.Wire;
  * list's.
  *
  * <pre>
- * section KEYS       the bucket's part of the dictionary, in {@link NameBlock}s
+ * section KEYS       the bucket's part of the dictionary, in {@link NameBlock}s, by a {@link Packer}
  * section INDEX      their {@link KeyIndex}
  * section NUMBERS    under each run's {@link Run#key}, its keys' numbers, as varint differences
  * section SHIFTS     a {@link StepFunction.Part}: each key's number less that in the saved graph
@@ -49,7 +47,8 @@ final class MergeBuckets implements Work {
    */
   record Command(String location, boolean numbered) {}
 
-  record Argument(KeyRange range, List<SavedNames.Block> saved) {}
+  /** See {@link RunSizes#oneMachine}. */
+  record Argument(KeyRange range, List<SavedNames.Block> saved, boolean oneMachine) {}
 
   /** One of the runs of a task, and how many keys it has. */
   record Run(int task, int index, int keys) {
@@ -108,10 +107,9 @@ final class MergeBuckets implements Work {
           .computeIfAbsent(Run.key(block.task(), Runs.runOf(block)), _ -> new ArrayList<>())
           .add(block);
     }
-    try (BlockCodec codec = Compression.libraries().blocks()) {
-      Runs.Reader reader = new Runs.Reader(codec);
+    try (Packer packer = new Packer()) {
       List<KeyMerge.Run> runs = new ArrayList<>();
-      byRun.values().forEach(blocks -> runs.add(reader.open(blocks)));
+      byRun.values().forEach(blocks -> runs.add(Runs.open(blocks, packer)));
       SavedNames.Reader saved =
           new SavedNames.Reader(store, command.location, argument.saved, argument.range);
       runs.add(saved);
@@ -119,13 +117,17 @@ final class MergeBuckets implements Work {
           byRun.keySet().stream()
               .map(key -> new Numbers(key, task.output()))
               .toArray(Numbers[]::new);
-      return Wire.encode(Long.class, merge(new KeyMerge(runs, argument.range), lists, saved, task));
+      var keys =
+          new NameBlock.Writer(
+              packer, new Packer.Section(task.output(), KEYS, argument.oneMachine));
+      return Wire.encode(
+          Long.class, merge(new KeyMerge(runs, argument.range), lists, saved, keys, task));
     }
   }
 
-  private long merge(KeyMerge merge, Numbers[] lists, SavedNames.Reader saved, Task task)
+  private long merge(
+      KeyMerge merge, Numbers[] lists, SavedNames.Reader saved, NameBlock.Writer keys, Task task)
       throws IOException {
-    NameBlock.Writer keys = new NameBlock.Writer(task.output(), KEYS);
     StepFunction.Part shifts = new StepFunction.Part(task.output(), SHIFTS);
     long count = 0;
     for (int visited = 1; merge.next(); visited++) {

@@ -2,7 +2,6 @@ package tessera.graph.names;
 
 import java.nio.ByteBuffer;
 import java.util.function.BooleanSupplier;
-import tessera.core.stage.Result;
 import tessera.internal.ByteSink;
 import tessera.internal.Varints;
 import tessera.protocol.encoding.Bytes;
@@ -12,8 +11,8 @@ import tessera.protocol.encoding.Bytes;
  *
  * <p>A block is {@linkplain FrontCoder front-coded} keys, each after its number as a varint
  * difference. As in LevelDB, every sixteenth is a <em>restart</em>, with a whole key and number,
- * and the block ends with their offsets and their count. It is not compressed, so any key can be
- * reached in a fraction of a microsecond.
+ * and the block ends with their offsets and their count. So any key can be reached in a fraction of
+ * a microsecond.
  */
 final class NameBlock {
   private static final int RESTART_KEYS = 16;
@@ -110,15 +109,15 @@ final class NameBlock {
 
     final KeyIndex.Builder index = new KeyIndex.Builder();
 
-    private final Result.Writer output;
-    private final int section;
+    private final Packer packer;
+    private final Packer.Section section;
     private final FrontCoder pending = new FrontCoder();
     private final ByteSink offsets = new ByteSink(0);
     private long first;
     private long last;
 
-    Writer(Result.Writer output, int section) {
-      this.output = output;
+    Writer(Packer packer, Packer.Section section) {
+      this.packer = packer;
       this.section = section;
     }
 
@@ -143,7 +142,7 @@ final class NameBlock {
       if (pending.count() > 0) {
         offsets.writeInt(Integer.reverseBytes(offsets.length() / Integer.BYTES));
         pending.bytes.write(offsets.array(), 0, offsets.length());
-        output.add(section, first, last, 0, pending.bytes.array(), 0, pending.bytes.length());
+        packer.write(pending.bytes, first, last, section);
         pending.clear();
         offsets.clear();
       }

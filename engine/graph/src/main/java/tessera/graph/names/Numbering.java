@@ -29,6 +29,7 @@ final class Numbering {
   private final Source source;
   private final MergeBuckets.Command command;
   private final SavedNames saved;
+  private final RunSizes sizes;
   private final Cut cut;
 
   /** How many keys lie before each bucket, and then how many there are. */
@@ -52,8 +53,9 @@ final class Numbering {
     this.source = source;
     this.command = command;
     this.saved = saved;
+    this.sizes = sizes;
     long all = Stage.hash(Stage.hash(key, saved.fingerprint()), Wire.encode(RunSizes.class, sizes));
-    cut = stages.decide("buckets", all, Cut.class, () -> cut(sizes));
+    cut = stages.decide("buckets", all, Cut.class, this::cut);
     keysBefore = stages.decide("sizes of buckets", all, long[].class, this::countKeys);
   }
 
@@ -96,7 +98,7 @@ final class Numbering {
         buckets.identity(), cut.buckets, firstIds(), stages.holders(buckets), command.numbered());
   }
 
-  private Cut cut(RunSizes sizes) throws IOException {
+  private Cut cut() throws IOException {
     List<Run> runs = new ArrayList<>();
     List<Buckets.Sample> samples = new ArrayList<>(saved.samples());
     List<byte[]> summaries = source.summaries();
@@ -129,6 +131,7 @@ final class Numbering {
   private byte[] argumentOf(int bucket) {
     KeyRange range = cut.buckets.range(bucket);
     return Wire.encode(
-        MergeBuckets.Argument.class, new MergeBuckets.Argument(range, saved.overlapping(range)));
+        MergeBuckets.Argument.class,
+        new MergeBuckets.Argument(range, saved.overlapping(range), sizes.oneMachine()));
   }
 }

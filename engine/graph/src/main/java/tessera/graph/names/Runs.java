@@ -9,8 +9,6 @@ import tessera.core.stage.Block;
 import tessera.core.stage.Result;
 import tessera.core.stage.Stage;
 import tessera.core.step.TaskThread;
-import tessera.formats.compression.BlockCodec;
-import tessera.formats.compression.Compression;
 import tessera.protocol.Wire;
 
 /**
@@ -18,8 +16,7 @@ import tessera.protocol.Wire;
  *
  * <pre>
  * section INDEXES    a {@link KeyIndex} for each run
- * section keysOf     its blocks of {@link FrontCoder} entries, each of which begins with a
- *                    whole key; the tag is their length, and a shorter block is compressed with zstd
+ * section keysOf     its {@link Packer} blocks of {@link FrontCoder} entries, each from a whole key on
  * section usesOf     what refers to its keys by their positions, such as rows
  * </pre>
  */
@@ -59,32 +56,18 @@ final class Runs {
     return 2 * run + 1;
   }
 
-  /** Reads the blocks of many runs, on one thread. */
-  static final class Reader {
-    private final BlockCodec codec;
-    private byte[] stored = {};
-
-    Reader(BlockCodec codec) {
-      this.codec = codec;
-    }
-
-    KeyMerge.Run open(List<Block> blocks) {
-      Iterator<Block> unread = blocks.iterator();
-      int longest = (int) blocks.stream().mapToLong(Block::tag).max().orElse(0);
-      byte[] entries = new byte[longest + ByteString.PADDING];
-      return () -> ByteBuffer.wrap(entries, 0, unread.hasNext() ? read(unread.next(), entries) : 0);
-    }
-
-    private int read(Block block, byte[] entries) {
-      int length = block.bytes().length();
-      if (length == block.tag()) {
-        block.bytes().copyTo(entries, 0);
-      } else {
-        stored = stored.length < length ? new byte[2 * length] : stored;
-        codec.decompress(block.bytes().read(stored), 0, length, entries);
+  /** Some blocks of one run, as an input of a merge. */
+  static KeyMerge.Run open(List<Block> blocks, Packer packer) {
+    Iterator<Block> unread = blocks.iterator();
+    int longest = (int) blocks.stream().mapToLong(Block::tag).max().orElse(0);
+    byte[] entries = new byte[longest + ByteString.PADDING];
+    return () -> {
+      if (!unread.hasNext()) {
+        return ByteBuffer.allocate(0);
       }
-      return (int) block.tag();
-    }
+      Block block = unread.next();
+      return ByteBuffer.wrap(packer.read(block, entries), 0, (int) block.tag());
+    };
   }
 
   /** Writes one task's runs. */
@@ -114,8 +97,8 @@ final class Runs {
     int write(Chunk chunk, TaskThread thread) {
       int run = summary.keys.size();
       summary.keys.add(chunk.names());
-      try (BlockCodec codec = Compression.libraries().blocks()) {
-        Keys keys = new Keys(run, chunk.names(), codec, thread);
+      try (Packer packer = new Packer()) {
+        Keys keys = new Keys(run, chunk.names(), packer, thread);
         chunk.writeKeys(numbered, keys);
         keys.flush();
         keys.index.addTo(output, INDEXES);
@@ -129,20 +112,19 @@ final class Runs {
     }
 
     private final class Keys implements Chunk.KeySink {
-      private final int run;
-      private final BlockCodec codec;
+      private final Packer.Section section;
+      private final Packer packer;
       private final TaskThread thread;
       private final int blockBytes;
       private final int stride;
       private final FrontCoder pending = new FrontCoder();
       private final KeyIndex.Builder index = new KeyIndex.Builder();
-      private byte[] stored = {};
       private int blocks;
       private int untilSample;
 
-      Keys(int run, int keys, BlockCodec codec, TaskThread thread) {
-        this.run = run;
-        this.codec = codec;
+      Keys(int run, int keys, Packer packer, TaskThread thread) {
+        section = new Packer.Section(output, keysOf(run), sizes.oneMachine());
+        this.packer = packer;
         this.thread = thread;
         blockBytes = sizes.blockBytes(keys);
         stride = keys / sizes.samples() + 1;
@@ -170,21 +152,11 @@ final class Runs {
 
       void flush() {
         thread.checkAborted();
-        int length = pending.bytes.length();
-        if (length == 0) {
-          return;
+        if (pending.count() > 0) {
+          packer.write(pending.bytes, blocks, blocks, section);
+          blocks++;
+          pending.clear();
         }
-        byte[] entries = pending.bytes.array();
-        // Compressing halves the bytes, at a fifth of this stage's time. Memory does not repay that.
-        int shortened = sizes.oneMachine() && output.staysOnHeap() ? length : compress(entries, length);
-        output.add(keysOf(run), blocks, blocks, length, shortened < length ? stored : entries, 0, Math.min(shortened, length));
-        blocks++;
-        pending.clear();
-      }
-
-      private int compress(byte[] entries, int length) {
-        stored = stored.length < codec.bound(length) ? new byte[2 * codec.bound(length)] : stored;
-        return codec.compress(entries, length, stored, 0);
       }
     }
   }

@@ -217,13 +217,22 @@ final class Speller {
   private List<Page> pagesOf(Asked asked) {
     long offset = dictionary.layout.offsetOf(asked.bucket);
     List<Page> pages = new ArrayList<>();
-    for (ByteBuffer in = ByteBuffer.wrap(dictionary.thread.await(asked.answer));
-        in.hasRemaining(); ) {
-      long first = offset + in.getLong();
-      long last = offset + in.getLong();
-      int to = in.getInt() + in.position();
-      pages.add(new Page(first, last, offset, in.array(), in.position(), to));
-      in.position(to);
+    ByteBuffer in = ByteBuffer.wrap(dictionary.thread.await(asked.answer));
+    try (Packer packer = new Packer()) {
+      while (in.hasRemaining()) {
+        long first = offset + in.getLong();
+        long last = offset + in.getLong();
+        int plain = in.getInt();
+        int stored = in.getInt();
+        if (stored == plain) {
+          pages.add(
+              new Page(first, last, offset, in.array(), in.position(), in.position() + plain));
+        } else {
+          pages.add(new Page(first, last, offset, new byte[plain], 0, plain));
+          packer.decompress(in.array(), in.position(), stored, pages.getLast().bytes);
+        }
+        in.position(in.position() + stored);
+      }
     }
     return pages;
   }

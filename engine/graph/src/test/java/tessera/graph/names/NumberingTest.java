@@ -242,6 +242,8 @@ class NumberingTest {
     int count = 100_000;
     IntStream.range(0, count).forEach(page -> edges.add(new Edge(url(page), url(page))));
     write("edges", edges, 4);
+    // Most blocks of the dictionary are then compressed, but for descending ids none.
+    heapBytes = order.equals("descending") ? heapBytes : 2 << 20;
     addWorkers(4);
     epoch(Optional.empty());
     List<String> names = inOrder(edges);
@@ -262,9 +264,9 @@ class NumberingTest {
           }
         });
 
-    // The three other workers hold about 0.7 MB.
+    // The three other workers hold about 0.7 MB before compression.
     assertThat(workers.stream().mapToLong(worker -> worker.bytesAnswered).sum())
-        .isBetween(300_000L, 1_500_000L);
+        .isBetween(50_000L, 1_500_000L);
   }
 
   /** With ten edges a page and ten pages a site. */
