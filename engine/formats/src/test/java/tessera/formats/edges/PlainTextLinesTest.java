@@ -55,6 +55,7 @@ class PlainTextLinesTest {
           "z".repeat(16_385));
   private static final List<String> GAPS = List.of(" ", "\t", "  ", "\t\t", " \t");
   private static final List<String> ENDS = List.of("\r", " ", "\t", "\n", " #");
+  private static final List<Output.Format> FORMATS = List.of(Output.Format.values());
 
   private final Random random = new Random(1);
 
@@ -73,7 +74,7 @@ class PlainTextLinesTest {
       throws IOException {
     Path file = directory.resolve(name);
     for (int attempt = 0; attempt < 60; attempt++) {
-      int oddOneIn = 1 << 2 + attempt % 10;
+      int oddOneIn = 4 << (attempt % 10);
       Files.writeString(
           file,
           pick(List.of("source", "a"))
@@ -84,9 +85,7 @@ class PlainTextLinesTest {
                   .collect(Collectors.joining("\n")),
           ISO_8859_1);
       EdgeOptions options =
-          EdgeOptions.NONE
-              .withRows(rows)
-              .withOutputFormat(Output.Format.values()[attempt % Output.Format.values().length]);
+          EdgeOptions.NONE.withRows(rows).withOutputFormat(FORMATS.get(attempt % FORMATS.size()));
       Columns kind = random.nextBoolean() ? Columns.LINKS : Columns.WEIGHTED_LINKS;
       long splitBytes = random.nextBoolean() ? 1 << 30 : 1 + Files.size(file) / 7;
 

@@ -64,7 +64,7 @@ final class Chunk {
 
   /** The memory that it needs. It depends only on the edges so far, and not on their batches. */
   long bytes() {
-    long edgeBytes = BYTES_PER_EDGE + (weighted ? BYTES_PER_WEIGHT : 0);
+    long edgeBytes = BYTES_PER_EDGE + (weighted ? BYTES_PER_WEIGHT : 0L);
     return names.bytes() + (long) BYTES_PER_ROW * rows + edgeBytes * starts[rows];
   }
 

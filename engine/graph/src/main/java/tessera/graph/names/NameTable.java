@@ -113,7 +113,8 @@ final class NameTable {
 
   private void hash(byte[] bytes, int[] starts, int[] ends, int first, int names) {
     for (int i = 0; i < names; i++) {
-      hashes[i] = (int) (hash(bytes, starts[first + i], ends[first + i]) * MIXER >>> Integer.SIZE);
+      hashes[i] =
+          (int) ((hash(bytes, starts[first + i], ends[first + i]) * MIXER) >>> Integer.SIZE);
     }
   }
 
@@ -145,7 +146,7 @@ final class NameTable {
   private static long mix(byte[] bytes, int at, long firstSeed, long secondSeed) {
     long first = Bytes.getLong(bytes, at) ^ firstSeed;
     long second = Bytes.getLong(bytes, at + Long.BYTES) ^ secondSeed;
-    return first * second ^ Math.multiplyHigh(first, second);
+    return (first * second) ^ Math.multiplyHigh(first, second);
   }
 
   /** Whether two strings of one length are equal, in the same strides as the hash. */

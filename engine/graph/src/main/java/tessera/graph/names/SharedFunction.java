@@ -67,7 +67,8 @@ final class SharedFunction {
   }
 
   private byte[] fetch(Command command, Task task, Placement.Machine machine) {
-    if (held instanceof Held same && same.parts == command.parts) {
+    Held now = held;
+    if (now != null && now.parts == command.parts) {
       return new byte[0];
     }
     release();
