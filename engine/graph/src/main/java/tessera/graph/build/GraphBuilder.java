@@ -3,6 +3,7 @@ package tessera.graph.build;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
@@ -45,9 +46,10 @@ public final class GraphBuilder {
   /** Every epoch begins with this. It deletes what is not worth keeping without the others. */
   public void keepOnly(IntPredicate partitions) {
     graph.keepOnly(partitions);
-    for (GroupBuilder draft : List.copyOf(drafts)) {
+    for (Iterator<GroupBuilder> each = drafts.iterator(); each.hasNext(); ) {
+      GroupBuilder draft = each.next();
       if (!draft.keepOnly(partitions)) {
-        drafts.remove(draft);
+        each.remove();
         draft.discard();
       }
     }

@@ -33,6 +33,8 @@ class CandidacyTest {
         new QuorumMember(0, cluster.ports(), Address.LOOPBACK, guard, new Acknowledgements(5));
     member.begin(new DataDirectory(directory));
     try {
+      // The member's own thread reserves the leader's port as it begins to look for a leader.
+      await().until(() -> member.getState() == Thread.State.TIMED_WAITING);
       // Long enough that no wait for a quorum ends by itself.
       member.setTickTime(10_000);
       Leader leader = member.makeLeader(member.getTxnFactory());
