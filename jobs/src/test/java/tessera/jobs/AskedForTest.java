@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Row;
+import tessera.graph.saved.Import;
 import tessera.jobs.bfs.BreadthFirstSearch;
 import tessera.jobs.pagerank.PageRank;
 import tessera.jobs.paths.Paths;
@@ -112,7 +113,7 @@ class AskedForTest {
     "a, ' ', --rows"
   })
   void oneOddIdAmongManyIsFoundByEveryReader(String name, String gap, String option) {
-    String plain = "src dst\r\n".repeat(1500);
+    String plain = "u v\r\n".repeat(1500);
     tester.file(
         name,
         (plain + "a 0123456789\rb\n" + plain + "caf\u00e9 b\n" + plain)
@@ -271,5 +272,31 @@ class AskedForTest {
     tester.file("links/000001_0", Arrays.copyOf(part, bytes));
     assertThatThrownBy(() -> rank("links --columns 0,1 --max-bad-records 9"))
         .hasMessageContainingAll("000001_0", "damaged Parquet");
+  }
+
+  @Test
+  void aHeaderBelowATitleOrACommentIsNoEdge() {
+    tester
+        .file("titled.tsv", "My links\nsource\ttarget\na\tb\n")
+        .file("commented", "# links\nfrom to\na b\n");
+    assertThatThrownBy(() -> rank("titled.tsv --ids text --header"))
+        .hasMessageContaining("looks like a header");
+    assertThatThrownBy(() -> rank("commented --ids text"))
+        .hasMessageContaining("looks like a header");
+    assertThat(rank("commented --ids text --columns 0,1").lines()).hasSize(4);
+  }
+
+  @Test
+  void anIdOfASavedGraphThatTheOutputCannotHoldIsFoundBeforeItIsLoaded() {
+    tester.file("links.csv", "a,b\nb,\"c\td\"\n").file("changes", "b a\n");
+    JobResult saved = tester.run(Import::new, "--input=links.csv", "--ids=text");
+    saved.fileNames().forEach(name -> tester.file("graph/" + name, saved.file(name)));
+    assertThatThrownBy(() -> rank("graph --output-format tsv"))
+        .hasMessageContainingAll("/graph: expected ids without a tab", "c\td");
+    assertThat(rank("graph").lines()).hasSize(3);
+    assertThat(rank("graph --output-format tsv --changes changes").byKey())
+        .containsOnlyKeys("a", "b");
+    assertThatThrownBy(() -> rank("graph --ids numbers"))
+        .hasMessageContaining("leave out --ids numbers");
   }
 }

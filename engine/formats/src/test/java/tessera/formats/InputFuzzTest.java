@@ -32,7 +32,8 @@ class InputFuzzTest {
 
   /** Nulls, lists, padding and comments, which the plain parsers of text ids do not know. */
   private static final Pattern OTHER_MEANING =
-      Pattern.compile("\\\\N|[\\[{]|, |\\A(\u00ef\u00bb\u00bf)?[/;-]");
+      Pattern.compile(
+          "\\\\N|[\\[{]|, |(?m:^(\u00ef\u00bb\u00bf)?[ ,]\\s*,*\\r?$)|\\A(\u00ef\u00bb\u00bf)?[/;-]");
 
   private static final Pattern NUMBER =
       Pattern.compile("[+-]?([0-9]+\\.?[0-9]*|\\.[0-9]+)([eE][+-]?[0-9]+)?|-?Infinity|NaN");

@@ -40,6 +40,7 @@ class OrdinaryTextTest {
         arguments("commas.tsv", "--header", "to,from~2,1~3,2~1,3"),
         arguments("hive", "", "1\0012~2\0013~3\0011"),
         arguments("hive", "--separator \\001", "1\0012\001\\N~2\0013~3\0011"),
+        arguments("sheet.csv", "--header", "src,dst,weight~1,2,1~   ~2,3,1~,,~3,1,1~,,"),
         arguments("colons", "--separator :", "1:2~2:3~3:1"),
         arguments("percent", "--comment %", "% directed~1 2~% two~2 3~3 1"),
         arguments(

@@ -84,6 +84,7 @@ class VectorFormatsTest {
         "a.csv   | --header | product,x,y~7,1,200~8,0,4~9,5,0",
         "a.csv   | --header --columns=width..height | width,height,kind~1,200,7~0,4,8~5,0,9",
         "a.csv   | --header | id,embedding~a,\"[1, 200]\"~b,[0. 4.]~c,\"{5,0}\"",
+        "a.csv | --header | x,y,id,~1,200,7.0,~0,4,8.0,~5,0,9.0,",
         "a.jsonl | | {\"v\":[1,200],\"id\":1}~{\"id\":2,\"v\":[0,4.0]}~{\"id\":3,\"v\":[5,0]}"
       })
   void vectorsMayBeText(String name, @Nullable String options, String text) throws IOException {

@@ -149,7 +149,9 @@ public record GraphInput(
             false,
             use,
             Ids.from(options),
-            EdgeOptions.NONE.withRows(options.flag("--rows")),
+            EdgeOptions.NONE
+                .withRows(options.flag("--rows"))
+                .withNumericIds(options.optionalText("--ids").equals(Optional.of("numbers"))),
             Changes.from(options));
     options.describe(
         "--columns", "SOURCE,TARGET[,WEIGHT], by name or position from 0. TARGET may be a list.");

@@ -217,7 +217,12 @@ record ColumnChoice(
         schema.format() == Schema.Format.TEXT && schema.fields().getFirst().name().contains(",");
     String csv = "if the file is CSV, add --csv or name it *.csv";
     String advice = commas ? csv : "choose source and target with --columns A,B";
-    throw refusal("expected the columns src and dst, found " + schema + "; " + advice);
+    throw refusal(
+        "expected the columns src and dst, found "
+            + schema
+            + "; "
+            + advice
+            + schema.doubtAboutHeader());
   }
 
   /** Refuses to go on without a weight if some column may be it: all distances would be wrong. */

@@ -116,6 +116,7 @@ final class EdgeColumnNames {
     boolean pair =
         PAIR.matcher((names.get(0) + " " + names.get(1)).toLowerCase(Locale.ROOT)).matches();
     return !COUNTER.matcher(names.get(0)).matches()
+        && !names.get(1).isEmpty()
         && (!three || pair || isWeight(names.get(2)) || AMOUNT.matcher(names.get(2)).matches());
   }
 }

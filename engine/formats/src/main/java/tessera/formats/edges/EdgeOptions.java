@@ -21,6 +21,7 @@ import tessera.core.spi.InputRules;
  * @param filters an edge is kept if all of them accept it
  * @param grouping gives the id that replaces a text id. Edges within a group are left out
  * @param outputFormat a text id that it cannot hold is a bad record. {@code BINARY} holds any
+ * @param numericIds whether the user has said that ids are numbers, and not left that to the input
  */
 public record EdgeOptions(
     boolean rows,
@@ -28,28 +29,37 @@ public record EdgeOptions(
     boolean savesWeights,
     List<Filter> filters,
     Optional<Grouping> grouping,
-    Output.Format outputFormat) {
+    Output.Format outputFormat,
+    boolean numericIds) {
   public static final EdgeOptions NONE =
-      new EdgeOptions(false, false, false, List.of(), Optional.empty(), Output.Format.BINARY);
+      new EdgeOptions(
+          false, false, false, List.of(), Optional.empty(), Output.Format.BINARY, false);
 
   /** A test of an edge's fields: its source, its target and then these columns. */
   public record Filter(List<String> columns, Predicate<Fields> keeps) {}
 
   public EdgeOptions withRows(boolean inRows) {
-    return new EdgeOptions(inRows, relativeWeights, savesWeights, filters, grouping, outputFormat);
+    return new EdgeOptions(
+        inRows, relativeWeights, savesWeights, filters, grouping, outputFormat, numericIds);
+  }
+
+  public EdgeOptions withNumericIds(boolean stated) {
+    return new EdgeOptions(
+        rows, relativeWeights, savesWeights, filters, grouping, outputFormat, stated);
   }
 
   public EdgeOptions savingWeights() {
-    return new EdgeOptions(rows, false, true, filters, grouping, outputFormat);
+    return new EdgeOptions(rows, false, true, filters, grouping, outputFormat, numericIds);
   }
 
   public EdgeOptions withRelativeWeights() {
-    return new EdgeOptions(rows, true, false, filters, grouping, outputFormat);
+    return new EdgeOptions(rows, true, false, filters, grouping, outputFormat, numericIds);
   }
 
   public EdgeOptions withFilter(Filter filter) {
     List<Filter> all = Stream.concat(filters.stream(), Stream.of(filter)).toList();
-    return new EdgeOptions(rows, relativeWeights, savesWeights, all, grouping, outputFormat);
+    return new EdgeOptions(
+        rows, relativeWeights, savesWeights, all, grouping, outputFormat, numericIds);
   }
 
   /** Groups what any earlier grouping gives. */
@@ -75,7 +85,8 @@ public record EdgeOptions(
   }
 
   private EdgeOptions with(Optional<Grouping> groups, Output.Format format) {
-    return new EdgeOptions(rows, relativeWeights, savesWeights, filters, groups, format);
+    return new EdgeOptions(
+        rows, relativeWeights, savesWeights, filters, groups, format, numericIds);
   }
 
   /** Groups edges on their way to a sink, for one thread. An id without a group fails the job. */

@@ -11,9 +11,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
 import tessera.core.input.Split;
+import tessera.core.spi.InputRules;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.generate.Recipes;
 import tessera.formats.records.InputKind;
+import tessera.formats.records.Printable;
 import tessera.formats.records.RecordFiles;
 import tessera.formats.records.RecordSink;
 import tessera.formats.records.Schema;
@@ -27,6 +29,9 @@ public record EdgeSurvey(
     RecordFiles records, EdgeOptions options, Columns columns, boolean textIds) {
   /** Fewer records than this may look alike by chance. */
   private static final int FEW_RECORDS = 2;
+
+  /** How far down a header is looked for. */
+  private static final int FIRST_RECORDS = 10;
 
   private static final Pattern SEVERAL_URLS = Pattern.compile("://.*[,;| ]https?://");
   private static final Pattern LIST_SEPARATOR = Pattern.compile("[,;|]");
@@ -57,6 +62,9 @@ public record EdgeSurvey(
     requireColumns(files, schema);
     if (schema.isTyped() || sample.hasRecord) {
       sample.refuseLists(schema.location());
+      if (files.getFirst().settings().columns().isEmpty()) {
+        sample.refuseHeaders(schema.location());
+      }
       notes.accept("Loading %s: %s".formatted(schema.location(), sample.choice.describe()));
       sample.noteDoubts(schema.location(), notes);
     }
@@ -157,6 +165,19 @@ public record EdgeSurvey(
         throw new BadInputException(
             location
                 + ": most targets are lists of URLs; lists are read from Parquet and JSON lines, and from text with --rows and --separator");
+      }
+    }
+
+    /** A header that follows a title or a comment, or is repeated, would pass for an edge. */
+    void refuseHeaders(String location) {
+      for (int at = 0; at < Math.min(targets.size(), FIRST_RECORDS) && !options.rows(); at++) {
+        if (EdgeColumnNames.areSourceAndTarget(
+            sources.get(at), targets.get(at), InputRules.CURRENT)) {
+          throw new BadInputException(
+              ("%s: the record \"%s %s\" looks like a header; remove any title above it and add --header, or add --columns 0,1 if it is an edge")
+                  .formatted(
+                      location, Printable.of(sources.get(at)), Printable.of(targets.get(at))));
+        }
       }
     }
 

@@ -1,5 +1,6 @@
 package tessera.formats.records;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -143,8 +144,7 @@ final class CsvReader {
       }
       int scanned = scan();
       int next = scanned == MALFORMED ? window.endOfLine(window.cursor) : scanned;
-      boolean empty =
-          scanned != MALFORMED && fields.count == 1 && fields.starts[0] == fields.ends[0];
+      boolean empty = scanned != MALFORMED && isBlank(selection, readsNullMarker);
       boolean bareSpaces = refusesBareSpaces && !empty && scanned != MALFORMED && hasBareSpaces();
       if (!empty && scanned != MALFORMED && !bareSpaces && selection.accepts(fields.count)) {
         add(batch, columns, next, readsNullMarker);
@@ -159,6 +159,23 @@ final class CsvReader {
       window.cursor = next;
     }
     batch.flush();
+  }
+
+  /**
+   * Whether the scanned line is no record: it is empty, or spaces where several fields are wanted.
+   *
+   * @param orSeparators whether nothing but separators, as a spreadsheet writes an empty row, is
+   *     none either
+   */
+  private boolean isBlank(Selection selection, boolean orSeparators) {
+    int first = fields.starts[0];
+    int last = fields.ends[fields.count - 1];
+    if (first == last || (window.buffer[first] != ' ' && window.buffer[first] != delimiter)) {
+      return first == last;
+    }
+    String line = new String(window.buffer, first, last - first, ISO_8859_1);
+    return (selection.fewestFields() > 1 && fields.count == 1 && line.isBlank())
+        || (orSeparators && line.length() == fields.count - 1);
   }
 
   private boolean hasBareSpaces() {

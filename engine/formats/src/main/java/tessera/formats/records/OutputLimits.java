@@ -39,8 +39,11 @@ public final class OutputLimits {
     }
   }
 
-  /** A word at a time. Subtracting a space borrows from the high bit of a control character. */
-  private static boolean isPrintableAscii(byte[] text, int start, int end) {
+  /**
+   * Whether every format holds it. A word at a time. Subtracting a space borrows from the high bit
+   * of a control character.
+   */
+  public static boolean isPrintableAscii(byte[] text, int start, int end) {
     if (end - start < Long.BYTES) {
       int odd = 0;
       for (int at = start; at < end; at++) {

@@ -126,6 +126,18 @@ public record Schema(String location, Format format, List<Field> fields, List<Fi
     return Printable.of(field(column).name);
   }
 
+  /** For an error about the columns: why the header may be the wrong line. It may be empty. */
+  public String doubtAboutHeader() {
+    String first = isTyped() || fields.isEmpty() ? "" : fields.getFirst().name;
+    if (first.matches("(?s)[#%].*")) {
+      return "; if its first line is a comment, add --comment '%s' --header-line after-comments"
+          .formatted(first.charAt(0));
+    }
+    boolean oneName =
+        !first.isEmpty() && fields.stream().skip(1).allMatch(field -> field.name.isEmpty());
+    return oneName ? "; if its first line is a title, remove it" : "";
+  }
+
   /** Lists the columns for a user. */
   @Override
   public String toString() {

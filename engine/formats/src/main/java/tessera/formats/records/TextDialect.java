@@ -115,6 +115,9 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
   /** A separator that the line has, other than this dialect's. */
   Optional<Character> otherSeparatorIn(String shownLine) {
     String line = shownLine.replace("\\x01", String.valueOf(HIVE));
+    if (isCsv() && line.indexOf(separator) >= 0) {
+      return Optional.empty();
+    }
     return SEPARATORS
         .chars()
         .filter(

@@ -75,14 +75,18 @@ record VectorColumns(OptionalInt id, Shape shape, List<Integer> elements) {
     if (requested.isEmpty()) {
       int width = schema.hasNames() ? schema.fields().size() : firstRecord.size();
       IntStream.range(0, width)
-          .filter(column -> !schema.isPandasIndex(column))
+          .filter(
+              column ->
+                  !schema.isPandasIndex(column)
+                      && !isAfterLastSeparator(schema, column, firstRecord))
           .boxed()
           .sorted(
-              Comparator.comparing(
-                  column ->
-                      shapeOf(schema, column, firstRecord)
-                          .filter(shape -> shape != Shape.WIDE)
-                          .isPresent()))
+              Comparator.<Integer, Boolean>comparing(
+                      column ->
+                          shapeOf(schema, column, firstRecord)
+                              .filter(shape -> shape != Shape.WIDE)
+                              .isPresent())
+                  .thenComparing(column -> !isNamedId(schema, column)))
           .forEach(columns::add);
       hasId = columns.size() > 1 && startsWithId(schema, columns, firstRecord);
     }
@@ -99,14 +103,15 @@ record VectorColumns(OptionalInt id, Shape shape, List<Integer> elements) {
         || (hasId && !mayBeId(schema, columns.getFirst(), firstRecord))) {
       throw new BadInputException(
           ("%s has %s; give --columns ID,VECTOR, where ID is an integer or a string and VECTOR a list of numbers or"
-                  + " the columns FIRST..LAST, or --columns VECTOR")
+                  + " the columns FIRST..LAST, or --columns VECTOR%s")
               .formatted(
                   schema.location(),
                   schema.hasNames()
                       ? schema
                       : "lines of "
                           + firstRecord.size()
-                          + " fields (add --header if the first names them)"));
+                          + " fields (add --header if the first names them)",
+                  schema.doubtAboutHeader()));
     }
     OptionalInt id = hasId ? OptionalInt.of(columns.getFirst()) : OptionalInt.empty();
     return new VectorColumns(
@@ -125,13 +130,25 @@ record VectorColumns(OptionalInt id, Shape shape, List<Integer> elements) {
     return (id.isPresent() ? "id " + name.apply(id.getAsInt()) : "no id") + ", vector " + vector;
   }
 
+  private static boolean isAfterLastSeparator(Schema schema, int column, List<String> firstRecord) {
+    return schema.hasNames()
+        && column == firstRecord.size() - 1
+        && schema.field(column).name().isEmpty()
+        && firstRecord.getLast().isEmpty();
+  }
+
   /** What a column could be a part of. */
   private static Optional<Shape> shapeOf(Schema schema, int column, List<String> firstRecord) {
     if (!schema.isTyped()) {
       String field = column < firstRecord.size() ? firstRecord.get(column) : "";
       return field.matches("(?s)\\s*[\\[{].*")
           ? Optional.of(Shape.SPELT_LIST)
-          : Optional.of(Shape.WIDE).filter(_ -> field.isEmpty() || NUMBER.matcher(field).matches());
+          : Optional.of(Shape.WIDE)
+              .filter(
+                  _ ->
+                      field.isEmpty()
+                          || (schema.hasNames() && column > 0 && stemOf(schema, column).isPresent())
+                          || NUMBER.matcher(field).matches());
     } else if (schema.find(structOf(schema, column) + ".indices").isPresent()) {
       return Optional.of(Shape.SPARSE);
     }
@@ -198,6 +215,11 @@ record VectorColumns(OptionalInt id, Shape shape, List<Integer> elements) {
         ? type.isInteger()
             || type == ValueType.TEXT
             || (type == ValueType.REAL && schema.format() == Schema.Format.JSON)
-        : column < firstRecord.size() && !FRACTION.matcher(firstRecord.get(column)).matches();
+        : column < firstRecord.size()
+            && (isNamedId(schema, column) || !FRACTION.matcher(firstRecord.get(column)).matches());
+  }
+
+  private static boolean isNamedId(Schema schema, int column) {
+    return schema.field(column).name().equalsIgnoreCase("id");
   }
 }

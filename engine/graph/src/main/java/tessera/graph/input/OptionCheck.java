@@ -1,6 +1,7 @@
 package tessera.graph.input;
 
 import java.io.IOException;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -17,12 +18,22 @@ import tessera.formats.records.InputKind;
 import tessera.formats.records.RecordFiles;
 import tessera.graph.GraphInput;
 import tessera.graph.saved.SavedGraph;
+import tessera.graph.saved.UnwritableIds;
 
 /**
  * Compares a graph's options with its files, when they are first listed. An option is applied to
  * some of them, or it is refused: see {@link FormatOption}.
  */
 public final class OptionCheck {
+  /** See {@link FileInput#auxiliary}. */
+  private static final Set<FormatOption> FOR_VERTICES =
+      Set.of(
+          FormatOption.HEADER,
+          FormatOption.HEADER_LINE,
+          FormatOption.CSV_ESCAPE,
+          FormatOption.SEPARATOR,
+          FormatOption.COMMENT);
+
   private final GraphInput input;
   private final FileStore store;
   private final Consumer<String> notes;
@@ -45,37 +56,29 @@ public final class OptionCheck {
     if (input.vertexColumn().isPresent() && input.vertices().isEmpty()) {
       throw new BadInputException("--vertices-column does not apply without --vertices");
     }
+    boolean savedNames = saved.filter(graph -> graph.manifest().hasNames()).isPresent();
+    if (savedNames) {
+      checkNames(saved.get());
+    }
     RecordFiles records = new RecordFiles(store);
-    boolean textIds =
-        input.ids() == GraphInput.Ids.TEXT || saved.filter(OptionCheck::hasTextIds).isPresent();
+    boolean textIds = input.ids() == GraphInput.Ids.TEXT || savedNames;
     Columns columns = input.weighted() ? Columns.WEIGHTED_LINKS : Columns.LINKS;
     EdgeSurvey survey = new EdgeSurvey(records, input.edgeOptions(), columns, textIds);
     List<Split> links = Stream.concat(edges.stream(), changes.stream()).toList();
 
     Set<FormatOption> unused = FormatOption.unused(given(), links, survey::kindOf);
-    Set<FormatOption> forVertices = FormatOption.in(input.vertexFiles().orElse(FileInput.of("")));
-    forVertices.remove(FormatOption.COLUMNS);
-    if (!vertices.isEmpty() && input.files().header() == FileInput.Header.PRESENT) {
-      forVertices.add(FormatOption.HEADER);
-    }
-    forVertices.retainAll(unused);
-    forVertices.removeAll(
-        FormatOption.unused(
-            forVertices,
+    unused.removeAll(
+        usedBy(
             vertices,
-            new EdgeSurvey(records, input.edgeOptions(), Columns.VERTICES, textIds)::kindOf));
-    unused.removeAll(forVertices);
+            unused,
+            new EdgeSurvey(records, input.edgeOptions(), Columns.VERTICES, textIds)));
     // The options may be for changes, of which a night may have none.
     boolean mayBeForChanges = changes.isEmpty() && !input.changes().paths().isEmpty();
     if (!unused.isEmpty() && !mayBeForChanges) {
-      List<String> locations =
-          links.isEmpty() ? input.files().locations() : List.of(links.getFirst().location());
-      throw unused
-          .iterator()
-          .next()
-          .refusal(
-              String.join(", ", locations),
-              links.isEmpty() ? InputKind.SAVED_GRAPH : survey.kindOf(links.getFirst()));
+      FormatOption option = unused.iterator().next();
+      throw links.isEmpty()
+          ? option.refusal(input.location(), InputKind.SAVED_GRAPH)
+          : option.refusal(links.getFirst().location(), survey.kindOf(links.getFirst()));
     }
 
     survey.run(links, notes);
@@ -97,7 +100,25 @@ public final class OptionCheck {
     return given;
   }
 
-  private static boolean hasTextIds(SavedGraph saved) {
-    return saved.manifest().parts().stream().anyMatch(part -> part.names().length > 0);
+  /** Those of the options that apply to the list of vertices. */
+  private Set<FormatOption> usedBy(
+      List<Split> vertices, Set<FormatOption> options, EdgeSurvey survey) throws IOException {
+    Set<FormatOption> used = EnumSet.copyOf(FOR_VERTICES);
+    used.retainAll(options);
+    used.removeAll(FormatOption.unused(used, vertices, survey::kindOf));
+    return used;
+  }
+
+  /** Changes may drop an id that the output cannot hold, and a group is another id. */
+  private void checkNames(SavedGraph saved) throws IOException {
+    Optional<String> problem = UnwritableIds.of(saved, input.edgeOptions().outputFormat(), store);
+    if (problem.isEmpty() || input.edgeOptions().grouping().isPresent()) {
+      return;
+    } else if (input.changes().locations().isEmpty()) {
+      throw new BadInputException(saved.directory() + ": " + problem.get());
+    }
+    notes.accept(
+        "Unless the changes drop it, this id of %s will fail the output: %s"
+            .formatted(saved.directory(), problem.get()));
   }
 }

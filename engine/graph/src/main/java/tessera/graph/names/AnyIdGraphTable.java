@@ -243,6 +243,9 @@ public final class AnyIdGraphTable implements KernelInput {
         throw new BadInputException(
             input.location()
                 + ": this saved graph has numbers as ids; leave out --ids text and --by");
+      } else if (hasNames && input.edgeOptions().numericIds() && !store.rules().isEarlier()) {
+        throw new BadInputException(
+            input.location() + ": this saved graph has text ids; leave out --ids numbers");
       } else if (grouped && (hasNames || !input.changes().locations().isEmpty())) {
         return loadGroups(savedNames);
       }

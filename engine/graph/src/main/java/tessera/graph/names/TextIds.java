@@ -22,6 +22,7 @@ import tessera.formats.edges.EdgeReader;
 import tessera.graph.VertexIds;
 import tessera.graph.VertexValues;
 import tessera.graph.saved.Import;
+import tessera.graph.saved.UnwritableIds;
 import tessera.graph.values.ListedIds;
 import tessera.internal.Wtf8;
 
@@ -35,6 +36,7 @@ public final class TextIds implements VertexIds, Import.Names {
   private final KernelRun run;
   private final ListedIds listed;
   private final SortKeys sortKeys = new SortKeys();
+  private final UnwritableIds unwritable = new UnwritableIds();
 
   TextIds(Speller speller, DenseKeys own, KernelRun run, ListedIds listed) {
     this.speller = speller;
@@ -125,9 +127,18 @@ public final class TextIds implements VertexIds, Import.Names {
     SavedNames.Writer writer = new SavedNames.Writer(file, out);
     for (PrimitiveIterator.OfLong unwritten = ids.iterator(); unwritten.hasNext(); ) {
       long vertex = unwritten.nextLong();
-      writer.add(vertex, speller.keyOf(vertex));
+      ByteString key = speller.keyOf(vertex);
+      writer.add(vertex, key);
+      ByteString name =
+          dictionary.layout.numbered() ? sortKeys.withoutNumber(key) : sortKeys.toName(key);
+      unwritable.add(name.array(), name.length());
     }
     return new SavedNames(dictionary.layout.numbered(), writer.finish()).encode();
+  }
+
+  @Override
+  public UnwritableIds unwritable() {
+    return unwritable;
   }
 
   private byte[] keyOf(byte[] name) {

@@ -44,6 +44,9 @@ public final class Import implements Job {
      * GraphManifest.Part#names}.
      */
     byte[] save(String file, OutputStream out, LongStream ids) throws IOException;
+
+    /** Of the names that {@link #save} has written. */
+    UnwritableIds unwritable();
   }
 
   /** What it needs of them otherwise. */
@@ -73,6 +76,8 @@ public final class Import implements Job {
             "saved",
             Codec.ofRecord(GraphManifest.class),
             (some, others) -> GraphManifest.of(0, 0, List.of(some, others)));
+    Aggregate<UnwritableIds> unwritable =
+        tables.aggregate("unwritable", UnwritableIds.CODEC, UnwritableIds::with);
     Output output = tables.binaryOutput();
     Output rows = tables.output("rows", List.of());
     Output names = tables.output("names", List.of());
@@ -91,6 +96,9 @@ public final class Import implements Job {
                         () -> verticesOf(own),
                         fileOf(partition, rows),
                         fileOf(partition, names)));
+                if (own.ids() instanceof Names ids && !ids.unwritable().problems().isEmpty()) {
+                  partition.update(unwritable, ids.unwritable());
+                }
               }
             });
     return controller -> {
@@ -99,6 +107,9 @@ public final class Import implements Job {
       GraphManifest manifest =
           GraphManifest.of(graph.vertexCount(controller), graph.edgeCount(controller), all);
       controller.write(output, GraphManifest.FILE, manifest.encode());
+      controller
+          .get(unwritable)
+          .ifPresent(ids -> controller.write(output, UnwritableIds.FILE, ids.toText()));
     };
   }
 
