@@ -195,6 +195,8 @@ public sealed interface Message {
        * The checkpoint file that was to be copied or checked is missing, corrupt or out of reach.
        */
       UNREADABLE,
+      /** It has not ended, and has fetched more since the last heartbeat. */
+      ADVANCED,
       /** The worker could not do it, as on a full disk. */
       FAILED,
       /** Of no task: the worker lacks a file that it is to keep. The problem is its file's name. */

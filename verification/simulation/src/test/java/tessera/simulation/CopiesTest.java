@@ -369,6 +369,29 @@ public class CopiesTest {
         .containsExactly("2");
   }
 
+  @Test
+  void copyThatAdvancesOverASlowLinkIsNeverBegunAgain() {
+    start(1, 2, 0);
+    worker(0).setBandwidth(250_000);
+    worker(0).setLongestQueue(PATIENCE);
+    List<String> begun = new ArrayList<>();
+    world.addObserver(
+        new Observer() {
+          @Override
+          public void created(Machine machine, Disk disk, String location) {
+            if (machine.equals(worker(2)) && location.startsWith(FILES)) {
+              begun.add(location);
+            }
+          }
+        });
+
+    submitLargeTable(12_000);
+
+    world.eventQueue().runUntil(() -> job.state() == JobState.DONE, 10 * PATIENCE);
+    assertThat(job.state()).isEqualTo(JobState.DONE);
+    assertThat(begun).hasSize(1);
+  }
+
   private void submitLargeTable(int rows) {
     Job publisher =
         (tables, _) -> {

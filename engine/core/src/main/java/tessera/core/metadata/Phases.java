@@ -1,7 +1,9 @@
 package tessera.core.metadata;
 
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import tessera.protocol.Event.Field;
@@ -26,24 +28,20 @@ public final class Phases {
     MOVES
   }
 
-  /**
-   * The sums when the present phase began.
-   *
-   * @param nanos by the phases' positions
-   */
-  record Sums(long[] nanos, Phase present) {}
+  /** The sums when the present phase began. */
+  record Sums(Map<Phase, Long> nanos, Phase present) {}
 
   private final MetadataEntry<Sums> entry;
   private final LongSupplier ageNanos;
-  private final long[] nanos;
+  private final Map<Phase, Long> nanos = new EnumMap<>(Phase.class);
   private Phase present;
   private boolean changed;
 
   Phases(Term term, String key, LongSupplier ageNanos) {
     this.ageNanos = ageNanos;
     entry = new MetadataEntry<>(term, key, Sums.class);
-    Sums inherited = entry.get().orElse(new Sums(new long[0], Phase.WAITING));
-    nanos = Arrays.copyOf(inherited.nanos, Phase.values().length);
+    Sums inherited = entry.get().orElse(new Sums(Map.of(), Phase.WAITING));
+    nanos.putAll(inherited.nanos);
     present = inherited.present;
   }
 
@@ -57,7 +55,8 @@ public final class Phases {
   }
 
   private void charge() {
-    nanos[present.ordinal()] += Math.max(0, ageNanos.getAsLong() - Arrays.stream(nanos).sum());
+    long counted = nanos.values().stream().mapToLong(each -> each).sum();
+    nanos.merge(present, Math.max(0, ageNanos.getAsLong() - counted), Long::sum);
   }
 
   /** An object of each phase's seconds, which add up to the job's age. */
@@ -65,7 +64,10 @@ public final class Phases {
     charge();
     String members =
         Arrays.stream(Phase.values())
-            .map(each -> Field.seconds(each.name().toLowerCase(Locale.ROOT), nanos[each.ordinal()]))
+            .map(
+                each ->
+                    Field.seconds(
+                        each.name().toLowerCase(Locale.ROOT), nanos.getOrDefault(each, 0L)))
             .map(field -> "\"" + field.name() + "\":" + field.value())
             .collect(Collectors.joining(",", "{", "}"));
     return new Field("phases", members, /* text= */ false);
@@ -75,7 +77,7 @@ public final class Phases {
   void flush(Term.Changes changes) {
     if (changed) {
       changed = false;
-      entry.set(new Sums(nanos.clone(), present), changes);
+      entry.set(new Sums(new EnumMap<>(nanos), present), changes);
     }
   }
 

@@ -45,7 +45,10 @@ import tessera.protocol.Wire;
 final class CopyScheduler {
   private static final Logger LOG = LoggerFactory.getLogger(CopyScheduler.class);
 
-  /** A worker has this long to finish some task, and a tick more for each 100 kB of its tasks. */
+  /**
+   * A worker has this long to finish some task or to advance a top-up, and a tick more for each 100
+   * kB of its tasks.
+   */
   private static final int TASK_TICKS = 60 * Ticks.PER_SECOND;
 
   private static final int BYTES_PER_TICK = 100_000;
@@ -86,9 +89,6 @@ final class CopyScheduler {
     final Map<Long, Task> tasks = new TreeMap<>();
     long progressTick;
 
-    /** How often its top-ups have taken too long since one was done. Their link may be slow. */
-    int overruns;
-
     long bytes() {
       return tasks.values().stream().mapToLong(Task::bytes).sum();
     }
@@ -116,11 +116,13 @@ final class CopyScheduler {
   void received(Member worker, ReplicaReport report) {
     for (Kind kind : Kind.values()) {
       Queue queue = queueOf(worker, kind);
-      Task task = queue.tasks.remove(report.task());
+      Task task = queue.tasks.get(report.task());
       if (task != null) {
         queue.progressTick = store.clock.now();
-        queue.overruns = report.outcome() == Outcome.DONE ? 0 : queue.overruns;
-        task.done.accept(report);
+        if (report.outcome() != Outcome.ADVANCED) {
+          queue.tasks.remove(report.task());
+          task.done.accept(report);
+        }
       }
     }
   }
@@ -135,17 +137,7 @@ final class CopyScheduler {
         continue;
       }
       long limit = TASK_TICKS + queue.bytes() / BYTES_PER_TICK;
-      if (store.clock.now() - queue.progressTick > limit << queue.overruns) {
-        if (key.kind == Kind.TOP_UP && !queue.tasks.isEmpty()) {
-          // The other targets share the holder's link, and will be started again too.
-          int overruns = Math.min(queue.overruns + 1, MAX_DOUBLINGS);
-          queues.forEach(
-              (other, its) -> {
-                if (other.kind == Kind.TOP_UP && !its.tasks.isEmpty()) {
-                  its.overruns = Math.max(its.overruns, overruns);
-                }
-              });
-        }
+      if (store.clock.now() - queue.progressTick > limit) {
         for (long task : List.copyOf(queue.tasks.keySet())) {
           received(key.worker, new ReplicaReport(task, Outcome.FAILED, "it took too long"));
         }

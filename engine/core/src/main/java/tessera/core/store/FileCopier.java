@@ -4,12 +4,14 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tessera.core.spi.FileStore;
@@ -102,6 +104,9 @@ public final class FileCopier {
   private volatile SavedFileReader.ThroughLeader leader =
       new SavedFileReader.ThroughLeader("", ConcurrentHashMap.newKeySet());
 
+  /** The top-up that has fetched more since the last heartbeat, or 0. Its link may be slow. */
+  private final AtomicLong advanced = new AtomicLong();
+
   private volatile Set<Long> wanted = Set.of();
   private long latestTask;
 
@@ -140,9 +145,14 @@ public final class FileCopier {
     };
   }
 
-  /** The results that the leader has not yet acted on. */
+  /** For a heartbeat: the results that the leader has not yet acted on, and news of a top-up. */
   public List<ReplicaReport> reports() {
-    return List.copyOf(reports.values());
+    List<ReplicaReport> all = new ArrayList<>(reports.values());
+    long task = advanced.getAndSet(0);
+    if (task != 0) {
+      all.add(new ReplicaReport(task, Outcome.ADVANCED, ""));
+    }
+    return all;
   }
 
   private void runIfWanted(long id, Task task) {
@@ -176,7 +186,7 @@ public final class FileCopier {
     SavedFileReader reader =
         SavedFileReader.outsideAnEpoch(scope, store, work.from, self, work.addresses, leader);
     if (work.urgent) {
-      reader.pace();
+      reader.pace(() -> advanced.set(id));
     }
     // A shared directory must exist, or a path that is not shared would silently take the file.
     if (!work.to.isShared()) {

@@ -84,6 +84,7 @@ public final class SavedFileReader {
   private volatile boolean ownDiskIsSlow;
   private volatile boolean hasFetched;
   private boolean paced;
+  private Runnable onChunk = () -> {};
   private int fetchesAhead = FETCHES_AHEAD;
 
   private SavedFileReader(
@@ -129,8 +130,11 @@ public final class SavedFileReader {
   /**
    * Has it ask for no more at once than a slow link carries before the requests time out. That is
    * for files with too few holders to pass a slow one over. Only one task may then use it.
+   *
+   * @param onChunk runs whenever one has come from another worker
    */
-  void pace() {
+  void pace(Runnable onChunk) {
+    this.onChunk = onChunk;
     paced = true;
     fetchesAhead = 1;
   }
@@ -299,6 +303,7 @@ public final class SavedFileReader {
       }
       if (outcome.reply() instanceof Reply.Accepted) {
         hasFetched = true;
+        onChunk.run();
         timeOuts = 0;
         chunks.add(outcome.bytes());
       } else if (outcome.reply() instanceof Reply.Busy) {

@@ -160,7 +160,7 @@ public final class Store {
             SavedFileName.parse(report.problem())
                 .ifPresent(file -> suspect(worker.address(), file));
         case DISK_UNREADABLE -> unreadable = true;
-        case DONE, UNREADABLE, FAILED -> scheduler.received(worker, report);
+        case DONE, UNREADABLE, ADVANCED, FAILED -> scheduler.received(worker, report);
       }
     }
     if (copyCount.setUnreadable(worker, unreadable)) {
