@@ -72,6 +72,15 @@ public class SimulationTest {
   }
 
   @Test
+  void loadsGiveTheSameOutputWhateverFailsInAnyOfTheirSteps() {
+    Seeds seeds = Seeds.run(Simulation.FIRST_LOAD_SEED, Simulation.FIRST_LOAD_SEED + 199, 5);
+
+    assertThat(seeds.failures().stream().map(Simulation.Result::describe)).isEmpty();
+    assertThat(seeds.reached())
+        .containsKeys("faults in a step of a load", "faults during a recovery");
+  }
+
+  @Test
   void publishedTablesStayWholeAndCurrentWhateverFails() {
     Seeds seeds =
         Seeds.run(Simulation.FIRST_PUBLISHING_SEED, Simulation.FIRST_PUBLISHING_SEED + 199, 5);

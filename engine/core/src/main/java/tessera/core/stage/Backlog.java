@@ -277,7 +277,7 @@ final class Backlog {
 
   private synchronized List<Double> paces() {
     return IntStream.range(0, nanos.length)
-        .mapToObj(part -> costs[part] == 0 ? 0 : Math.max(1.0, nanos[part]) / costs[part])
+        .mapToObj(part -> costs[part] == 0 ? 0 : (double) Math.max(1, nanos[part]) / costs[part])
         .toList();
   }
 

@@ -61,6 +61,8 @@ public final class Stage {
   }
 
   /**
+   * A stage that reads no other.
+   *
    * @param kind as workers {@linkplain StageRunner#define define} it; users see it as what a worker
    *     is doing
    * @param command what every task is told

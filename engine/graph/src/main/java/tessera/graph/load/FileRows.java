@@ -44,7 +44,7 @@ public final class FileRows implements RowSource {
   }
 
   /**
-   * @param kind that of its stage
+   * @param kind that of its stage For a graph whose saved rows get other ids.
    * @param numbering in the driver, a hash of how workers renumber
    * @param renumber may change each batch of a saved graph's rows, but must keep their order
    */

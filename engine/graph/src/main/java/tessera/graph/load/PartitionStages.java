@@ -94,6 +94,8 @@ final class PartitionStages {
   }
 
   /**
+   * On a worker.
+   *
    * @param bothWays makes an output that adds the reverses of edges
    */
   static void define(

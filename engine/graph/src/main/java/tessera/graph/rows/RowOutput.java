@@ -16,6 +16,8 @@ public final class RowOutput {
   private final Queue<RowWriter.Buffers> free = new ConcurrentLinkedQueue<>();
 
   /**
+   * Has no buffers yet.
+   *
    * @param addsReverses whether each edge is also written the other way
    * @param partitions about how many will read the rows
    */

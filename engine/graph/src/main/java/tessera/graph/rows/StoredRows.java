@@ -41,6 +41,8 @@ public final class StoredRows {
   }
 
   /**
+   * The same, for a reader that checks for itself whether to stop.
+   *
    * @param withTargets if not, it gives sources, degrees and weights alone, at less cost
    * @param beforeEach may throw, and the cursor can then go on where it was
    */

@@ -119,6 +119,13 @@ class PlantedBugsTest {
               "durableCopies >= (kind == Kind.REPAIR ? 1 : targets.size())",
               "SavedMeansDurable"),
           new PlantedBug(
+              "a task that leaves out one holder of its input",
+              "core/stage/RunStep",
+              "blocks.addAll(transfer().fetch(source.stage(), tasks, selection, temporaryFile()));",
+              "tasks.pollLastEntry(); blocks.addAll(transfer().fetch(source.stage(), tasks, selection, temporaryFile()));",
+              "CrashesLeaveResultsIdentical",
+              Simulation.FIRST_LOAD_SEED),
+          new PlantedBug(
               "a checkpoint that leaves out rows to publish",
               "core/coordinator/job/Epoch",
               "if (results.hasRows())",
