@@ -43,7 +43,7 @@ the command makes it only in a directory that holds the backup or a path of the 
 |---|---|
 | In the load's record | One record of any size, and an interrupted first load would list again |
 | In a dataset on the workers | The driver cannot read those, and a job would need three copies before it could start |
-| **Compressed pages in the metadata store** | Chosen. 20,000 entries a page. A million files take 51 pages: 22 MB on a local disk, and 34 MB on S3, whose tags do not compress. It is refused beyond 64 MiB |
+| **Compressed pages in the metadata store** | Chosen. 20,000 entries a page. A million files take 51 pages: 22 MB on a local disk, and 34 MB on S3, whose tags do not compress. It is refused beyond 64 MiB. Counting words in a million local files took 84 s, against 89 s before, in single runs |
 
 The tables are not told: in the driver they get a `FileStore` that answers from the record (`ListedFiles`), so their splits are the same in every epoch, and a recovery asks the store for nothing but HDFS's block locations.
 A worker that misses a file cannot know whether it is gone. Only then does the next driver list again, to compare. A first version forgot that doubt after one epoch; with every mount away, the job then ended on a worker's "no such file", as bad input.

@@ -27,8 +27,35 @@ with a retention rule, a key with two slashes in a row, and a store that ignores
 
 SeaweedFS 4.18 confirmed a prefix policy, a public bucket, odd keys, a site's endpoint, that it honours `If-Match`, and that it refuses an expired delete and carries out a prompt one.
 
+## Speed
+
+A thread had one request in flight and none while it parsed, and seven requests in turn for each split: two `HEAD`s, the file's first bytes, its header, the growing reads, the last line, and a `HEAD` again.
+
+| Change | Why in this form |
+|---|---|
+| A split is opened at its listed version, with no `HEAD` (`FileStore.openVersion`) | Every `GET` carries `If-Match`, so the checks before and after proved nothing more |
+| Its ranges, and the file's first bytes, are requested together (`ParallelRanges`) | Requests grow from 512 KiB to 4 MiB, and a file holds 8 to 32 MiB, by the heap. Growing to 4 MiB in every split made a 15 MB file wait for its longest request: 3.0 s against 2.5 s below. Requests of 1 MiB throughout would pass S3's limit for a prefix on a large cluster |
+| Up to three parts of an upload are on their way | The same budget |
+| Directories, and the markers of table formats, are asked for 32 at a time (`FileStore.askEach`) | It serves HDFS and mounted file systems too. A flat listing would also fetch all that lies under hidden names and outside a glob |
+
+The SDK's own parallel transfers need its asynchronous client, and so a second Netty or the native CRT, and they deliver whole objects in order, not splits.
+
+Measured against a stand-in with 30 ms a request and 90 MB/s a connection, on one worker with two threads that shared four cores with it. Each figure is the range of three or four warm runs, taking turns with local files; the ranks were identical.
+
+| Work | Local files | Before | After |
+|---|--:|--:|--:|
+| Load 120M links from 4 gzip files | 6.0 to 6.5 s | 11.8 to 12.8 s | 6.6 to 7.1 s |
+| Load 30M links from 30 plain files of 15 MB | 1.1 to 1.6 s | 9.6 to 10.5 s | 2.4 to 2.8 s |
+| Read 256 MiB in order, unannounced | | 4.4 s | 1.3 s |
+| Write 256 MiB (the stand-in does not limit uploads' rate) | | 2.8 to 3.0 s | 1.5 to 1.6 s |
+
+On SeaweedFS, PageRank with input, checkpoints and output there lost a worker, and gave the ranks of a run on local files.
+
 ## What is left
 
+- **Small splits miss the aim of 1.3 times a local load, at about 2 times.** A thread waits 40 ms for the first bytes of each split, and parses 15 MB in 60. It would have to claim its next task early, and open that split meanwhile.
+  Listing adds 0.3 s: an absent key costs a `HEAD`, a `GET` and a listing, in turn.
+- Parquet gets parallel requests only within one large read. Its footer and its row groups come in turn, and it was not timed. Nor was listing on HDFS, whose block locations are still fetched one directory at a time.
 - Nothing ran against AWS or MinIO. Retention rules and keys with `//` or control characters ran only against stand-ins, since SeaweedFS keeps files in directories.
 - A store that checks no signatures and ignores `If-Match` cannot be fenced.
 - `gs://` and `abfss://` are untested.

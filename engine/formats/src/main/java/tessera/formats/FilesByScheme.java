@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.PeerHosts;
@@ -16,6 +18,7 @@ import tessera.formats.generate.Recipes;
 import tessera.formats.local.LocalFileStore;
 import tessera.formats.optional.OptionalLibraries;
 import tessera.formats.remote.InterruptibleCall;
+import tessera.formats.remote.Parallel;
 import tessera.formats.remote.StoreUri;
 import tessera.internal.volume.Mounts;
 
@@ -25,6 +28,8 @@ import tessera.internal.volume.Mounts;
  * locality and handling of silent machines.
  */
 final class FilesByScheme implements FileStore {
+  private static final int PARALLEL_QUESTIONS = 32;
+
   private final FileStore local = new LocalFileStore();
   private final FileStore generated = new GeneratedVectors();
   private volatile PeerHosts peerHosts = PeerHosts.Workers.NONE;
@@ -200,6 +205,26 @@ final class FilesByScheme implements FileStore {
   public Reader open(String location) throws IOException {
     String target = unmounted(location);
     return storeOf(target).open(target);
+  }
+
+  @Override
+  public Optional<OpenVersion> openVersion(String location, String version, long from, long to)
+      throws IOException {
+    String target = unmounted(location);
+    return storeOf(target).openVersion(target, version, from, to);
+  }
+
+  @Override
+  public <T, A> List<A> askEach(List<T> items, Question<T, A> question) throws IOException {
+    if (items.size() < 2) {
+      return FileStore.super.askEach(items, question);
+    }
+    Map<Integer, A> answers = new ConcurrentSkipListMap<>();
+    Parallel.forEach(
+        IntStream.range(0, items.size()).boxed().toList(),
+        PARALLEL_QUESTIONS,
+        index -> answers.put(index, question.ask(items.get(index))));
+    return List.copyOf(answers.values());
   }
 
   @Override

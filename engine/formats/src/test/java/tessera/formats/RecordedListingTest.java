@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,14 +20,20 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.FileInput;
+import tessera.api.Input;
 import tessera.core.input.Split;
+import tessera.core.listing.FirstListing;
 import tessera.core.listing.InputListing;
+import tessera.core.listing.InputVolumes;
 import tessera.core.listing.ListedFiles;
 import tessera.core.listing.Lister;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.FileStore.Entry;
+import tessera.core.step.Steps;
 import tessera.formats.local.LocalFileStore;
 import tessera.formats.records.RecordFiles;
+import tessera.internal.volume.MountTable;
+import tessera.protocol.Placement;
 import tessera.protocol.Volumes;
 
 /** A recorded listing of real directories, and the identities that go with it. */
@@ -65,6 +74,53 @@ class RecordedListingTest {
     store.delete(top + "/mount/days");
     assertThatThrownBy(() -> listed.open(file)).hasMessageContaining("no such file");
   }
+
+  /** Afterwards the driver sees all that the workers see, so no comparison could show the gap. */
+  @Test
+  void mountThatComesJustAfterItsDirectoryWasListedLeavesNothingOut() throws IOException {
+    write("days/1/a.txt");
+    String point = Files.createDirectory(top.resolve("days/2")).toRealPath().toString();
+    List<String> mountinfo = new ArrayList<>(List.of("1 0 8:1 / / rw - ext4 /dev/a rw"));
+    InvocationHandler withTable =
+        (_, method, arguments) ->
+            method.getName().equals("mounts")
+                ? new MountTable("leader", mountinfo, List.of())
+                : method.invoke(store, arguments);
+    Class<?>[] type = {FileStore.class};
+    var files = (FileStore) Proxy.newProxyInstance(getClass().getClassLoader(), type, withTable);
+    Steps mounting =
+        new Steps() {
+          @Override
+          public Placement placement() {
+            throw new UnsupportedOperationException();
+          }
+
+          @Override
+          @SuppressWarnings("NullAway") // The step uses no threads.
+          public byte[] run(byte[] common, Map<Integer, byte[]> own) {
+            try {
+              if (mountinfo.size() == 1) {
+                write("days/2/b.txt");
+                mountinfo.add("2 1 0:9 / " + point + " rw - nfs4 a:/export rw");
+              }
+              return InputVolumes.step(files.mounts(), common).finish(null);
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          }
+        };
+
+    InputListing listing =
+        new FirstListing(files, Volumes.NONE, "", mounting)
+            .take(List.of(new Days(0, "days", List.of(top + "/days"))))
+            .listing();
+
+    assertThat(new ListedFiles(store, listing, Volumes.NONE, true).list(top + "/days/2"))
+        .map(Entry::name)
+        .containsExactly("b.txt");
+  }
+
+  private record Days(int index, String name, List<String> locations) implements Input<Void> {}
 
   @Test
   void millionObjectsTakePagesOfUnderAMegabyte() throws IOException {

@@ -67,25 +67,29 @@ public record Volumes(Map<String, Volume> byDirectory) {
     Map<String, Volume> found = new TreeMap<>();
     int room = MOST_SUBMITTED_BYTES;
     for (String path : pathsIn(job)) {
-      try {
-        String base = path.replaceFirst("(?s)/[^/]*[*?\\[{].*", "");
-        List<String> deepest = new ArrayList<>(List.of(path));
-        if (base.length() > 1) {
-          deepest.addAll(mounts.mountPointsIn(base));
-        }
-        Map<String, Volume> its = new TreeMap<>(above(deepest, mounts).byDirectory);
-        its.keySet().removeIf(found::containsKey);
-        int bytes = its.isEmpty() ? 0 : Wire.encode(Volumes.class, new Volumes(its)).length;
-        if (bytes <= room) {
-          found.putAll(its);
-          room -= bytes;
-        }
-      } catch (IOException e) {
-        // A client need not be able to use the cluster's files.
-        continue;
+      Map<String, Volume> its = new TreeMap<>(seenAt(path, mounts).byDirectory);
+      its.keySet().removeIf(found::containsKey);
+      int bytes = its.isEmpty() ? 0 : Wire.encode(Volumes.class, new Volumes(its)).length;
+      if (bytes <= room) {
+        found.putAll(its);
+        room -= bytes;
       }
     }
     return new Volumes(found);
+  }
+
+  private static Volumes seenAt(String path, Mounts mounts) {
+    try {
+      String base = path.replaceFirst("(?s)/[^/]*[*?\\[{].*", "");
+      List<String> deepest = new ArrayList<>(List.of(path));
+      if (base.length() > 1) {
+        deepest.addAll(mounts.mountPointsIn(base));
+      }
+      return above(deepest, mounts);
+    } catch (IOException e) {
+      // A client need not be able to use the cluster's files.
+      return NONE;
+    }
   }
 
   /** The job's {@code --checkpoints}, and each of its options that could be a path, as one. */

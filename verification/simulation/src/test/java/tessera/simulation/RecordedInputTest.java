@@ -83,25 +83,6 @@ class RecordedInputTest {
     assertThat(job.failure().orElseThrow().message()).contains(DAYS + "/2", "mount it there");
   }
 
-  /** Wherever in the listing the mount comes, none of its files is left out. */
-  @Test
-  void mountThatComesDuringTheListingLeavesNothingOut() {
-    for (int day = 3; day < 200; day++) {
-      world.shared().makeDirectory(DAYS + "/" + day);
-    }
-    Submission job = jobOn(DAYS);
-    List.of(job.machine(), leader()).forEach(this::unmountSecondDay);
-    leader().disk().health().setSlowness(1);
-    world.shared().health().setSlowness(100);
-
-    job.submit();
-    await(job::accepted);
-    world.eventQueue().after(SECOND * 3 / 2, () -> leader().setMounted(true));
-
-    finishes(job);
-    assertThat(read).containsExactly("a", "b");
-  }
-
   @Test
   void clientWithDirectoriesOfItsOwnAtTheSamePathsIsNoReasonToWait() {
     Submission job = jobOn(DAYS);

@@ -208,12 +208,12 @@ public final class Glob {
               .formatted(location, part));
     }
     List<Entry> matches = new ArrayList<>();
-    for (Entry parent : parents) {
-      if (!parent.directory()) {
-        continue;
-      }
-      parent.requireReadable();
-      List<Entry> children = files.list(parent.location());
+    List<Entry> directories = parents.stream().filter(Entry::directory).toList();
+    directories.forEach(Entry::requireReadable);
+    List<List<Entry>> listings = files.askEach(directories, each -> files.list(each.location()));
+    for (int i = 0; i < directories.size(); i++) {
+      Entry parent = directories.get(i);
+      List<Entry> children = listings.get(i);
       List<Entry> found =
           children.stream().filter(child -> pattern.matcher(child.name()).matches()).toList();
       if (!found.isEmpty()) {

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -92,7 +93,7 @@ public final class InputVolumes {
   }
 
   /** Some directories of an input, and the mount points that it has below them. */
-  static TreeSet<String> withMountPoints(
+  static Set<String> withMountPoints(
       List<String> locations, Collection<String> directories, Mounts mounts) throws IOException {
     TreeSet<String> all = new TreeSet<>(directories);
     for (String directory : directories) {

@@ -20,6 +20,9 @@ public final class ListedFiles extends ReadOnlyFiles {
   private final Volumes volumes;
   private final boolean loaded;
 
+  /** What tables have asked about beyond the listing, such as the directories above it. */
+  private final Map<String, Optional<Entry>> outside = new ConcurrentHashMap<>();
+
   /** Replicas move, so these are asked for in each epoch. */
   private final Map<String, Map<String, List<Block>>> blocks = new ConcurrentHashMap<>();
 
@@ -39,7 +42,15 @@ public final class ListedFiles extends ReadOnlyFiles {
   @Override
   public Optional<Entry> describe(String location) throws IOException {
     Optional<Optional<Entry>> listed = listing.find(location);
-    return listed.isPresent() ? listed.get() : store.describe(location);
+    if (listed.isPresent()) {
+      return listed.get();
+    }
+    Optional<Entry> entry = outside.get(location);
+    if (entry == null) {
+      entry = store.describe(location);
+      outside.put(location, entry);
+    }
+    return entry;
   }
 
   @Override

@@ -7,7 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import tessera.api.BadInputException;
 import tessera.api.Input;
 import tessera.core.job.Glob;
@@ -16,7 +16,7 @@ import tessera.protocol.Volumes;
 
 /**
  * Expands an input's globs and walks its directories, asking the store about each place once. It
- * refuses nothing: the input's table does that, from the listing. For one task.
+ * refuses nothing: the input's table does that, from the listing.
  */
 public final class Lister extends ReadOnlyFiles {
   /** How far below an input's location its files may lie. */
@@ -43,8 +43,8 @@ public final class Lister extends ReadOnlyFiles {
   }
 
   private final String ownStaging;
-  private final Map<String, List<Entry>> children = new TreeMap<>();
-  private final Map<String, Optional<Entry>> described = new TreeMap<>();
+  private final Map<String, List<Entry>> children = new ConcurrentSkipListMap<>();
+  private final Map<String, Optional<Entry>> described = new ConcurrentSkipListMap<>();
 
   /**
    * Lists nothing yet.
@@ -61,6 +61,7 @@ public final class Lister extends ReadOnlyFiles {
     List<Entry> files = new ArrayList<>();
     try {
       List<Entry> matches = Glob.expand(this, source.location);
+      listAhead(matches);
       for (Entry match : matches) {
         boolean flat =
             matches.size() == 1
@@ -81,14 +82,23 @@ public final class Lister extends ReadOnlyFiles {
       files.add(entry);
     } else if (depth <= DEEPEST_DIRECTORY) {
       entry.requireReadable();
-      for (Entry child : list(entry.location())) {
-        if (!Glob.isHidden(child.name())) {
-          walk(child, depth + 1, flat, files);
-        }
+      List<Entry> visible =
+          list(entry.location()).stream().filter(child -> !Glob.isHidden(child.name())).toList();
+      if (depth < DEEPEST_DIRECTORY) {
+        listAhead(visible);
+      }
+      for (Entry child : visible) {
+        walk(child, depth + 1, flat, files);
       }
     } else if (!flat) {
       throw new BadInputException(entry.location() + ": directories nest too deeply");
     }
+  }
+
+  private void listAhead(List<Entry> entries) throws IOException {
+    var _ =
+        askEach(
+            entries.stream().filter(Entry::directory).map(Entry::location).toList(), this::list);
   }
 
   /** All that has been listed. */

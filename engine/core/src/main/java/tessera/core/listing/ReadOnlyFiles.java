@@ -32,6 +32,11 @@ abstract class ReadOnlyFiles extends ReadOnlyFileStore {
   }
 
   @Override
+  public <T, A> List<A> askEach(List<T> items, Question<T, A> question) throws IOException {
+    return store.askEach(items, question);
+  }
+
+  @Override
   public Reader open(String location) throws IOException {
     return store.open(location);
   }

@@ -3,6 +3,7 @@ package tessera.core.spi;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -140,6 +141,27 @@ public interface FileStore {
   /** Opens a file, or throws {@link java.nio.file.NoSuchFileException}. */
   Reader open(String location) throws IOException;
 
+  /**
+   * Opens a listed version of a file without a request, if each read from this store can fail for
+   * any other version. The store begins to fetch a range that is about to be read in order.
+   */
+  default Optional<OpenVersion> openVersion(String location, String version, long from, long to)
+      throws IOException {
+    return Optional.empty();
+  }
+
+  /**
+   * Makes independent requests, side by side if this store gains by that. The answers are in the
+   * order of the items.
+   */
+  default <T, A> List<A> askEach(List<T> items, Question<T, A> question) throws IOException {
+    List<A> answers = new ArrayList<>();
+    for (T item : items) {
+      answers.add(question.ask(item));
+    }
+    return answers;
+  }
+
   /** Opens a file and reads {@code length} bytes of it, fewer only at its end. */
   default byte[] read(String location, long position, int length) throws IOException {
     try (Reader reader = open(location)) {
@@ -256,6 +278,14 @@ public interface FileStore {
 
     /** Follows the blocks of a file that may be unclosed, when the store cannot tell. */
     public static final Block MAYBE_UNCLOSED = new Block(Long.MAX_VALUE - 1, List.of());
+  }
+
+  /** See {@link #openVersion}. */
+  record OpenVersion(Reader reader, long bytes) {}
+
+  /** See {@link #askEach}. It may be called on any thread. */
+  interface Question<T, A> {
+    A ask(T item) throws IOException;
   }
 
   /** A file being written. Closing it without {@link #commit} may leave any part of it behind. */

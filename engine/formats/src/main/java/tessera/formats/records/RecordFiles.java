@@ -21,6 +21,8 @@ import tessera.protocol.Fault;
  * IOException} is a failure of the store, and worth a retry.
  */
 public record RecordFiles(FileStore files) {
+  /** How far beyond a split its reader usually reads, for the last record and a full buffer. */
+  private static final int LAST_RECORD_BYTES = 1 << 18;
 
   /**
    * What a read found besides the records.
@@ -65,7 +67,8 @@ public record RecordFiles(FileStore files) {
     sink.useRules(files.rules());
     BadRecordLog log = new BadRecordLog(split);
     int checksum;
-    try (OpenSplit input = open(split)) {
+    Optional<OpenSplit> pinned = openVersion(split);
+    try (OpenSplit input = pinned.isPresent() ? pinned.get() : open(split)) {
       RecordFormat format = FormatDetection.of(input);
       format.read(input, sink, log);
       checksum = input.checksum();
@@ -76,7 +79,9 @@ public record RecordFiles(FileStore files) {
       }
       throw e;
     }
-    unchanged(split);
+    if (pinned.isEmpty()) {
+      unchanged(split);
+    }
     return new Result(log.result(), checksum);
   }
 
@@ -115,6 +120,15 @@ public record RecordFiles(FileStore files) {
   public long estimateRecords(List<Split> splits, Function<Split, Optional<RecordSink>> sinks)
       throws IOException {
     return new Estimate(this, sinks).recordsIn(splits);
+  }
+
+  /** Saves asking for the version before and after. Of Parquet, only some columns may be read. */
+  private Optional<OpenSplit> openVersion(Split split) throws IOException {
+    long from = Math.max(0, split.start() - 1);
+    long to = split.location().endsWith(".parquet") ? from : split.end() + LAST_RECORD_BYTES;
+    return files
+        .openVersion(split.location(), split.version(), from, to)
+        .map(open -> new OpenSplit(split, open.reader(), open.bytes(), files));
   }
 
   OpenSplit open(Split split) throws IOException {

@@ -2,6 +2,7 @@ package tessera.formats.records;
 
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -81,26 +82,34 @@ final class TableFormats {
 
   /** Looks at every directory above the location, also where symbolic links lead. */
   void refuseIfInside(String location) throws IOException {
+    // Each marker is asked for by name: a directory above may be huge, or not ours to list.
+    List<String> markers = new ArrayList<>();
     for (String name : List.of(location, files.resolveLinks(location))) {
       for (Optional<String> above = parentOf(name);
           above.isPresent() && checkedAncestors.add(above.get());
           above = parentOf(above.get())) {
-        refuseIfRoot(above.get());
+        for (Format format : FORMATS) {
+          markers.add(StoreUri.child(above.get(), format.marker));
+        }
+      }
+    }
+    for (Optional<Entry> marker : files.askEach(markers, this::findIfAllowed)) {
+      try {
+        if (marker.isPresent()) {
+          refuseIfMarker(parentOf(marker.get().location()).orElseThrow(), marker.get());
+        }
+      } catch (AccessDeniedException _) {
+        // What may not be listed proves nothing.
       }
     }
   }
 
-  /** Asks for each marker by name: a directory above the input may be huge, or not ours to list. */
-  private void refuseIfRoot(String directory) throws IOException {
-    for (Format format : FORMATS) {
-      try {
-        Optional<Entry> child = files.describe(StoreUri.child(directory, format.marker));
-        if (child.isPresent()) {
-          refuseIfMarker(directory, child.get());
-        }
-      } catch (AccessDeniedException _) {
-        // Permission may have been given for the input alone.
-      }
+  private Optional<Entry> findIfAllowed(String location) throws IOException {
+    try {
+      return files.describe(location);
+    } catch (AccessDeniedException _) {
+      // Permission may have been given for the input alone.
+      return Optional.empty();
     }
   }
 

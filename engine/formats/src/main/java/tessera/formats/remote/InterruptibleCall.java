@@ -37,7 +37,15 @@ public final class InterruptibleCall {
     if (Thread.currentThread().isInterrupted()) {
       throw new InterruptedIOException();
     }
-    Future<T> result = start(call);
+    return await(start(call), watch);
+  }
+
+  /** Waits until a call that was {@linkplain #start started} ends, or the caller is interrupted. */
+  public static <T> T await(Future<T> result) throws IOException {
+    return await(result, () -> {});
+  }
+
+  private static <T> T await(Future<T> result, Watch watch) throws IOException {
     try {
       for (long millis = FIRST_CHECK_MILLIS; ; millis = CHECK_MILLIS) {
         try {
@@ -81,7 +89,8 @@ public final class InterruptibleCall {
     };
   }
 
-  private static <T> Future<T> start(Callable<T> call) {
+  /** Starts a call, which cancelling gives up. */
+  public static <T> Future<T> start(Callable<T> call) {
     ClassLoader libraries = Thread.currentThread().getContextClassLoader();
     return THREADS.submit(
         () -> {

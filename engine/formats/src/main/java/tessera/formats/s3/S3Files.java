@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
@@ -22,6 +24,7 @@ import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 import software.amazon.awssdk.services.s3.model.S3Object;
 import tessera.core.spi.FileStore;
 import tessera.formats.remote.Parallel;
+import tessera.formats.remote.ParallelRanges;
 import tessera.formats.remote.StoreUri;
 
 /**
@@ -36,6 +39,9 @@ public final class S3Files implements FileStore {
 
   /** Metadata that holds the version of a moved object's source. A copy may get another tag. */
   private static final String MOVED_FROM = "tessera-moved-from";
+
+  /** A length and a strong tag. */
+  private static final Pattern VERSION = Pattern.compile("(\\d{1,18})-([^/]+)");
 
   private final Set<String> listedBuckets = ConcurrentHashMap.newKeySet();
 
@@ -207,7 +213,19 @@ public final class S3Files implements FileStore {
   public Reader open(String location) throws IOException {
     S3Key at = S3Key.of(location);
     HeadObjectResponse head = at.head();
-    return new S3Reader(at, head.contentLength(), head.eTag());
+    return S3Reader.open(at, head.contentLength(), head.eTag());
+  }
+
+  @Override
+  public Optional<OpenVersion> openVersion(String location, String version, long from, long to) {
+    Matcher parts = VERSION.matcher(version);
+    if (!parts.matches() || parts.group(2).equals("null")) {
+      return Optional.empty();
+    }
+    long bytes = Long.parseLong(parts.group(1));
+    ParallelRanges reader = S3Reader.open(S3Key.of(location), bytes, '"' + parts.group(2) + '"');
+    reader.expect(from, to);
+    return Optional.of(new OpenVersion(reader, bytes));
   }
 
   @Override

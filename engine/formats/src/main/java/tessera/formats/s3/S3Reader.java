@@ -10,13 +10,10 @@ import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
-import tessera.formats.remote.ReadAhead;
+import tessera.formats.remote.ParallelRanges;
 
-/** Reads ranges of one version of an object. */
-final class S3Reader extends ReadAhead {
-  /** A request takes tens of milliseconds before its first byte, so it should bring plenty. */
-  private static final int FETCH_BYTES = 8 << 20;
-
+/** Fetches ranges of one version of an object. */
+final class S3Reader implements ParallelRanges.Source {
   /** The SDK repeats a failed request, but not one whose answer breaks off. */
   private static final int ATTEMPTS = 3;
 
@@ -27,15 +24,18 @@ final class S3Reader extends ReadAhead {
   private final long bytes;
   private final @Nullable String tag;
 
-  S3Reader(S3Key at, long bytes, @Nullable String tag) {
-    super(bytes, FETCH_BYTES);
+  static ParallelRanges open(S3Key at, long bytes, @Nullable String tag) {
+    return new ParallelRanges(bytes, new S3Reader(at, bytes, tag));
+  }
+
+  private S3Reader(S3Key at, long bytes, @Nullable String tag) {
     this.at = at;
     this.bytes = bytes;
     this.tag = tag;
   }
 
   @Override
-  protected byte[] fetch(long position, int length, byte[] spare) throws IOException {
+  public byte[] fetch(long position, int length, byte[] spare) throws IOException {
     for (int attempt = 1; ; attempt++) {
       try {
         return at.send(s3 -> get(s3, position, length, spare));
@@ -48,9 +48,6 @@ final class S3Reader extends ReadAhead {
       }
     }
   }
-
-  @Override
-  public void close() {}
 
   private byte[] get(S3Client s3, long position, int length, byte[] into) throws IOException {
     String range = "bytes=" + position + "-" + (position + length - 1);

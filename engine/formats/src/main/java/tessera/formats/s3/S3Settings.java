@@ -36,6 +36,11 @@ final class S3Settings {
   private static final Map<String, S3Client> BY_BUCKET = new HashMap<>();
   private static final Map<Optional<SiteSettings>, S3Client> BY_SETTINGS = new HashMap<>();
 
+  static {
+    // The JDK would keep five idle connections, and shake hands anew for every further request.
+    System.getProperties().putIfAbsent("http.maxConnections", "256");
+  }
+
   private S3Settings() {}
 
   /** This process's client for a bucket, made on first use. */

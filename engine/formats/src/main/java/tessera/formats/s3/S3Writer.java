@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tessera.core.spi.FileStore;
+import tessera.formats.remote.ParallelRanges;
 
 /** Writes an object, which appears whole at the commit or not at all. */
 final class S3Writer extends FileStore.Writer {
@@ -31,10 +32,12 @@ final class S3Writer extends FileStore.Writer {
       int partBytes = FIRST_PART_BYTES << (partsSent / PARTS_A_DOUBLING);
       if (filled == partBytes) {
         sendPart();
+        continue;
       }
       int count = Math.min(length - done, partBytes - filled);
       if (filled + count > part.length) {
-        part = Arrays.copyOf(part, Math.clamp(2L * part.length, filled + count, partBytes));
+        long room = upload == null ? 2L * part.length : partBytes;
+        part = Arrays.copyOf(part, Math.clamp(room, filled + count, partBytes));
       }
       System.arraycopy(bytes, offset + done, part, filled, count);
       done += count;
@@ -46,7 +49,7 @@ final class S3Writer extends FileStore.Writer {
   public void commit() throws IOException {
     requireOpen();
     if (upload == null) {
-      at.put(body());
+      at.put(new Content(part, filled));
     } else {
       sendPart().complete();
     }
@@ -64,14 +67,12 @@ final class S3Writer extends FileStore.Writer {
   private Upload sendPart() throws IOException {
     Upload started = upload == null ? Upload.start(at, Map.of()) : upload;
     upload = started;
-    started.addPart(body());
+    // With the part that is filled next, this holds as much as a reader may.
+    int mostInFlight = Math.max(0, ParallelRanges.BYTES_IN_FLIGHT / filled - 1);
+    part = started.startPart(part, filled, mostInFlight).orElseGet(() -> new byte[0]);
     partsSent++;
     filled = 0;
     return started;
-  }
-
-  private Content body() {
-    return new Content(part, filled);
   }
 
   private void requireOpen() throws IOException {

@@ -146,7 +146,7 @@ record Tombstone(String bin) {
     try {
       HeadObjectResponse head = target.head();
       byte[] content = new byte[(int) Math.min(head.contentLength(), MOST_BYTES)];
-      try (S3Reader reader = new S3Reader(target, head.contentLength(), head.eTag())) {
+      try (var reader = S3Reader.open(target, head.contentLength(), head.eTag())) {
         reader.read(0, content, 0, content.length);
       }
       String text = new String(content, UTF_8);

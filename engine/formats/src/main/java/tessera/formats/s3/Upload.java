@@ -2,9 +2,13 @@ package tessera.formats.s3;
 
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadRequest;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
@@ -18,7 +22,18 @@ final class Upload implements AutoCloseable {
   private final S3Key at;
   private final String id;
   private final List<CompletedPart> parts = new ArrayList<>();
+  private final Deque<Sending> inFlight = new ArrayDeque<>();
   private boolean ended;
+
+  private static final class Sending {
+    final byte[] bytes;
+    final Future<String> tag;
+
+    Sending(byte[] bytes, Future<String> tag) {
+      this.bytes = bytes;
+      this.tag = tag;
+    }
+  }
 
   private Upload(S3Key at, String id) {
     this.at = at;
@@ -51,15 +66,37 @@ final class Upload implements AutoCloseable {
   }
 
   void addPart(Content content) throws IOException {
+    added(sendPart(parts.size() + 1, content));
+  }
+
+  /**
+   * Begins to send the next part, and then waits until no more than so many are on their way.
+   *
+   * @return the array of a part that has arrived meanwhile, if any has
+   */
+  Optional<byte[]> startPart(byte[] bytes, int length, int mostInFlight) throws IOException {
+    int number = parts.size() + inFlight.size() + 1;
+    Content content = new Content(bytes, length);
+    inFlight.add(new Sending(bytes, InterruptibleCall.start(() -> sendPart(number, content))));
+    return awaitParts(mostInFlight);
+  }
+
+  /** A part that has failed stays first, so that the upload can never be completed without it. */
+  private Optional<byte[]> awaitParts(int mostInFlight) throws IOException {
+    Optional<byte[]> free = Optional.empty();
+    while (inFlight.size() > mostInFlight) {
+      added(InterruptibleCall.await(inFlight.getFirst().tag));
+      free = Optional.of(inFlight.removeFirst().bytes);
+    }
+    return free;
+  }
+
+  private String sendPart(int number, Content content) throws IOException {
     String md5 = content.md5For(at.bucket());
     Consumer<UploadPartRequest.Builder> request =
         part ->
-            part.bucket(at.bucket())
-                .key(at.key())
-                .uploadId(id)
-                .partNumber(parts.size() + 1)
-                .contentMD5(md5);
-    added(at.send(s3 -> s3.uploadPart(request, content.body())).eTag());
+            part.bucket(at.bucket()).key(at.key()).uploadId(id).partNumber(number).contentMD5(md5);
+    return at.send(s3 -> s3.uploadPart(request, content.body())).eTag();
   }
 
   void copyPart(S3Key source, long start, long end) throws IOException {
@@ -77,6 +114,7 @@ final class Upload implements AutoCloseable {
   }
 
   void complete() throws IOException {
+    var _ = awaitParts(0);
     var end = CompleteMultipartUploadRequest.builder().bucket(at.bucket()).key(at.key());
     end.uploadId(id).multipartUpload(upload -> upload.parts(parts));
     at.requireTag(at.send(s3 -> s3.completeMultipartUpload(end.build())).eTag());
@@ -87,6 +125,7 @@ final class Upload implements AutoCloseable {
   public void close() {
     if (!ended) {
       ended = true;
+      inFlight.forEach(part -> part.tag.cancel(true));
       InterruptibleCall.detach(this::abort);
     }
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -22,6 +23,8 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import software.amazon.awssdk.utils.Md5Utils;
 
 /** One bucket in memory, at which this JVM's client points. A fault may answer in its place. */
@@ -49,6 +52,9 @@ final class FakeS3 {
 
   /** The last part of each upload that has not ended, by the upload's id. */
   final Map<String, byte[]> uploads = new ConcurrentSkipListMap<>();
+
+  /** The parts of all uploads, by the upload's id and the part's number. */
+  private final Map<String, byte[]> parts = new ConcurrentSkipListMap<>();
 
   volatile boolean honoursConditions = true;
   volatile Fault fault = (_, _) -> false;
@@ -118,7 +124,13 @@ final class FakeS3 {
         answer(request, 200, "<Result><UploadId>" + id + "</UploadId></Result>");
       }
       case COMPLETE -> {
-        objects.put(key, uploads.remove(upload));
+        ByteArrayOutputStream whole = new ByteArrayOutputStream();
+        Matcher part = Pattern.compile("<PartNumber>(\\d+)").matcher(new String(body, UTF_8));
+        while (part.find()) {
+          whole.writeBytes(parts.remove(upload + "/" + part.group(1)));
+        }
+        uploads.remove(upload);
+        objects.put(key, whole.toByteArray());
         answer(request, 200, "<Result><ETag>tag</ETag></Result>");
       }
       case PUT -> {
@@ -126,6 +138,9 @@ final class FakeS3 {
         if (!Md5Utils.md5AsBase64(body).equals(md5)) {
           answer(request, 400, "<Error><Code>BadDigest</Code></Error>");
           return;
+        }
+        if (upload != null) {
+          parts.put(upload + "/" + query.get("partNumber"), body);
         }
         (upload == null ? objects : uploads).put(upload == null ? key : upload, body);
         answer(request, 200, "");
@@ -179,7 +194,7 @@ final class FakeS3 {
           if (key.startsWith(prefix)) {
             found.add(
                 slash < 0
-                    ? "<Contents><Key>%s</Key><Size>%d</Size></Contents>"
+                    ? "<Contents><Key>%s</Key><Size>%d</Size><ETag>tag</ETag></Contents>"
                         .formatted(URLEncoder.encode(key, UTF_8), bytes.length)
                     : "<CommonPrefixes><Prefix>%s</Prefix></CommonPrefixes>"
                         .formatted(URLEncoder.encode(key.substring(0, slash + 1), UTF_8)));

@@ -17,8 +17,11 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
@@ -40,6 +43,8 @@ import tessera.core.job.Glob;
 import tessera.core.output.Claims;
 import tessera.core.output.OutputDirectory;
 import tessera.core.spi.FileStore;
+import tessera.formats.Storage;
+import tessera.formats.edges.EdgeReader;
 import tessera.formats.records.RecordFiles;
 import tessera.formats.s3.FakeS3.Operation;
 import tessera.protocol.Fault;
@@ -483,6 +488,52 @@ class S3FilesTest {
     assertThat(credentials.resolveCredentials().accessKeyId()).isEqualTo("key");
     present.set(false);
     assertThatThrownBy(credentials::resolveCredentials).hasMessage("none");
+  }
+
+  @Test
+  void partsArriveInTheirOrderAndOneThatFailsLeavesNoObject() throws IOException {
+    byte[] large = new byte[(50 << 20) + 1];
+    new SplittableRandom(1).nextBytes(large);
+    files.write("s3://bucket/large", large);
+    assertThat(Arrays.equals(store.objects.get("large"), large)).isTrue();
+
+    store.fault =
+        (_, request) -> {
+          boolean second = request.getRequestURI().toString().contains("partNumber=2");
+          if (second) {
+            answer(request, 403, "");
+          }
+          return second;
+        };
+    assertThatIOException().isThrownBy(() -> files.write("s3://bucket/other", large));
+    assertThat(store.objects).doesNotContainKey("other");
+  }
+
+  @Test
+  void splitIsReadByOneRequestWhichFailsForAnotherVersion() throws IOException {
+    store.objects.put("directory/file", "1 2\n".getBytes(UTF_8));
+    EdgeReader reader = Storage.links(files);
+    Split split = reader.split("s3://bucket/directory", 100).getFirst();
+    List<Operation> requests = new CopyOnWriteArrayList<>();
+    List<Long> targets = new ArrayList<>();
+    EdgeReader.Sink sink = (_, found, _, _) -> targets.add(found[0]);
+    store.fault = (operation, _) -> !requests.add(operation);
+
+    var _ = reader.read(split, EdgeReader.Columns.LINKS, sink);
+    assertThat(targets).containsExactly(2L);
+    assertThat(requests).containsExactly(Operation.GET);
+
+    store.fault =
+        (operation, request) -> {
+          request.getResponseHeaders().set("ETag", "\"other\"");
+          request.getResponseHeaders().set("Content-Length", "4");
+          // As a store that ignores If-Match answers.
+          answer(request, 200, operation == Operation.HEAD ? "" : "3 4\n");
+          return true;
+        };
+    assertThatThrownBy(() -> reader.read(split, EdgeReader.Columns.LINKS, sink))
+        .hasMessageContaining("the input changed");
+    assertThat(targets).containsExactly(2L);
   }
 
   private static HttpHandler truncatedPage(String token) {
