@@ -44,6 +44,10 @@ class Machine:
                 env={**self._environment, **os.environ},
             )
 
+    def substitute(self, word, by):
+        """Changes its command line, from its next start on."""
+        self._line = [str(by) if each == str(word) else each for each in self._line]
+
     def replace(self, recorder):
         """Does what an operator would for a process that ended by itself."""
         status = self.process.returncode

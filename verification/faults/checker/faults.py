@@ -159,11 +159,20 @@ class Faults:
             self._cluster.network.mend(paths)
 
     @contextlib.contextmanager
-    def slow_link(self, machine):
+    def slow_link(self, machine, rate="5mbit"):
         with self._recorded("slow link", [machine]):
-            self._cluster.network.throttle(machine.host, "5mbit")
+            self._cluster.network.throttle(machine.host, rate)
             yield
             self._cluster.network.throttle(machine.host, None)
+
+    def resets(self, machine, peers):
+        """Its connections to those peers are reset, again and again."""
+
+        def reset():
+            for peer in peers:
+                self._cluster.network.reset(machine.host, peer.host)
+
+        return self._alternate("resets", [machine, *peers], reset, 0.7, lambda: None, 0)
 
     def flap(self, machines, paths, down_seconds, up_seconds):
         network = self._cluster.network

@@ -66,6 +66,10 @@ class Network:
             verb = "add" if rate else "del"
             shell(*self._enter[place], "tc", "qdisc", verb, "dev", device, "root", *limit)
 
+    def reset(self, host, peer):
+        """Aborts the connections that the host has with the peer."""
+        shell(*self._enter[host], "ss", "--kill", "--tcp", "dst", peer, capture_output=True)
+
     def _change(self, paths, step):
         with self._lock:
             changes = {}

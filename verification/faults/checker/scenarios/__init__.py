@@ -6,7 +6,7 @@ from pathlib import Path
 from . import acknowledged, aimed, beyond, frontier, operations, own_jobs, saved_data
 from . import credentials, isolation, last_copies, loading, ownership, stripes, variations
 from . import failing_disks, failing_stores, faulty_machines, few_workers, input_files
-from . import saved_graphs, shared_tables
+from . import copies, saved_graphs, shared_tables, voters
 from ..cluster import Cluster
 from ..files import Directory
 from ..record import Recorder
@@ -17,6 +17,19 @@ NEEDS = {
     variations.five_controllers: ("isolated",),
     variations.three_controllers: ("isolated",),
     variations.outside_record_and_checkpoints: ("isolated",),
+    voters.pairs_of_voters: ("isolated",),
+    voters.voters_gone_for_good: ("isolated",),
+    voters.three_voters_forget: ("isolated",),
+    voters.three_voters_stay_stopped: ("isolated",),
+    voters.three_voters_that_are_up: ("isolated",),
+    voters.growth_with_lost_stragglers: ("isolated",),
+    voters.growth_with_kills: ("isolated",),
+    voters.growth_with_lost_disks: ("isolated",),
+    voters.upgrade_with_a_controller_down: ("isolated", "earlier"),
+    voters.upgrade_with_only_a_witness: ("isolated", "earlier"),
+    copies.copies_on_three_workers: ("isolated",),
+    copies.copies_on_four_workers: ("isolated",),
+    copies.copies_after_deaths_and_drains: ("isolated",),
     saved_graphs.nights_under_load: ("isolated",),
     saved_graphs.nights_of_urls: ("isolated",),
     saved_graphs.nights_of_numbers: ("isolated",),
@@ -119,6 +132,7 @@ class Setting:
     seed: int
     hdfs: Path | None
     s3: Path | None
+    earlier: Path | None
 
     def cluster(self, workers, isolated=False, **options):
         return Cluster(self.package, self.directory, self.recorder, workers, isolated, **options)
