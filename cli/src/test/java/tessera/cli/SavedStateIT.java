@@ -18,10 +18,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -236,12 +234,12 @@ class SavedStateIT {
           .skip(LIMIT.getLimit())
           .forEach(expected::remove);
       // One answer need not have every queue that is due.
-      Set<String> leased = new HashSet<>();
+      List<String> leased = new ArrayList<>();
       Command.eventually()
           .untilAsserted(
               () -> {
                 URLFrontierGrpc.newBlockingStub(channel)
-                    .getURLs(GetParams.getDefaultInstance())
+                    .getURLs(GetParams.newBuilder().setDelayRequestable(3600).build())
                     .forEachRemaining(info -> leased.add(info.getUrl()));
                 assertThat(leased).containsExactlyInAnyOrderElementsOf(expected);
               });

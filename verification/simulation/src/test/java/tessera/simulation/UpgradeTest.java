@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -62,7 +63,7 @@ class UpgradeTest {
     start();
     for (int write = 0; write < writes; write++) {
       byte[] head = cluster.ensemble().metadata().get("head");
-      await(() -> cluster.ensemble().metadata().get("head") != head);
+      await(() -> !Arrays.equals(cluster.ensemble().metadata().get("head"), head));
     }
     stop();
     start();
