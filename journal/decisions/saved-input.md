@@ -24,6 +24,22 @@ The job parses its files once, and its tables are always loaded from what that s
 
 A table's segments from earlier epochs are rewritten bit by bit after a recovery. The input's are not, unless they have too few copies, since it may be a hundred times as large.
 
+## What it costs
+
+Four one-thread workers on four cores of a busy machine, with TLS and new seeds. Three runs of 05501d78 and of this build in turn, as ranges. This build also had the load as tasks and the new numbering of names, so the times are not those of saving alone.
+
+| Input | To the first acknowledged update, before | After | Saved, one copy | Median update, before and after | From a worker's death to the next acknowledgement |
+|---|--:|--:|--:|--:|--:|
+| 100M links, 1,496 MB | 6.7 to 7.1 s | 11.2 to 13.3 s | 150 MB | 33 to 48 ms; 32 to 37 | 1.4 to 2.0 s; 1.5 to 1.7 |
+| 10M links of URLs, 1,302 MB | 7.8 to 9.7 s | 10.0 to 11.4 s | 28 MB | 30 to 45 ms; 29 to 50 | 1.6 to 2.2 s; 1.2 to 1.4 |
+| 20M cached records, 282 MB | 2.8 to 3.9 s | 5.7 to 8.1 s | 69 MB | 36 to 37 ms; 25 to 46 | 0.8 to 0.9 s; 0.7 to 1.0 |
+| 1M vectors of 128, 493 MB | 2.5 to 3.4 s | 5.6 to 7.4 s | 489 MB | 34 to 40 ms; 35 to 41 | 0.8 to 1.0 s; 0.9 to 1.1 |
+
+So a job starts 1.1 to 2.4 times later, once, and updates cost what they did. With eight clients, five workers and those vectors, the longest wait after two workers were lost with their disks was 3.9 s.
+
+Six jobs that the two releases began on real processes were upgraded under that load, on gzipped numbers, URLs in Parquet and vectors. Their input was then deleted, two of five workers were lost with their disks, and
+a backup was restored on a new cluster. All 7,651 acknowledged updates were there before the backup, and no job saw another input than its release had.
+
 ## Jobs that a release began
 
 The old record is set aside, and one load repeats it by `InputRules`. It is checked first, with frozen copies of the records and hashes in the `upgrade` packages: digests if format 8 took any, then the hash of names and
@@ -31,7 +47,7 @@ versions, then each split's checksum, then the counts. A graph is read a second 
 
 Changes leave names that are no vertex's. A saved graph drops those and numbers the rest anew, which would have moved every key of the job's tables. So a conversion saves a name for every number.
 
-`EarlierInputTest` restores 35 backups that the two releases made in their own simulators. The job hashes all that its kernels see, and the history holds the hashes that the release computed.
+`EarlierInputTest` restores 36 backups that the two releases made in their own simulators. The job hashes all that its kernels see, and the history holds the hashes that the release computed.
 
 ### What cannot be known
 
@@ -40,3 +56,11 @@ Format 5 recorded one hash of names and times, and checksums only for local file
 - Files without checksums cannot be told from changed ones. The job refuses them until their times are put back. No fix exists.
 - A renamed file cannot be told from a copied one, and a name can change how a file is parsed. To accept would bring back two fixed wrong answers, and to refuse would strand every copy. The job stops once, and
   `resume` is the user's word. That replaces 126 lines which parsed each file under other suffixes, and so stops some harmless copies that they let pass. It does not ask about plain numbers, vectors or files that the options name.
+
+## What is left
+
+- Cached records are parsed three times at the start: by the original table, to be saved, and from the part. The first could go.
+- Each checkpoint's manifest lists the input's segments, of up to 32 MiB each: about 1 MB for a terabyte. That was not measured.
+- Nothing was run with a saved input on HDFS or S3, or one that is larger than the workers' memory.
+- The load's own record of the saved graph is stored too. A release that changes it needs only the ranges from it.
+- When 0.2.0 is released, make backups of it as `verification/simulation/src/test/backups/regenerate` does, so that the parts' encodings are held to.

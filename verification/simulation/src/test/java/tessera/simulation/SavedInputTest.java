@@ -23,6 +23,7 @@ import tessera.api.LongTable;
 import tessera.api.Merge;
 import tessera.api.Partitioner;
 import tessera.api.Points;
+import tessera.api.PublishedInput;
 import tessera.api.Records;
 import tessera.api.TableRequest;
 import tessera.core.store.Manifest;
@@ -181,6 +182,27 @@ class SavedInputTest extends ServingCluster {
     restoreWith(code.apply("count"));
 
     assertThat(failureOf("copy")).contains("asks for the columns [count]", "saved [name]");
+  }
+
+  @Test
+  void jarThatReadsFilesInPlaceOfAPublishedTableIsRefused() {
+    Function<Boolean, Job> code =
+        files ->
+            (tables, options) -> {
+              FileInput input = FileInput.from(options);
+              var _ =
+                  files
+                      ? Points.declare(tables, "points", input)
+                      : PublishedInput.declare(
+                          tables, "points", "none", PublishedInput.Mode.OPTIONAL);
+              serveCounts(tables);
+              return Controller::serveForever;
+            };
+    serve(code.apply(false), List.of("--input", FILES + "/vectors"));
+
+    restoreWith(code.apply(true));
+
+    assertThat(failureOf("copy")).contains("its saved state was made without them");
   }
 
   /** That is how a backup's tables are written out. */

@@ -537,8 +537,9 @@ final class BackupRequests {
               restoreInputs(job, metadata, changes);
             }
           };
-      boolean firstRules = job.inputs().filter(JobMetadata.Inputs::keepsFirstRules).isPresent();
-      var input = new DriverMessage.PastInput(firstRules, checkpoint.hasInput());
+      boolean pathsByName =
+          job.inputs().filter(JobMetadata.Inputs::resolvesPathsByName).isPresent();
+      var input = new DriverMessage.PastInput(pathsByName, checkpoint.hasInput());
       var declared =
           new DriverMessage.Restoring(
               backup.outline(),

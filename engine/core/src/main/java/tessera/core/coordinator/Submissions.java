@@ -358,7 +358,7 @@ final class Submissions {
           Optional.empty(),
           resumed,
           metadata.context.get(),
-          new DriverMessage.PastInput(metadata.keepsFirstRules(), metadata.hasSavedInput()),
+          new DriverMessage.PastInput(metadata.resolvesPathsByName(), metadata.hasSavedInput()),
           refuse,
           record);
     }

@@ -145,7 +145,7 @@ public record Admission(Environment environment) {
 
   private static Arguments argumentsOf(DriverMessage.Admit request) {
     JobSpec spec = request.spec();
-    return new Arguments(spec.arguments(), spec.directory(), request.input().firstRules());
+    return new Arguments(spec.arguments(), spec.directory(), request.input().pathsByName());
   }
 
   /** Checks that a failed job can go on with the files that it has staged, or has published. */

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import tessera.api.BadInputException;
 import tessera.api.Input;
 import tessera.core.checkpoint.RestorePlan;
 import tessera.core.driver.DriverMessage.Step;
@@ -191,7 +192,7 @@ public final class DriverEpoch {
               ? saving.withCountsOfParsing(index, table.load(stepsOf(index), Optional.empty()))
               : table.load(stepsOf(index), start.inputs.map(all -> all.loaded().get(index))));
     }
-    return new DriverMessage.Loaded(inputs, new Origin(Outline.of(job), plan.firstRules()), saved);
+    return new DriverMessage.Loaded(inputs, new Origin(Outline.of(job), plan.pathsByName()), saved);
   }
 
   /** Those that the checkpoint holds, or else those that workers are now made to write. */
@@ -200,7 +201,11 @@ public final class DriverEpoch {
     byte[] earlier = start.inputs.map(JobMetadata.Inputs::earlier).orElse(new byte[0]);
     if (start.inputIsSaved) {
       return start.inputs.orElseThrow().saved();
-    } else if (saving.savesAny() && start.hasCheckpoint && earlier.length > 0) {
+    } else if (saving.savesAny() && start.hasCheckpoint) {
+      if (earlier.length == 0) {
+        throw new BadInputException(
+            "the job's code reads files as an input, but its saved state was made without them");
+      }
       return saving.convert(
           files, steps, earlier, next -> leader.tell(new DriverMessage.EarlierInputRevised(next)));
     }

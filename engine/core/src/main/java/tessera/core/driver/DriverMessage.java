@@ -86,10 +86,10 @@ public final class DriverMessage {
   /**
    * What a job that has run before knows of its input.
    *
-   * @param firstRules see {@link Origin#firstRules}
+   * @param pathsByName see {@link Origin#pathsByName}
    * @param saved whether its checkpoint holds the input, whose files may then be gone
    */
-  public record PastInput(boolean firstRules, boolean saved) {
+  public record PastInput(boolean pathsByName, boolean saved) {
     public static final PastInput NONE = new PastInput(false, false);
   }
 

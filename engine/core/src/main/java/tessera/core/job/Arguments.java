@@ -51,22 +51,22 @@ public final class Arguments implements Options {
 
   private final List<String> words;
   private final String directory;
-  private final boolean firstRules;
+  private final boolean pathsByName;
   private final BitSet used = new BitSet();
   private final Set<String> known = new TreeSet<>();
   private final Set<String> withFinalSlash = new TreeSet<>();
   private boolean hasRelativePaths;
 
   public Arguments(List<String> words, String directory) {
-    this(words, directory, /* firstRules= */ false);
+    this(words, directory, /* pathsByName= */ false);
   }
 
   /**
-   * @param firstRules whether paths are resolved by name alone, as for a job that began in stored
+   * @param pathsByName whether paths are resolved by name alone, as for a job that began in stored
    *     format 5, whose output must stay where it was
    */
-  public Arguments(List<String> words, String directory, boolean firstRules) {
-    this.firstRules = firstRules;
+  public Arguments(List<String> words, String directory, boolean pathsByName) {
+    this.pathsByName = pathsByName;
     this.words = words;
     this.directory = directory;
   }
@@ -138,7 +138,7 @@ public final class Arguments implements Options {
     if (text.isBlank()) {
       throw new BadInputException(name + " needs a path or URI");
     }
-    if (firstRules && !isUri(text)) {
+    if (pathsByName && !isUri(text)) {
       // By name alone, and with a host taken for the start of a relative path.
       Path path = Path.of(text.replaceFirst("^file:(//|(?=/))", ""));
       hasRelativePaths |= !path.isAbsolute();

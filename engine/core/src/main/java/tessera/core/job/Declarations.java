@@ -63,7 +63,7 @@ public record Declarations(
     return of(
         spec,
         loader,
-        new Arguments(spec.arguments(), spec.directory(), plan.firstRules()),
+        new Arguments(spec.arguments(), spec.directory(), plan.pathsByName()),
         new Schemas(plan.schemas()));
   }
 

@@ -3,6 +3,6 @@ package tessera.core.job;
 /**
  * What a job's checkpoints were made from.
  *
- * @param firstRules see {@link Arguments#Arguments(java.util.List, String, boolean)}
+ * @param pathsByName see {@link Arguments#Arguments(java.util.List, String, boolean)}
  */
-public record Origin(Outline outline, boolean firstRules) {}
+public record Origin(Outline outline, boolean pathsByName) {}

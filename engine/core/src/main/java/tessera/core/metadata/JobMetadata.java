@@ -87,9 +87,9 @@ public final class JobMetadata {
       @Since(9) Optional<Origin> origin,
       @Since(9) List<SavedInput> saved,
       @Since(9) byte[] earlier) {
-    /** For a serving job: see {@link Origin#firstRules}. */
-    public boolean keepsFirstRules() {
-      return origin.map(Origin::firstRules).orElse(!loaded.isEmpty());
+    /** For a serving job: see {@link Origin#pathsByName}. */
+    public boolean resolvesPathsByName() {
+      return origin.map(Origin::pathsByName).orElse(!loaded.isEmpty());
     }
 
     public Inputs inEpoch(long other) {
@@ -262,9 +262,9 @@ public final class JobMetadata {
     return inputs.get().filter(_ -> !hasUnsavedInput()).map(Inputs::epoch);
   }
 
-  /** See {@link Origin#firstRules}. */
-  public boolean keepsFirstRules() {
-    return job().serves() && inputs.get().filter(Inputs::keepsFirstRules).isPresent();
+  /** See {@link Origin#pathsByName}. */
+  public boolean resolvesPathsByName() {
+    return job().serves() && inputs.get().filter(Inputs::resolvesPathsByName).isPresent();
   }
 
   public boolean hasPinned(long version) {

@@ -31,6 +31,9 @@ public final class SavedBatches {
   private static final int PRESENT = 1;
   private static final int DECIMAL = 2;
 
+  /** A type is saved as its place here. */
+  private static final List<ValueType> TYPES = List.of(ValueType.values());
+
   private final String file;
   private final BadRecordLog log;
   private final RecordSink sink;
@@ -50,7 +53,7 @@ public final class SavedBatches {
     out.writeBoolean(batch.isOfParquet());
     out.writeVarint(columns);
     for (int column = 0; column < columns; column++) {
-      out.write(batch.column(column).type.ordinal());
+      out.write(TYPES.indexOf(batch.column(column).type));
     }
     out.writeVarint(batch.count());
     for (int record = 0; record < batch.count(); record++) {
@@ -77,7 +80,7 @@ public final class SavedBatches {
     } else if (column.type == ValueType.REAL) {
       out.writeLong(Double.doubleToRawLongBits(column.reals[at]));
     } else if (column.type.isList()) {
-      out.write(column.elements().type.ordinal());
+      out.write(TYPES.indexOf(column.elements().type));
       out.writeVarint(column.ends[at] - column.starts[at]);
       for (int element = column.starts[at]; element < column.ends[at]; element++) {
         encode(column.elements(), element, text, out);
@@ -161,6 +164,6 @@ public final class SavedBatches {
   }
 
   private static ValueType readType(ByteSource in) throws IOException {
-    return ValueType.values()[in.readByte()];
+    return TYPES.get(in.readByte());
   }
 }

@@ -157,7 +157,7 @@ public final class Jobs {
     return new EpochPlan(
         metadata.id,
         metadata.spec(),
-        metadata.keepsFirstRules(),
+        metadata.resolvesPathsByName(),
         metadata.savesInput(),
         metadata.schemas.get().orElse(Schemas.NONE).byUse(),
         metadata.job().staging(),
