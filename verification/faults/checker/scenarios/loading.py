@@ -130,7 +130,8 @@ class Loads:
         told = [{key: event.get(key) for key in counts} for event in job.events.of("loaded")]
         right = told and all(each == counts for each in told)
         claim("bad-records", right, f"{job.name} reports {counts}: {told}")
-        notes = {event["message"] for event in job.events.of("note") if "part-" in event["message"]}
+        messages = {event["message"] for event in job.events.of("note")}
+        notes = {each for each in messages if "part-" in each and not each.startswith("Loading ")}
         first = self._notes.setdefault(reference.name, notes)
         claim("bad-records", len(notes) == 20 and notes == first, f"{job.name} shows {notes}")
 
