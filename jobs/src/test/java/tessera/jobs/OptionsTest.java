@@ -122,6 +122,10 @@ class OptionsTest {
                 .notes())
         .containsExactly(
             "Loading /shared/flows.csv: source \"srchost\", target \"dsthost\", weight \"weight\"");
+    for (String ids : List.of("--ids=numbers", "--ids=text")) {
+      assertThat(tester.run(PageRank::new, "--input=a.parquet", "--columns=1,0", ids).notes())
+          .containsExactly("Loading /shared/a.parquet: source \"value\", target \"id\"");
+    }
     assertThat(tester.run(PageRank::new, "--input=text", "--columns=1,0").notes())
         .containsExactly("Loading /shared/text: source column 1, target column 0");
   }

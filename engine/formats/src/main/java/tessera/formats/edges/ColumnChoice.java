@@ -92,7 +92,11 @@ record ColumnChoice(
   }
 
   /** Tells a user which columns are read as what. */
-  String describe() {
+  String note() {
+    return "Loading %s: %s".formatted(schema.location(), describe());
+  }
+
+  private String describe() {
     if (isTextRows()) {
       return "each line is a source and its targets";
     }

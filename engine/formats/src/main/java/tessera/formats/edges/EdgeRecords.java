@@ -99,6 +99,9 @@ abstract sealed class EdgeRecords implements RecordSink {
     List<Integer> columns = selection.columns();
     names = options.filters().isEmpty() ? names : columns.stream().map(schema::nameOf).toList();
     chosen.accept(choice);
+    if (schema.format() == Schema.Format.PARQUET && kind.areEdges() && split.start() == 0) {
+      seen.parquetColumns = Optional.of(choice.note());
+    }
     hasNumber = choice.hasNumber();
     weightMayBeAnything =
         options.savesWeights()

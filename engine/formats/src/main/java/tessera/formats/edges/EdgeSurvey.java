@@ -43,10 +43,19 @@ public record EdgeSurvey(
         : records.kindOf(split, new Sample().sinkFor(split));
   }
 
-  /** Throws if the files cannot be the edges that were meant, and says how they are read. */
+  /**
+   * Throws if the files cannot be the edges that were meant, and says how they are read. Of Parquet
+   * the {@link ReadSummary} says that, so that the workers need not wait while its libraries load
+   * here.
+   */
   public void run(List<Split> splits, Consumer<String> notes) throws IOException {
     List<Split> files =
         splits.stream().filter(split -> !Recipes.isRecipe(split.location())).toList();
+    if (files.isEmpty()
+        || (kindOf(files.getFirst()) == InputKind.PARQUET
+            && !hasOptionalColumns(files.getFirst()))) {
+      return;
+    }
     Sample sample = new Sample();
     for (int at = 0;
         at < files.size()
@@ -60,14 +69,18 @@ public record EdgeSurvey(
     }
     Schema schema = sample.choice.schema();
     requireColumns(files, schema);
-    if (schema.isTyped() || sample.hasRecord) {
+    if (schema.format() == Schema.Format.JSON || sample.hasRecord) {
       sample.refuseLists(schema.location());
       if (files.getFirst().settings().columns().isEmpty()) {
         sample.refuseHeaders(schema.location());
       }
-      notes.accept("Loading %s: %s".formatted(schema.location(), sample.choice.describe()));
+      notes.accept(sample.choice.note());
       sample.noteDoubts(schema.location(), notes);
     }
+  }
+
+  private boolean hasOptionalColumns(Split split) {
+    return !new Sample().sinkFor(split).optionalColumns(Schema.Format.PARQUET).isEmpty();
   }
 
   private void requireColumns(List<Split> files, Schema first) throws IOException {
@@ -174,7 +187,7 @@ public record EdgeSurvey(
         if (EdgeColumnNames.areSourceAndTarget(
             sources.get(at), targets.get(at), InputRules.CURRENT)) {
           throw new BadInputException(
-              ("%s: the record \"%s %s\" looks like a header; remove any title above it and add --header, or add --columns 0,1 if it is an edge")
+              "%s: the record \"%s %s\" looks like a header; remove any title above it and add --header, or add --columns 0,1 if it is an edge"
                   .formatted(
                       location, Printable.of(sources.get(at)), Printable.of(targets.get(at))));
         }

@@ -20,6 +20,7 @@ import tessera.core.input.BadRecords;
  * @param unusedWeightsIn a file that has weights, which were not read
  * @param doubtfulCommentsIn a file of text ids with a comment that may have been meant as a record
  * @param missingEntries how many more entries files of Matrix Market announce than they have
+ * @param parquetColumns a note on the columns that were read of a Parquet file
  */
 public record ReadSummary(
     BadRecords badRecords,
@@ -30,7 +31,8 @@ public record ReadSummary(
     Optional<String> largeIn,
     Optional<String> unusedWeightsIn,
     Optional<String> doubtfulCommentsIn,
-    long missingEntries) {
+    long missingEntries,
+    Optional<String> parquetColumns) {
   public static final ReadSummary EMPTY = ofIds(Row.Type.UINT64, 0, "");
 
   /** For ids that were read before, in a known type. {@code idBits} is their bitwise or. */
@@ -38,8 +40,8 @@ public record ReadSummary(
     Optional<String> highBitIn = idBits < 0 ? Optional.of(location) : Optional.empty();
     Optional<String> none = Optional.empty();
     return type == Row.Type.UINT64
-        ? new ReadSummary(BadRecords.NONE, 0, 0, idBits, none, highBitIn, none, none, 0)
-        : new ReadSummary(BadRecords.NONE, 0, bit(type), 0, highBitIn, none, none, none, 0);
+        ? new ReadSummary(BadRecords.NONE, 0, 0, idBits, none, highBitIn, none, none, 0, none)
+        : new ReadSummary(BadRecords.NONE, 0, bit(type), 0, highBitIn, none, none, none, 0, none);
   }
 
   public ReadSummary with(ReadSummary other) {
@@ -52,7 +54,8 @@ public record ReadSummary(
         first(largeIn, other.largeIn),
         first(unusedWeightsIn, other.unusedWeightsIn),
         first(doubtfulCommentsIn, other.doubtfulCommentsIn),
-        missingEntries + other.missingEntries);
+        missingEntries + other.missingEntries,
+        first(parquetColumns, other.parquetColumns));
   }
 
   /** For a loader that passes a split's bad records on by another way. */
@@ -66,7 +69,8 @@ public record ReadSummary(
         largeIn,
         unusedWeightsIn,
         doubtfulCommentsIn,
-        missingEntries);
+        missingEntries,
+        parquetColumns);
   }
 
   /** Throws if the whole input has ids that no one type can hold, or lacks entries. */
@@ -127,7 +131,9 @@ public record ReadSummary(
     return signed ? Row.Type.INT64 : Row.Type.UINT64;
   }
 
-  /** What to tell the user about weights and lines that the job did not use. */
+  /**
+   * What to tell the user about the columns, and about weights and lines that the job did not use.
+   */
   public Stream<String> notes() {
     String weights =
         "This run ignores the weights (the third column, or the one called weight) in %s; pagerank"
@@ -135,9 +141,11 @@ public record ReadSummary(
     String comments =
         "This run skips the lines of %s that start with #, as comments; if they start with an id,"
             + " put a space before it, or use CSV or Parquet";
-    return Stream.concat(
-        unusedWeightsIn.map(weights::formatted).stream(),
-        doubtfulCommentsIn.map(comments::formatted).stream());
+    return Stream.of(
+            parquetColumns,
+            unusedWeightsIn.map(weights::formatted),
+            doubtfulCommentsIn.map(comments::formatted))
+        .flatMap(Optional::stream);
   }
 
   static int bit(Row.Type type) {

@@ -18,6 +18,8 @@ final class SeenIds {
   /** See {@link ReadSummary#missingEntries}. */
   long missingEntries;
 
+  Optional<String> parquetColumns = Optional.empty();
+
   /** Whether a line that was skipped as a comment may start with an id. */
   boolean doubtfulComments;
 
@@ -50,6 +52,7 @@ final class SeenIds {
         large || textBits < 0 ? Optional.of(location) : Optional.empty(),
         unusedWeights ? Optional.of(location) : Optional.empty(),
         doubtfulComments ? Optional.of(location) : Optional.empty(),
-        missingEntries);
+        missingEntries,
+        parquetColumns);
   }
 }

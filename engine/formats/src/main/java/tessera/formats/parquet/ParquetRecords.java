@@ -21,7 +21,6 @@ import tessera.core.spi.InputRules;
 import tessera.formats.codecs.Codecs;
 import tessera.formats.records.BadRecordLog;
 import tessera.formats.records.Footer;
-import tessera.formats.records.InputKind;
 import tessera.formats.records.OpenSplit;
 import tessera.formats.records.RecordBatch;
 import tessera.formats.records.RecordFormat;
@@ -33,10 +32,6 @@ import tessera.formats.records.ValueType;
 
 /** Reads Parquet. A row group belongs to the split that holds its middle. */
 public final class ParquetRecords implements RecordFormat {
-  @Override
-  public InputKind kind(OpenSplit input, RecordSink sink) {
-    return InputKind.PARQUET;
-  }
 
   @Override
   public void read(OpenSplit input, RecordSink sink, BadRecordLog log) throws IOException {

@@ -67,6 +67,16 @@ final class FormatDetection {
 
   private FormatDetection() {}
 
+  /** It tells Parquet without its libraries, which take 0.4 s to load. */
+  static InputKind kindOf(OpenSplit input, RecordSink sink) throws IOException {
+    String magic =
+        new String(
+            input.peekFrom(0).readNBytes(Compression.MAGIC_BYTES), StandardCharsets.ISO_8859_1);
+    return !PARQUET.matcher(magic).lookingAt() && of(input) instanceof TextFormat text
+        ? TextDialect.of(input, text, sink).kind()
+        : InputKind.PARQUET;
+  }
+
   static RecordFormat of(OpenSplit input) throws IOException {
     String location = input.split.location();
     byte[] head = input.bytesFrom(0).readNBytes(Compression.MAGIC_BYTES);

@@ -102,7 +102,7 @@ public record RecordFiles(FileStore files) {
   /** How the sink would be given the split's file. */
   public InputKind kindOf(Split split, RecordSink sink) throws IOException {
     try (OpenSplit input = open(split)) {
-      return FormatDetection.of(input).kind(input, sink);
+      return FormatDetection.kindOf(input, sink);
     }
   }
 

@@ -8,9 +8,6 @@ public interface RecordFormat {
   /** Hands over the records that belong to the split. */
   void read(OpenSplit input, RecordSink sink, BadRecordLog log) throws IOException;
 
-  /** How the sink would be given the file. */
-  InputKind kind(OpenSplit input, RecordSink sink) throws IOException;
-
   /** The file's description of itself, if the format has one. */
   default Optional<Footer> footer(OpenSplit input) throws IOException {
     return Optional.empty();

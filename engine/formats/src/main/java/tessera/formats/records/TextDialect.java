@@ -209,7 +209,7 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
       if (2 * rows.stream().filter(row -> has(row[row.length - 1], separator)).count()
           > rows.size()) {
         throw new BadInputException(
-            ("%s: its targets seem to have %s between them; add --separator %2$s, or --separator space if that is part of their ids")
+            "%s: its targets seem to have %s between them; add --separator %2$s, or --separator space if that is part of their ids"
                 .formatted(input.split.location(), spell(separator)));
       }
     }

@@ -31,11 +31,6 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
   private static final int SAMPLE_READ_BYTES = 1 << 11;
 
   @Override
-  public InputKind kind(OpenSplit input, RecordSink sink) throws IOException {
-    return TextDialect.of(input, this, sink).kind();
-  }
-
-  @Override
   public void read(OpenSplit input, RecordSink sink, BadRecordLog log) throws IOException {
     try {
       parse(input, sink, log);

@@ -214,7 +214,7 @@ final class RecordVectors implements RecordSink {
     if (!list.matches("(?s)\\[.*]|\\{.*}")) {
       throw new BadRecordException("a list of numbers");
     }
-    String[] elements = BETWEEN_ELEMENTS.split(list.substring(1, list.length() - 1).strip());
+    String[] elements = BETWEEN_ELEMENTS.split(list.substring(1, list.length() - 1).strip(), -1);
     requireLength(elements.length);
     for (int i = 0; i < vector.length; i++) {
       vector[i] = parse(elements[i]);
