@@ -36,6 +36,9 @@ or when two failed copies made it look cut off. Each of those was a guess, and a
 
 - The first relay asked the leader after the direct attempts had failed. A holder whose disk hung was then waited for twice, 35 s in place of 20, and a test of that delay failed. One byte is now asked for through the leader meanwhile, and the relay is used only if that arrives.
 - The record was first written at the leader's tick. Two of 250 seeds saved a checkpoint in the 100 ms before it. It is now also written before new files are counted.
+- Waiting is only right if the copy then ends. On real processes, with a link of 2 Mbit/s that drops packets, it did not, for two reasons that the verdict "cut off" had hidden:
+  - A copy that was most of the way through was given up after 72 s, and begun again with twice the limit. An 11 MB table took 180 s in one run, and over 240 s in another. Workers now report that a top-up advances, and the doubling limits are gone.
+  - One reader crowded the other out, whose failure ended the whole attempt every 21 s. A 33 MB table got nowhere in four minutes. A target that fails while another advances now tries again alone.
 
 ## Costs
 

@@ -31,9 +31,9 @@ The JDK reports `ENAMETOOLONG`, `ELOOP` and `ESTALE` with one exception class, a
 The two were compared in the verdict, the remedy, the pause, and the workers to be left out.
 
 In the simulator's directed tests 1,902 decisions were the same, and 5 differed. All five were longer pauses, of up to 10 s in place of 0.2: the new function had counted waits for a checkpoint in shared storage
-among the failures that double the pause. The old behaviour was better, and was restored.
+among the failures that double the pause. The old behaviour was better, and was restored. After that, 1,800 random seeds of nine kinds made 2,539 decisions, and none differed. The seeds of text ids were not compared.
 
-These differences are meant. No run reached them, and each has a transcript or a test:
+These differences are meant. The comparison reached none of them. All but the last have a transcript or a test:
 
 | Before | Now | Why |
 |---|---|---|
@@ -61,6 +61,7 @@ A job with `--checkpoint-every 0` still saves nothing, since that is what it ask
 ## What is left
 
 - `lost_seconds` does not know how much of a first load must be done again, and counts only the time without an epoch.
+- A load's progress is a high-water mark of the results that workers hold. After a large loss, it takes a while to pass that mark again.
 - Finished parts of the output are not progress. Six kills of executors in one long pass still fail a batch job. Deaths of workers never do.
 - The attempts are in the leader's memory, so a new leader starts with none.
 - A worker that leaves with notice should end its epoch as a move, which is no attempt. It must not go through `Drains`, whose request lowers the number of copies.

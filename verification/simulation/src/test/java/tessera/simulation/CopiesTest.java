@@ -392,6 +392,31 @@ public class CopiesTest {
     assertThat(begun).hasSize(1);
   }
 
+  @Test
+  void workerThatIsCrowdedOutOfALinkWaitsForTheOtherAndUndoesNothing() {
+    start(1, 2, 0);
+    worker(0).setBandwidth(250_000);
+    worker(0).setLongestQueue(PATIENCE);
+    // All that worker-2 asks for comes too late, until worker-1 has its copy.
+    List<Machine> senders = List.of(worker(0), worker(1), cluster.controllers().getFirst());
+    senders.forEach(each -> each.setDelayTo(worker(2), 6 * SECOND));
+    world.addObserver(
+        new Observer() {
+          @Override
+          public void committed(Machine machine, Disk disk, String location) {
+            if (machine.equals(worker(1)) && location.startsWith(FILES)) {
+              senders.forEach(each -> each.setDelayTo(worker(2), 0));
+            }
+          }
+        });
+
+    submitLargeTable(12_000);
+
+    world.eventQueue().runUntil(() -> job.state() == JobState.DONE, 5 * PATIENCE);
+    assertThat(job.state()).isEqualTo(JobState.DONE);
+    assertThat(holdersOf("table-manifest-")).allMatch(holders -> holders.size() == 3);
+  }
+
   private void submitLargeTable(int rows) {
     Job publisher =
         (tables, _) -> {

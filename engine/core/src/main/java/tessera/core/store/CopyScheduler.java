@@ -79,7 +79,10 @@ final class CopyScheduler {
     }
   }
 
-  /** {@code lost} runs in place of {@code done} if the worker is declared dead. */
+  /**
+   * {@code done} also hears when a top-up has advanced. {@code lost} runs in its place if the
+   * worker is declared dead.
+   */
   private record Task(
       ReplicaTask message, long bytes, Consumer<ReplicaReport> done, Runnable lost) {}
 
@@ -121,8 +124,8 @@ final class CopyScheduler {
         queue.progressTick = store.clock.now();
         if (report.outcome() != Outcome.ADVANCED) {
           queue.tasks.remove(report.task());
-          task.done.accept(report);
         }
+        task.done.accept(report);
       }
     }
   }
@@ -210,6 +213,9 @@ final class CopyScheduler {
 
     /** How often each target has failed. It may have no path to the sources, so others go first. */
     private final Map<Member, Integer> failures = new HashMap<>();
+
+    /** The targets beside which another has advanced, perhaps by filling the holder's link. */
+    private final Set<Member> overtaken = new HashSet<>();
 
     private final List<Runnable> withdrawals = new ArrayList<>();
     private List<Member> targets = List.of();
@@ -387,13 +393,21 @@ final class CopyScheduler {
           .forEach(worker -> addresses.put(worker.name(), worker.address()));
       FileCopier.Task work =
           new FileCopier.Copy(from, sources, to, name, addresses, partBytes, kind == Kind.TOP_UP);
-      for (Member target : targets) {
-        withdrawals.add(
-            submit(target, kind, work, bytes, report -> answered(target, report), this::abandon));
-      }
+      targets.forEach(target -> assign(target, work));
     }
 
-    private void answered(Member target, ReplicaReport report) {
+    private void assign(Member target, FileCopier.Task work) {
+      overtaken.remove(target);
+      withdrawals.add(
+          submit(
+              target, kind, work, bytes, report -> answered(target, work, report), this::abandon));
+    }
+
+    private void answered(Member target, FileCopier.Task work, ReplicaReport report) {
+      if (report.outcome() == Outcome.ADVANCED) {
+        unanswered.stream().filter(each -> !each.equals(target)).forEach(overtaken::add);
+        return;
+      }
       if (report.outcome() == Outcome.DONE) {
         unanswered.remove(target);
         durableCopies++;
@@ -404,6 +418,13 @@ final class CopyScheduler {
       }
       problem = target.name() + " cannot copy a file: " + report.problem();
       LOG.warn(problem);
+      if (report.outcome() == Outcome.UNREADABLE && overtaken.contains(target)) {
+        // A new attempt would undo the other's work, and crowd this one out again. Its task has
+        // ended without a finished file, so it may write the same name.
+        assign(target, work);
+        onChange.accept(this);
+        return;
+      }
       if (report.outcome() == Outcome.UNREADABLE) {
         failedReads++;
       } else if (kind != Kind.TRANSFER) {

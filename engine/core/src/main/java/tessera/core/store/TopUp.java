@@ -118,8 +118,8 @@ public final class TopUp {
   }
 
   private void copyChanged(Copy copy) {
+    problem = copy.problem().isEmpty() ? problem : copy.problem();
     if (copy.isWaiting()) {
-      problem = copy.problem().isEmpty() ? problem : copy.problem();
       dataset.releaseUnneeded();
     }
   }
