@@ -24,8 +24,10 @@ Each epoch also expanded its globs again, two or three times, so a file that cam
 disk may bind only processes with the same host name. And the Python client submits through a controller, which may be the very leader that lacks the mount; the old polls caught that. So there are three sources:
 
 1. The client records the directories at, above and within every option that could be a path. Admission waits until the leader has them, in the one loop that is left there.
-2. Before a listing is recorded, each worker compares the directories at which it entered a file system or followed a link, and adds its own mount points below them. One worker with a network file system that the leader
-   lacks stops the listing. This is one step for each job. It is no vote, and it reads no directory, except to see whether one that differs is empty.
+2. Before a listing is recorded, each worker compares the directories at which it entered a file system or followed a link, and adds its own mount points below them. If a worker has a mount that the leader
+   may lack, one such worker lists the input too, and a different result stops the job. It is no vote, and where all machines mount alike it is one step that reads no directory.
+   The first version counted only network file systems, or disks of the same host name, and had no second listing. An independent check broke it with containers, which share a disk under their own host names: a day was left out, with exit status 0.
+   It also stopped jobs whose leader was the server of the others' FUSE mounts. Identities now say when to doubt, and the listing decides.
 3. A network file system that a machine's own `/etc/fstab` names, and has not mounted, is missing. That is the only fact there is when every machine lacks it.
 
 The driver reads its mount table before and after it lists, since a mount that arrives in between would pass every comparison.
@@ -51,7 +53,7 @@ A worker that misses a file cannot know whether it is gone. Only then does the n
 ## One file under two schemes
 
 Each connector gives a key that is equal for all its names of a file, and viewfs asks the store behind it. No key spans connectors: WebHDFS has HDFS's file id only at one request a file, and old gateways lack it. So files in *different* stores
-also count as one if name, length and modification time agree. That refuses an exact copy made with `distcp -p` too, which would count the same data twice as well. Within one store the rule would be wrong, since Spark writes such twins into its partitions.
+also count as one if name, length, modification time and the first and last 64 KiB agree. Each mounted device is a store, since the same check counted a directory twice through a FUSE mount of it. That refuses an exact copy made with `distcp -p` too, which would count the same data twice as well. Within one store the rule would be wrong, since Spark writes such twins into its partitions.
 
 An HttpFS gateway without `GET_BLOCK_LOCATIONS` cannot show that a file is closed, so its files are refused. Trusting a `_SUCCESS` beside them was considered, but a later writer makes that stale.
 
@@ -59,7 +61,9 @@ An HttpFS gateway without `GET_BLOCK_LOCATIONS` cannot show that a file is close
 
 - **No fix exists** if no machine has the mount, the client included, and no `/etc/fstab` names it. Nor for a restore on such a machine if `--checkpoints` was left under the mount point earlier.
 - A client that sees none of the files, with a leader that lacks the whole input, gets "no such file" and exit status 2, where the polls made it wait.
-- A disk that each machine has mounted separately within an input, with a copy on each, is not compared across machines.
+- Two clients are held for 150 s and refused, where the polls let them through: one that has the leader's own disk through a driver with other inode numbers, and a container with the leader's host name and other directories.
+  Admission has no second listing to ask. The client could send a hash of its directories' names.
+- A driver that rounds times to seconds hides that two names are one file.
 - A local file cannot show that its writer has closed it. Only a change of size or time is noticed.
 - Admission still expands each glob once, to refuse a mistake before the job is recorded.
 - Real NFS, Lustre and autofs were not available. The rules for them are tested with made-up mount tables and in the simulator; real processes ran in mount namespaces on one machine.

@@ -22,6 +22,15 @@ public record Volume(String host, String fileSystem, boolean shared, int depth, 
     return binds(found.host) && !isOnSameMountAs(found) && (shared || !found.shared);
   }
 
+  /**
+   * Whether the machine that finds {@code found} at the same path may have less there. Containers
+   * share disks under other host names, so any mount counts that is at least as near.
+   */
+  public boolean mayBeLackedBy(Volume found) {
+    return isLackedBy(found)
+        || (!shared && inode != found.inode && depth + (found.shared ? 1 : 0) <= found.depth);
+  }
+
   /** Whether {@code found}, at the same path, is known to be on this file system. */
   public boolean isOnSameMountAs(Volume found) {
     return inode == found.inode

@@ -92,6 +92,16 @@ class MountTableTest {
     assertThat(laptop.isLackedBy(new Volume("laptop", "ext4 /dev/a", false, 2, 5))).isTrue();
   }
 
+  @Test
+  void containerWithoutAVolumeMayLackItButNotTheOtherWayRound() {
+    Volume with = new Volume("worker", "ext4 /dev/a[/volume]", false, 0, 7);
+    Volume without = new Volume("leader", "overlay overlay", false, 3, 5);
+
+    assertThat(with.mayBeLackedBy(without)).isTrue();
+    assertThat(without.mayBeLackedBy(with)).isFalse();
+    assertThat(with.mayBeLackedBy(new Volume("leader", "ext4 /dev/a", false, 4, 7))).isFalse();
+  }
+
   private void mount(int id, int parent, String point, String typeAndSource) {
     mountinfo.add(
         "%d %d 0:9 / %s/%s rw shared:1 - %s rw".formatted(id, parent, top, point, typeAndSource));

@@ -103,7 +103,7 @@ class RecordedListingTest {
                 write("days/2/b.txt");
                 mountinfo.add("2 1 0:9 / " + point + " rw - nfs4 a:/export rw");
               }
-              return InputVolumes.step(files.mounts(), common).finish(null);
+              return InputVolumes.step(files, common).finish(null);
             } catch (IOException e) {
               throw new UncheckedIOException(e);
             }

@@ -35,11 +35,12 @@ public record FirstListing(FileStore store, Volumes ofJob, String ownStaging, St
 
   /** Throws {@link Volumes.MissingException} if the listing may lack files. */
   public Taken take(List<? extends Input<?>> inputs) throws IOException {
-    List<String> locations =
+    List<Lister.Source> mounted =
         inputs.stream()
-            .flatMap(input -> input.locations().stream())
-            .filter(location -> location.startsWith("/"))
+            .flatMap(input -> Lister.Source.of(input).stream())
+            .filter(source -> source.location().startsWith("/"))
             .toList();
+    List<String> locations = mounted.stream().map(Lister.Source::location).toList();
     for (int attempt = 1; ; attempt++) {
       Mounts before = locations.isEmpty() ? Mounts.NONE : store.mounts();
       Lister lister = new Lister(store, ownStaging);
@@ -47,7 +48,7 @@ public record FirstListing(FileStore store, Volumes ofJob, String ownStaging, St
 
       Set<String> entrances = entrancesOf(lister.listing(Volumes.NONE));
       Collection<String> compared =
-          InputVolumes.compareWithWorkers(locations, entrances, before, steps);
+          InputVolumes.compareWithWorkers(mounted, lister, entrances, before, steps);
       Mounts after = locations.isEmpty() ? Mounts.NONE : store.mounts();
       Optional<String> remounted =
           firstRemounted(InputVolumes.withMountPoints(locations, compared, after), before, after);

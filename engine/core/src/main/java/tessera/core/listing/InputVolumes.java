@@ -6,11 +6,14 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import tessera.api.Partitioner;
 import tessera.core.job.Glob;
+import tessera.core.spi.FileStore;
 import tessera.core.step.Step;
 import tessera.core.step.Steps;
 import tessera.internal.volume.Mounts;
@@ -21,22 +24,38 @@ import tessera.protocol.Wire;
 /**
  * The file systems that an input lies on. Only the driver lists, and it would take a mount point
  * with nothing mounted for a directory without data. So it must have each file system that the
- * job's client had there, and each that a worker has, since a client may see none of them.
+ * job's client had there, and each that a worker has, since a client may see none of them. Where a
+ * worker's identity leaves that open, one such worker lists the input too, and must agree.
  */
 public final class InputVolumes {
   /** So many identities fit in a message with room to spare. */
   private static final int MOST_A_STEP = 10_000;
 
+  /** What the driver asks the workers. */
+  sealed interface Question {}
+
   /**
-   * What the driver tells the workers.
+   * Asks for other identities.
    *
-   * @param directories where it entered a file system or followed a link
+   * @param directories where the driver entered a file system or followed a link
    * @param own its identities of those that it finds
    */
-  private record Seen(String host, List<String> directories, Volumes own) {}
+  record Seen(List<String> directories, Volumes own) implements Question {}
+
+  /** Asks the workers that reported these for a hash of their own listings. */
+  record Relist(List<Other> doubts, List<Lister.Source> sources) implements Question {}
+
+  /** For each doubt that a worker has settled, whether by agreeing or not. */
+  private record Hashes(Map<Integer, Long> byDoubt) {
+    Hashes with(Hashes more) {
+      Map<Integer, Long> both = new TreeMap<>(byDoubt);
+      more.byDoubt.forEach((doubt, hash) -> both.merge(doubt, hash, Math::max));
+      return new Hashes(both);
+    }
+  }
 
   /** One directory, as some worker sees it. */
-  private record Other(String directory, Volume volume) {}
+  record Other(String directory, Volume volume) {}
 
   private record Others(List<Other> all) {
     /** Workers that mount one file system alike say the same. */
@@ -73,23 +92,59 @@ public final class InputVolumes {
    * @param entrances where the listing began, or followed a link
    */
   static Collection<String> compareWithWorkers(
-      List<String> locations, Collection<String> entrances, Mounts mounts, Steps steps)
+      List<Lister.Source> sources,
+      Lister listed,
+      Collection<String> entrances,
+      Mounts mounts,
+      Steps steps)
       throws IOException {
+    List<String> locations = sources.stream().map(Lister.Source::location).toList();
+    List<Other> doubts = new ArrayList<>();
     List<String> directories = List.copyOf(withMountPoints(locations, entrances, mounts));
     TreeSet<String> compared = new TreeSet<>(directories);
     for (int from = 0; from < directories.size(); from += MOST_A_STEP) {
       List<String> some =
           directories.subList(from, Math.min(directories.size(), from + MOST_A_STEP));
-      Seen seen = new Seen(mounts.host(), some, Volumes.at(some, mounts));
-      byte[] report = steps.run(Wire.encode(Seen.class, seen), Map.of());
+      Seen seen = new Seen(some, Volumes.at(some, mounts));
+      byte[] report = steps.run(Wire.encode(Question.class, seen), Map.of());
       for (Other other : Wire.decode(Others.class, report).all) {
         if (isReached(locations, other.directory)) {
-          new Volumes(Map.of(other.directory, other.volume)).requireAllMounted(mounts);
+          Volume own =
+              Volumes.at(List.of(other.directory), mounts).byDirectory().get(other.directory);
+          if (own == null || other.volume.mayBeLackedBy(own)) {
+            doubts.add(other);
+          }
           compared.add(other.directory);
         }
       }
     }
+    if (!doubts.isEmpty()) {
+      settle(doubts.reversed(), sources, hashOf(sources, listed), steps);
+    }
     return compared;
+  }
+
+  private static void settle(List<Other> doubts, List<Lister.Source> sources, long own, Steps steps)
+      throws IOException {
+    byte[] report = steps.run(Wire.encode(Question.class, new Relist(doubts, sources)), Map.of());
+    Map<Integer, Long> hashes = Wire.decode(Hashes.class, report).byDoubt;
+    for (int doubt = 0; doubt < doubts.size(); doubt++) {
+      Other other = doubts.get(doubt);
+      if (!Long.valueOf(own).equals(hashes.get(doubt))) {
+        throw new Volumes.MissingException(
+            "%s has %s on %s, and sees other input files than the leading controller does; mount it there"
+                .formatted(other.volume.host(), other.directory, other.volume.fileSystem()));
+      }
+    }
+  }
+
+  private static long hashOf(List<Lister.Source> sources, Lister lister) throws IOException {
+    long hash = 0;
+    for (Lister.Source source : sources) {
+      hash =
+          Partitioner.mix(hash + ListingSummary.Hashed.of(source, lister.filesOf(source)).hash());
+    }
+    return hash;
   }
 
   /** Some directories of an input, and the mount points that it has below them. */
@@ -108,9 +163,32 @@ public final class InputVolumes {
     return locations.stream().anyMatch(location -> Glob.reaches(location, directory));
   }
 
-  /** A worker's part, on a task: the identities that it has, and the driver may lack. */
-  public static Step step(Mounts mounts, byte[] common) throws IOException {
-    Seen seen = Wire.decode(Seen.class, common);
+  /** A worker's part, on a task. */
+  public static Step step(FileStore store, byte[] common) throws IOException {
+    return switch (Wire.decode(Question.class, common)) {
+      case Seen seen -> otherVolumes(seen, store.mounts());
+      case Relist relist -> ownHashes(relist, store);
+    };
+  }
+
+  private static Step ownHashes(Relist relist, FileStore store) throws IOException {
+    Mounts mounts = store.mounts();
+    Lister lister = new Lister(store, /* ownStaging= */ "");
+    Map<Integer, Long> hashes = new TreeMap<>();
+    OptionalLong hash = OptionalLong.empty();
+    for (int doubt = 0; doubt < relist.doubts.size(); doubt++) {
+      Other other = relist.doubts.get(doubt);
+      if (other.volume.host().equals(mounts.host())
+          && mounts.volumeOf(other.directory).equals(Optional.of(other.volume))) {
+        hash = hash.isPresent() ? hash : OptionalLong.of(hashOf(relist.sources, lister));
+        hashes.put(doubt, hash.getAsLong());
+      }
+    }
+    return Step.reporting(Hashes.class, new Hashes(hashes), Hashes::with);
+  }
+
+  /** The identities that this worker has, and the driver may lack. */
+  private static Step otherVolumes(Seen seen, Mounts mounts) throws IOException {
     TreeSet<String> directories = new TreeSet<>(seen.directories);
     for (String directory : seen.directories) {
       directories.addAll(mounts.mountPointsIn(directory));
@@ -127,8 +205,7 @@ public final class InputVolumes {
     try {
       Volume own = mounts.volumeOf(directory).orElse(null);
       Volume drivers = seen.own.byDirectory().get(directory);
-      boolean differs =
-          own != null && own.binds(seen.host) && (drivers == null || own.isLackedBy(drivers));
+      boolean differs = own != null && (drivers == null || own.mayBeLackedBy(drivers));
       // Where this worker has nothing, it is the one that lacks a mount.
       return differs && !mounts.isEmpty(directory) ? Optional.ofNullable(own) : Optional.empty();
     } catch (IOException _) {

@@ -259,10 +259,11 @@ public interface FileStore {
 
   /**
    * A file apart from its name. Two are one file if their keys are equal. No key spans connectors,
-   * so files in different stores also count as one if their names, lengths and times are equal.
+   * so files in different stores also count as one if their names, lengths, times and first and
+   * last bytes are equal.
    *
    * @param key equal for all names that one connector has for it, by links, mounts or spelling
-   * @param store the connector and its server
+   * @param store the connector and its server, or the mounted device
    * @param modifiedMillis 0 if it is unknown
    */
   record Identity(String key, String store, long modifiedMillis) {

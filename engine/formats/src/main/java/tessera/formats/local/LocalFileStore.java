@@ -208,7 +208,10 @@ public final class LocalFileStore implements FileStore {
             + "/"
             + file.version();
     long nanos = file.isBrokenLink() ? 0 : Long.parseLong(file.version().replaceFirst("\\d+-", ""));
-    return new Identity(key, "file", TimeUnit.NANOSECONDS.toMillis(nanos));
+    return new Identity(
+        key,
+        "file " + Files.getAttribute(parent(real), "unix:dev"),
+        TimeUnit.NANOSECONDS.toMillis(nanos));
   }
 
   @Override

@@ -1,13 +1,17 @@
 package tessera.formats.records;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import tessera.api.BadInputException;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.FileStore.Entry;
 import tessera.core.spi.FileStore.Identity;
 import tessera.core.spi.InputRules;
+import tessera.protocol.encoding.Bytes;
 
 /** Refuses a file that one input holds twice, under any names and in any stores. */
 final class DistinctFiles {
@@ -16,9 +20,14 @@ final class DistinctFiles {
 
   private record Found(String location, String store) {}
 
+  private static final int SAMPLE_BYTES = 1 << 16;
+
   private final FileStore files;
   private final Map<String, String> byKey = new HashMap<>();
-  private final Map<Likeness, Found> byLikeness = new HashMap<>();
+  private final Map<Likeness, List<Found>> byLikeness = new HashMap<>();
+
+  /** Of the files that are like one in another store. */
+  private final Map<Found, String> sampled = new HashMap<>();
 
   DistinctFiles(FileStore files) {
     this.files = files;
@@ -46,15 +55,40 @@ final class DistinctFiles {
       return;
     }
     String name = resolved.substring(resolved.lastIndexOf('/') + 1);
-    Found alike =
-        byLikeness.putIfAbsent(
-            new Likeness(name, file.bytes(), identity.modifiedMillis()),
-            new Found(file.location(), identity.store()));
-    if (alike != null && !alike.store.equals(identity.store())) {
-      throw new BadInputException(
-          ("%s and %s have the same name, length and time, so they are one file, which would count"
-                  + " twice; name inputs that hold it once")
-              .formatted(alike.location, file.location()));
+    List<Found> alike =
+        byLikeness.computeIfAbsent(
+            new Likeness(name, file.bytes(), identity.modifiedMillis()), _ -> new ArrayList<>(1));
+    Found found = new Found(file.location(), identity.store());
+    boolean inOneStore =
+        alike.isEmpty()
+            || (alike.getFirst().store.equals(found.store)
+                && !sampled.containsKey(alike.getFirst()));
+    alike.add(found);
+    if (!inOneStore) {
+      for (Found each :
+          alike.subList(
+              sampled.containsKey(alike.getFirst()) ? alike.size() - 1 : 0, alike.size())) {
+        sampled.put(each, sampleOf(each.location, file.bytes()));
+      }
+      refuseIfSame(found, alike);
     }
+  }
+
+  private void refuseIfSame(Found found, List<Found> alike) {
+    for (Found other : alike) {
+      if (!other.store.equals(found.store)
+          && Objects.equals(sampled.get(other), sampled.get(found))) {
+        throw new BadInputException(
+            ("%s and %s have the same name, length, time and bytes, so they are one file, which"
+                    + " would count twice; name inputs that hold it once")
+                .formatted(other.location, found.location));
+      }
+    }
+  }
+
+  /** Parallel writers make different files that are alike in all else. */
+  private String sampleOf(String location, long bytes) throws IOException {
+    return Bytes.sha256(files.read(location, 0, SAMPLE_BYTES))
+        + Bytes.sha256(files.read(location, Math.max(0, bytes - SAMPLE_BYTES), SAMPLE_BYTES));
   }
 }

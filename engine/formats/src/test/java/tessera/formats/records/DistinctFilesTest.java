@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.core.spi.FileStore;
@@ -26,5 +30,29 @@ class DistinctFilesTest {
       assertThatCode(() -> files.add(entry, entry.location())).doesNotThrowAnyException();
       assertThatThrownBy(() -> files.add(entry, entry.location())).hasMessageContaining("twice");
     }
+  }
+
+  @Test
+  void filesOnTwoDevicesAreOneOnlyIfTheirBytesAgreeToo(@TempDir Path top) throws IOException {
+    FileStore local = new LocalFileStore();
+    InvocationHandler deviceEach =
+        (_, method, arguments) ->
+            method.getName().equals("identityOf")
+                ? new FileStore.Identity(arguments[0].toString(), arguments[0].toString(), 1)
+                : method.invoke(local, arguments);
+    Class<?>[] type = {FileStore.class};
+    DistinctFiles files =
+        new DistinctFiles(
+            (FileStore) Proxy.newProxyInstance(getClass().getClassLoader(), type, deviceEach));
+    List<FileStore.Entry> parts = new ArrayList<>();
+    for (String content : List.of("a", "b", "b")) {
+      Path file = Files.createTempDirectory(top, "").resolve("part");
+      parts.add(local.describe(Files.writeString(file, content).toString()).orElseThrow());
+    }
+
+    files.add(parts.get(0), parts.get(0).location());
+    files.add(parts.get(1), parts.get(1).location());
+    assertThatThrownBy(() -> files.add(parts.get(2), parts.get(2).location()))
+        .hasMessageContainingAll(parts.get(1).location(), "twice");
   }
 }

@@ -337,7 +337,7 @@ public final class WorkerEpoch {
           yield step;
         }
         case FETCH_INPUT -> new RestoreStep(context, store, parts(), own);
-        case COMPARE_VOLUMES -> InputVolumes.step(environment.files().mounts(), command.common());
+        case COMPARE_VOLUMES -> InputVolumes.step(environment.files(), command.common());
         case FIND_SCHEMA -> published.orElseThrow().schemaStep();
         case WRITE_TABLE -> new WriteStep(published.orElseThrow(), checkpoints, command.common());
       };
