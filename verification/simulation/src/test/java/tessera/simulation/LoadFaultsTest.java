@@ -88,6 +88,16 @@ class LoadFaultsTest {
   }
 
   @Test
+  void loadedEventCountsTheTimeOfEveryEpoch() {
+    SingleJobRun.Ending ending = run("", WORKERS, 10, cluster -> cluster.workers().get(2).kill());
+
+    assertThat(ending.events()).anyMatch(event -> event.kind().equals("fault"));
+    double seconds = Double.parseDouble(loadedIn(ending).get("seconds").orElseThrow());
+    assertThat(seconds)
+        .isGreaterThan(0.9 * Double.parseDouble(loadedIn(ending).get("at").orElseThrow()));
+  }
+
+  @Test
   void workersThatJoinDuringALoadReadPartOfIt() {
     List<Machine> newcomers = new ArrayList<>();
     SingleJobRun.Ending ending =
@@ -156,12 +166,15 @@ class LoadFaultsTest {
         .requireDone();
   }
 
+  private static Event loadedIn(SingleJobRun.Ending ending) {
+    return ending.events().stream()
+        .filter(each -> each.kind().equals("loaded"))
+        .findFirst()
+        .orElseThrow();
+  }
+
   private static long linksOf(SingleJobRun.Ending ending) {
-    Event loaded =
-        ending.events().stream()
-            .filter(each -> each.kind().equals("loaded"))
-            .findFirst()
-            .orElseThrow();
+    Event loaded = loadedIn(ending);
     return Long.parseLong(loaded.get("links").or(() -> loaded.get("records")).orElseThrow());
   }
 

@@ -54,6 +54,12 @@ public final class Phases {
     }
   }
 
+  /** How long the job has done anything but wait. */
+  public long activeNanos() {
+    charge();
+    return ageNanos.getAsLong() - nanos.getOrDefault(Phase.WAITING, 0L);
+  }
+
   private void charge() {
     long counted = nanos.values().stream().mapToLong(each -> each).sum();
     nanos.merge(present, Math.max(0, ageNanos.getAsLong() - counted), Long::sum);

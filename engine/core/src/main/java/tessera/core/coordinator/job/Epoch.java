@@ -89,7 +89,6 @@ final class Epoch {
   /** Has every member, also one that owns nothing. */
   private final Map<Member, Integer> partitionCounts = new HashMap<>();
 
-  private final long begunNanos;
   private long round;
   private long loadProgress;
 
@@ -135,7 +134,7 @@ final class Epoch {
     for (int owner : plan.owners()) {
       partitionCounts.merge(plan.members().get(owner), 1, Integer::sum);
     }
-    begunNanos = now();
+
     round = metadata.checkpoint.get().map(Manifest::round).orElse(0L);
   }
 
@@ -363,7 +362,8 @@ final class Epoch {
       return;
     }
     if (!inputs.isEmpty()) {
-      List<Field> fields = EventFields.ofLoading(now() - begunNanos, inputs);
+      // Earlier epochs may have done most of it.
+      List<Field> fields = EventFields.ofLoading(metadata.events.phases.activeNanos(), inputs);
       metadata.events.add("loaded", EventFields.withSlowest(fields, barrier.takeSlowest()));
     }
     Term.Changes changes = metadata.inputs.changeTo(next);
