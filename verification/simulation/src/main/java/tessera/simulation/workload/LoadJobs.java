@@ -73,7 +73,7 @@ final class LoadJobs {
   private static Map<String, byte[]> saved(SingleJobRun importing, String directory) {
     Map<String, byte[]> files = new TreeMap<>();
     importing
-        .run(3, 20, 0, _ -> {})
+        .run(1, 20, 0, _ -> {})
         .requireDone()
         .files()
         .forEach((name, content) -> files.put(directory + "/" + name, content));
