@@ -41,6 +41,13 @@ public record Volumes(Map<String, Volume> byDirectory) {
     public MissingException(String message) {
       super(message);
     }
+
+    /** Events and {@code status} show this, and the message says all. */
+    @Override
+    @SuppressWarnings("OverrideThrowableToString")
+    public String toString() {
+      return String.valueOf(getMessage());
+    }
   }
 
   /** What this machine sees on the way to each of the locations. */
