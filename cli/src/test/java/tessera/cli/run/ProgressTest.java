@@ -29,6 +29,13 @@ class ProgressTest {
   }
 
   @Test
+  void theLastLineSaysThatAResultFallsShort() {
+    assertThat(shown("done", Field.of("warning", "did not converge")).lines().toList().getLast())
+        .isEqualTo("Warning: did not converge");
+    assertThat(shown("done")).doesNotContain("Warning");
+  }
+
+  @Test
   void roundShowsOnlyTheJobsOwnAggregates() {
     assertThat(shown("round", Field.of("published_rows", 0), Field.of("changed", 2)))
         .contains("changed 2")

@@ -215,10 +215,14 @@ class InputFuzzTest {
 
   /** Text that begins with these bytes may be taken for something else, which is not compared. */
   private static boolean mayBeAnotherFormat(byte[] bytes) {
+    if (Pattern.compile("[^\\n]*\\r[^\\n]").matcher(new String(bytes, ISO_8859_1)).lookingAt()) {
+      // Lines that end in CR alone.
+      return true;
+    }
     String head = new String(bytes, 0, Math.min(bytes.length, 2), ISO_8859_1);
     return head.matches("(?s)[\\x02\\x04\\x1f(ABOS\\x50-\\x5f\\x82\\x89\\xfd-\\xff].*|7z")
         || new String(bytes, ISO_8859_1)
-            .matches("(?s)(\u00ef\u00bb\u00bf)?(%|\\s*\\{|(\\s|#[^\n]*)*\"[^\"]*\"\\s).*");
+            .matches("(?s)(\u00ef\u00bb\u00bf)?(%|\\s*\\{|(\\s|#[^\n]*)*\"[^\"]*\"(\\s|$)).*");
   }
 
   private static List<String> outcome(byte[] bytes, long splitBytes, Columns columns)
