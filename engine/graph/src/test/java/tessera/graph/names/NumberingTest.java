@@ -193,7 +193,7 @@ class NumberingTest {
       if (epoch % 20 == 19) {
         workers.replaceAll(_ -> new Worker());
       }
-      heapBytes = 1L << 21 + random.nextInt(10);
+      heapBytes = (2L << 20) << random.nextInt(10);
       itemsLeft = epoch < 10 || random.nextBoolean() ? random.nextInt(100) : Long.MAX_VALUE;
       try {
         loaded = Optional.of(epoch(loaded));
