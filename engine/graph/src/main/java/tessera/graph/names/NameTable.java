@@ -67,7 +67,7 @@ final class NameTable {
       if (2 * (size + names) > slots.length) {
         growSlots();
       }
-      hash(bytes, starts, ends, first, names);
+      hashAll(bytes, starts, ends, first, names);
       prefetch(names);
       for (int i = 0; i < names; i++) {
         numbers[first + i] = add(bytes, starts[first + i], ends[first + i], hashes[i]);
@@ -111,7 +111,7 @@ final class NameTable {
     size = 0;
   }
 
-  private void hash(byte[] bytes, int[] starts, int[] ends, int first, int names) {
+  private void hashAll(byte[] bytes, int[] starts, int[] ends, int first, int names) {
     for (int i = 0; i < names; i++) {
       hashes[i] =
           (int) ((hash(bytes, starts[first + i], ends[first + i]) * MIXER) >>> Integer.SIZE);
