@@ -56,6 +56,9 @@ The first version asked any five workers, and so made a new leader of a large cl
 ZooKeeper's own reconfiguration was not tried: the guard's rules depend on the size, and the list would live in two places. Editing the file and restarting in turn is unsafe, since two of the old three and three of the new five are
 both majorities. So a member hears only members of its own size, and five elect nobody until all five have changed over. Running controllers do that by themselves once all five answer (`Growth`).
 
+The first version changed over in one step, and an independent check lost acknowledged updates with it. One member left 40 ms before the others, who took it for down and
+acknowledged writes on two disks; those two were then erased. So there are now two steps. No member leaves until all have stopped counting a write on two disks as done.
+
 ## The upgrade
 
 `WitnessRecords` asks the workers once, and adopts a later copy. `WitnessJars` fetches jars from the metadata and from workers, and deletes the old copies once three controllers have everything.
@@ -90,6 +93,8 @@ Five fail over about 0.3 s later here. The first run of 05501d78 and the last tw
 ## What is left
 
 - Three controllers of which one is behind do not notice the loss of the other two if every worker that has the mark is lost or away as well. Nothing that the leader can reach then knows of the writes.
+- After a loss beyond the promise, a controller that has run on the older records has a history of its own, and may win an election against the good disks when they are put back.
+  An independent check lost both good logs in that way. The manual now says to empty that controller first. A leader could instead write nothing until it has checked the workers' marks; that was not built.
 - Five have no quorum constraint. With two down, a third that restarts waits for both. After all were down, all five must answer.
 - The model has no third epoch, and does not cover growing. It takes catching up to copy the leader's whole log, with what is not yet committed.
 - The upgrade takes any worker with a witness's name for that witness. 05501d78 also compared the worker's disk.

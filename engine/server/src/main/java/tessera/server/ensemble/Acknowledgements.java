@@ -21,6 +21,7 @@ final class Acknowledgements {
   private final BitSet awaited = new BitSet();
   private BitSet holders = new BitSet();
   private long departures;
+  private boolean insisting;
 
   Acknowledgements(int members) {
     logged = new long[members];
@@ -41,13 +42,20 @@ final class Acknowledgements {
     notifyAll();
   }
 
-  /** Returns once a committed transaction may count as done. */
-  synchronized void await(long zxid, Duration patience) throws InterruptedException {
+  /** From now on no write is done before three disks have it, whoever leaves. */
+  synchronized void insistOnThree() {
+    insisting = true;
+  }
+
+  /** Waits until a committed transaction may count as done. If it still may not, returns false. */
+  synchronized boolean await(long zxid, Duration patience) throws InterruptedException {
     long deadline = System.nanoTime() + patience.toNanos();
     while (holdersOf(zxid).cardinality() < Copies.ENOUGH
-        && awaited.stream().anyMatch(member -> logged[member] < zxid)) {
+        && (insisting || awaited.stream().anyMatch(member -> logged[member] < zxid))) {
       long nanos = deadline - System.nanoTime();
-      if (nanos <= 0) {
+      if (nanos <= 0 && insisting) {
+        return false;
+      } else if (nanos <= 0) {
         awaited.and(holdersOf(zxid));
       } else {
         TimeUnit.NANOSECONDS.timedWait(this, nanos);
@@ -56,6 +64,7 @@ final class Acknowledgements {
     BitSet now = holdersOf(zxid);
     departures += holders.stream().allMatch(now::get) ? 0 : 1;
     holders = now;
+    return true;
   }
 
   /** As of the last transaction that was awaited. A single member hears no acknowledgements. */

@@ -79,10 +79,17 @@ public final class EmbeddedEnsemble implements Ensemble {
     var requester = new RecoveryRequester(id, cluster.ports(), guard, scheduler, network);
     scheduler.post(requester::tick);
     if (cluster.ports().size() == 3) {
-      scheduler.post(new Growth(cluster, scheduler, requester, this::changeOver)::watchDirectory);
+      scheduler.post(
+          new Growth(cluster, scheduler, requester, this::insist, this::changeOver)
+              ::watchDirectory);
     }
     tls.watch(scheduler);
     watchHandshakes(scheduler);
+  }
+
+  private void insist() {
+    acknowledgements.insistOnThree();
+    guard.insisting = true;
   }
 
   private void changeOver(ClusterDirectory grown) {

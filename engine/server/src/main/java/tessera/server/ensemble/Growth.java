@@ -15,13 +15,17 @@ import tessera.protocol.spi.Scheduler;
  * Takes a running member from an ensemble of three to one of five.
  *
  * <pre>
- * one of three --its cluster directory names five--> planning --all five plan--> one of five
+ * one of three --its cluster directory names five--> planning
+ * planning --all five plan--> insisting --all five insist--> one of five
  * </pre>
  *
- * <p>The last step restarts ZooKeeper's server, and is safe at any time. A member's {@link
- * VoteGuard} hears only members of an ensemble of its own size. So the five elect nobody until all
- * have changed over, and then one who has all that the three had. The step waits only so that the
- * three do not stop for two that have not been started.
+ * <p>The members do not change over at one instant, so two may still be a majority after the third
+ * has left. A member that insists therefore counts no write as done until three disks have it.
+ *
+ * <p>The last step restarts ZooKeeper's server. A member's {@link VoteGuard} hears only members of
+ * an ensemble of its own size. So the five elect nobody until all have changed over, and then one
+ * who has all that the three had. They wait for all to plan only so that the three do not stop for
+ * two that have not been started.
  */
 final class Growth {
   private static final Logger LOG = LoggerFactory.getLogger(Growth.class);
@@ -30,13 +34,16 @@ final class Growth {
   private final ClusterDirectory cluster;
   private final Scheduler scheduler;
   private final RecoveryRequester requester;
+  private final Runnable insist;
   private final Consumer<ClusterDirectory> changeOver;
 
   Growth(
       ClusterDirectory cluster,
       Scheduler scheduler,
       RecoveryRequester requester,
+      Runnable insist,
       Consumer<ClusterDirectory> changeOver) {
+    this.insist = insist;
     this.cluster = cluster;
     this.scheduler = scheduler;
     this.requester = requester;
@@ -68,6 +75,9 @@ final class Growth {
   private void awaitAll(ClusterDirectory grown) {
     requester.plan(grown.ports());
     if (requester.allPlanTheSame()) {
+      insist.run();
+    }
+    if (requester.allInsist()) {
       changeOver.accept(grown);
     } else {
       scheduler.schedule(PERIOD, () -> awaitAll(grown));

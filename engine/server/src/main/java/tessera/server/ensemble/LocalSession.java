@@ -63,7 +63,9 @@ final class LocalSession implements Session {
     if (outcome != KeeperException.Code.OK) {
       throw KeeperException.create(outcome);
     }
-    acknowledgements.await(committed, Acknowledgements.PATIENCE);
+    while (!acknowledgements.await(committed, Acknowledgements.PATIENCE)) {
+      checkRunning();
+    }
   }
 
   @Override

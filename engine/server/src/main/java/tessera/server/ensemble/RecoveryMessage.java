@@ -29,6 +29,7 @@ final class RecoveryMessage {
    *
    * @param members how many the ensemble has that the state is of
    * @param planned how many the member's cluster directory names
+   * @param insisting whether it counts no write as done on two disks; see {@link Growth}
    * @param memberState empty if the member cannot read its disk
    * @param held where the asker's quorum constraint starts, if the member holds one
    */
@@ -36,6 +37,7 @@ final class RecoveryMessage {
       long token,
       int members,
       int planned,
+      boolean insisting,
       Optional<MemberState> memberState,
       Optional<LogPosition> held) {}
 

@@ -67,6 +67,10 @@ final class RecoveryRequester {
     return others.stream().allMatch(other -> other.planned == known);
   }
 
+  boolean allInsist() {
+    return allPlanTheSame() && others.stream().allMatch(other -> other.insisting);
+  }
+
   void tick() {
     others.forEach(Other::tick);
     scheduler.schedule(PERIOD, this::tick);
@@ -106,6 +110,8 @@ final class RecoveryRequester {
 
     /** From its last answer on a connection that is still open, if its disk works; or 0. */
     private int planned;
+
+    private boolean insisting;
 
     /** Whether its last connection was refused. */
     private boolean refusing;
@@ -149,6 +155,7 @@ final class RecoveryRequester {
       token = answer.token();
       refusing = false;
       planned = answer.memberState().isPresent() ? answer.planned() : 0;
+      insisting = answer.insisting();
       synchronized (guard) {
         answering = answer.memberState().isPresent() && answer.members() == guard.members();
         diskless = !answering;

@@ -53,6 +53,7 @@ final class RecoveryResponder implements Network.Receiver {
           token,
           guard.members(),
           guard.planned,
+          guard.insisting || guard.members() > 3,
           guard.memberState().filter(_ -> !guard.diskHung),
           Optional.ofNullable(constraints.get(asker)));
     }

@@ -49,6 +49,9 @@ final class VoteGuard {
   /** How many members this one's cluster directory names; see {@link Growth}. */
   volatile int planned;
 
+  /** Whether this member of three counts no write as done on two disks; see {@link Growth}. */
+  volatile boolean insisting;
+
   /** Whether this member has served since it started, and so can trust its own history. */
   private boolean caughtUp;
 

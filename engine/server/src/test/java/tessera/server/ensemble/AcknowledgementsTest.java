@@ -36,6 +36,18 @@ class AcknowledgementsTest {
   }
 
   @Test
+  void whileTheEnsembleGrowsNoWriteIsDoneWithoutAMemberThatHasLeft() throws Exception {
+    write(1, FOR_EVER, 3);
+    FutureTask<Copies> waiting = startWaitingWrite(2);
+    members.insistOnThree();
+    members.disconnected(2);
+
+    assertThat(members.await(EPOCH + 2, Duration.ZERO)).isFalse();
+    members.logged(2, EPOCH + 2);
+    assertThat(waiting.get()).isEqualTo(new Copies(3, 3, 0));
+  }
+
+  @Test
   void slowMemberIsAwaitedOnceAndAgainWhenItHasAnswered() throws Exception {
     write(1, FOR_EVER, 3);
     assertThat(write(2, Duration.ZERO, 2)).isEqualTo(new Copies(2, 3, 1));
