@@ -24,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.BadInputException;
 import tessera.core.input.LocalFiles;
 import tessera.core.input.MemoryCheck;
+import tessera.core.spi.LocalDisk;
 import tessera.core.step.Aborted;
 import tessera.core.step.InputTable.Loaded;
 import tessera.formats.Storage;
@@ -44,9 +45,9 @@ import tessera.protocol.Failure;
 class GraphTableTest {
   private static final long[] EDGE_IDS = {0, 1, -1, -2, Long.MIN_VALUE, Long.MAX_VALUE};
 
-  @AutoClose
-  private final LocalFiles files =
-      new LocalFiles(Storage.localDisk(Path.of(System.getProperty("java.io.tmpdir"))));
+  private final LocalDisk disk = Storage.localDisk(Path.of(System.getProperty("java.io.tmpdir")));
+
+  @AutoClose private LocalFiles files = new LocalFiles(disk);
 
   private final ListedEdges source = new ListedEdges();
   private GraphInput input =
@@ -171,6 +172,45 @@ class GraphTableTest {
             workers.subList(0, 3), new int[] {0, 0, 0, 1, 1, 1, 2, 2, 2, 0, 1, 2}, random);
     table().load(steps, Optional.of(loaded));
     assertThat(source.edgesRead).isBetween(13_000L, 17_000L);
+    new Probe(source, input).check(steps);
+  }
+
+  @Test
+  void rowsAreDeletedFromADiskThatIsShortAndAreReadAgainAfterADeath() throws IOException {
+    files =
+        new LocalFiles(
+            new LocalDisk() {
+              @Override
+              public File create() throws IOException {
+                return disk.create();
+              }
+
+              @Override
+              public long freeBytes() {
+                return 0;
+              }
+
+              @Override
+              public long maxHeapBytes() {
+                return 0;
+              }
+
+              @Override
+              public String location() {
+                return disk.location();
+              }
+            });
+    for (int i = 0; i < 60_000; i++) {
+      source.add(random.nextInt(6_000), random.nextInt(6_000));
+    }
+    List<GraphTable> workers = workers(2);
+    Loaded loaded = table().load(new FakeSteps(workers, evenly(4, 2), random), Optional.empty());
+    assertThat(workers).allMatch(each -> each.runner().diskBytes() < 20_000);
+
+    source.edgesRead = 0;
+    FakeSteps steps = new FakeSteps(workers.subList(0, 1), evenly(4, 1), random);
+    table().load(steps, Optional.of(loaded));
+    assertThat(source.edgesRead).isEqualTo(60_000);
     new Probe(source, input).check(steps);
   }
 
