@@ -5,11 +5,13 @@ This page is written by journal/make-index.
 ## Decisions
 
 - [The shape of the API](decisions/api.md)
+- [What `--attach` may call a success](decisions/attach.md)
 - [Backups](decisions/backups.md)
 - [Giving a checkpoint the processor first](decisions/checkpoint-first.md)
 - [Bounding what a client can make a server hold](decisions/client-limits.md)
 - [How a client finds the leader](decisions/client.md)
 - [Components and paths on deep graphs](decisions/components-and-paths.md)
+- [Copies follow recorded membership](decisions/copies-follow-membership.md)
 - [What the core had twice](decisions/core-duplicates.md)
 - [A generated crawl with very large sites](decisions/crawl-generator.md)
 - [Credentials: an authority, roles and revocation](decisions/credentials.md)
@@ -18,6 +20,8 @@ This page is written by journal/make-index.
 - [Direct reads and writes beyond the page cache](decisions/direct-io.md)
 - [When starting from earlier ranks pays](decisions/earlier-ranks.md)
 - [The edge layout](decisions/edge-layout.md)
+- [A file system has a recorded identity, and an input is listed once](decisions/file-system-identity.md)
+- [Five voters in place of the witness](decisions/five-voters.md)
 - [Serving the whole URLFrontier API](decisions/frontier-api.md)
 - [How the frontier lays out 100M URLs](decisions/frontier-layout.md)
 - [Frontier commands that arrive twice, or are answered late](decisions/frontier-retries.md)
@@ -26,20 +30,25 @@ This page is written by journal/make-index.
 - [Output on a network that dislikes new paths](decisions/hdfs-output.md)
 - [Heartbeats through relays](decisions/heartbeat-relays.md)
 - [The HTTP API and the Python package](decisions/http-api.md)
+- [Reading input as it is meant, or refusing it](decisions/input-as-it-is-meant.md)
 - [Reading files as other tools write them](decisions/input-formats.md)
 - [Graphs as a library](decisions/input-tables.md)
 - [A job's code in processes of its own](decisions/isolation.md)
 - [Jars are kept by content on the controllers' disks](decisions/jars.md)
+- [Typed faults, and one function for a job's fate](decisions/job-fate.md)
 - [Judging machines by the harm that they do](decisions/judging-machines.md)
 - [K-means that is fast, and gives the same bits everywhere](decisions/kmeans-arithmetic.md)
 - [The edge layout in files, and rounds that leave out pages without links](decisions/layout-in-files.md)
 - [Leadership and the metadata store on ZooKeeper](decisions/leadership.md)
 - [Rounds that do little](decisions/light-rounds.md)
+- [The load as tasks](decisions/load-as-tasks.md)
 - [The memory of a graph's load, and of the job after it](decisions/load-memory.md)
 - [Deciding who is dead, and what follows](decisions/membership.md)
 - [Merging objects: a hash table, larger bins, and a merge for counts](decisions/merging-objects.md)
 - [Other threads, large values and changed inputs](decisions/misuse-and-limits.md)
+- [Names in buckets: numbering text ids as repeatable tasks](decisions/names-in-buckets.md)
 - [The network, the loop and the credentials](decisions/network-and-loop.md)
+- [Object stores as teams run them](decisions/object-stores.md)
 - [A controller that comes back with an old or empty disk](decisions/old-disks.md)
 - [One way to read input, and files for what does not fit](decisions/one-input-mechanism.md)
 - [One store for saved files](decisions/one-store.md)
@@ -57,18 +66,21 @@ This page is written by journal/make-index.
 - [Releasing, and documents for outsiders](decisions/release.md)
 - [Rows, filters and groups in the edge readers](decisions/rows-and-filters.md)
 - [Saved graphs, and changes](decisions/saved-graphs.md)
+- [A serving job saves its parsed input](decisions/saved-input.md)
+- [A restored job keeps the saved order of its fields](decisions/schemas.md)
 - [Shares by speed, again](decisions/shares-by-speed.md)
 - [A silent DataNode](decisions/silent-datanode.md)
 - [A simulator that runs the real engine](decisions/simulator.md)
+- [A generated crawl in the order of fetching](decisions/sites-generator.md)
 - [Checkpoints that wait for no single disk](decisions/slow-holders.md)
 - [Slow machines](decisions/slow-machines.md)
 - [Where a checkpoint cuts the job](decisions/snapshot-cut.md)
 - [One load: sorted rows in local files](decisions/sorted-rows.md)
 - [Why a split that is read where it lies still opened new paths](decisions/split-boundaries.md)
 - [Starting and stopping a local cluster](decisions/start-up.md)
+- [Stored records grow, and old formats are converted once](decisions/stored-formats.md)
 - [Making a checkpoint cheaper](decisions/stripes.md)
 - [How tables are held and saved](decisions/table-stores.md)
-- [Text ids at full size: waves, and a replica of each shard](decisions/text-ids-in-waves.md)
 - [Text ids by an external sort](decisions/text-ids-on-disk.md)
 - [Parsing links](decisions/text-parser.md)
 - [Three jobs on plain tables](decisions/three-table-jobs.md)
@@ -100,6 +112,7 @@ This page is written by journal/make-index.
 - [Loading on uneven machines](replaced/loading-on-uneven-machines.md)
 - [The main job's bottlenecks, in the order found](replaced/pagerank-bottlenecks.md)
 - [Foreseeing memory](replaced/plan.md)
+- [Text ids at full size: waves, and a replica of each shard](replaced/text-ids-in-waves.md)
 - [URLs as ids](replaced/text-ids.md)
 - [Uneven machines, and links that stay where they were read](replaced/uneven-machines.md)
 

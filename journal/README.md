@@ -23,7 +23,8 @@ counted when its row was last changed, over the mechanism's own classes. They le
 | [A graph's load as an external sort](decisions/sorted-rows.md) | 500M links load in 1,500 MiB. It used 30 to 40% more processor time than the load in memory | 2,213 | Never, while edges may exceed the heap |
 | [The edge layout, in files](decisions/layout-in-files.md) | A round is about 6 times as fast as with plain updates ([costs](../docs/costs.md)). 500M links in 1,500 MiB take 1.2 times as long as with ample memory | 2,959 | Plain updates come within 5% of it |
 | [Rounds that leave out pages without links](decisions/layout-in-files.md) | 8 to 18% of PageRank on `crawl` | Not counted | Real crawls gain under 5% |
-| [Text ids by an external sort](decisions/text-ids-on-disk.md) | URLs need not fit in memory. They take [about three times](decisions/text-ids-in-waves.md) as long as numbers | 2,757 | Inputs arrive numbered |
+| [The load as tasks](decisions/load-as-tasks.md) | A death at 70% of a load costs 1.13 to 1.21 times a run without faults, against 1.53. Jobs on numbers take 3 to 10% longer | Not counted | Never: a load must end while machines fail |
+| [Text ids in buckets](decisions/names-in-buckets.md) | URLs need not fit in memory, and no fault restarts their load | Not counted | Inputs arrive numbered |
 | [Saved graphs and changes](decisions/saved-graphs.md) | The next night loads in 23% of the time at 400M links a machine | 542 | No graph is read twice |
 | [A parser for lines of plain numbers](decisions/text-parser.md) | 17 ns a link against 27 | 214 | Parsing is under 5% of a job |
 | [Parquet written by column](decisions/parquet-output.md) | 7.3 bytes a line against 12.0; 1.6 s against 3.5 | 158 | The library's own writer is as fast |
@@ -56,6 +57,11 @@ counted when its row was last changed, over the mechanism's own classes. They le
 | [Output to DataNodes that are already in use](decisions/hdfs-output.md) | Not measured | 201 | A paired run on hundreds of machines gains under 5% |
 | [Keeping finished parts of an output](decisions/hdfs-output.md) | 25 and 50 of 64 parts were kept after a death. Not measured in pairs | 168 | It saves under 5% of a job with a death during output |
 | [Processes for each job](decisions/isolation.md) | Twelve hostile jobs made no other job recover. Light rounds cost 22% more | 1,494 | Never: a promise depends on them |
+| [Five voters](decisions/five-voters.md) | An update takes as long as with three controllers and a witness | Not counted | Never: a promise depends on them |
+| [Copies by recorded membership](decisions/copies-follow-membership.md) | Not measured: it is for safety | Not counted | Never: a promise depends on it |
+| [The identity of file systems](decisions/file-system-identity.md) | Not measured: it is for safety | Not counted | Never: a promise depends on it |
+| [A serving job's saved input](decisions/saved-input.md) | Not measured: it is for safety | Not counted | Never: a promise depends on it |
+| [One function for a job's fate](decisions/job-fate.md) | Not measured: it replaced decisions by the text of errors | Not counted | Never: every failure goes through it |
 | [The guard against old disks](decisions/old-disks.md) | Not measured: it is for safety | 287 | ZooKeeper gives that guarantee itself |
 | [Claims on an output](decisions/output-ownership.md) | Without them, 5 of 80 pairs of rival jobs both succeeded | 139 | Never: a promise depends on them |
 | [Leasing URLs as fast as a crawler reads](decisions/client-limits.md) | Beside unread calls a crawler keeps 68 to 82% of its leases, against 31 to 64% | 31 | Leases are shared fairly between clients |

@@ -47,7 +47,7 @@ final class RollbackCheck {
     String reason =
         worker
             + " has seen a later record than the controllers have: their state is old or was erased, and going on"
-            + " could undo saved work. Put their state back, or erase the workers' state too to start afresh."
+            + " could undo saved work. Put their state back and empty that of any controller for which you have none, or erase the workers' state too to start afresh."
             + " If it is the worker that has followed a wrong state, stop or erase only that worker, and restart the leader";
     halt = Optional.of(new Halt(reason, true));
     // A successor would have fenced this write before it told the worker anything.

@@ -43,6 +43,7 @@ public final class Arguments implements Options {
           "--min-workers",
           "--name",
           "--partitions",
+          "--rerun",
           "--threads",
           "--workers");
 
