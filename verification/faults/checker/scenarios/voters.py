@@ -118,7 +118,7 @@ def three_voters_forget(setting):
                 time.sleep(SECONDS_OF_SILENCE)
                 silent = not any(cluster.recorder.moved(sign, start) for sign in ("update", "read"))
                 cluster.recorder.claim("controllers-forget", silent, "nothing is answered")
-                with faults.kill(cluster.controllers, draw):
+                with faults.kill([asleep], draw, "empty"), faults.kill(lost, draw):
                     _put_back(lost)
                 if not _expect_whole(cluster, traffic, "once the two disks are back"):
                     break
