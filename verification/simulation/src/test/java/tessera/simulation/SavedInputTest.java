@@ -18,6 +18,7 @@ import tessera.api.Codec;
 import tessera.api.Controller;
 import tessera.api.Fields;
 import tessera.api.FileInput;
+import tessera.api.Input;
 import tessera.api.Job;
 import tessera.api.LongTable;
 import tessera.api.Merge;
@@ -190,7 +191,7 @@ class SavedInputTest extends ServingCluster {
         files ->
             (tables, options) -> {
               FileInput input = FileInput.from(options);
-              var _ =
+              Input<?> _ =
                   files
                       ? Points.declare(tables, "points", input)
                       : PublishedInput.declare(
