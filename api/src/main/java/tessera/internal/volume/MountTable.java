@@ -17,8 +17,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * This machine's mounts, from Linux's {@code /proc/self/mountinfo}, and the network file systems
- * that {@code /etc/fstab} says it should have. Without those files, all is one file system.
+ * This machine's mounts, from Linux's {@code /proc/self/mountinfo}, and the file systems that
+ * {@code /etc/fstab} says it should have. Without those files, all is one file system.
  */
 public final class MountTable implements Mounts {
   /**
@@ -43,6 +43,12 @@ public final class MountTable implements Mounts {
 
   /** What should be mounted, and is not, by its mount point. */
   private final Map<String, String> missing = new TreeMap<>();
+
+  /**
+   * The same for disks, and for what is mounted only by hand. Such lines are often stale, and their
+   * mount points serve as plain directories, so a path that only leads through one passes.
+   */
+  private final Map<String, String> unmounted = new TreeMap<>();
 
   /** Reads the table as it is now. */
   public static MountTable read() throws IOException {
@@ -72,12 +78,15 @@ public final class MountTable implements Mounts {
     }
     for (String line : fstab) {
       String[] fields = line.strip().split("\\s+", -1);
-      if (fields.length >= 4 && !fields[0].startsWith("#") && isOnNetwork(fields[0], fields[3])) {
+      if (fields.length >= 4 && !fields[0].startsWith("#") && fields[1].startsWith("/")) {
+        boolean byHand = List.of(fields[3].split(",", -1)).contains("noauto");
+        Map<String, String> absent =
+            isOnNetwork(fields[0], fields[3]) && !byHand ? missing : unmounted;
         String point = unescape(fields[1]).replaceFirst("(?<=.)/+$", "");
         if (!mounts.containsKey(point)) {
           realPath(point)
               .filter(real -> !mounts.containsKey(real))
-              .ifPresent(real -> missing.put(real, unescape(fields[0])));
+              .ifPresent(real -> absent.put(real, unescape(fields[0])));
         }
       }
     }
@@ -107,6 +116,23 @@ public final class MountTable implements Mounts {
           .forEach(point -> points.add(withSlash(directory) + point.substring(prefix.length())));
     }
     return points;
+  }
+
+  @Override
+  public Map<String, String> unmountedIn(String directory) throws IOException {
+    Map<String, String> found = new TreeMap<>();
+    for (String real : realPath(directory).stream().toList()) {
+      String prefix = withSlash(real);
+      unmounted.forEach(
+          (point, source) -> {
+            if (point.equals(real)) {
+              found.put(directory, source);
+            } else if (point.startsWith(prefix)) {
+              found.put(withSlash(directory) + point.substring(prefix.length()), source);
+            }
+          });
+    }
+    return found;
   }
 
   @Override

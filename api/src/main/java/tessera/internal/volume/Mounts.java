@@ -2,6 +2,7 @@ package tessera.internal.volume;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** What one machine had mounted at one moment. Directories are absolute paths. Methods block. */
@@ -41,6 +42,14 @@ public interface Mounts {
 
   /** The mount points at any depth below a directory, as paths that begin with its name. */
   List<String> mountPointsIn(String directory) throws IOException;
+
+  /**
+   * What the machine is set up to mount at or below a directory, and has not, though {@link
+   * #volumeOf} lets it pass. The sources are given by paths that begin with the directory's name.
+   */
+  default Map<String, String> unmountedIn(String directory) throws IOException {
+    return Map.of();
+  }
 
   /** Whether a directory that exists has no entries. It does not read a large one whole. */
   boolean isEmpty(String directory) throws IOException;

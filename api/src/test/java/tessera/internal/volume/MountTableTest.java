@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -71,6 +72,21 @@ class MountTableTest {
 
     mount(2, 1, "my\\040data/days", "nfs4 10.0.0.1:/export");
     assertThat(volumeOf("my data/days/2").shared()).isTrue();
+  }
+
+  @Test
+  void diskOrManualMountInFstabIsNamedButPathsLeadThroughIt() throws IOException {
+    fstab.add("/dev/b " + top + "/my\\040data/days/2 ext4 defaults,nofail 0 2");
+    fstab.add("a:/export " + top + "/my\\040data nfs ro,noauto 0 0");
+    fstab.add("/dev/c none swap sw 0 0");
+
+    assertThat(table().unmountedIn(top))
+        .isEqualTo(Map.of(top + "/my data", "a:/export", top + "/my data/days/2", "/dev/b"));
+    assertThat(table().unmountedIn(top + "/my data/days/2/noon")).isEmpty();
+    assertThat(volumeOf("my data/days/2/noon").fileSystem()).isEqualTo("ext4 /dev/a");
+
+    mount(2, 1, "my\\040data/days/2", "ext4 /dev/b");
+    assertThat(table().unmountedIn(top + "/my data/days")).isEmpty();
   }
 
   @Test

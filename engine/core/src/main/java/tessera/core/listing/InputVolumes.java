@@ -99,6 +99,7 @@ public final class InputVolumes {
       Steps steps)
       throws IOException {
     List<String> locations = sources.stream().map(Lister.Source::location).toList();
+    requireNoneUnmounted(locations, entrances, mounts);
     List<Other> doubts = new ArrayList<>();
     List<String> directories = List.copyOf(withMountPoints(locations, entrances, mounts));
     TreeSet<String> compared = new TreeSet<>(directories);
@@ -122,6 +123,20 @@ public final class InputVolumes {
       settle(doubts.reversed(), sources, hashOf(sources, listed), steps);
     }
     return compared;
+  }
+
+  /** Throws if the listing has read a mount point of this machine that has nothing mounted. */
+  static void requireNoneUnmounted(
+      List<String> locations, Collection<String> entrances, Mounts mounts) throws IOException {
+    for (String entrance : entrances) {
+      for (Map.Entry<String, String> each : mounts.unmountedIn(entrance).entrySet()) {
+        if (isReached(locations, each.getKey())) {
+          throw new Volumes.MissingException(
+              "%s has not mounted %s at %s in the input, which its /etc/fstab names; mount it there, or remove that line"
+                  .formatted(mounts.host(), each.getValue(), each.getKey()));
+        }
+      }
+    }
   }
 
   private static void settle(List<Other> doubts, List<Lister.Source> sources, long own, Steps steps)
