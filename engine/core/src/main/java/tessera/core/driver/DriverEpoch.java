@@ -115,12 +115,14 @@ public final class DriverEpoch {
   void run(Start start) throws IOException {
     // Somebody else may have made the directory.
     DatasetDirectory.sharedLocation(plan.spec()).ifPresent(environment.files()::tryMakePrivate);
-    var joined = (DriverMessage.StepDone) leader.ask(new DriverMessage.Begin());
-    Outline.of(job).requireSameOnWorkers(joined.report().report());
-
+    // First, since workers that lack the mount too would take the output for one that is not
+    // shared.
     if (output.isPresent()) {
       output.get().requireMounted(plan.spec().volumes());
     }
+    var joined = (DriverMessage.StepDone) leader.ask(new DriverMessage.Begin());
+    Outline.of(job).requireSameOnWorkers(joined.report().report());
+
     start
         .inputs
         .flatMap(JobMetadata.Inputs::origin)

@@ -26,6 +26,7 @@ import tessera.protocol.Failure;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
 import tessera.protocol.TableInfo;
+import tessera.protocol.Volumes;
 
 /**
  * Ends a job: commits its output and its published table, records its final state, and deletes its
@@ -292,9 +293,27 @@ final class JobCompletion {
   }
 
   private void publish(Publication publication) throws IOException {
-    awaitVolume();
-    output().publishPatiently(publication, scope::sleep);
-    scope.post(() -> stop(JobState.DONE, Optional.empty()));
+    while (true) {
+      awaitVolume();
+      try {
+        output().publishPatiently(publication, scope::sleep);
+        scope.post(() -> stop(JobState.DONE, Optional.empty()));
+        return;
+      } catch (Failure.Expected | IOException e) {
+        if (!lacksVolume()) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private boolean lacksVolume() {
+    try {
+      output().requireMounted(metadata.spec().volumes());
+      return false;
+    } catch (IOException e) {
+      return e instanceof Volumes.MissingException;
+    }
   }
 
   /** Without the output's file system, the commit would seem to have been revoked. */
