@@ -1,23 +1,23 @@
 # Failures and leads that are still open
 
-Date: 2027-01-07. Status: standing.
+Date: 2027-01-08. Status: standing.
 
-The bugs that have a test are in [the README's known issues](../docs/known-issues.md). Those here have none yet. Most come from reading the code, so confirm each first.
+The bugs that have a test are in [the known issues](../docs/known-issues.md). Those here have none yet. Most come from reading the code, so confirm each first.
 
 ## Limits of fixes, with no test
 
-- An HttpFS gateway that cannot list a file's blocks [cannot show that the file is still open](bugs/stores/webhdfs-unclosed-file-is-read-in-part.md).
-- A Parquet file without its suffix that is cut to under four bytes [passes for text](bugs/input/parquet-cut-to-its-magic-is-read-as-text.md).
-- `restore --jar` [does not check a table's value codecs](bugs/old-builds/restore-jar-with-other-partitioner-hides-keys.md).
-
-## Leads that could give a wrong answer
-
-- One file that is given through both `hdfs://` and `webhdfs://`, or through a fallback of viewfs, may count twice.
-- A line of TSV that mixes spaces and tabs may be a bad record on only one of the parser's two paths.
-- After a restore on another cluster, a job that follows a table sees its version numbers start again at 1. One that compares them may ignore new versions.
+- `restore --jar` [cannot check codecs that are written by hand](decisions/schemas.md).
+- A path below a bare mount point of `/etc/fstab` passes for a plain directory if no machine has that mount, and the line is for a local disk or says `noauto`.
+- An id that the output cannot hold is found only at the output if it comes from a saved graph of 0.1.0, or from Common Crawl's lists of names.
 
 ## Other leads
 
+- On an overloaded machine, a serving job beside two workers that kept restarting once saved nothing for 39 s, where its case allows 30. Four more runs had gaps of 14 to 23 s, and two of 05501d78 had 13 and 21 s.
+  Two of the four also saved a third as many updates as the others. The cause is unknown.
+- Two narrow races may still fail a job for a lost mount: one that goes just after the driver's check, and one that returns just before the commit checks again.
+- Finished parts of an output do not count as progress, so six crashes of executors in one long pass fail a batch job.
+- `JobProcessesTest.crashesWithProgressBetweenThemNeverFailAJob` failed once on a tree that was never merged. The cause was not found.
+- `ApiException`, `PlanCommand`, `Admitting` and `TextFormat` still match the text of errors. None of them decides a job's fate.
 - A job that kept 1,400 MiB failed once on a worker of 2 GiB, beside two that kept 100 MiB each. What a job keeps may be overstated.
 - If a job that has lent memory then borrows from a third, the third's shortage fails the first borrower, even if that is steady.
 - `cluster renew` cannot replace credentials that are damaged.
