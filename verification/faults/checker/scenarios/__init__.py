@@ -29,6 +29,7 @@ NEEDS = {
     voters.upgrade_with_only_a_witness: ("isolated", "earlier"),
     copies.copies_on_three_workers: ("isolated",),
     copies.copies_on_four_workers: ("isolated",),
+    copies.copies_through_the_leader: ("isolated",),
     copies.copies_after_deaths_and_drains: ("isolated",),
     saved_graphs.nights_under_load: ("isolated",),
     saved_graphs.nights_of_urls: ("isolated",),

@@ -64,6 +64,22 @@ def _lose_two_during_faults(setting, workers):
                     break
 
 
+def copies_through_the_leader(setting):
+    """One of three workers reaches no other. Once updates are saved again, the others are erased."""
+    with setting.cluster(workers=3, isolated=True, controllers=3) as cluster:
+        cluster.expect_everyone()
+        draw, faults = random.Random(setting.seed), Faults(cluster)
+        with Traffic(cluster, setting.seed, "--min-workers", 3) as traffic:
+            alone, *lost = draw.sample(cluster.workers, 3)
+            with faults.cut("cut from the workers", [alone], both_ways(paths_between([alone], lost))):
+                time.sleep(1)
+                traffic.expect_progress("while a worker reaches no other")
+                time.sleep(5)
+                hold(faults.kill(lost, draw, "empty"), 0)
+            cluster.expect_everyone()
+            traffic.expect_progress("after two lost disks")
+
+
 def copies_after_deaths_and_drains(setting):
     """The cluster shrinks from five workers to three, or to two and back, under changing leaders."""
     with setting.cluster(workers=5, isolated=True, controllers=3) as cluster:
