@@ -98,6 +98,7 @@ This page is written by journal/make-index.
 - [A newcomer's try](measurements/first-use.md)
 - [The frontier under load](measurements/frontier-load.md)
 - [The main job on 100 machines](measurements/hundred-machines.md)
+- [The load of tasks on 16 cores](measurements/load-of-tasks-on-16-cores.md)
 - [The main job after the move to files](measurements/main-job-on-vms.md)
 - [Ten optimisations, on and off](measurements/optimisations-on-and-off.md)
 - [The first measurements on one machine](measurements/performance-first-results.md)
