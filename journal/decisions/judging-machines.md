@@ -116,3 +116,9 @@ after killing the leader took 5.4 and 7.6 s, against 9.2 to 12.9 s in four runs 
   Removing the special cases and the leader's shared context saved only about 170 more, with other merges: passing each class its own services costs nearly what they saved.
 - A slow metadata store made a finished job look unfinished for 55 s: each client that timed out queued another write to confirm the leader. Those writes are now batched.
 - The first version of giving way gained nothing, because a serving job that was starting its executors did not count as recovering.
+
+## A recovery that waits for a machine named slow
+
+Added on 2027-01-08. `SlowMachinesTest.threeMachinesThatAreSlowInDifferentWaysAreAllLeftOut` failed after an unrelated change shifted its timing. The third machine's disk was named slow in the middle of the
+recovery that left out the other two. That recovery waited 4.7 s for it, and the job then kept it, since waiting from before a machine is an outlier counts as the cost of a set-up and so raises the price of leaving it out.
+A recovery now keeps what it has loaded. So one that is held up by a machine that is named slow begins again without it, and does not weigh the cost. The limit of a quarter of the workers still ends that.

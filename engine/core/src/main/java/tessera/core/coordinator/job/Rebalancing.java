@@ -224,7 +224,10 @@ final class Rebalancing {
     }
     // A move costs a serving job nothing while it has no calls, and spares its next callers.
     boolean free = metadata.job().serves() && restored && idleTicks >= Ticks.PER_SECOND;
-    if (free || (decision != Action.STAY && (mayCheckpoint || !restored))) {
+    // A recovery keeps what it has loaded, so it need not go on waiting for one that is named slow.
+    boolean heldUp =
+        !restored && !loadsAll && slowMembers(available).stream().anyMatch(this::holdsUpStep);
+    if (free || heldUp || (decision != Action.STAY && (mayCheckpoint || !restored))) {
       List<Member> slow = slowMembers(available);
       if (!slow.isEmpty()) {
         return Optional.of(new PendingMove(areSlow(slow), now, slow));
