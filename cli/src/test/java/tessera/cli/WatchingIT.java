@@ -139,11 +139,15 @@ class WatchingIT {
   @Test
   void aPageWarnsOfALostControllerAndLeadsToTheOthersWhenItsOwnDies() throws Exception {
     try (Browser browser = new Browser()) {
+      // Another test may have just restarted one, which is listed only once it has caught up.
+      eventually().until(() -> cluster.client().status().controllers().size() == 3);
       Status.ControllerInfo leader = cluster.leader();
       List<Status.ControllerInfo> standbys =
           cluster.client().status().controllers().stream().filter(each -> !each.leader()).toList();
       browser.open(leader.dashboard());
       browser.awaitText("controllers", standbys.getFirst().id());
+      eventually()
+          .until(() -> browser.evaluate("document.getElementById('trouble').hidden").asBoolean());
 
       TestCluster.kill(standbys.getFirst().pid());
       browser.awaitText("trouble", standbys.getFirst().id() + " is not answering");
