@@ -63,6 +63,14 @@ public final class NumberTable extends OwnedTable<NumberPartition> {
     throw new IllegalArgumentException("table \"" + name() + "\" does not have dense keys");
   }
 
+  /** Whether this round has put, updated, removed or kept anything in a dense partition, by key. */
+  public boolean hasSingleWrites(int partition) {
+    DensePartition dense = dense(partition);
+    synchronized (dense) {
+      return puts[partition] != null || dense.hasSingleWrites();
+    }
+  }
+
   /** How many longs an entry has in a message of this kind, its key included. */
   public int strideOf(ShuffleMessages.Kind kind) {
     return switch (kind) {

@@ -42,6 +42,7 @@ public final class LocalGraph {
   private final @Nullable EdgePartition[] byPartition;
   private final List<PartitionGroup> groups = new ArrayList<>();
   private final List<LocalFile> roundFiles = new ArrayList<>();
+  private final List<LocalFile> nextRoundFiles = new ArrayList<>();
   private @Nullable LocalFile derivedFile;
 
   private volatile long bytes;
@@ -118,9 +119,17 @@ public final class LocalGraph {
     return roundFiles.getLast();
   }
 
+  /** The same, but the next round can still read it. */
+  public synchronized LocalFile createFileForNextRound() {
+    nextRoundFiles.add(files.create());
+    return nextRoundFiles.getLast();
+  }
+
   public synchronized void deleteRoundFiles() {
     roundFiles.forEach(LocalFile::close);
     roundFiles.clear();
+    roundFiles.addAll(nextRoundFiles);
+    nextRoundFiles.clear();
   }
 
   public List<PartitionGroup> groups() {
@@ -148,6 +157,8 @@ public final class LocalGraph {
 
   /** Drops the other partitions, and deletes the files of groups that are not worth keeping. */
   public void keepOnly(IntPredicate partitions) {
+    // Those of the last round, and those that it left for the next.
+    deleteRoundFiles();
     deleteRoundFiles();
     Optional.ofNullable(derivedFile).ifPresent(LocalFile::close);
     derivedFile = null;

@@ -105,6 +105,15 @@ public final class DensePartition implements NumberPartition {
     touched[element >>> 6] |= 1L << element;
   }
 
+  /** Whether this round has written to it other than through {@link #pendingForAll}. */
+  public synchronized boolean hasSingleWrites() {
+    long written = 0;
+    for (int word = 0; word < touched.length; word++) {
+      written |= touched[word] | (removed == null ? 0 : removed[word]);
+    }
+    return keeping || written != 0;
+  }
+
   @Override
   public long size() {
     return ownKeys.count();
