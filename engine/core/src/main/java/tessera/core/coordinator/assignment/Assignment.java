@@ -31,13 +31,8 @@ public final class Assignment {
 
   private static final int LARGE_CLUSTER = 256;
 
-  /** From this size even an idle spare takes only one at a time, so that they load side by side. */
-  private static final int SPREADING_CLUSTER = 32;
-
-  /**
-   * In even shares: a worker with more than this gives up partitions that it has begun to build.
-   */
-  private static final double MAX_LOADING_SHARE = 1.5;
+  /** In shares: for its memory's sake, a worker with so much is given no lost partition. */
+  private static final double MAX_SHARE = 1.25;
 
   private Assignment() {}
 
@@ -110,8 +105,7 @@ public final class Assignment {
         counts[owners[partition]]++;
       }
     }
-    double most = Math.ceil(MAX_LOADING_SHARE * partitions / members.size());
-    return moving || Arrays.stream(counts).anyMatch(count -> count > most)
+    return moving
         ? spread(before, members, _ -> 1)
         : new Owners(members, owners, Math.max(before.mostWorkers(), members.size()));
   }
@@ -134,7 +128,7 @@ public final class Assignment {
   }
 
   /**
-   * Leaves survivors their partitions, and gives the rest to whoever would be done soonest.
+   * Leaves survivors their partitions, and spreads the rest.
    *
    * @param even whether survivors also give up what they have beyond an even share
    * @param pace how long a worker takes over a partition, where 1 is usual
@@ -184,9 +178,9 @@ public final class Assignment {
   }
 
   /**
-   * Gives the partitions whose owner is -1 to whoever would be done soonest, largest first. The
-   * slowest machine sets a round's time, so a fast one often takes another for free; but none takes
-   * one when it already has its share, for its memory's sake.
+   * Spreads the partitions whose owner is -1 over as many workers as it can, since the job stands
+   * still until all are loaded. So an idle newcomer gets no more than others. Among equals they go
+   * to whoever would end a round soonest, largest first.
    *
    * @param paces how long each worker takes over one of its partitions, where 1 is usual
    */
@@ -213,8 +207,8 @@ public final class Assignment {
     orphans.sort(Comparator.comparingDouble(partition -> -sizes[partition]));
     for (int partition : orphans) {
       Comparator<Integer> bestFirst =
-          Comparator.comparing((Integer w) -> loads[w] >= all * usual[w] / allUsual)
-              .thenComparingInt(w -> workers >= SPREADING_CLUSTER ? taken[w] : 0)
+          Comparator.comparing((Integer w) -> loads[w] >= MAX_SHARE * all * usual[w] / allUsual)
+              .thenComparingInt(w -> taken[w])
               .thenComparingDouble(w -> (loads[w] + sizes[partition]) * (paces[w] / usual[w]))
               .thenComparing(Comparator.reverseOrder());
       int receiver = IntStream.range(0, workers).boxed().min(bestFirst).orElseThrow();

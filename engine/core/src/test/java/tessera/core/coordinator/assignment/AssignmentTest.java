@@ -32,6 +32,14 @@ class AssignmentTest {
   }
 
   @Test
+  void recoverySpreadsLostPartitionsAlthoughAReplacementIsIdle() {
+    Owners before = Assignment.first(workers(0, 16), 128);
+    Owners after = Assignment.next(before, workers(1, 17), false, _ -> 1, alike(before));
+    assertThat(moved(before, after)).isEqualTo(8);
+    assertThat(loads(after)).containsOnly(1, 8, 9);
+  }
+
+  @Test
   void loadThatTakesNewcomersInEvensOutOrIfItHasGrownMuchGetsMorePartitions() {
     Owners before = Assignment.first(workers(0, 6), 0);
 
