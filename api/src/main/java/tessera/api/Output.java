@@ -37,6 +37,11 @@ public record Output(
     this(location, overwrite, format, compression, 0, "", List.of());
   }
 
+  /** Whether it is a single {@link Tables#file}, which has its name. */
+  public boolean isFile() {
+    return name.contains(".");
+  }
+
   /** How the names of its files begin. */
   public String partPrefix() {
     return name.isEmpty() ? "part-" : name + "-part-";

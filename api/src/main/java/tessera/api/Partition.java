@@ -49,6 +49,12 @@ public interface Partition {
    */
   <T> T get(Broadcast<T> broadcast);
 
+  /**
+   * This worker's replica for this round, which is read now if it has none. Kernels share the one
+   * instance, so none may change it.
+   */
+  <T> T get(Replica<T> replica);
+
   /** This partition's own value, which is built now if it has none. */
   <T> T get(Derived<T> derived);
 

@@ -2,6 +2,7 @@ package tessera.api;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -90,7 +91,10 @@ public interface Tables {
   /** A number that kernels update and the program reads after the round. Shown as progress. */
   DoubleAggregate doubleAggregate(String name, Merge.OfDoubles merge);
 
-  /** An aggregate of any small value. The merge may change and return its first argument. */
+  /**
+   * An aggregate of any value. Those of one round may take 48 MiB together. The merge may change
+   * and return its first argument.
+   */
   <T> Aggregate<T> aggregate(String name, Codec<T> codec, BinaryOperator<T> merge);
 
   /**
@@ -102,7 +106,7 @@ public interface Tables {
     return TopK.declare(this, name, k, codec, order);
   }
 
-  /** A small table or other value that the program sets and every worker holds a copy of. */
+  /** A value of up to 48 MiB that the program sets and every worker holds a copy of. */
   <T> Shared<T> shared(String name, Codec<T> codec);
 
   /**
@@ -121,6 +125,13 @@ public interface Tables {
    */
   <T> Broadcast<T> broadcast(
       String name, PublishedInput table, Collector<? super Row, ?, T> collector);
+
+  /**
+   * A copy on every worker of all the rows of a table, for a model that is too large to be {@link
+   * #shared}. Rows of floats or doubles use {@link Codec#FLOATS} or {@link Codec#DOUBLES}.
+   */
+  <K, V, T> Replica<T> replicated(
+      String name, ObjectTable<K, V> table, Function<Map<K, V>, T> build);
 
   /** Something that a partition derives from its tables and keeps between rounds. */
   <T> Derived<T> derived(String name, Function<Partition, T> build);
@@ -171,4 +182,13 @@ public interface Tables {
    * @param columns may be empty, to leave the lines unchecked
    */
   Output output(String name, List<Column> columns);
+
+  /**
+   * One {@link Output.Format#BINARY} file in the output directory, which one partition writes in
+   * one round. It is for what is too large for {@link Controller#write}, and is not kept with a
+   * published table.
+   *
+   * @param fileName letters, digits and underscores, with an extension, such as {@code model.bin}
+   */
+  Output file(String fileName);
 }

@@ -27,6 +27,7 @@ import tessera.core.job.Declarations;
 import tessera.core.job.RoundCommand;
 import tessera.core.job.RoundReport;
 import tessera.core.job.Schemas;
+import tessera.core.job.SmallValues;
 import tessera.core.kernel.RoundResults;
 import tessera.core.kernel.view.IllegalCall;
 import tessera.core.output.OutputDirectory;
@@ -166,7 +167,9 @@ final class ProgramRun implements Controller {
   @Override
   public <T> void set(Shared<T> handle, T value) {
     checkThread();
-    share(handle.index(), handle.codec().encode(value));
+    byte[] encoded = handle.codec().encode(value);
+    SmallValues.check("the shared value", handle.name(), encoded.length);
+    share(handle.index(), encoded);
   }
 
   @Override
@@ -185,6 +188,7 @@ final class ProgramRun implements Controller {
   public void write(Output output, String fileName, byte[] content) {
     checkThread();
     if (!fileName.matches("[A-Za-z0-9][A-Za-z0-9._-]*")
+        || products.parts().containsKey(fileName)
         || job.allOutputs().stream().map(Output::partPrefix).anyMatch(fileName::startsWith)) {
       throw new IllegalArgumentException(
           "\"" + fileName + "\" is not a plain file name, or is a part's");
@@ -253,6 +257,7 @@ final class ProgramRun implements Controller {
   }
 
   private void runOrReplay(String name, int kernel, byte[] argument, boolean numbered) {
+    SmallValues.check("the argument of", name, argument.length);
     round += numbered ? 1 : 0;
     long fingerprint = fingerprint(kernel, argument);
     if (!history.isReplaying()) {
@@ -302,6 +307,15 @@ final class ProgramRun implements Controller {
       Output output = job.allOutputs().get(number / partitions());
       String part = output.partPrefix() + RoundCommand.digitsOf(number % partitions());
       String name = (earlier == 0 ? part : part + "-" + earlier) + job.partExtension();
+      if (output.isFile()) {
+        name = output.name();
+        if (parts.containsKey(name)
+            || products.parts().containsKey(name)
+            || products.files().containsKey(name)) {
+          throw new Failure.Expected(
+              "the file " + name + " was written by more than one partition or round");
+        }
+      }
       parts.put(name, stagedName(number, ran.outcome(), ran.partSuffix()));
     }
     return parts;

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
@@ -36,6 +37,7 @@ import tessera.api.Partitioner;
 import tessera.api.Program;
 import tessera.api.PublishedInput;
 import tessera.api.Records;
+import tessera.api.Replica;
 import tessera.api.Row;
 import tessera.api.Service;
 import tessera.api.Shared;
@@ -52,6 +54,7 @@ final class Declarer implements Tables {
   private final List<Aggregate<?>> aggregates = new ArrayList<>();
   private final List<Shared<?>> shared = new ArrayList<>();
   private final List<Broadcast<?>> broadcasts = new ArrayList<>();
+  private final List<Replica<?>> replicas = new ArrayList<>();
   private final List<Derived<?>> derived = new ArrayList<>();
   private final List<Kernel<?>> kernels = new ArrayList<>();
   private final List<Service<?, ?>> services = new ArrayList<>();
@@ -191,6 +194,12 @@ final class Declarer implements Tables {
   }
 
   @Override
+  public <K, V, T> Replica<T> replicated(
+      String name, ObjectTable<K, V> table, Function<Map<K, V>, T> build) {
+    return add(replicas, name, new Replica<>(replicas.size(), name, table, build));
+  }
+
+  @Override
   public <T> Derived<T> derived(String name, Function<Partition, T> build) {
     return add(derived, name, new Derived<>(derived.size(), name, build));
   }
@@ -277,11 +286,38 @@ final class Declarer implements Tables {
               + name
               + "\"");
     }
+    requireDirectoryFor(name);
+    // Apart from the names of tables, since an output is often named after one.
+    return add(outputs, name + " (an output)", outputOf(outputs.size(), name, columns));
+  }
+
+  @Override
+  public Output file(String fileName) {
+    if (!fileName.matches("[A-Za-z0-9]\\w*(\\.\\w+)+")) {
+      throw new IllegalArgumentException(
+          "a file's name is letters, digits and underscores, with an extension; found \""
+              + fileName
+              + "\"");
+    }
+    requireDirectoryFor(fileName);
+    Output main = output();
+    return add(
+        outputs,
+        fileName + " (an output)",
+        new Output(
+            main.location(),
+            main.overwrite(),
+            Output.Format.BINARY,
+            Output.Compression.NONE,
+            outputs.size(),
+            fileName,
+            List.of()));
+  }
+
+  private void requireDirectoryFor(String name) {
     if (output().location().isEmpty()) {
       throw new BadInputException("this job needs the option --output, for its output " + name);
     }
-    // Apart from the names of tables, since an output is often named after one.
-    return add(outputs, name + " (an output)", outputOf(outputs.size(), name, columns));
   }
 
   private Output outputOf(int index, String name, List<Column> columns) {

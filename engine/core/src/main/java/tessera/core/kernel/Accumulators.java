@@ -13,6 +13,7 @@ import tessera.api.DoubleAggregate;
 import tessera.api.LongAggregate;
 import tessera.core.job.Declarations;
 import tessera.core.job.RoundReport;
+import tessera.core.job.SmallValues;
 import tessera.core.kernel.output.PartitionParts;
 import tessera.core.table.NumberTable;
 import tessera.core.table.OwnedTable;
@@ -170,6 +171,12 @@ final class Accumulators {
   RoundReport report() {
     Map<Integer, byte[]> encoded = new TreeMap<>();
     objects.forEach((index, value) -> encoded.put(index, aggregateAt(index).codec().encode(value)));
+    if (!encoded.isEmpty()) {
+      SmallValues.check(
+          "the aggregates",
+          encoded.keySet().stream().map(index -> aggregateAt(index).name()).toList(),
+          encoded.values().stream().mapToLong(bytes -> bytes.length).sum());
+    }
     return new RoundReport(
         new RoundReport.Outcome(
             Arrays.copyOf(longs, longMergers.length),

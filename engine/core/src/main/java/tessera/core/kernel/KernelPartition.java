@@ -13,6 +13,7 @@ import tessera.api.LongTable;
 import tessera.api.ObjectTable;
 import tessera.api.Output;
 import tessera.api.Partition;
+import tessera.api.Replica;
 import tessera.api.Shared;
 import tessera.api.Table;
 import tessera.api.VectorTable;
@@ -111,6 +112,12 @@ record KernelPartition(
   public <T> T get(Broadcast<T> broadcast) {
     run.checkRunning();
     return runner.broadcasts.get(broadcast, run);
+  }
+
+  @Override
+  public <T> T get(Replica<T> replica) {
+    run.checkRunning();
+    return runner.replicas.get(replica, run.thread());
   }
 
   @Override

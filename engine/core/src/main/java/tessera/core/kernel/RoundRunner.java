@@ -53,6 +53,7 @@ public final class RoundRunner {
 
   final List<PreparedExchange> exchanges;
   final Broadcasts broadcasts;
+  final Replicas replicas;
   final PartFactory parts;
   final Optional<RowCollector> published;
   final IllegalCall illegalCall = new IllegalCall();
@@ -85,6 +86,7 @@ public final class RoundRunner {
             .mapToObj(thread -> new ThreadContext(tables, placement, worker, thread))
             .toList();
     broadcasts = new Broadcasts(loaded);
+    replicas = new Replicas(tables, placement, worker);
     exchanges = inputs.stream().flatMap(input -> input.exchange().stream()).toList();
   }
 
@@ -139,7 +141,9 @@ public final class RoundRunner {
   public byte[] answer(byte[] request) {
     ByteBuffer in = ByteBuffer.wrap(request).order(ByteOrder.LITTLE_ENDIAN);
     int input = request.length < Integer.BYTES ? -1 : ~in.getInt(0);
-    if (input >= 0 && input < inputs.size()) {
+    if (~input == Replicas.REQUEST) {
+      return replicas.answer(in.position(Integer.BYTES));
+    } else if (input >= 0 && input < inputs.size()) {
       return loaded.get(input).answer(in.position(Integer.BYTES));
     }
     return tables.all().get(ShuffleMessages.readBelow(in, tables.all().size())).answer(in);

@@ -198,6 +198,7 @@ final class RoundStep implements Step {
     try {
       int[] partitions = runner.partitions;
       phase = "committing";
+      runner.replicas.endRound();
       threads.forEach(partitions.length, (thread, item) -> commit(partitions[item], thread));
       runner.illegalCall.check();
       Accumulators total = new Accumulators(runner.job);
