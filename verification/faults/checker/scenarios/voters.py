@@ -118,7 +118,7 @@ def three_voters_forget(setting):
                 time.sleep(SECONDS_OF_SILENCE)
                 silent = not any(cluster.recorder.moved(sign, start) for sign in ("update", "read"))
                 cluster.recorder.claim("controllers-forget", silent, "nothing is answered")
-                with faults.kill([asleep], draw, "empty"), faults.kill(lost, draw):
+                with faults.kill(cluster.controllers, draw):
                     _put_back(lost)
                 if not _expect_whole(cluster, traffic, "once the two disks are back"):
                     break
@@ -154,7 +154,7 @@ def three_voters_stay_stopped(setting):
                 ask()
                 hold(faults.kill(machines, draw), 0)
             ask()
-            with faults.kill([asleep], draw, "empty"), faults.kill(lost, draw):
+            with faults.kill(cluster.controllers, draw):
                 _put_back(lost)
             _expect_whole(cluster, traffic, "on the two good disks alone")
             cluster.recorder.claim("published-is-saved", editions.export(), "it is whole")

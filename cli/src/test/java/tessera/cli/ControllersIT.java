@@ -58,6 +58,16 @@ class ControllersIT {
         assertThat(read.succeeds().out().strip()).isEqualTo("11");
       } else {
         assertThat(read.exitsWith(1).err()).contains("has seen a later record");
+
+        // The third has run on its older records, and so has the highest epoch.
+        Command.start(work, "cluster", "down", "cluster").succeeds();
+        for (Status.ControllerInfo each : lost) {
+          Files.move(Path.of(each.stateDirectory()), work.resolve(each.id() + "-older"));
+          Files.move(work.resolve(each.id() + "-lost"), Path.of(each.stateDirectory()));
+        }
+        cluster.up();
+        assertThat(cluster.start("table", "get", "counters", "counts", 7).succeeds().out().strip())
+            .isEqualTo("11");
       }
     }
   }

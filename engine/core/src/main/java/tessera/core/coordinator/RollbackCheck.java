@@ -1,8 +1,12 @@
 package tessera.core.coordinator;
 
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import tessera.core.metadata.Term;
 import tessera.protocol.Message.MetadataVersion;
 
@@ -24,6 +28,8 @@ final class RollbackCheck {
   /** Workers that have reported a version from this term, and so cannot have seen a later one. */
   private final Set<String> following = new HashSet<>();
 
+  private final Map<String, MetadataVersion> marks = new TreeMap<>();
+  private Optional<MetadataVersion> lacked = Optional.empty();
   private Optional<Halt> halt;
 
   RollbackCheck(Term term) {
@@ -38,6 +44,36 @@ final class RollbackCheck {
 
   /** Checks the version that a worker has seen. Returns the halt if this call caused it. */
   Optional<Halt> check(String worker, MetadataVersion seen) {
+    Optional<Halt> caused = haltFor(worker, seen);
+    if (!seen.equals(marks.put(worker, seen)) && halt.isPresent()) {
+      recordLack();
+    }
+    return caused;
+  }
+
+  /**
+   * Has these records give way to any that have the latest of the marks. They do not if more
+   * workers have followed them since, as after an operator chose to go on from them.
+   */
+  private void recordLack() {
+    List<MetadataVersion> ahead = marks.values().stream().filter(term::isBehind).toList();
+    Optional<MetadataVersion> latest =
+        ahead.stream()
+            .max(Comparator.comparingLong(MetadataVersion::revision))
+            .filter(mark -> mark.revision() > 0 && followersSince(mark) <= ahead.size());
+    if (!latest.equals(lacked)) {
+      lacked = latest;
+      term.recordLack(latest);
+    }
+  }
+
+  private long followersSince(MetadataVersion mark) {
+    return marks.values().stream()
+        .filter(each -> each.term() > mark.term() && !term.isBehind(each))
+        .count();
+  }
+
+  private Optional<Halt> haltFor(String worker, MetadataVersion seen) {
     if (seen.author() == term.version().author()) {
       following.add(worker);
     }
@@ -47,7 +83,7 @@ final class RollbackCheck {
     String reason =
         worker
             + " has seen a later record than the controllers have: their state is old or was erased, and going on"
-            + " could undo saved work. Put their state back and empty that of any controller for which you have none, or erase the workers' state too to start afresh."
+            + " could undo saved work. Put their state back, or erase the workers' state too to start afresh."
             + " If it is the worker that has followed a wrong state, stop or erase only that worker, and restart the leader";
     halt = Optional.of(new Halt(reason, true));
     // A successor would have fenced this write before it told the worker anything.

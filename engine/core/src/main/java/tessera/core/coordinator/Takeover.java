@@ -15,8 +15,8 @@ import tessera.protocol.Message.MetadataVersion;
  *
  * <p>Nothing is done in a term before its first write. So every stamp is of a term in the lineage,
  * and what the term inherited is saved before any file is deleted because of it. A store that is in
- * another format, or older than a worker has seen, is not written to: its leader only tells clients
- * why it does nothing.
+ * another format, or older than a worker has seen, gets no new version: its leader only tells
+ * clients why it does nothing.
  */
 final class Takeover {
   private final ControllerNode node;

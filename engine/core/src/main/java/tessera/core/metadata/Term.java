@@ -90,7 +90,8 @@ public final class Term {
     converted = inherited.format == FORMAT && !entries.containsKey(UNCONVERTED);
     issued = inherited.revision;
     written = issued;
-    boolean blank = initial.isEmpty() || initial.containsKey(BLANK);
+    boolean blank =
+        Set.of(Ancestry.LACKS).containsAll(initial.keySet()) || initial.containsKey(BLANK);
     blankUntil = blank ? Long.MAX_VALUE : -1;
     Lineage earlier =
         incompatibility().isEmpty()
@@ -156,7 +157,21 @@ public final class Term {
 
   /** Adds this term to the store's lineage. Some worker has followed the term that is given. */
   public Changes addToLineage(long followedTerm) {
-    return new Changes().put(Lineage.KEY, Lineage.class, lineage.trimmed(followedTerm));
+    return new Changes()
+        .put(Lineage.KEY, Lineage.class, lineage.trimmed(followedTerm))
+        .delete(Ancestry.LACKS);
+  }
+
+  /**
+   * Records {@link Ancestry#lacks}, even if the term is over. It makes no new version. A store that
+   * an earlier release wrote is left as it is.
+   */
+  public void recordLack(Optional<Message.MetadataVersion> lacked) {
+    if (converted) {
+      Changes changes = new Changes().delete(Ancestry.LACKS);
+      lacked.ifPresent(it -> changes.put(Ancestry.LACKS, Message.MetadataVersion.class, it));
+      metadata.write(changes.puts, changes.deletes, () -> {});
+    }
   }
 
   public boolean isOver() {

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,7 +19,10 @@ import org.apache.zookeeper.server.persistence.SnapshotInfo;
 import org.apache.zookeeper.server.persistence.Util;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.core.metadata.Ancestry;
 import tessera.net.cluster.DurableFiles;
+import tessera.protocol.Message.MetadataVersion;
+import tessera.server.metadata.TreeEntries;
 
 /**
  * A member's logs and snapshots.
@@ -36,6 +40,7 @@ final class DataDirectory {
   private static final int SNAPSHOTS_KEPT = 3;
 
   private static final String DRAFT = "draft";
+  private static final String HISTORY = "{log,snapshot}.*";
   private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
   private static final long ROOM_BYTES = 16 << 20;
 
@@ -47,6 +52,14 @@ final class DataDirectory {
   private final Path state;
   private final Path path;
   final Path files;
+  final Branches branches;
+
+  /** While this exists, the files that a leader's snapshot replaces go here. */
+  private final Path leaving;
+
+  /** The version of the metadata that the member started with, until a snapshot replaces that. */
+  volatile Optional<MetadataVersion> startedAt = Optional.empty();
+
   private Set<Path> lastPurged = Set.of();
 
   /** Why the last {@link #probe} failed, or empty. */
@@ -56,6 +69,8 @@ final class DataDirectory {
     this.state = state;
     path = state.resolve("zookeeper");
     files = path.resolve("version-2");
+    leaving = path.resolve("leaving");
+    branches = new Branches(path);
   }
 
   FileTxnSnapLog open() throws IOException {
@@ -72,6 +87,9 @@ final class DataDirectory {
           Path draft = path.resolve(DRAFT);
           try {
             new FileSnap(path.toFile()).serialize(tree, sessions, draft.toFile(), true);
+            if (forced) {
+              keepUnlessIncludedIn(tree);
+            }
             // ZooKeeper forces only a snapshot that came from the leader.
             Path place = forced ? path : files;
             Files.move(draft, place.resolve(name), StandardCopyOption.ATOMIC_MOVE);
@@ -89,10 +107,28 @@ final class DataDirectory {
     };
   }
 
+  private void keepUnlessIncludedIn(DataTree received) throws IOException {
+    var ancestry = new Ancestry(key -> TreeEntries.read(received, key));
+    if (startedAt.filter(version -> !ancestry.includes(version)).isPresent()) {
+      Files.createDirectories(leaving);
+      DurableFiles.sync(path);
+    }
+    startedAt = Optional.empty();
+  }
+
   /** Puts a snapshot from the leader in place of the history. A crash only makes it start over. */
   private synchronized void install() throws IOException {
     for (Path received : list(path, "snapshot.*")) {
-      for (Path replaced : list(files, "{log,snapshot}.*")) {
+      if (Files.exists(leaving)) {
+        Path kept = Files.createDirectories(leaving.resolve(files.getFileName()));
+        for (Path replaced : list(files, HISTORY)) {
+          Files.move(replaced, kept.resolve(replaced.getFileName()));
+        }
+        DurableFiles.sync(kept);
+        DurableFiles.sync(leaving);
+        branches.keep(leaving);
+      }
+      for (Path replaced : list(files, HISTORY)) {
         Files.delete(replaced);
       }
       DurableFiles.sync(files);
@@ -158,8 +194,8 @@ final class DataDirectory {
   }
 
   /** Leaves the member with an empty disk, and returns where its files went. */
-  Path setAside() throws IOException {
-    return Files.move(files, Files.createTempDirectory(state, "damaged-").resolve("version-2"));
+  Path setAside(String why) throws IOException {
+    return Files.move(files, Files.createTempDirectory(state, why + "-").resolve("version-2"));
   }
 
   private Set<Path> snapshots() throws IOException {

@@ -17,9 +17,11 @@ import tessera.net.Tls;
 import tessera.net.cluster.Address;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.net.cluster.ControllerPorts;
+import tessera.protocol.Message.MetadataVersion;
 import tessera.protocol.spi.Scheduler;
 import tessera.server.metadata.Ensemble;
 import tessera.server.metadata.Session;
+import tessera.server.metadata.TreeEntries;
 import tessera.server.upgrade.FormerDisk;
 
 /**
@@ -155,7 +157,7 @@ public final class EmbeddedEnsemble implements Ensemble {
 
   @Override
   public String root() {
-    return "/tessera";
+    return TreeEntries.ROOT;
   }
 
   private void supervise() {
@@ -165,7 +167,7 @@ public final class EmbeddedEnsemble implements Ensemble {
         try {
           runUntilStopped();
           failedStarts = 0;
-          if (guard.isOutgrown()) {
+          if (guard.mustStop()) {
             continue;
           }
           LOG.warn("ZooKeeper stopped, and starts again; is its disk full?");
@@ -187,6 +189,7 @@ public final class EmbeddedEnsemble implements Ensemble {
   private void runUntilStopped() throws IOException, InterruptedException {
     exitRequested = false;
     unreadable = false;
+    giveWayIfSuperseded();
     List<ControllerPorts> ports = cluster.ports();
     if (ports.size() != guard.members()) {
       LOG.info("ZooKeeper starts again, as one of {}", ports.size());
@@ -201,14 +204,28 @@ public final class EmbeddedEnsemble implements Ensemble {
       formerDisk = FormerDisk.idIn(data.files);
       started.begin(data);
       member = started;
-      while (!exitRequested && !guard.isOutgrown() && started.tend()) {
+      while (!exitRequested && !guard.mustStop() && started.tend()) {
         purge();
+        Optional<MetadataVersion> lacked = guard.ancestry.lacks();
+        if (lacked.isPresent() && data.branches.supplying(lacked.get()).isPresent()) {
+          guard.supersede(lacked.get());
+        }
         Thread.sleep(TEND_PERIOD);
       }
     } finally {
       member = null;
       unreadable = guard.memberState().isEmpty();
       started.end();
+    }
+  }
+
+  private void giveWayIfSuperseded() throws IOException {
+    Optional<MetadataVersion> lacked = guard.takeSuperseded();
+    if (lacked.isPresent()) {
+      LOG.warn(
+          "the records that the workers saw are back; moved the older ones to {}",
+          data.setAside("superseded"));
+      data.branches.takeUp(lacked.get(), data.files);
     }
   }
 
@@ -228,7 +245,8 @@ public final class EmbeddedEnsemble implements Ensemble {
     try {
       boolean dispensable = guard.othersServe() || (unreadable && guard.heardAnyone());
       if (dispensable && data.hasRoom()) {
-        LOG.warn("moved ZooKeeper's files to {}; catching up from the others", data.setAside());
+        LOG.warn(
+            "moved ZooKeeper's files to {}; catching up from the others", data.setAside("damaged"));
         return true;
       }
     } catch (IOException e) {

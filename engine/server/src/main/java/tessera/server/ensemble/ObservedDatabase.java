@@ -13,6 +13,8 @@ import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.txn.TxnDigest;
 import org.apache.zookeeper.txn.TxnHeader;
+import tessera.core.metadata.Ancestry;
+import tessera.server.metadata.TreeEntries;
 
 /** A server's tree, which says how each transaction turned out as it is applied. */
 final class ObservedDatabase extends ZKDatabase {
@@ -23,6 +25,11 @@ final class ObservedDatabase extends ZKDatabase {
 
   ObservedDatabase(FileTxnSnapLog files) {
     super(files);
+  }
+
+  /** Follows the tree as it changes. */
+  Ancestry ancestry() {
+    return new Ancestry(key -> TreeEntries.read(getDataTree(), key));
   }
 
   @Override

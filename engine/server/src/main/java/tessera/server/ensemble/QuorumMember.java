@@ -112,6 +112,8 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
     long zxid = database.loadDataBase();
     data.requireNewestSnapshot(getTxnFactory());
     noteEpochs(ZxidUtils.getEpochFromZxid(zxid));
+    guard.ancestry = database.ancestry();
+    data.startedAt = guard.ancestry.version();
     settle();
     // It would win every election in which it has the best log or id, and then fail to lead. The
     // others can hear its log position meanwhile, which they need if they restart.
@@ -120,8 +122,8 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
     for (Duration wait = FIRST_REPORT; !guard.awaitRecoveryReplies(wait); wait = REPORT_PERIOD) {
       LOG.warn("this controller is {}", guard.awaited());
     }
-    if (guard.isOutgrown()) {
-      throw new IOException("the ensemble has grown");
+    if (guard.mustStop()) {
+      throw new IOException("the ensemble has grown, or another member has better records");
     }
     // Starting reads the disk again, and must not replay it over what has been read.
     setZKDatabase(new ObservedDatabase(getTxnFactory()));
@@ -313,6 +315,7 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
     LogPosition all = LogPosition.allOf(epoch);
     guard.setState(new MemberState(epoch, leading ? all : settled, all, serving));
     if (serving) {
+      guard.ancestry = ((ObservedDatabase) getZkDb()).ancestry();
       role = leading ? Ensemble.Role.LEADER : Ensemble.Role.FOLLOWER;
       LOG.info("ZooKeeper is {} in epoch {}", leading ? "leading" : "following", epoch);
     }

@@ -2,6 +2,7 @@ package tessera.server.ensemble;
 
 import java.nio.ByteBuffer;
 import java.util.Optional;
+import tessera.protocol.Message.MetadataVersion;
 import tessera.protocol.Wire;
 import tessera.protocol.spi.Network;
 
@@ -21,8 +22,14 @@ final class RecoveryMessage {
    * Asks for a member's state.
    *
    * @param token from that member's last reply, so that a delayed request to hold is ignored
+   * @param lacks a version that the asker's history is known to lack; see {@link Branches}
    */
-  record Request(int asker, ConstraintAction action, long token, LogPosition from) {}
+  record Request(
+      int asker,
+      ConstraintAction action,
+      long token,
+      LogPosition from,
+      Optional<MetadataVersion> lacks) {}
 
   /**
    * The reply to a {@link Request}.
@@ -32,6 +39,8 @@ final class RecoveryMessage {
    * @param insisting whether it counts no write as done on two disks; see {@link Growth}
    * @param memberState empty if the member cannot read its disk
    * @param held where the asker's quorum constraint starts, if the member holds one
+   * @param lacks a version that the member's history is known to lack
+   * @param supplies whether it has the one that the asker lacks
    */
   record Reply(
       long token,
@@ -39,7 +48,9 @@ final class RecoveryMessage {
       int planned,
       boolean insisting,
       Optional<MemberState> memberState,
-      Optional<LogPosition> held) {}
+      Optional<LogPosition> held,
+      Optional<MetadataVersion> lacks,
+      boolean supplies) {}
 
   static <T> void send(Network.Connection connection, Class<T> type, T message) {
     connection.send(ByteBuffer.wrap(Wire.encode(type, message)), ByteBuffer.allocate(0));

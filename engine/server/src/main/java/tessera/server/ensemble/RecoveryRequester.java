@@ -4,8 +4,10 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tessera.net.cluster.ControllerPorts;
+import tessera.protocol.Message.MetadataVersion;
 import tessera.protocol.spi.Network;
 import tessera.protocol.spi.Scheduler;
 import tessera.server.ensemble.RecoveryMessage.ConstraintAction;
@@ -136,7 +138,7 @@ final class RecoveryRequester {
       if (asked == null) {
         ConstraintAction action = actionFor(this);
         LogPosition from = guard.constraint().map(QuorumConstraint::from).orElse(LogPosition.START);
-        asked = new RecoveryMessage.Request(self, action, token, from);
+        asked = new RecoveryMessage.Request(self, action, token, from, guard.ancestry.lacks());
         askedNanos = scheduler.nowNanos();
         restartsWhenAsked = guard.restarts();
         RecoveryMessage.send(connection, RecoveryMessage.Request.class, asked);
@@ -151,6 +153,7 @@ final class RecoveryRequester {
       if (asked != null && asked.action() == ConstraintAction.RELEASE) {
         guard.released();
       }
+      Optional<MetadataVersion> lacked = asked == null ? Optional.empty() : asked.lacks();
       asked = null;
       token = answer.token();
       refusing = false;
@@ -159,12 +162,22 @@ final class RecoveryRequester {
       synchronized (guard) {
         answering = answer.memberState().isPresent() && answer.members() == guard.members();
         diskless = !answering;
-        answer.held().ifPresent(position -> guard.inherit(new QuorumConstraint(id, position)));
+        boolean givesWay = answer.lacks().filter(guard.ancestry::supplies).isPresent();
+        answer
+            .held()
+            .filter(_ -> !givesWay)
+            .ifPresent(position -> guard.inherit(new QuorumConstraint(id, position)));
         if (answering) {
           heardNanos = scheduler.nowNanos();
         }
         if (answering && guard.restarts() == restartsWhenAsked) {
-          guard.hear(id, answer.memberState().orElseThrow());
+          if (answer.supplies() && lacked.equals(guard.ancestry.lacks())) {
+            lacked.ifPresent(guard::supersede);
+          }
+          // Until its own disk is read, this member cannot tell whether the other must give way.
+          if (answer.lacks().isEmpty() || (guard.memberState().isPresent() && !givesWay)) {
+            guard.hear(id, answer.memberState().orElseThrow());
+          }
         }
       }
     }

@@ -55,7 +55,9 @@ final class RecoveryResponder implements Network.Receiver {
           guard.planned,
           guard.insisting || guard.members() > 3,
           guard.memberState().filter(_ -> !guard.diskHung),
-          Optional.ofNullable(constraints.get(asker)));
+          Optional.ofNullable(constraints.get(asker)),
+          guard.ancestry.lacks(),
+          request.lacks().filter(guard.ancestry::supplies).isPresent());
     }
   }
 }

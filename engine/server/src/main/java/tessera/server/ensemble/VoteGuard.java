@@ -9,6 +9,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import tessera.core.metadata.Ancestry;
+import tessera.protocol.Message.MetadataVersion;
 
 /**
  * The leader election guard: decides when this ZooKeeper member may count towards a quorum. It
@@ -42,6 +44,12 @@ final class VoteGuard {
   private long restarts;
   private boolean outgrown;
   private @Nullable MemberState own;
+
+  /** A version that this member's history lacks, and another has; see {@link Branches}. */
+  private Optional<MetadataVersion> superseded = Optional.empty();
+
+  /** Of this member's history, once it has a state. */
+  volatile Ancestry ancestry = Ancestry.NONE;
 
   /** The member then tells nobody its state, so that the others take it for absent. */
   volatile boolean diskHung;
@@ -90,6 +98,7 @@ final class VoteGuard {
   synchronized void restart() {
     restarts++;
     own = null;
+    ancestry = Ancestry.NONE;
     caughtUp = false;
     heard.clear();
   }
@@ -120,7 +129,7 @@ final class VoteGuard {
   }
 
   synchronized boolean awaitRecoveryReplies(Duration patience) throws InterruptedException {
-    return await(patience, () -> outgrown || heardEnough());
+    return await(patience, () -> mustStop() || heardEnough());
   }
 
   /** The member is to join a larger ensemble, and so waits for this one no longer. */
@@ -131,6 +140,26 @@ final class VoteGuard {
 
   synchronized boolean isOutgrown() {
     return outgrown;
+  }
+
+  /** This member's history is to give way to one that has that version. */
+  synchronized void supersede(MetadataVersion lacked) {
+    superseded = Optional.of(lacked);
+    notifyAll();
+  }
+
+  /** Tells that once, while the server is stopped. A constraint goes with the history. */
+  synchronized Optional<MetadataVersion> takeSuperseded() {
+    Optional<MetadataVersion> lacked = superseded;
+    superseded = Optional.empty();
+    if (lacked.isPresent()) {
+      constraint = null;
+    }
+    return lacked;
+  }
+
+  synchronized boolean mustStop() {
+    return outgrown || superseded.isPresent();
   }
 
   /** Waits a little for fresh answers, then says whether to act on the outcome of an election. */

@@ -3,6 +3,7 @@ package tessera.server.ensemble;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import tessera.protocol.Wire;
 import tessera.server.ensemble.RecoveryMessage.ConstraintAction;
@@ -18,7 +19,7 @@ class VoteGuardTest {
     RecoveryResponder responder = new RecoveryResponder(hung);
     var request =
         new RecoveryMessage.Request(
-            1, RecoveryMessage.ConstraintAction.NOTHING, 0, LogPosition.START);
+            1, RecoveryMessage.ConstraintAction.NOTHING, 0, LogPosition.START, Optional.empty());
 
     hung.diskHung = true;
     assertThat(responder.answer(request).memberState()).isEmpty();
@@ -129,7 +130,8 @@ class VoteGuardTest {
   private static RecoveryMessage.Reply ask(
       RecoveryResponder responder, ConstraintAction action, long token) {
     byte[] request =
-        Wire.encode(Request.class, new Request(1, action, token, new LogPosition(1, 3)));
+        Wire.encode(
+            Request.class, new Request(1, action, token, new LogPosition(1, 3), Optional.empty()));
     RecoveryMessage.Reply reply = responder.answer(Wire.decode(Request.class, request));
     return Wire.decode(
         RecoveryMessage.Reply.class, Wire.encode(RecoveryMessage.Reply.class, reply));
