@@ -7,7 +7,6 @@ The bugs that have a test are in [the known issues](../docs/known-issues.md). Th
 ## Limits of fixes, with no test
 
 - `restore --jar` [cannot check codecs that are written by hand](decisions/schemas.md).
-- A path below a bare mount point of `/etc/fstab` passes for a plain directory if no machine has that mount, and the line is for a local disk or says `noauto`.
 - An id that the output cannot hold is found only at the output if it comes from a saved graph of 0.1.0, or from Common Crawl's lists of names.
 
 ## Other leads

@@ -28,8 +28,13 @@ disk may bind only processes with the same host name. And the Python client subm
    may lack, one such worker lists the input too, and a different result stops the job. It is no vote, and where all machines mount alike it is one step that reads no directory.
    The first version counted only network file systems, or disks of the same host name, and had no second listing. An independent check broke it with containers, which share a disk under their own host names: a day was left out, with exit status 0.
    It also stopped jobs whose leader was the server of the others' FUSE mounts. Identities now say when to doubt, and the listing decides.
-3. A network file system that a machine's own `/etc/fstab` names, and has not mounted, is missing. That is the only fact there is when every machine lacks it.
-   A disk or a `noauto` line counts only where the driver's listing reads its mount point. Ignoring disks left a day out with exit status 0, and counting such lines everywhere stops jobs that use a stale line's mount point as a plain directory.
+   That at first brought back `lost-and-found-hides-missing-mount`, which CI did not run: the worker's listing stopped at an unreadable `lost+found`, with just the files that the leader had. A listing that was cut short now differs.
+3. A file system that a machine's own `/etc/fstab` names, and has not mounted, is missing. That is the only fact there is when every machine lacks it.
+   Two narrower rules failed first. Ignoring disks left a day out with exit status 0. Counting them only within an input let an output land under the mount point.
+   The price of the plain rule is that a stale line stops jobs that use its mount point as a directory, until it is removed. The message says so.
+
+**When the client is not believed.** The first version held two kinds of client for 150 s and refused them. One has the leader's own disk through a driver with other inode numbers. The client now also sends each path's ctime, and an equal one
+shows that both see the same files. An mtime would not do, since `rsync -a` gives it to the old copy under a mount point. The other is a container with the leader's host name. It counts as another machine if its root differs, or if it lacks an input that the leader has.
 
 The driver reads its mount table before and after it lists, since a mount that arrives in between would pass every comparison.
 
@@ -62,9 +67,6 @@ An HttpFS gateway without `GET_BLOCK_LOCATIONS` cannot show that a file is close
 
 - **No fix exists** if no machine has the mount, the client included, and no `/etc/fstab` names it. Nor for a restore on such a machine if `--checkpoints` was left under the mount point earlier.
 - A client that sees none of the files, with a leader that lacks the whole input, gets "no such file" and exit status 2, where the polls made it wait.
-- Two clients are held for 150 s and refused, where the polls let them through: one that has the leader's own disk through a driver with other inode numbers, and a container with the leader's host name and other directories.
-  Admission has no second listing to ask. The client could send a hash of its directories' names.
-- An input or output *below* the bare mount point of a disk or a `noauto` line passes for a plain directory, unless another machine has the mount.
 - A driver that rounds times to seconds hides that two names are one file.
 - A local file cannot show that its writer has closed it. Only a change of size or time is noticed.
 - Admission still expands each glob once, to refuse a mistake before the job is recorded.

@@ -6,12 +6,14 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -44,12 +46,6 @@ public final class MountTable implements Mounts {
   /** What should be mounted, and is not, by its mount point. */
   private final Map<String, String> missing = new TreeMap<>();
 
-  /**
-   * The same for disks, and for what is mounted only by hand. Such lines are often stale, and their
-   * mount points serve as plain directories, so a path that only leads through one passes.
-   */
-  private final Map<String, String> unmounted = new TreeMap<>();
-
   /** Reads the table as it is now. */
   public static MountTable read() throws IOException {
     return new MountTable(
@@ -79,14 +75,11 @@ public final class MountTable implements Mounts {
     for (String line : fstab) {
       String[] fields = line.strip().split("\\s+", -1);
       if (fields.length >= 4 && !fields[0].startsWith("#") && fields[1].startsWith("/")) {
-        boolean byHand = List.of(fields[3].split(",", -1)).contains("noauto");
-        Map<String, String> absent =
-            isOnNetwork(fields[0], fields[3]) && !byHand ? missing : unmounted;
         String point = unescape(fields[1]).replaceFirst("(?<=.)/+$", "");
         if (!mounts.containsKey(point)) {
           realPath(point)
               .filter(real -> !mounts.containsKey(real))
-              .ifPresent(real -> absent.put(real, unescape(fields[0])));
+              .ifPresent(real -> missing.put(real, unescape(fields[0])));
         }
       }
     }
@@ -119,20 +112,15 @@ public final class MountTable implements Mounts {
   }
 
   @Override
-  public Map<String, String> unmountedIn(String directory) throws IOException {
-    Map<String, String> found = new TreeMap<>();
-    for (String real : realPath(directory).stream().toList()) {
-      String prefix = withSlash(real);
-      unmounted.forEach(
-          (point, source) -> {
-            if (point.equals(real)) {
-              found.put(directory, source);
-            } else if (point.startsWith(prefix)) {
-              found.put(withSlash(directory) + point.substring(prefix.length()), source);
-            }
-          });
+  public long changeTimeOf(String path) {
+    try {
+      Path file = Path.of(path);
+      return Files.isDirectory(file) && isEmpty(path)
+          ? 0
+          : ((FileTime) Files.getAttribute(file, "unix:ctime")).to(TimeUnit.MICROSECONDS);
+    } catch (IOException | InvalidPathException e) {
+      return 0;
     }
-    return found;
   }
 
   @Override
@@ -153,7 +141,7 @@ public final class MountTable implements Mounts {
       Mount mount = mounts.get(point);
       if (missing.containsKey(point)) {
         throw new IOException(
-            "%s has not mounted %s at %s, which its /etc/fstab names; mount it there"
+            "%s has not mounted %s at %s, which its /etc/fstab names; mount it there, or remove that line"
                 .formatted(host, missing.get(point), point));
       } else if (mount != null) {
         boolean shared = !PRIVATE.matcher(mount.type).matches();
@@ -203,10 +191,6 @@ public final class MountTable implements Mounts {
         unescape(fields.get(4)),
         fields.get(separator + 1),
         unescape(fields.get(separator + 2)) + (root.equals("/") ? "" : "[" + root + "]"));
-  }
-
-  private static boolean isOnNetwork(String source, String options) {
-    return source.contains(":/") || source.startsWith("//") || options.contains("_netdev");
   }
 
   private static String unescape(String field) {

@@ -2,7 +2,6 @@ package tessera.internal.volume;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /** What one machine had mounted at one moment. Directories are absolute paths. Methods block. */
@@ -44,11 +43,11 @@ public interface Mounts {
   List<String> mountPointsIn(String directory) throws IOException;
 
   /**
-   * What the machine is set up to mount at or below a directory, and has not, though {@link
-   * #volumeOf} lets it pass. The sources are given by paths that begin with the directory's name.
+   * The ctime of a file or directory in microseconds, which drivers pass on and no copy keeps. It
+   * is 0 if this process finds nothing there, or an empty directory.
    */
-  default Map<String, String> unmountedIn(String directory) throws IOException {
-    return Map.of();
+  default long changeTimeOf(String path) {
+    return 0;
   }
 
   /** Whether a directory that exists has no entries. It does not read a large one whole. */

@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,7 +61,6 @@ class MountTableTest {
   @Test
   void networkFileSystemInFstabIsMissedUntilItIsMounted() throws IOException {
     fstab.add("# a:/old " + top + " nfs defaults 0 0");
-    fstab.add("/dev/b " + top + " ext4 nofail 0 0");
     fstab.add("a:/export " + top + "/my\\040data/days/ nfs defaults 0 0");
 
     assertThat(volumeOf("my data").shared()).isFalse();
@@ -75,18 +73,16 @@ class MountTableTest {
   }
 
   @Test
-  void diskOrManualMountInFstabIsNamedButPathsLeadThroughIt() throws IOException {
+  void diskOrManualMountInFstabIsMissingUntilItIsMounted() throws IOException {
     fstab.add("/dev/b " + top + "/my\\040data/days/2 ext4 defaults,nofail 0 2");
     fstab.add("a:/export " + top + "/my\\040data nfs ro,noauto 0 0");
     fstab.add("/dev/c none swap sw 0 0");
 
-    assertThat(table().unmountedIn(top))
-        .isEqualTo(Map.of(top + "/my data", "a:/export", top + "/my data/days/2", "/dev/b"));
-    assertThat(table().unmountedIn(top + "/my data/days/2/noon")).isEmpty();
-    assertThat(volumeOf("my data/days/2/noon").fileSystem()).isEqualTo("ext4 /dev/a");
+    assertThatThrownBy(() -> volumeOf("my data/days")).hasMessageContaining("a:/export");
+    assertThatThrownBy(() -> volumeOf("my data/days/2/noon")).hasMessageContaining("/dev/b");
 
     mount(2, 1, "my\\040data/days/2", "ext4 /dev/b");
-    assertThat(table().unmountedIn(top + "/my data/days")).isEmpty();
+    assertThat(volumeOf("my data/days/2/noon").fileSystem()).isEqualTo("ext4 /dev/b");
   }
 
   @Test

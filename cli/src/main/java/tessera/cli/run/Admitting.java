@@ -4,6 +4,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import tessera.cli.command.CommandFailure;
 import tessera.client.ProtocolClient;
@@ -23,6 +25,9 @@ final class Admitting {
 
   /** These outlast the leader's wait. A repeat of a resume may begin another, so they must end. */
   private static final int ATTEMPTS = 3;
+
+  /** After so long the user is told what the leader waits for. */
+  private static final int SILENT_SECONDS = 10;
 
   private Admitting() {}
 
@@ -49,6 +54,18 @@ final class Admitting {
   }
 
   static void repeat(Runnable request, Supplier<Optional<String>> whyWaiting) {
+    CompletableFuture<Void> hint =
+        CompletableFuture.runAsync(
+            () -> whyWaiting.get().ifPresent(System.err::println),
+            CompletableFuture.delayedExecutor(SILENT_SECONDS, TimeUnit.SECONDS));
+    try {
+      untilAnswered(request, whyWaiting);
+    } finally {
+      hint.cancel(false);
+    }
+  }
+
+  private static void untilAnswered(Runnable request, Supplier<Optional<String>> whyWaiting) {
     for (int attempt = 1; ; attempt++) {
       try {
         request.run();

@@ -5,6 +5,7 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +28,10 @@ import tessera.internal.volume.Volume;
  * the admission waits until the leader has that too, and then records what the leader sees
  * the listing   adds the mounts and links within the input, once no worker has one more
  * </pre>
+ *
+ * @param changeTimes only in a client's record: its {@link Mounts#changeTimeOf} each path
  */
-public record Volumes(Map<String, Volume> byDirectory) {
+public record Volumes(Map<String, Volume> byDirectory, Map<String, Long> changeTimes) {
   public static final Volumes NONE = new Volumes(Map.of());
 
   /** Of the record that a client sends. Further paths are checked by the workers alone. */
@@ -48,6 +51,10 @@ public record Volumes(Map<String, Volume> byDirectory) {
     public String toString() {
       return String.valueOf(getMessage());
     }
+  }
+
+  public Volumes(Map<String, Volume> byDirectory) {
+    this(byDirectory, Map.of());
   }
 
   /** What this machine sees on the way to each of the locations. */
@@ -72,22 +79,65 @@ public record Volumes(Map<String, Volume> byDirectory) {
    */
   public static Volumes seenByClient(JobSpec job, Mounts mounts) {
     Map<String, Volume> found = new TreeMap<>();
+    Map<String, Long> allTimes = new TreeMap<>();
     int room = MOST_SUBMITTED_BYTES;
     for (String path : pathsIn(job)) {
       Map<String, Volume> its = new TreeMap<>(seenAt(path, mounts).byDirectory);
       its.keySet().removeIf(found::containsKey);
-      int bytes = its.isEmpty() ? 0 : Wire.encode(Volumes.class, new Volumes(its)).length;
+      Map<String, Long> times = new TreeMap<>();
+      upFrom(beforeGlob(path)).stream()
+          .filter(each -> !allTimes.containsKey(each))
+          .forEach(each -> times.put(each, mounts.changeTimeOf(each)));
+      int bytes = Wire.encode(Volumes.class, new Volumes(its, times)).length;
       if (bytes <= room) {
         found.putAll(its);
+        allTimes.putAll(times);
         room -= bytes;
       }
     }
-    return new Volumes(found);
+    return new Volumes(found, allTimes);
+  }
+
+  /**
+   * The part of a client's record that says what this machine should have mounted. That leaves out
+   * a share through which the client saw this machine's very files, whatever their inode numbers.
+   * And it leaves out the own disks of a container, which may have this machine's name, but has
+   * another root or lacks an input that is here.
+   */
+  public Volumes expectedOf(Mounts mounts, Collection<String> inputs) throws IOException {
+    Volume root = byDirectory.get("/");
+    boolean isElsewhere =
+        (root != null && mounts.volumeOf("/").filter(own -> own.inode() != root.inode()).isPresent())
+            || inputs.stream()
+                .map(Volumes::beforeGlob)
+                .anyMatch(in -> changeTimes.getOrDefault(in, 1L) == 0 && mounts.changeTimeOf(in) != 0);
+    Set<String> sameFiles = new HashSet<>();
+    byDirectory.forEach(
+        (directory, volume) -> {
+          long time = changeTimes.getOrDefault(directory, 0L);
+          if (volume.shared() && time != 0 && time == mounts.changeTimeOf(directory)) {
+            sameFiles.add(mountOf(directory, volume));
+          }
+        });
+    Map<String, Volume> expected = new TreeMap<>(byDirectory);
+    expected.entrySet().removeIf(each -> each.getValue().shared()
+        ? sameFiles.contains(mountOf(each.getKey(), each.getValue()))
+        : isElsewhere && each.getValue().binds(mounts.host()));
+    return new Volumes(expected);
+  }
+
+  /** Equal for the directories that one mount shows. */
+  private static String mountOf(String directory, Volume volume) {
+    return (upFrom(directory).size() - volume.depth()) + " " + volume.fileSystem();
+  }
+
+  private static String beforeGlob(String path) {
+    return path.replaceFirst("(?s)/[^/]*[*?\\[{].*|/$", "");
   }
 
   private static Volumes seenAt(String path, Mounts mounts) {
     try {
-      String base = path.replaceFirst("(?s)/[^/]*[*?\\[{].*", "");
+      String base = beforeGlob(path);
       List<String> deepest = new ArrayList<>(List.of(path));
       if (base.length() > 1) {
         deepest.addAll(mounts.mountPointsIn(base));

@@ -45,7 +45,6 @@ public record Admission(Environment environment) {
   private static final int ATTEMPTS = 3;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
-  /** The system's errors that Java has no class for, and Hadoop's, which the core cannot name. */
   /**
    * Checks a job and makes its directories. Throws {@link BadInputException} if the job is at
    * fault, and {@link Failure.Expected} if a store keeps failing.
@@ -72,9 +71,12 @@ public record Admission(Environment environment) {
   private DriverMessage.Admitted admitNew(
       DriverMessage.Admit request, Claims claims, LeaderProxy leader, int attempt)
       throws IOException {
-    JobSpec spec = request.spec();
     Arguments arguments = argumentsOf(request);
-    Declarations job = check(spec, arguments, request, leader);
+    Declarations job = declare(request.spec(), arguments);
+    List<String> inputs = job.allInputs().stream().flatMap(in -> in.locations().stream()).toList();
+    JobSpec spec =
+        request.spec().withVolumes(request.spec().volumes().expectedOf(environment.files().mounts(), inputs));
+    checkFiles(spec, job, arguments, request, leader);
     Schemas schemas =
         request
             .restored()
@@ -156,7 +158,8 @@ public record Admission(Environment environment) {
     Optional<Publication> publication = resumed.publication();
     OutputDirectory output = new OutputDirectory(environment.files(), job.output(), job.staging());
     if (publication.isEmpty()) {
-      check(job.spec(), argumentsOf(request), request, leader);
+      Arguments arguments = argumentsOf(request);
+      checkFiles(job.spec(), declare(job.spec(), arguments), arguments, request, leader);
     }
     awaitVolume(_ -> output.requireMounted(job.spec().volumes()), leader);
     if (publication.isPresent() ? output.isPending(publication.get()) : output.isClaimed()) {
@@ -194,10 +197,7 @@ public record Admission(Environment environment) {
         || Fault.of(thrown) instanceof Fault.Refused;
   }
 
-  private Declarations check(
-      JobSpec spec, Arguments arguments, DriverMessage.Admit request, LeaderProxy leader)
-      throws IOException {
-    boolean hasRun = request.hasRun();
+  private Declarations declare(JobSpec spec, Arguments arguments) {
     if (!spec.name().matches("[A-Za-z0-9][A-Za-z0-9._-]{0,99}")) {
       throw new BadInputException(
           "--name takes letters, digits, dots, dashes and underscores, not \""
@@ -213,10 +213,15 @@ public record Admission(Environment environment) {
     if (spec.memoryBytes() != JobSpec.DEFAULT_MEMORY && spec.memoryBytes() < MIN_MEMORY_BYTES) {
       throw new BadInputException("--memory takes at least " + (MIN_MEMORY_BYTES >> 20) + "m");
     }
-    Declarations job = Declarations.of(spec, environment.jobs(), arguments);
+    return Declarations.of(spec, environment.jobs(), arguments);
+  }
+
+  private void checkFiles(
+      JobSpec spec, Declarations job, Arguments arguments, DriverMessage.Admit request, LeaderProxy leader)
+      throws IOException {
     FileStore files = environment.files();
     for (Input<?> input : request.input().saved() ? List.<Input<?>>of() : job.allInputs()) {
-      if (!hasRun) {
+      if (!request.hasRun()) {
         arguments.refuseIfSlashMatters(input.locations(), files);
       }
       for (String location : input.locations()) {
@@ -229,13 +234,12 @@ public record Admission(Environment environment) {
     }
     Optional<DatasetDirectory> checkpoints = DatasetDirectory.shared(files, spec);
     if (checkpoints.isPresent()) {
-      prepareCheckpoints(checkpoints.get(), request, !job.allServices().isEmpty(), leader);
+      prepareCheckpoints(checkpoints.get(), spec.volumes(), request, !job.allServices().isEmpty(), leader);
     }
-    return job;
   }
 
   private void prepareCheckpoints(
-      DatasetDirectory directory, DriverMessage.Admit request, boolean serves, LeaderProxy leader)
+      DatasetDirectory directory, Volumes volumes, DriverMessage.Admit request, boolean serves, LeaderProxy leader)
       throws IOException {
     FileStore files = directory.files();
     String location = directory.location();
@@ -246,7 +250,7 @@ public record Admission(Environment environment) {
     try {
       awaitVolume(
           mounts -> {
-            request.spec().volumes().requireMounted(location, mounts);
+            volumes.requireMounted(location, mounts);
             if (restored && directory.mayLackItsMount()) {
               throw new Volumes.MissingException(unseen);
             }

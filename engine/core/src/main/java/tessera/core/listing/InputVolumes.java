@@ -99,7 +99,6 @@ public final class InputVolumes {
       Steps steps)
       throws IOException {
     List<String> locations = sources.stream().map(Lister.Source::location).toList();
-    requireNoneUnmounted(locations, entrances, mounts);
     List<Other> doubts = new ArrayList<>();
     List<String> directories = List.copyOf(withMountPoints(locations, entrances, mounts));
     TreeSet<String> compared = new TreeSet<>(directories);
@@ -125,20 +124,6 @@ public final class InputVolumes {
     return compared;
   }
 
-  /** Throws if the listing has read a mount point of this machine that has nothing mounted. */
-  static void requireNoneUnmounted(
-      List<String> locations, Collection<String> entrances, Mounts mounts) throws IOException {
-    for (String entrance : entrances) {
-      for (Map.Entry<String, String> each : mounts.unmountedIn(entrance).entrySet()) {
-        if (isReached(locations, each.getKey())) {
-          throw new Volumes.MissingException(
-              "%s has not mounted %s at %s in the input, which its /etc/fstab names; mount it there, or remove that line"
-                  .formatted(mounts.host(), each.getValue(), each.getKey()));
-        }
-      }
-    }
-  }
-
   private static void settle(List<Other> doubts, List<Lister.Source> sources, long own, Steps steps)
       throws IOException {
     byte[] report = steps.run(Wire.encode(Question.class, new Relist(doubts, sources)), Map.of());
@@ -158,6 +143,8 @@ public final class InputVolumes {
     for (Lister.Source source : sources) {
       hash =
           Partitioner.mix(hash + ListingSummary.Hashed.of(source, lister.filesOf(source)).hash());
+      // What was listed before a refusal may be all that a machine without the mount has.
+      hash += lister.wasCutShort(source) ? 1 : 0;
     }
     return hash;
   }

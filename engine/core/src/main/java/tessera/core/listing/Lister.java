@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,6 +45,7 @@ public final class Lister extends ReadOnlyFiles {
   }
 
   private final String ownStaging;
+  private final Set<String> refused = new HashSet<>();
   private final Map<String, List<Entry>> children = new ConcurrentSkipListMap<>();
   private final Map<String, Optional<Entry>> described = new ConcurrentSkipListMap<>();
 
@@ -73,8 +76,14 @@ public final class Lister extends ReadOnlyFiles {
       }
     } catch (BadInputException | AccessDeniedException _) {
       // The table will say so.
+      refused.add(source.location);
     }
     return files;
+  }
+
+  /** Whether the listing of a source ended early, at something that cannot be read. */
+  boolean wasCutShort(Source source) {
+    return refused.contains(source.location);
   }
 
   private void walk(Entry entry, int depth, boolean flat, List<Entry> files) throws IOException {
