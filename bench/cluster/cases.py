@@ -1,8 +1,9 @@
-"""The cases that can be named, as WORKLOAD[.parquet][:SIZE][/PARTITIONS_A_WORKER][+FAULT][@DEADLINE_SECONDS]."""
+"""The cases that can be named, as WORKLOAD[.parquet][.store][:SIZE][/PARTITIONS_A_WORKER][+FAULT][@DEADLINE_SECONDS]."""
 import random
 import re
 from typing import NamedTuple
 
+import churn
 from layout import KIT
 
 KNOWN_SEED = "9"
@@ -18,7 +19,7 @@ ROWS = [*URLS, "--rows"]
 CRAWL = {"crawl": ["--compression", "zstd"], "rows": ROWS, "import": ROWS, "nextnight": [*ROWS, "--refetched", "0.03"]}
 # The workloads whose answer must be that of another. Digest reads a URL as the number in it.
 SAME_ANSWER = {"zstd": "web", "urls": "web", "urlshuffle": "web", "rows": "crawl"}
-WORKLOADS = (*WEB, *CRAWL, "rmat", "hubs", "kmeans", "ledger", "empty", "six")
+WORKLOADS = (*WEB, *CRAWL, "sites", "rmat", "hubs", "kmeans", "ledger", "empty", "six")
 
 # What is done to the victim, and at which point of the job.
 FAULTS = {
@@ -49,15 +50,16 @@ class Strike(NamedTuple):
 
 class Case:
     def __init__(self, machine, table, number, text):
-        words = re.fullmatch(r"(\w+)(?:\.parquet)?(?::(\d+[KM]))?(?:/(\d+))?(?:\+([\w-]+))?(?:@(\d+))?", text)
-        if not words or words[1] not in WORKLOADS or words[4] not in (None, "chaos", "outside", *FAULTS):
-            raise SystemExit(f"{text}: expected one of {WORKLOADS}, and perhaps +chaos, +outside or one of {tuple(FAULTS)}")
+        words = re.fullmatch(r"(\w+)(?:\.parquet)?(?:\.store)?(?::(\d+[KM]))?(?:/(\d+))?(?:\+([\w-]+))?(?:@(\d+))?", text)
+        if not words or words[1] not in WORKLOADS or words[4] not in (None, "chaos", "churn", "outside", *FAULTS):
+            raise SystemExit(f"{text}: expected one of {WORKLOADS}, and perhaps +chaos, +churn, +outside or one of {tuple(FAULTS)}")
         self.machine, self.workload, self.fault = machine, words[1], words[4]
         self.on_leader = self.fault == "controller" or (self.fault or "").startswith("leader-")
-        self.parquet, self.ids = ".parquet" in text, "text" if "urls" in (WEB | CRAWL).get(self.workload, []) else "numbers"
-        each = (dict.fromkeys(WEB | CRAWL, 67) | {"warm": 4, "kmeans": 1.5}).get(self.workload)
+        self.parquet, self.ids = ".parquet" in text, "text" if "urls" in (WEB | CRAWL | {"sites": ROWS}).get(self.workload, []) else "numbers"
+        each = (dict.fromkeys(WEB | CRAWL, 67) | {"sites": 1094, "warm": 4, "kmeans": 1.5}).get(self.workload)
         self.size = words[2] or (f"{int(each * len(machine.workers))}M" if each else "500M")
         self.partitions = ["--partitions", str(int(words[3]) * len(machine.workers))] if words[3] else []
+        self.store = ["--store", f"{machine.store}/store"] if ".store" in text else []
         self.checkpoint_every = "0" if self.workload == "unsaved" else "5"
         self.deadline = int(words[5] or (400 if self.workload == "six" else 200))
         self.table, self.number = table, number
@@ -78,6 +80,8 @@ class Case:
             return ["vectors", "--count", self.size, "--dimensions", "128", "--seed", self.machine.seed]
         if self.workload in WEB:
             return ["graph", "--shape", "web", "--links", self.size, "--seed", self.machine.seed, *WEB[self.workload]]
+        if self.workload == "sites":
+            return ["graph", "--shape", "sites", "--links", self.size, "--seed", self.machine.seed, *ROWS]
         if self.workload in CRAWL:
             # Over a quarter of the links leave their partition. The seed draws the other traits.
             traits = ["--pages", f"{int(self.size[:-1]) * 3 // 40}{self.size[-1]}", "--largest-site", "0.03", "--non-local", "0.25"]
@@ -91,6 +95,7 @@ class Case:
             return ["--jar", KIT / "rig.jar", "EmptyRounds", "--rounds", "200", "--checkpoint-every", "0"]
         return (dict.fromkeys((*WEB, "crawl"), ["pagerank", "--input", self.input]) | {
             "rows": ["pagerank", "--input", self.input, "--ids", "text", "--rows"],
+            "sites": ["pagerank", "--input", self.input, "--ids", "text", "--rows"],
             "import": ["import", "--input", self.input, "--ids", "text", "--rows"],
             "nextnight": ["pagerank", "--input", self.saved, "--changes", self.input, "--rows"],
             "warm": ["pagerank", "--input", self.input, "--iterations", "15"],
@@ -101,7 +106,7 @@ class Case:
             "hubs": ["pagerank", "--input", rmat + "&hubs=3"],
             "kmeans": ["kmeans", "--input", self.input, "--k", "256", "--iterations", "20"],
             "ledger": ["ledger", *map("=".join, zip(("--rounds", "--senders", "--updates", "--keys"), LEDGER))],
-        })[self.workload] + ["--output", self.output, "--checkpoint-every", self.checkpoint_every, *self.partitions,
+        })[self.workload] + ["--output", self.output, "--checkpoint-every", self.checkpoint_every, *self.partitions, *self.store,
                              *(["--output-format", "parquet"] if self.parquet else [])]
 
     def six_jobs(self):
@@ -114,6 +119,8 @@ class Case:
         """Every machine draws the same victims. Within a table they differ, as far as there are workers."""
         dice = random.Random(f"{self.table} {self.machine.head}")
         order = dice.sample(self.machine.workers, len(self.machine.workers))
+        if self.fault == "churn":
+            return [Strike(order[i % len(order)], action, f"at-{second}") for i, (second, action) in enumerate(churn.losses(self.deadline, len(order)))]
         if self.fault == "chaos":
             actions = dice.sample(["crash", "short-pause", "cut"] * 3, min(9, len(order) // 3))
             rounds = sorted(dice.sample(range(2, LEDGER_ROUNDS - 2), len(actions)))

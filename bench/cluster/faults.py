@@ -9,6 +9,7 @@ import time
 from functools import partial
 from pathlib import Path
 
+import churn
 import progress
 
 RULE_PRIORITIES = ("7500", "7501")
@@ -40,6 +41,21 @@ def die(machine, ended):
     with silence(machine):
         machine.erase(*machine.servers())
         ended.wait()
+
+
+def replace(machine, ended):
+    """Dies, and comes back as another worker."""
+    with silence(machine):
+        machine.erase(*machine.servers())
+        (machine.state / "name").write_text(f"{machine.host}-{int(time.time()) % 100000}")
+        ended.wait(churn.REPLACEMENT_SECONDS)
+
+
+def replace_after_notice(machine, ended):
+    for worker in machine.pids("worker")[:1]:
+        os.kill(worker, signal.SIGTERM)
+    ended.wait(churn.NOTICE_SECONDS)
+    replace(machine, ended)
 
 
 def cut(machine, _):
@@ -155,7 +171,7 @@ def intermittently(action, machine, ended):
         ended.wait(INTERMITTENT_SECONDS)
 
 
-ACTIONS = {"die": die, "cut": cut, "crash": crash, "pause": pause,
+ACTIONS = {"die": die, "replace": replace, "notice": replace_after_notice, "cut": cut, "crash": crash, "pause": pause,
            "slow": slow, "disk": slow_disk, "link": slow_link, "delay": delay,
            "short-pause": lambda machine, ended: pause(machine, ended, 8),
            "abort-executors": partial(signal_executors, signal.SIGABRT), "stop-executors": partial(signal_executors, signal.SIGSTOP)}

@@ -8,6 +8,7 @@ import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
+import churn
 import inputs
 import summary
 import usage
@@ -17,6 +18,12 @@ from layout import KIT
 def say(machine, text):
     with open(machine.results / "summary", "a") as file:
         print(text, file=file)
+
+
+def later(seconds, action, *arguments):
+    timer = threading.Timer(seconds, action, arguments)
+    timer.daemon = True
+    timer.start()
 
 
 def read_answers(folder):
@@ -31,6 +38,7 @@ class Head:
         self.started = math.inf  # When the latest job's clock began, by this machine's.
         self.unchecked = []
         self.fit = len(machine.workers)
+        self.cores = 0
         self.clean = {}  # The events of each input's last run without a fault, to aim faults by.
         self.answers = read_answers(KIT) | read_answers(machine.results)
 
@@ -57,7 +65,7 @@ class Head:
         while sum(self.points.reached(f"up/{host}") for host in workers) < 0.9 * len(workers) and time.monotonic() < deadline:
             time.sleep(0.2)
         absent = [point[3:] for point in self.points.wait_for_all([f"up/{host}" for host in workers], 10)]
-        subprocess.run(self.machine.hdfs("wait", len(workers) - len(absent), 10))
+        subprocess.run(self.machine.hdfs("wait", len(self.machine.stores) or len(workers) - len(absent), 20))
         return absent
 
     def tessera(self, *arguments):
@@ -78,7 +86,8 @@ class Head:
     def wait_for_workers(self, wanted, seconds):
         deadline = time.monotonic() + seconds
         while True:
-            fit = sum(not worker["excluded"] for worker in self.overview()["workers"])
+            threads = [worker["threads"] for worker in self.overview()["workers"] if not worker["excluded"]]
+            fit, self.cores = len(threads), sum(threads)
             # A few that are nearly there are worth less than the whole cluster's time.
             if fit >= wanted or time.monotonic() > deadline - (seconds * 0.8 if fit >= 0.97 * wanted > 100 else 0):
                 return fit
@@ -99,11 +108,13 @@ class Head:
         if case.fault != "controller":
             for leader in leaders:
                 points.reach(f"{name}/leading-{leader}")
+        for second in churn.seconds(case.deadline) if case.fault == "churn" else []:
+            later(second, points.reach, f"{name}/at-{second}")
         events = self.run_job(name, case.job(), case.deadline, lambda events: self.follow(case, events, leaders))
         points.reach(f"{name}/ended")
         started = self.started
 
-        words = [name, f"{case.data} workers={workers}", summary.line(events, workers)]
+        words = [name, f"{case.data} workers={workers}", summary.line(events, workers, self.cores)]
         if victims:
             struck = [host for host in victims if points.reached(f"{name}/struck/{host}")]
             words.append("struck=" + (",".join(struck) if 0 < len(struck) <= 3 else str(len(struck))))
@@ -113,7 +124,7 @@ class Head:
         points.wait_for_all([f"{name}/back/{host}" for host in victims], 25)
         if summary.values(events, "done") and case.workload not in ("empty", "warm", "import"):
             self.unchecked.append(case)
-        reporting = [f"{name}/usage/{host}" for host in self.machine.workers if host not in (*absent, *victims)]
+        reporting = [f"{name}/usage/{host}" for host in self.machine.workers if host not in absent and not points.reached(f"{name}/struck/{host}")]
         points.wait_for_all(reporting, 3)
         by_host = {point.rsplit("/", 1)[1]: points.measured[point] for point in reporting if point in points.measured}
         (self.machine.results / f"{name}.usage.json").write_text(json.dumps({"started": started, "workers": by_host}))
@@ -159,7 +170,7 @@ class Head:
         def after(seconds, point, action=None):
             if not self.points.reached(f"{case.name}/aimed/{point}"):
                 self.points.reach(f"{case.name}/aimed/{point}")
-                threading.Timer(seconds, action or (lambda: self.points.reach(f"{case.name}/{point}"))).start()
+                later(seconds, action or (lambda: self.points.reach(f"{case.name}/{point}")))
 
         def usual(kind, among, otherwise):
             return statistics.median(summary.values(among, kind) or [otherwise])

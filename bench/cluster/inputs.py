@@ -19,7 +19,7 @@ def parts_each(machine, case):
 def command(machine, case, part):
     each = parts_each(machine, case)
     # URL files hold fewer lines, so that they are about as large as the compressed files of numbers.
-    files = ["--files", str(32 // each)] if case.ids == "text" else []
+    files = ["--files", str((128 if case.workload == "sites" else 32) // each)] if case.ids == "text" else []
     return [machine.tessera, "generate", *case.generator(), *files, "--output", case.input,
             "--part", f"{part}/{each * len(machine.workers)}"]
 

@@ -32,7 +32,11 @@ class Machine:
         self.tessera = self.home / "tessera/tessera"
         self.store = f"hdfs://{self.head}:8020"
         self.worker = 0  # Its pid, once it has been looked up.
-        self.role = "head" if self.host == self.head else "controller" if self.host in self.controllers else "worker"
+        self.stores = hosts(options.stores) if options.stores else []
+        roles = {"head": [self.head], "controller": self.controllers, "store": self.stores}
+        self.role = next((role for role, its in roles.items() if self.host in its), "worker")
+        if self.stores:
+            os.environ["HADOOP_CONF_DIR"] = str(KIT / "one-copy")
 
     def up(self):
         """Starts this kit's Tessera with an empty disk, unless it runs. The same head's HDFS is kept."""
@@ -76,7 +80,10 @@ class Machine:
             return {"namenode": [self.host]}
         if self.role == "controller":
             return {"controller": [str(self.controllers.index(self.host))]}
-        return {"worker": [self.host], "datanode": [self.host, self.head]}
+        datanode = {"datanode": [self.host, self.head]}
+        if self.role == "store":
+            return datanode
+        return {"worker": [self.host, self.remembered("name") or self.host]} | ({} if self.stores else datanode)
 
     def start_missing(self):
         for server, arguments in self.servers().items():

@@ -17,7 +17,7 @@ def left_out(events):
     return [message for message in values(events, "note", "message") if " is left out" in message]
 
 
-def line(events, workers=None):
+def line(events, workers=None, cores=None):
     def of(kind, field="seconds"):
         return values(events, kind, field)
 
@@ -34,7 +34,7 @@ def line(events, workers=None):
     takeovers = [cause for cause in of("recovery", "cause") if "controller" in cause]
     words.append(f"epochs={1 + len(of('fault', 'cause')) + len(takeovers) + len(of('moved'))}")
     if workers and of("done"):
-        words.append(f"core-s={workers * of('done')[-1]:.0f}")
+        words.append(f"core-s={(cores or workers) * of('done')[-1]:.0f}")
     changes = [event for event in events if event["event"] in ("recovery", "moved")]
     words += [f"[{event['event']} {event['seconds']:.1f}s from {event['from_round']} on {event['workers']}:"
               f" {event['cause'][:45]}]" for event in changes[:2]]

@@ -3,6 +3,7 @@ import bisect
 import contextlib
 import itertools
 import os
+import shutil
 import statistics
 import threading
 import time
@@ -12,7 +13,7 @@ from faults import interface
 
 SAMPLE_SECONDS = 0.5
 SAMPLES_PER_PEER_COUNT = 40
-COLUMNS = ("wall", "executor", "idle", "datanode", "other", "MB-sent")
+COLUMNS = ("wall", "executor", "idle", "datanode", "other", "MB-sent", "MB-received", "disk-MB")
 ESTABLISHED = "01"
 
 
@@ -73,19 +74,21 @@ def report(machine, remote, table):
             children |= {pid: max(children.get(pid, 0), processor_seconds(pid)) for pid in pids[1:]}
             executor, datanode = sum(children.values()), sum(map(processor_seconds, datanodes))
             idle, total = idle_and_all_seconds()
-            rows.append([time.time(), executor, idle, datanode, total - executor - idle - datanode, int(sent.read_text()) / 1e6])
+            megabytes = [int(count) / 1e6 for count in (sent.read_text(), sent.with_name("rx_bytes").read_text(), shutil.disk_usage(machine.state).used)]
+            rows.append([round(value, 2) for value in (time.time(), executor, idle, datanode, total - executor - idle - datanode, *megabytes)])
             if sample % SAMPLES_PER_PEER_COUNT == 0:
                 with contextlib.suppress(OSError):
                     peers = max(peers, peer_count(pids))
             if ended.is_set():
                 break
             ended.wait(SAMPLE_SECONDS)
-        remote.send(f"{case.name}/usage/{machine.host}", {"resident-MB": peak // 1_000_000, "peers": peers, "rows": rows})
+        disk = int(max(row[-1] for row in rows) - rows[0][-1])
+        remote.send(f"{case.name}/usage/{machine.host}", {"resident-MB": peak // 1_000_000, "disk-MB": disk, "peers": peers, "rows": rows})
 
 
 def words(reports):
     """The head's side: what the summary says of the peaks."""
-    peaks = {label: [each[label] for each in reports] for label in ("resident-MB", "peers") if reports}
+    peaks = {label: [each[label] for each in reports] for label in ("resident-MB", "disk-MB", "peers") if reports}
     return [f"{label} median={statistics.median(values):.0f} max={max(values)}" for label, values in peaks.items()]
 
 

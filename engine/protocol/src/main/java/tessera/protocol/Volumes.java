@@ -107,10 +107,12 @@ public record Volumes(Map<String, Volume> byDirectory, Map<String, Long> changeT
   public Volumes expectedOf(Mounts mounts, Collection<String> inputs) throws IOException {
     Volume root = byDirectory.get("/");
     boolean isElsewhere =
-        (root != null && mounts.volumeOf("/").filter(own -> own.inode() != root.inode()).isPresent())
+        (root != null
+                && mounts.volumeOf("/").filter(own -> own.inode() != root.inode()).isPresent())
             || inputs.stream()
                 .map(Volumes::beforeGlob)
-                .anyMatch(in -> changeTimes.getOrDefault(in, 1L) == 0 && mounts.changeTimeOf(in) != 0);
+                .anyMatch(
+                    in -> changeTimes.getOrDefault(in, 1L) == 0 && mounts.changeTimeOf(in) != 0);
     Set<String> sameFiles = new HashSet<>();
     byDirectory.forEach(
         (directory, volume) -> {
@@ -120,9 +122,13 @@ public record Volumes(Map<String, Volume> byDirectory, Map<String, Long> changeT
           }
         });
     Map<String, Volume> expected = new TreeMap<>(byDirectory);
-    expected.entrySet().removeIf(each -> each.getValue().shared()
-        ? sameFiles.contains(mountOf(each.getKey(), each.getValue()))
-        : isElsewhere && each.getValue().binds(mounts.host()));
+    expected
+        .entrySet()
+        .removeIf(
+            each ->
+                each.getValue().shared()
+                    ? sameFiles.contains(mountOf(each.getKey(), each.getValue()))
+                    : isElsewhere && each.getValue().binds(mounts.host()));
     return new Volumes(expected);
   }
 

@@ -75,7 +75,9 @@ public record Admission(Environment environment) {
     Declarations job = declare(request.spec(), arguments);
     List<String> inputs = job.allInputs().stream().flatMap(in -> in.locations().stream()).toList();
     JobSpec spec =
-        request.spec().withVolumes(request.spec().volumes().expectedOf(environment.files().mounts(), inputs));
+        request
+            .spec()
+            .withVolumes(request.spec().volumes().expectedOf(environment.files().mounts(), inputs));
     checkFiles(spec, job, arguments, request, leader);
     Schemas schemas =
         request
@@ -217,7 +219,11 @@ public record Admission(Environment environment) {
   }
 
   private void checkFiles(
-      JobSpec spec, Declarations job, Arguments arguments, DriverMessage.Admit request, LeaderProxy leader)
+      JobSpec spec,
+      Declarations job,
+      Arguments arguments,
+      DriverMessage.Admit request,
+      LeaderProxy leader)
       throws IOException {
     FileStore files = environment.files();
     for (Input<?> input : request.input().saved() ? List.<Input<?>>of() : job.allInputs()) {
@@ -234,12 +240,17 @@ public record Admission(Environment environment) {
     }
     Optional<DatasetDirectory> checkpoints = DatasetDirectory.shared(files, spec);
     if (checkpoints.isPresent()) {
-      prepareCheckpoints(checkpoints.get(), spec.volumes(), request, !job.allServices().isEmpty(), leader);
+      prepareCheckpoints(
+          checkpoints.get(), spec.volumes(), request, !job.allServices().isEmpty(), leader);
     }
   }
 
   private void prepareCheckpoints(
-      DatasetDirectory directory, Volumes volumes, DriverMessage.Admit request, boolean serves, LeaderProxy leader)
+      DatasetDirectory directory,
+      Volumes volumes,
+      DriverMessage.Admit request,
+      boolean serves,
+      LeaderProxy leader)
       throws IOException {
     FileStore files = directory.files();
     String location = directory.location();
