@@ -32,7 +32,7 @@ final class Admitting {
   private Admitting() {}
 
   static void submit(ProtocolClient client, JobSpec job) {
-    repeat(() -> client.submit(job), () -> whyWaiting(client, job.name()));
+    repeat(client, job, () -> client.submit(job));
   }
 
   static boolean submitIfNameIsFree(ProtocolClient client, JobSpec job) {
@@ -45,27 +45,32 @@ final class Admitting {
 
   private static <T> T ask(ProtocolClient client, JobSpec job, Supplier<T> request) {
     List<T> answer = new ArrayList<>();
-    repeat(() -> answer.add(request.get()), () -> whyWaiting(client, job.name()));
+    repeat(client, job, () -> answer.add(request.get()));
     return answer.getFirst();
   }
 
   static void resume(ProtocolClient client, JobSpec job) {
-    repeat(() -> client.resume(job.name(), job.submission()), () -> whyWaiting(client, job.name()));
+    repeat(client, job, () -> client.resume(job.name(), job.submission()));
   }
 
-  static void repeat(Runnable request, Supplier<Optional<String>> whyWaiting) {
+  private static void repeat(ProtocolClient client, JobSpec job, Runnable request) {
+    sayingWhySlow(client, job, () -> repeat(request, () -> whyWaiting(client, job.name())));
+  }
+
+  /** Makes a request, and says so if it waits for a mount. */
+  static void sayingWhySlow(ProtocolClient client, JobSpec job, Runnable request) {
     CompletableFuture<Void> hint =
         CompletableFuture.runAsync(
-            () -> whyWaiting.get().ifPresent(System.err::println),
+            () -> whyWaiting(client, job.name()).ifPresent(System.err::println),
             CompletableFuture.delayedExecutor(SILENT_SECONDS, TimeUnit.SECONDS));
     try {
-      untilAnswered(request, whyWaiting);
+      request.run();
     } finally {
       hint.cancel(false);
     }
   }
 
-  private static void untilAnswered(Runnable request, Supplier<Optional<String>> whyWaiting) {
+  static void repeat(Runnable request, Supplier<Optional<String>> whyWaiting) {
     for (int attempt = 1; ; attempt++) {
       try {
         request.run();

@@ -46,7 +46,7 @@ final class LocalRun {
     try (Interruption _ = new Interruption(this::interrupt)) {
       try {
         ProtocolClient client = start();
-        submit(client.withTimeout(SUBMIT_POLL));
+        Admitting.sayingWhySlow(client, spec, () -> submit(client.withTimeout(SUBMIT_POLL)));
         CompletableFuture.delayedExecutor(WORTH_WATCHING.toMillis(), TimeUnit.MILLISECONDS)
             .execute(this::showDashboard);
         new JobFollower(client, spec.name(), progress, cluster::collapse).follow(listener);
