@@ -109,6 +109,10 @@ record LocalCluster(Path directory, int controllers, ClusterSize size, boolean t
     if (tied) {
       command.add("--tied");
     }
+    if (tied && !name.startsWith(CONTROLLER)) {
+      // The whole cluster stops at once, so nobody could take over.
+      command.addAll(List.of("--grace", "0.1"));
+    }
     return command;
   }
 

@@ -2,6 +2,7 @@ package tessera.cli.cluster;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -13,7 +14,7 @@ import tessera.server.WorkerProcess;
 /** {@code tessera worker}. */
 @Command(
     name = "worker",
-    description = "Runs a worker, until it is killed. It may start before the controllers.",
+    description = "Runs a worker, until it is stopped. It may start before the controllers.",
     footer = {
       "%nIts jobs share 80%% of the machine's or container's memory; TESSERA_MEMORY=12g sets another figure.",
       "%nExample:",
@@ -63,6 +64,13 @@ public final class WorkerCommand implements Action {
       description = "What status and events call it. Unique in the cluster.")
   String name = "";
 
+  @Option(
+      names = "--grace",
+      paramLabel = "SECONDS",
+      description =
+          "After SIGTERM it hands over its work and its copies, for at most this long. A second SIGTERM ends it at once. Default: 25.")
+  Duration grace = Duration.ofSeconds(25);
+
   @Override
   public void perform() throws IOException {
     node.whenOrphaned(() -> {});
@@ -76,7 +84,8 @@ public final class WorkerCommand implements Action {
     threads = threads > 0 ? threads : Runtime.getRuntime().availableProcessors();
     PortRange ports = PortRange.parse(executorPorts);
     var worker =
-        new WorkerProcess(cluster, node.state, name, threads, listen, ports, advertise, rack);
+        new WorkerProcess(
+            cluster, node.state, name, threads, listen, ports, advertise, rack, grace);
     worker.start().awaitEnd();
   }
 }

@@ -29,6 +29,7 @@ public sealed interface Message {
    * more often.
    *
    * @param beat counts this process's heartbeats, so that copies and late ones can be told
+   * @param leaving whether it has been given notice, and will soon exit
    */
   record Heartbeat(
       Member worker,
@@ -40,7 +41,8 @@ public sealed interface Message {
       MetadataVersion seen,
       List<JobProgress> jobs,
       List<ReplicaReport> replicaReports,
-      String diskProblem)
+      String diskProblem,
+      boolean leaving)
       implements Message {}
 
   /**
@@ -48,6 +50,7 @@ public sealed interface Message {
    *
    * @param horizon a job or a dataset whose id is below this and that is not listed has been
    *     forgotten
+   * @param released whether a worker that is leaving has nothing more to hand over
    */
   record Directive(
       String leader,
@@ -58,7 +61,8 @@ public sealed interface Message {
       List<JobDirective> jobs,
       List<Retention> datasets,
       List<ReplicaTask> replicaTasks,
-      Processes.Requests executors)
+      Processes.Requests executors,
+      boolean released)
       implements Message {
     public Optional<JobDirective> about(long job) {
       return jobs.stream().filter(each -> each.job() == job).findFirst();

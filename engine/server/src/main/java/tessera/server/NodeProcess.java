@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.lang.ref.Reference;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.LoggerFactory;
+import sun.misc.Signal;
 import tessera.core.spi.Environment;
 import tessera.core.spi.JobLoader;
 import tessera.core.spi.Launcher;
@@ -15,8 +16,8 @@ import tessera.net.cluster.Credentials;
 import tessera.server.child.JvmLauncher;
 
 /**
- * What a controller and a worker have in common. Neither shuts down: a node must survive being
- * killed at any moment, so that is also how it stops.
+ * What a controller and a worker have in common. Neither cleans up: a node must survive being
+ * killed at any moment, so it stops by exiting.
  */
 public record NodeProcess(StateDirectory state, LoopScheduler scheduler, NettyNetwork network) {
   static NodeProcess open(StateDirectory state, Credentials credentials, int networkThreads)
@@ -33,6 +34,14 @@ public record NodeProcess(StateDirectory state, LoopScheduler scheduler, NettyNe
     } finally {
       Reference.reachabilityFence(state);
     }
+  }
+
+  /**
+   * Replaces the JVM's answer to SIGTERM. A shutdown hook would not do: it sees no second signal,
+   * and other hooks close the stores meanwhile.
+   */
+  static void onTermination(Runnable handler) {
+    Signal.handle(new Signal("TERM"), _ -> handler.run());
   }
 
   static void parkForever() {

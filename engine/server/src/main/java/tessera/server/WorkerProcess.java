@@ -6,7 +6,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.HexFormat;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.BadInputException;
@@ -28,6 +30,7 @@ import tessera.protocol.Member;
  * @param listen {@code HOST:PORT}; by default any free port
  * @param executorPorts those that its executors may listen on
  * @param advertise the host at which others reach this worker
+ * @param grace how long it may take to hand over its work after SIGTERM
  */
 public record WorkerProcess(
     ClusterDirectory cluster,
@@ -37,9 +40,13 @@ public record WorkerProcess(
     String listen,
     PortRange executorPorts,
     String advertise,
-    String rack) {
+    String rack,
+    Duration grace) {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerProcess.class);
   private static final int MOST_THREADS = 4096;
+
+  /** The usual exit status after SIGTERM. */
+  private static final int TERMINATED = 143;
 
   /** Returns once the worker listens. It then joins by itself, whenever a controller answers. */
   public NodeProcess start() throws IOException {
@@ -77,10 +84,35 @@ public record WorkerProcess(
             memory.totalBytes(),
             Runtime.getRuntime().availableProcessors(),
             cluster.controllers());
-    process.scheduler().post(() -> new WorkerNode(environment, launcher, settings).start());
+    process
+        .scheduler()
+        .post(
+            () -> {
+              WorkerNode node = new WorkerNode(environment, launcher, settings);
+              takeNotice(node, process);
+              node.start();
+            });
 
     LOG.info("{} listens at {} with {} threads", name, address, threads);
     return process;
+  }
+
+  private void takeNotice(WorkerNode node, NodeProcess process) {
+    AtomicBoolean given = new AtomicBoolean();
+    NodeProcess.onTermination(
+        () -> {
+          if (given.getAndSet(true)) {
+            Runtime.getRuntime().halt(TERMINATED);
+          }
+          LOG.info("given notice; leaving within {} s", grace.toSeconds());
+          process.scheduler().post(() -> node.leave(grace, WorkerProcess::exit));
+        });
+  }
+
+  private static void exit(String why) {
+    LOG.info("this worker exits: {}", why);
+    Logs.flush();
+    Runtime.getRuntime().exit(0);
   }
 
   /** Every job makes a thread for each thread, so an absurd number would fail them all. */

@@ -1,5 +1,6 @@
 package tessera.testkit.cluster;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tessera.api.BadInputException;
@@ -55,6 +57,7 @@ public final class Cluster {
   private final List<Submission> submissions = new ArrayList<>();
   private final Map<Machine, ControllerNode> nodes = new HashMap<>();
   private final List<Machine> notVoting = new ArrayList<>();
+  private final Map<Machine, WorkerNode> workerNodes = new HashMap<>();
   private final Map<Machine, Member> members = new HashMap<>();
   private int names;
   private long controllersStarted;
@@ -231,7 +234,12 @@ public final class Cluster {
       members.put(machine, member);
       WorkerSettings settings =
           new WorkerSettings(member, 1, STATE, identity.memoryBytes, member.threads(), addresses());
-      process.post(() -> new WorkerNode(environment, launcher, settings).start());
+      process.post(
+          () -> {
+            var node = new WorkerNode(environment, launcher, settings);
+            workerNodes.put(machine, node);
+            node.start();
+          });
     } else {
       long incarnation = ++controllersStarted << 32;
       var settings = new ControllerSettings(machine.name(), incarnation, 1, STATE, "", addresses());
@@ -244,6 +252,23 @@ public final class Cluster {
             node.start();
             ensemble.stand(process, node::lead, node::standBy);
           });
+    }
+  }
+
+  /** As SIGTERM does. If the worker lives to exit, {@code exited} is then told why it did. */
+  public void giveNotice(Machine worker, Duration grace, Consumer<String> exited) {
+    for (SimulatedProcess process : worker.process().stream().toList()) {
+      Consumer<String> exit =
+          why -> {
+            if (worker.process().equals(Optional.of(process))) {
+              worker.kill();
+              exited.accept(why);
+            }
+          };
+      process.post(
+          () ->
+              Objects.requireNonNull(workerNodes.get(worker))
+                  .leave(grace, why -> world.eventQueue().after(0, () -> exit.accept(why))));
     }
   }
 

@@ -66,6 +66,7 @@ final class Leader {
   private final Submissions submissions;
   private final RollbackCheck rollbackCheck;
   private final Drains drains;
+  private final Notices notices;
   private final BackupRequests backups;
 
   private final HeartbeatRelaySelection relaySelection;
@@ -114,6 +115,7 @@ final class Leader {
     drains =
         new Drains(
             term, health, failureDetector, jobs, store, () -> requestedStamp = term.nextStamp());
+    notices = new Notices(health, jobs, store);
     backups = new BackupRequests(term, clock, store, catalog, health, jobs, submissions);
     leadershipCheck = new LeadershipCheck(term);
     jobRequests = new JobRequests(environment.scheduler(), jobs, submissions);
@@ -165,6 +167,7 @@ final class Leader {
     retainJars();
     formerJars.tick(jars::digestsOfJobs, jars::isAllOnEnoughDisks);
     drains.tick();
+    notices.tick();
     backups.tick();
     if (clock.now() % REVIEW_TICKS == 0) {
       relaySelection.review(largestJobMembers());
@@ -261,7 +264,8 @@ final class Leader {
         jobs.all().stream().flatMap(job -> job.directiveFor(heartbeat.worker()).stream()).toList(),
         store.retentionOn(heartbeat.worker()),
         store.tasksFor(heartbeat.worker()),
-        new Processes.Requests(requestedStamp, requested, finished));
+        new Processes.Requests(requestedStamp, requested, finished),
+        notices.isReleased(heartbeat.worker()));
   }
 
   /** A new request for executors is sent at once, without waiting for the next heartbeats. */

@@ -31,8 +31,8 @@ import tessera.protocol.Message;
  * (Page, 1954). A slow disk is named without any waiting, since storage goes around it. A processor
  * that lags by less than the margin counts as an outlier once it has done so for a long time.
  *
- * <p>Apart from that, no job uses a worker that is drained, or that is suspended because others
- * could not reach it.
+ * <p>Apart from that, no job uses a worker that is drained, has given notice, or is suspended
+ * because others could not reach it.
  */
 public final class HealthLedger {
   private static final Logger LOG = LoggerFactory.getLogger(HealthLedger.class);
@@ -83,6 +83,7 @@ public final class HealthLedger {
 
     boolean drained;
     boolean released;
+    boolean hasNotice;
     boolean diskFails;
     boolean inEpoch;
     Sample sample = Sample.NONE;
@@ -156,7 +157,7 @@ public final class HealthLedger {
     machines.values().removeIf(this::canForget);
   }
 
-  /** The live workers that are neither drained nor suspended, in name order. */
+  /** The live workers that are neither leaving nor suspended, in name order. */
   public List<Member> eligible() {
     return failureDetector.workers().stream().filter(worker -> reason(worker).isEmpty()).toList();
   }
@@ -164,8 +165,13 @@ public final class HealthLedger {
   /** Why a worker is not eligible, in words that follow its name. */
   public Optional<String> reason(Member worker) {
     return find(worker)
-        .filter(machine -> machine.drained || machine.suspension.isActive(now()))
-        .map(machine -> machine.drained ? "is being drained" : BrokenPaths.REASON);
+        .filter(
+            machine -> machine.drained || machine.hasNotice || machine.suspension.isActive(now()))
+        .map(
+            machine ->
+                machine.drained
+                    ? "is being drained"
+                    : machine.hasNotice ? "is leaving" : BrokenPaths.REASON);
   }
 
   /** For how many ticks a worker has been alive without a break. */
@@ -191,6 +197,19 @@ public final class HealthLedger {
 
   public boolean isDrained(Member worker) {
     return find(worker).filter(machine -> machine.drained).isPresent();
+  }
+
+  /** Whether it is drained, or has given notice. */
+  public boolean isLeaving(Member worker) {
+    return find(worker).filter(machine -> machine.drained || machine.hasNotice).isPresent();
+  }
+
+  /** The live workers that have given notice. */
+  public List<Member> withNotice() {
+    return machines.values().stream()
+        .filter(machine -> machine.hasNotice && failureDetector.isAlive(machine.worker))
+        .map(machine -> machine.worker)
+        .toList();
   }
 
   /** Whether new copies of saved files should go elsewhere, if they can. */
@@ -302,6 +321,7 @@ public final class HealthLedger {
   private void take(Message.Heartbeat heartbeat) {
     Machine machine = machine(heartbeat.worker());
     Optional<Sample> sample = Sample.of(heartbeat);
+    machine.hasNotice = heartbeat.leaving();
     machine.diskFails = !heartbeat.diskProblem().isEmpty();
     machine.inEpoch = sample.isPresent();
     if (machine.inEpoch
@@ -420,7 +440,8 @@ public final class HealthLedger {
   private boolean canForget(Machine machine) {
     return !failureDetector.isAlive(machine.worker)
         && !machine.avoidance.isActive(now())
-        && reason(machine.worker).isEmpty();
+        && !machine.drained
+        && !machine.suspension.isActive(now());
   }
 
   private Optional<Machine> find(Member worker) {

@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tessera.core.store.Manifest.SavedFile;
@@ -60,6 +61,15 @@ final class CopyCount {
     return Math.clamp(staying.limit(ReplicaSet.COPIES).count(), 1, ReplicaSet.COPIES);
   }
 
+  /** How many the workers that are not leaving could hold, which may be none. */
+  int possibleAfterNotices() {
+    return (int)
+        store.failureDetector.workers().stream()
+            .filter(worker -> !store.health.isLeaving(worker))
+            .limit(ReplicaSet.COPIES)
+            .count();
+  }
+
   private boolean isStartingUp() {
     return store.clock.now() < STARTUP_TICKS;
   }
@@ -87,6 +97,8 @@ final class CopyCount {
     private final Map<String, Member> live =
         store.failureDetector.workers().stream()
             .collect(Collectors.toMap(Member::name, worker -> worker));
+
+    private final int possibleAfterNotices = possibleAfterNotices();
 
     Census(Findings findings) {
       this.findings = findings;
@@ -123,10 +135,24 @@ final class CopyCount {
 
     /** The readable copies on workers that are not being drained. */
     int sound(SavedFile file) {
+      return readableWithout(store.health::isDrained, file);
+    }
+
+    /** The readable copies that will be left once the workers that have given notice are gone. */
+    int remaining(SavedFile file) {
+      return readableWithout(store.health::isLeaving, file);
+    }
+
+    /** Whether workers that stay could take over copies from holders that have given notice. */
+    boolean awaitsHandOver(SavedFile file) {
+      return remaining(file) < Math.min(sound(file), possibleAfterNotices);
+    }
+
+    private int readableWithout(Predicate<Member> leaves, SavedFile file) {
       return file.copiesWhere(
           holder -> {
             Member worker = live.get(holder);
-            return worker != null && !store.health.isDrained(worker) && !isBad(holder, file);
+            return worker != null && !leaves.test(worker) && !isBad(holder, file);
           });
     }
 

@@ -285,7 +285,8 @@ final class CopyScheduler {
 
     private int doubt(Member worker) {
       return 2 * failures.getOrDefault(worker, 0)
-          + (store.health.shouldStorageAvoid(worker) ? 1 : 0);
+          + (store.health.shouldStorageAvoid(worker) ? 1 : 0)
+          + (store.health.isLeaving(worker) ? 2 : 0);
     }
 
     private boolean isLate() {
@@ -374,7 +375,8 @@ final class CopyScheduler {
       boolean byGroup = kind != Kind.TRANSFER && !file.isStriped();
       return candidates.stream()
           .sorted(
-              Comparator.comparing((Member each) -> !full.contains(each.name()))
+              Comparator.comparing(store.health::isLeaving)
+                  .thenComparing(each -> !full.contains(each.name()))
                   .thenComparingLong(each -> byGroup ? 0 : queueOf(each, kind).bytes())
                   .thenComparingLong(each -> Partitioner.mix(group + each.name().hashCode())))
           .toList();

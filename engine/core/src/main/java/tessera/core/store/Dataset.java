@@ -286,6 +286,12 @@ public final class Dataset {
     return dropped ? "a backup" : owner.map(Owner::name).orElse(stagedBy);
   }
 
+  boolean isHandedOver() {
+    return recorded.stream()
+        .flatMap(manifest -> manifest.files().stream())
+        .noneMatch(repair.census()::awaitsHandOver);
+  }
+
   boolean isUnused() {
     return dropped && pinned.isEmpty();
   }

@@ -27,9 +27,9 @@ import tessera.protocol.SavedFileName;
 
 /**
  * The re-replication protocol. It keeps the files of one dataset fully replicated, and moves them
- * off workers that are being drained, and spreads them out again when a rack or a machine returns.
- * It runs no job code, and goes on whether or not a job does. Runs on the event loop. Each file
- * goes through these states:
+ * off workers that are being drained or have given notice, and spreads them out again when a rack
+ * or a machine returns. It runs no job code, and goes on whether or not a job does. Runs on the
+ * event loop. Each file goes through these states:
  *
  * <pre>
  * sound --a holder is absent, damaged or drained--> degraded --waiting cannot help--> copying
@@ -213,13 +213,16 @@ final class Repair implements CopyCount.Findings {
       Map<SavedFileName, Long> degraded = new HashMap<>();
       List<SavedFile> due = new ArrayList<>();
       for (SavedFile file : manifest.files()) {
-        if (census.isLost(file) || lacksCopies(file) || isCrowded(file)) {
+        if (census.isLost(file)
+            || lacksCopies(file)
+            || census.awaitsHandOver(file)
+            || isCrowded(file)) {
           boolean mayReturn =
               waitsForHolders
                   && !isOnDrainedWorker(file)
                   && census.liveHolders(file).size() < file.holders().size();
           // A rack that has just returned may not stay.
-          boolean waits = mayReturn || !lacksCopies(file);
+          boolean waits = !isUrgent(file) && (mayReturn || !lacksCopies(file));
           long dueTick = waits ? dueTicks.getOrDefault(file.name(), now + Store.GRACE_TICKS) : now;
           degraded.put(file.name(), dueTick);
           Copy copy = copies.get(file.name());
@@ -237,6 +240,12 @@ final class Repair implements CopyCount.Findings {
     private boolean lacksCopies(SavedFile file) {
       return isOnDrainedWorker(file)
           || (!file.holders().isEmpty() && census.sound(file) < possibleCopies);
+    }
+
+    /** A running batch job soon saves again without the leavers, so it needs only one copy left. */
+    private boolean isUrgent(SavedFile file) {
+      return census.awaitsHandOver(file)
+          && (!owner.isRecomputable() || census.remaining(file) == 0);
     }
 
     private boolean isOnDrainedWorker(SavedFile file) {
@@ -262,13 +271,17 @@ final class Repair implements CopyCount.Findings {
       int least = onlyCopy ? Math.min(2, owner.leastCopies()) : owner.leastCopies();
       int enough = Math.max(neededCopies, owner.leastCopies());
       int kept = Math.min(neededCopies, census.held(file));
-      int leastSpread = lacksCopies(file) ? 0 : spreadOf(census.liveHolders(file)) + 1;
+      boolean handsOver = !lacksCopies(file) && census.awaitsHandOver(file);
+      int leastRemaining = handsOver ? census.remaining(file) + 1 : 0;
+      int leastSpread = lacksCopies(file) || handsOver ? 0 : spreadOf(census.liveHolders(file)) + 1;
       copy.advance(
           candidates,
           possibleCopies,
           targets ->
               targets.size() >= Math.max(kept, targets.size() > sound ? least : enough)
-                  && spreadOf(targets) >= leastSpread);
+                  && spreadOf(targets) >= leastSpread
+                  && targets.stream().filter(each -> !health.isLeaving(each)).count()
+                      >= leastRemaining);
       if (!copy.isDurable()) {
         return Optional.empty();
       }

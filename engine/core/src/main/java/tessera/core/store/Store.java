@@ -164,8 +164,24 @@ public final class Store {
       }
     }
     if (copyCount.setUnreadable(worker, unreadable)) {
-      datasets.values().forEach(dataset -> dataset.repair.reviewSoon());
+      reviewSoon();
     }
+  }
+
+  /** Has every dataset's copies counted at the next tick. */
+  public void reviewSoon() {
+    datasets.values().forEach(dataset -> dataset.repair.reviewSoon());
+  }
+
+  /**
+   * Those of some leaving workers whose files have been handed over. If too few stay for all the
+   * copies, the leavers keep theirs, and wait only until each that stays has one.
+   */
+  public List<Member> dispensable(List<Member> leaving) {
+    if (leaving.isEmpty() || copyCount.possibleAfterNotices() >= copyCount.needed()) {
+      return leaving.stream().filter(worker -> whoNeeds(worker).isEmpty()).toList();
+    }
+    return datasets.values().stream().allMatch(Dataset::isHandedOver) ? leaving : List.of();
   }
 
   /** Has a holder verify its copy, which is then repaired if it is indeed missing or damaged. */

@@ -1,5 +1,6 @@
 package tessera.core.worker;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -42,6 +43,7 @@ public final class WorkerNode {
   private final Executors executors;
   private final HeartbeatSender heartbeats;
   private final HeartbeatRelay heartbeatRelay;
+  private final Notice notice = new Notice();
   private long beats;
 
   public WorkerNode(Environment environment, Launcher launcher, WorkerSettings settings) {
@@ -72,7 +74,13 @@ public final class WorkerNode {
         });
   }
 
+  /** Hands over what it can within the grace, and then tells {@code exit} why it should end. */
+  public void leave(Duration grace, Consumer<String> exit) {
+    notice.give(environment.scheduler(), grace, exit);
+  }
+
   private void tick() {
+    notice.tick();
     peers.tick(heartbeats.controllers());
     peers.requests.tick();
     executors.tick();
@@ -96,7 +104,8 @@ public final class WorkerNode {
             highWaterMark.seen(),
             executors.progress(),
             Stream.concat(copier.reports().stream(), store.missing().stream()).toList(),
-            store.readProblem().isEmpty() ? highWaterMark.writeProblem() : store.readProblem()));
+            store.readProblem().isEmpty() ? highWaterMark.writeProblem() : store.readProblem(),
+            notice.isGiven()));
   }
 
   private void directed(Message.Directive directive) {
@@ -107,6 +116,7 @@ public final class WorkerNode {
     executors.directed(directive);
     store.sweep(directive);
     copier.follow(directive);
+    notice.follow(directive);
   }
 
   private final class Listener implements Peers.Listener {

@@ -78,7 +78,8 @@ class BrokenPathsTest {
             new Message.MetadataVersion(1, 1, 1),
             List.of(progress),
             List.of(),
-            ""));
+            "",
+            false));
   }
 
   private List<Member> culprits() {

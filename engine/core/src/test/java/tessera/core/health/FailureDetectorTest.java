@@ -79,7 +79,8 @@ class FailureDetectorTest {
         new Message.MetadataVersion(1, 1, 1),
         List.of(),
         List.of(),
-        "");
+        "",
+        false);
   }
 
   private static List<Member> workers(int count) {

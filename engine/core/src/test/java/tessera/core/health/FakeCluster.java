@@ -103,6 +103,7 @@ public final class FakeCluster {
             new Message.MetadataVersion(1, 1, 1),
             List.of(progress),
             List.of(),
-            ""));
+            "",
+            false));
   }
 }

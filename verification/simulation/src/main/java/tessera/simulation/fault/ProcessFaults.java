@@ -2,6 +2,7 @@ package tessera.simulation.fault;
 
 import static tessera.testkit.world.EventQueue.SECOND;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import tessera.protocol.ProcessExit;
@@ -48,6 +49,7 @@ final class ProcessFaults {
           new Fault("clock jump", ProcessFaults::jumpClock),
           new Fault("slow machine", ProcessFaults::slowDown),
           new Fault("join", fault -> fault.cluster().addWorker()),
+          new Fault("notice", ProcessFaults::giveNotice),
           DRAIN);
 
   private ProcessFaults() {}
@@ -118,6 +120,27 @@ final class ProcessFaults {
       fault.damage().stopped.add(machine);
       fault.cluster().start(machine);
     }
+  }
+
+  /**
+   * Some workers leave together and come back. A short grace ends them halfway, as a kill would.
+   */
+  private static void giveNotice(FaultInstance fault) {
+    for (Machine worker : fault.cluster().workers()) {
+      if (worker.equals(fault.worker()) || fault.random().oneIn(3)) {
+        fault.damage().stopped.add(worker);
+        fault
+            .cluster()
+            .giveNotice(
+                worker,
+                Duration.ofNanos(fault.nanos()),
+                why -> {
+                  fault.world().log("  " + worker + " exits: " + why);
+                  fault.cluster().start(worker);
+                });
+      }
+    }
+    fault.afterwards(() -> {});
   }
 
   private static void blackOut(FaultInstance fault) {

@@ -1,0 +1,55 @@
+package tessera.core.coordinator;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.core.coordinator.job.Jobs;
+import tessera.core.health.HealthLedger;
+import tessera.core.store.Store;
+import tessera.protocol.Member;
+
+/**
+ * Tells the workers that have given notice when they may exit. Jobs move off them and repair copies
+ * their files, because the {@link HealthLedger} says that they are leaving. Runs on the event loop.
+ *
+ * <p>Unlike a {@linkplain Drains drain}, notice promises nothing: the worker goes when its grace
+ * ends, whatever it still holds. So nothing is recorded, and the worker stays in the membership.
+ */
+final class Notices {
+  private static final Logger LOG = LoggerFactory.getLogger(Notices.class);
+
+  private final HealthLedger health;
+  private final Jobs jobs;
+  private final Store store;
+  private List<Member> leaving = List.of();
+  private final Set<Member> released = new HashSet<>();
+
+  Notices(HealthLedger health, Jobs jobs, Store store) {
+    this.health = health;
+    this.jobs = jobs;
+    this.store = store;
+  }
+
+  void tick() {
+    Set<Member> known = Set.copyOf(leaving);
+    leaving = health.withNotice();
+    released.clear();
+    for (Member worker : leaving) {
+      if (!known.contains(worker)) {
+        LOG.info("{} has given notice", worker.name());
+        store.reviewSoon();
+      }
+    }
+    for (Member worker : store.dispensable(leaving)) {
+      if (jobs.all().stream().noneMatch(job -> job.needs(worker))) {
+        released.add(worker);
+      }
+    }
+  }
+
+  boolean isReleased(Member worker) {
+    return released.contains(worker);
+  }
+}

@@ -1,0 +1,59 @@
+package tessera.core.worker;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+import tessera.core.task.Ticks;
+import tessera.protocol.Message;
+import tessera.protocol.spi.Scheduler;
+
+/**
+ * A worker's side of leaving with notice. Runs on the event loop.
+ *
+ * <pre>
+ * staying --notice--> leaving --the leader releases it, or is silent, or the grace ends--> gone
+ * </pre>
+ *
+ * <p>While it is leaving its heartbeats say so, and it works on as before. That is the only record
+ * of the notice, so a new leader needs no other, and the notice ends with the process.
+ */
+final class Notice {
+  /** Longer than a change of leader takes. Without a leader nothing can be handed over. */
+  private static final int LEADERLESS_TICKS = 8 * Ticks.PER_SECOND;
+
+  private Consumer<String> exit = _ -> {};
+  private boolean given;
+  private int ticksWithoutLeader = LEADERLESS_TICKS;
+
+  /** {@code exit} is told once why the process should end now. */
+  void give(Scheduler scheduler, Duration grace, Consumer<String> exit) {
+    if (!given) {
+      given = true;
+      this.exit = exit;
+      scheduler.schedule(grace, () -> leave("its grace has ended"));
+    }
+  }
+
+  boolean isGiven() {
+    return given;
+  }
+
+  void follow(Message.Directive directive) {
+    ticksWithoutLeader = 0;
+    if (directive.released()) {
+      leave("it has handed over its work and its copies");
+    }
+  }
+
+  void tick() {
+    ticksWithoutLeader = Math.min(ticksWithoutLeader + 1, LEADERLESS_TICKS);
+    if (ticksWithoutLeader == LEADERLESS_TICKS) {
+      leave("no leader answers");
+    }
+  }
+
+  private void leave(String why) {
+    Consumer<String> once = exit;
+    exit = _ -> {};
+    once.accept(why);
+  }
+}

@@ -1,0 +1,136 @@
+package tessera.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.testkit.world.EventQueue.SECOND;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.Controller;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.Submission;
+import tessera.testkit.world.Machine;
+
+/** Workers that are told that they are about to be taken away. */
+class NoticeTest extends CountingCluster {
+  private static final String HANDED_OVER = "it has handed over its work and its copies";
+
+  private final List<String> exits = new ArrayList<>();
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5, 7})
+  void batchJobRepeatsNoRoundHoweverManyLeave(int leavers) {
+    Submission job = submit(counting(10));
+    awaitRound(job, 4);
+
+    leaveForGood(cluster.workers().subList(0, leavers));
+
+    requireExact(job);
+    assertThat(numbers(job, "round", "round")).hasSize(ROUNDS);
+    assertThat(kinds(job)).contains("moved").doesNotContain("fault");
+    assertThat(exits).hasSize(leavers).containsOnly(HANDED_OVER);
+  }
+
+  static IntStream tenthsOfASecond() {
+    return IntStream.range(0, 30);
+  }
+
+  @ParameterizedTest
+  @MethodSource("tenthsOfASecond")
+  void killDuringNoticeIsAnOrdinaryFault(int tenths) {
+    Submission job = submit(counting(2));
+    awaitRound(job, 4);
+    leaveForGood(cluster.workers().subList(0, 4));
+
+    world.eventQueue().runFor(tenths * SECOND / 10);
+    cluster.workers().subList(0, 2).forEach(CountingCluster::takeAway);
+
+    requireExact(job);
+    assertThat(kinds(job)).doesNotContain("checkpoint_lost");
+  }
+
+  @Test
+  void newLeaderGoesOnWithANotice() {
+    serveOneKey();
+    Machine controller = cluster.controllers().getFirst();
+    leaveForGood(cluster.workers().subList(0, 5));
+    world.eventQueue().runFor(SECOND / 4);
+    controller.kill();
+    cluster.start(controller);
+
+    await(() -> exits.size() == 5);
+    assertThat(exits).containsOnly(HANDED_OVER);
+    assertThat(get("job")).isEqualTo(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 1})
+  void acknowledgedUpdateOutlivesAllItsHolders(int staying) {
+    serveOneKey();
+    List<Machine> holders = holders();
+    List<Machine> leavers = new ArrayList<>(holders);
+    cluster.workers().stream().filter(w -> !holders.contains(w)).forEach(leavers::add);
+
+    leaveForGood(leavers.subList(0, WORKERS - staying));
+
+    await(() -> exits.size() == WORKERS - staying || world.eventQueue().now() > 60 * SECOND);
+    IntStream.range(0, 2).forEach(_ -> cluster.addWorker());
+    assertThat(get("job")).isEqualTo(100);
+  }
+
+  @Test
+  void clusterThatIsStoppedAsAWholeKeepsEveryCopy() {
+    serveOneKey();
+    List<Machine> holders = holders();
+    cluster.workers().forEach(each -> cluster.giveNotice(each, Duration.ofSeconds(25), exits::add));
+
+    world.eventQueue().runFor(26 * SECOND);
+
+    assertThat(exits).hasSize(WORKERS);
+    assertThat(holders()).hasSizeGreaterThanOrEqualTo(holders.size());
+    cluster.workers().forEach(cluster::start);
+    assertThat(get("job")).isEqualTo(100);
+  }
+
+  @Test
+  void workerWithoutALeaderDoesNotSitOutItsGrace() {
+    cluster.controllers().getFirst().kill();
+    leaveForGood(cluster.workers());
+
+    await(() -> exits.size() == WORKERS);
+    assertThat(exits).containsOnly("no leader answers");
+  }
+
+  private void serveOneKey() {
+    serve(
+        (tables, _) -> {
+          serveCounts(tables);
+          return Controller::serveForever;
+        },
+        List.of());
+    world.eventQueue().runFor(10 * SECOND);
+  }
+
+  private List<Machine> holders() {
+    return cluster.workers().stream()
+        .filter(each -> !each.disk().filesUnder(Cluster.STATE + "/checkpoint-files").isEmpty())
+        .toList();
+  }
+
+  private void leaveForGood(List<Machine> workers) {
+    for (Machine worker : workers) {
+      cluster.giveNotice(
+          worker,
+          Duration.ofSeconds(25),
+          why -> {
+            exits.add(why);
+            takeAway(worker);
+          });
+    }
+  }
+}
