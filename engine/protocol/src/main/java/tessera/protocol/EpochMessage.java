@@ -6,10 +6,14 @@ import java.util.Optional;
 
 /** What members of one epoch send each other: exactly once and in order, or the epoch ends. */
 public sealed interface EpochMessage {
-  /** Down the tree: the epoch's first step, after which every member is ready for the others. */
-  record Begin(EpochPlan plan) implements EpochMessage {}
-
   /**
+   * Down the tree: the epoch's first step, after which every member is ready for the others.
+   *
+   * @param checkpoint the one that the epoch starts from, or 0
+   */
+  record Begin(EpochPlan plan, long checkpoint) implements EpochMessage {}
+
+/**
    * Down the tree: the next step. Each subtree is sent only its own workers' parts.
    *
    * @param columns the width of the grid that its messages take

@@ -89,7 +89,12 @@ public final class RestorePlan {
     return commands;
   }
 
-  /** Returns the result of the whole restore, if that step was the last or has failed. */
+  /** Whether the latest commands were the last. */
+  public boolean isAllOrdered() {
+    return left.isEmpty();
+  }
+
+/** Returns the result of the whole restore, if that step was the last or has failed. */
   public Optional<Result> stepDone(Result step) {
     result = result.plus(step);
     return result.isWhole() && !left.isEmpty() ? Optional.empty() : Optional.of(result);

@@ -46,6 +46,9 @@ public final class RestoreStep implements Step {
 
     /** Fails the job if a partition holds a key that belongs in another. */
     void checkKeys(int table, int partition);
+
+    /** Every segment of the step was applied. */
+    default void stepDone() {}
   }
 
   /** A read waits for a disk or a peer, and chains have many small segments, so reads overlap. */
@@ -105,6 +108,7 @@ public final class RestoreStep implements Step {
 
   @Override
   public byte[] finish(TaskThreads threads) {
+if (lost.isEmpty() && unavailable.isEmpty()) { tables.stepDone(); }
     List<BadCopy> bad = reader.badCopies.stream().distinct().toList();
     return Wire.encode(Result.class, new Result(bad, List.copyOf(lost), List.copyOf(unavailable)));
   }

@@ -1,5 +1,6 @@
 package tessera.core.kernel;
 
+import tessera.core.table.KeptTables;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -72,14 +73,14 @@ public final class RoundRunner {
       int worker,
       List<KernelInput> loaded,
       PartFactory parts,
-      Optional<RowCollector> published) {
+      Optional<RowCollector> published, KeptTables kept) {
     this.job = job;
     this.loaded = loaded;
     this.placement = placement;
     this.parts = parts;
     this.published = published;
     partitions = placement.partitionsOf(worker);
-    tables = new OwnedTables(job.allTables(), placement, worker, this::keysOf);
+    tables = new OwnedTables(job.allTables(), placement, worker, this::keysOf, kept);
     inputs = loaded.stream().map(input -> input.attach(tables, placement, worker)).toList();
     threadContexts =
         IntStream.range(0, placement.machines().get(worker).threads())

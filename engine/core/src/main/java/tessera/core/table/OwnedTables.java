@@ -1,5 +1,6 @@
 package tessera.core.table;
 
+import tessera.core.table.dense.DenseKeys;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -26,9 +27,15 @@ public final class OwnedTables {
   private final Function<Input<?>, KeyRanges> ranges;
   private final List<OwnedTable<?>> tables;
   private final SharedReads sharedReads;
+private final KeptTables kept;
 
-  public OwnedTables(
-      List<Table> declared, Placement placement, int worker, Function<Input<?>, KeyRanges> ranges) {
+  /** Empty tables. */
+public OwnedTables( List<Table> declared, Placement placement, int worker, Function<Input<?>, KeyRanges> ranges) {
+ this(declared, placement, worker, ranges, new KeptTables(/* undoable= */ false)); }
+
+/** Tables of the partitions that were kept, and of empty ones, which are kept from now on. */
+public OwnedTables( List<Table> declared, Placement placement, int worker, Function<Input<?>, KeyRanges> ranges, KeptTables kept) {
+this.kept = kept;
     this.placement = placement;
     this.worker = worker;
     this.ranges = ranges;
@@ -63,22 +70,21 @@ public final class OwnedTables {
           hold(table, Merger.ofDoubles(table.name(), vectors.merge()), vectors.length());
 
       case ObjectTable<?, ?> objects ->
-          new EncodedTable<>(objects, partitionerOf(objects.keys()), placement, worker);
+          new EncodedTable<>(objects, partitionerOf(objects.keys()), placement, worker, kept);
     };
   }
 
   private NumberTable hold(Table table, Merger merger, int width) {
     IntFunction<NumberPartition> make =
-        partition ->
-            table.keys() instanceof Keys.Dense(Input<?> input)
-                ? new DensePartition(
-                    table.name(),
-                    ranges.apply(input).keysOf(partition),
-                    merger,
-                    width,
-                    table.lifetime())
-                : new HashedPartition(merger, width, table.lifetime());
-    return new NumberTable(
+        partition -> {
+          if (table.keys() instanceof Keys.Dense(Input<?> input)) {
+            DenseKeys keys = ranges.apply(input).keysOf(partition);
+            return kept.<DensePartition>take(table.index(), partition, held -> held.hasKeys(keys),
+                () -> new DensePartition(table.name(), keys, merger, width, table.lifetime()));
+          }
+          return kept.take(table.index(), partition, _ -> true, () -> new HashedPartition(merger, width, table.lifetime()));
+        };
+return new NumberTable(
         table, merger, width, partitionerOf(table.keys()), placement, worker, make);
   }
 

@@ -1,5 +1,6 @@
 package tessera.core.kernel;
 
+import tessera.core.table.KeptTables;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -110,7 +111,7 @@ final class FakeWorkers {
                   written,
                   outputs,
                   PARTITIONS),
-              Optional.empty()));
+              Optional.empty(), new KeptTables(/* undoable= */ false)));
     }
   }
 

@@ -76,8 +76,7 @@ final class Barrier {
   }
 
   /** Calls back once every worker has left earlier epochs and is in this one. */
-  void begin(Consumer<Report> done) {
-    issue(_ -> new EpochMessage.Begin(plan), done);
+  void begin(long checkpoint, Consumer<Report> done) { issue(_ -> new EpochMessage.Begin(plan, checkpoint), done);
   }
 
   /** Runs one step. */

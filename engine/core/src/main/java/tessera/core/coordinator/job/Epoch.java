@@ -191,7 +191,7 @@ final class Epoch {
     switch (Wire.decode(DriverMessage.ToLeader.class, message)) {
       case DriverMessage.Begin _ -> {
         driverPlace = "loading";
-        barrier.begin(this::stepDone);
+        barrier.begin(checkpoints.state.restoring().id(), this::stepDone);
       }
       case DriverMessage.OpenTable open ->
           send(new DriverMessage.TableOpened(tables.open(open.name(), open.latest())));
@@ -276,8 +276,8 @@ final class Epoch {
   private void restore(EpochMessage.StepKind kind, RestorePlan steps) {
     stepPlace = "restoring";
     restoring = true;
-    run(
-        new DriverMessage.Step(stepPlace, kind, 0, new byte[0], steps.nextCommands()),
+    Map<Integer, byte[]> own = steps.nextCommands();
+run( new DriverMessage.Step(stepPlace, kind, 0, Wire.encode(Boolean.class, steps.isAllOrdered()), own),
         report -> {
           Optional<RestorePlan.Result> result =
               steps.stepDone(Wire.decode(RestorePlan.Result.class, report.report()));

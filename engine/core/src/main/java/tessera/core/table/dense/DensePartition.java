@@ -45,6 +45,9 @@ public final class DensePartition implements NumberPartition {
   private boolean allTouched;
   private boolean keeping;
 
+/** How many marks there have been since the last commit. It cannot return past one. */
+private int marks;
+
   /** What the last commit changed; in a table of one round, all that may not be the identity. */
   private long[] changed;
 
@@ -327,6 +330,7 @@ public final class DensePartition implements NumberPartition {
 
   @Override
   public synchronized boolean commit() {
+marks = 0;
     if (allTouched && touched.length > 0) {
       Arrays.fill(touched, -1);
       touched[touched.length - 1] = -1L >>> -frozen.length;
@@ -418,7 +422,30 @@ public final class DensePartition implements NumberPartition {
   }
 
   @Override
-  public long bytes() {
+  public synchronized void mark(boolean undoable) {
+    marks++;
+  }
+
+  @Override
+  public synchronized boolean revert(int age) {
+    if (age >= marks) {
+      return false;
+    }
+    marks = 0;
+    identities(pending);
+    Arrays.fill(touched, 0);
+    removed = null;
+    allTouched = false;
+    keeping = false;
+    chain.restart();
+    return true;
+  }
+
+  public boolean hasKeys(DenseKeys keys) {
+    return ownKeys.equals(keys);
+  }
+
+@Override public long bytes() {
     return 2L * Long.BYTES * frozen.length + chain.bytes();
   }
 

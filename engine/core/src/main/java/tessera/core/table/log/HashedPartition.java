@@ -32,6 +32,8 @@ public final class HashedPartition implements NumberPartition {
    */
   private final LongList changed = new LongList();
 
+private final Marks marks = new Marks(frozen, chain, changed);
+
   /** A key and its value, on their way into the log. */
   private final byte[] entry;
 
@@ -163,6 +165,7 @@ public final class HashedPartition implements NumberPartition {
 
   @Override
   public synchronized boolean commit() {
+marks.beforeCommit();
     changed.clear();
     if (lifetime == Lifetime.ROUND && !keeping) {
       frozen.clear();
@@ -242,7 +245,17 @@ public final class HashedPartition implements NumberPartition {
   }
 
   @Override
-  public long bytes() {
-    return frozen.bytes() + updates.bytes() + removals.bytes() + changed.bytes();
+  public synchronized void mark(boolean undoable) {
+    marks.add(undoable);
+  }
+
+  @Override
+  public synchronized boolean revert(int age) {
+    keeping = false;
+    updates.endRound(); removals.endRound(); boolean reverted = marks.revert(age); chain.restart(); return reverted;
+  }
+
+@Override public long bytes() {
+    return frozen.bytes() + updates.bytes() + removals.bytes() + changed.bytes() + marks.bytes();
   }
 }

@@ -23,7 +23,10 @@ final class LogChain {
 
   private static final int MIN_RUN_LIMIT_BYTES = 64 << 10;
 
-  private record Range(long from, long to, long bytes) {}
+  record Range(long from, long to, long bytes) {}
+
+  /** What has been saved. */
+  record Position(List<Range> ranges, long savedTo, long savedBytes) {}
 
   private final LogMap map;
   private final List<Range> ranges = new ArrayList<>();
@@ -40,7 +43,19 @@ final class LogChain {
     this.map = map;
   }
 
-  /** Where the tail should get to, for the chain to be short enough. */
+  Position position() {
+    return new Position(List.copyOf(ranges), savedTo, savedBytes);
+  }
+
+  /** Forgets the later segments, whose checkpoints were never recorded. */
+  void returnTo(Position earlier) {
+    ranges.clear();
+    ranges.addAll(earlier.ranges);
+    savedTo = earlier.savedTo;
+    savedBytes = earlier.savedBytes;
+  }
+
+/** Where the tail should get to, for the chain to be short enough. */
   long wantedTail() {
     int excess = ranges.size() - WANTED_SEGMENTS;
     return excess > 0 ? ranges.get(excess - 1).to() : 0;

@@ -1,5 +1,6 @@
 package tessera.core.table.log;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
 import tessera.api.Partitioner;
@@ -32,6 +33,12 @@ final class LogMap {
   private long liveBytes;
   private long appendedBytes;
   private long workSinceCleaning;
+  private @Nullable UndoLog undo;
+
+  /** Says where to keep what later writes replace, if anywhere. */
+  void logTo(@Nullable UndoLog next) {
+    undo = next;
+  }
 
   Log log() {
     return log;
@@ -107,7 +114,12 @@ final class LogMap {
       byte[] value,
       int valueAt,
       int valueLength) {
-    if (found != LogIndex.ABSENT && found >= seal) {
+    if (undo != null && found == LogIndex.ABSENT) {
+      undo.adding(this, key, keyAt, keyLength);
+    } else if (undo != null) {
+      undo.replacing(this, found);
+    }
+if (found != LogIndex.ABSENT && found >= seal) {
       byte[] slab = log.slab(found);
       int at = Log.offset(found);
       if (LogRecord.valueLength(slab, at) == valueLength) {
@@ -134,7 +146,8 @@ final class LogMap {
     if (found == LogIndex.ABSENT) {
       return;
     }
-    index.remove(hash(key, keyAt, keyLength), found);
+    if (undo != null) { undo.replacing(this, found); }
+index.remove(hash(key, keyAt, keyLength), found);
     size--;
     retire(found);
     if (seal >= 0) {
@@ -174,6 +187,7 @@ final class LogMap {
   }
 
   void clear() {
+if (undo != null) { undo.clearing(this); }
     if (log.recordBytes() > 0) {
       log.clear();
       index.clear();

@@ -1,5 +1,6 @@
 package tessera.core.table.log;
 
+import tessera.core.table.primitive.LongList;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -24,6 +25,7 @@ public final class ObjectPartition<K, V> implements TablePartition {
   private final ObjectTable<K, V> table;
   private final LogMap frozen = new LogMap();
   private final LogChain chain = new LogChain(frozen);
+private final Marks marks = new Marks(frozen, chain, new LongList());
 
   /**
    * This round's writes, by shard of the index (radix partitioning). A write is only appended. A
@@ -123,6 +125,7 @@ public final class ObjectPartition<K, V> implements TablePartition {
 
   @Override
   public synchronized boolean commit() {
+marks.beforeCommit();
     if (table.lifetime() == Lifetime.ROUND && !keeping) {
       frozen.clear();
     }
@@ -160,8 +163,18 @@ public final class ObjectPartition<K, V> implements TablePartition {
   }
 
   @Override
-  public long bytes() {
+  public synchronized void mark(boolean undoable) {
+    marks.add(undoable);
+  }
+
+  @Override
+  public synchronized boolean revert(int age) {
+    keeping = false;
+    Arrays.fill(bins, null); Arrays.fill(limits, 0); combiner = WriteCombiner.of(table); return marks.revert(age);
+  }
+
+@Override public long bytes() {
     long pending = Arrays.stream(bins).mapToLong(bin -> bin == null ? 0 : bin.bytes()).sum();
-    return frozen.bytes() + pending;
+    return frozen.bytes() + pending + marks.bytes();
   }
 }

@@ -36,4 +36,22 @@ public interface TablePartition {
 
   /** See {@code RoundRunner.rewrite}. */
   Snapshot renew(int table, int partition, int position);
+
+
+  /**
+   * Marks the frozen version, which was just pinned or restored, as one to {@link #revert} to.
+   *
+   * @param undoable whether later commits are worth logging, so that it can return past them
+   */
+  default void mark(boolean undoable) {}
+
+  /**
+   * Between epochs: becomes what a restore of a marked version would give, if it can. If not, it is
+   * of no further use. Either way its marks are gone.
+   *
+   * @param age 0 for the latest mark, and 1 for the one before
+   */
+  default boolean revert(int age) {
+    return false;
+  }
 }

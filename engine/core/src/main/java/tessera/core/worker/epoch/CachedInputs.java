@@ -1,5 +1,6 @@
 package tessera.core.worker.epoch;
 
+import tessera.core.table.KeptTables;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +23,7 @@ import tessera.protocol.Fault;
 
 /**
  * What a worker keeps of a job from one epoch to the next: its code, the parts that it has written,
- * and the input that it has loaded. One epoch at a time has it; the next waits until the last one's
+ * the input that it has loaded, and its tables. One epoch at a time has it; the next waits until the last one's
  * tasks have ended.
  */
 public record CachedInputs(
@@ -31,7 +32,7 @@ public record CachedInputs(
     List<KernelInput> inputs,
     LocalFiles localFiles,
     WorkerParts parts,
-    WrittenParts written) {
+    WrittenParts written, KeptTables tables) {
   /** Keeps what the plan can use of what an earlier epoch cached. On a task. */
   static CachedInputs carriedInto(
       EpochPlan plan, long epoch, Optional<CachedInputs> earlier, Environment environment)
@@ -44,8 +45,9 @@ public record CachedInputs(
         && earlier.get().localFiles.failure().isEmpty()) {
       // No load is recorded yet, and this one goes on from whatever earlier ones left.
       CachedInputs kept = earlier.get();
+kept.tables.clear();
       return new CachedInputs(
-          kept.job, epoch, kept.inputs, kept.localFiles, kept.parts, kept.written);
+          kept.job, epoch, kept.inputs, kept.localFiles, kept.parts, kept.written, tablesOf(kept.job));
     }
     Declarations job =
         earlier.isPresent() ? earlier.get().job : Declarations.of(plan, environment.jobs());
@@ -62,7 +64,11 @@ public record CachedInputs(
         inputs,
         localFiles,
         new WorkerParts(saving, localFiles),
-        new WrittenParts());
+        new WrittenParts(), tablesOf(job)); }
+
+  /** A round of serving changes little, and clients wait for a restore. */
+  private static KeptTables tablesOf(Declarations job) {
+    return new KeptTables(/* undoable= */ !job.allServices().isEmpty());
   }
 
   boolean canBeKeptFor(EpochPlan plan) {
@@ -72,6 +78,7 @@ public record CachedInputs(
   /** Frees the inputs' memory and deletes their files, once no task can touch them. */
   public void release() {
     inputs.clear();
+tables.clear();
     parts.closeParser();
     localFiles.close();
   }

@@ -1,5 +1,7 @@
 package tessera.core.worker.epoch;
 
+import tessera.protocol.Wire;
+import tessera.core.table.KeptTables;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -67,6 +69,9 @@ public final class WorkerEpoch {
   private static final int TIMINGS_KEPT = 4;
   private static final int HOT_KEYS_REPORTED = 5;
   private static final int HOT_KEY_TICKS = 2 * Ticks.PER_SECOND;
+
+  /** A load needs room, so a batch job frees tables of more than this fraction of the heap first. */
+  private static final int KEPT_HEAP_FRACTION = 4;
 
   private final Environment environment;
   private final WorkerStore store;
@@ -173,9 +178,9 @@ public final class WorkerEpoch {
 
   private void receive(int sender, EpochMessage message, Payload payload) {
     switch (message) {
-      case EpochMessage.Begin _ -> {
+      case EpochMessage.Begin(_, long checkpoint) -> {
         barrierNode.passDown(message);
-        commands.add(_ -> begin());
+        commands.add(_ -> begin(checkpoint));
       }
       case EpochMessage.Command command -> {
         barrierNode.passDown(command);
@@ -209,9 +214,9 @@ public final class WorkerEpoch {
     }
   }
 
-  private void begin() throws IOException {
+  private void begin(long checkpoint) throws IOException {
     environment.files().preferHosts(StorageNeighbours.of(context.plan(), context.self()));
-    tables.takeOver();
+    tables.takeOver(checkpoint);
     byte[] outline = Outline.of(Objects.requireNonNull(tables.cached).job()).report();
     report(new Report(0, outline, 0, 0, context.self(), 0, 0), Outline::combine);
   }
@@ -301,13 +306,20 @@ public final class WorkerEpoch {
     private volatile @Nullable RoundRunner runner;
     private Optional<RowCollector> published = Optional.empty();
     private boolean inputsWereKept;
+private long startingCheckpoint;
     private ByteArrayOutputStream sentAhead = new ByteArrayOutputStream();
 
     /** Waits for the previous epoch to let go, and keeps what this one can use. */
-    void takeOver() throws IOException {
+    void takeOver(long checkpoint) throws IOException {
       Optional<CachedInputs> earlier = context.scope().await(inherited);
       cached = CachedInputs.carriedInto(context.plan(), epoch, earlier, environment);
-      parts = cached.parts().enter(context, reads);
+      startingCheckpoint = checkpoint;
+      kept().revertTo(checkpoint, partition -> placement.ownerOf(partition) == context.self());
+      long heapBytes = placement.machines().get(context.self()).heapBytes();
+      if (!inputs().isEmpty() && cached.job().allServices().isEmpty() && kept().bytes() > heapBytes / KEPT_HEAP_FRACTION) {
+        kept().clear();
+      }
+parts = cached.parts().enter(context, reads);
       inputsWereKept = earlier.filter(kept -> kept.canBeKeptFor(context.plan())).isPresent();
       var nodes = new KernelInput.Nodes(requests, context.plan().controller());
       inputs().forEach(input -> input.connect(nodes));
@@ -327,7 +339,7 @@ public final class WorkerEpoch {
         case RESTORE -> {
           // A large checkpoint takes several steps.
           RoundRunner filled = runner == null ? newRunner() : runner();
-          yield new RestoreStep(context, store, targetOf(filled), own);
+          yield new RestoreStep(context, store, targetOf(filled, Wire.decode(Boolean.class, command.common())), own);
         }
         case ROUND, QUIET_ROUND -> runner().round(command.common(), own);
         case SHARE -> runner().share(command.input(), command.common());
@@ -399,6 +411,7 @@ public final class WorkerEpoch {
       }
       snapshots.addAll(parts().snapshots());
       snapshots.addAll(runner().snapshot());
+kept().mark(save.checkpoint());
       // Tables that hold nothing from outside clients could be computed again.
       boolean replaceable = Objects.requireNonNull(cached).job().allServices().isEmpty();
       checkpoints.save(save, snapshots, replaceable);
@@ -422,8 +435,18 @@ public final class WorkerEpoch {
           inputs().stream().flatMap(input -> input.hotKeys().stream()));
     }
 
-    private static RestoreStep.Target targetOf(RoundRunner runner) {
-      return new RestoreStep.Target() {
+    private RestoreStep.Target targetOf(RoundRunner runner, boolean lastStep) { return new RestoreStep.Target() {
+        @Override
+        public boolean lacks(int table, int partition) {
+          return kept().lacks(table, partition);
+        }
+
+        @Override
+        public void stepDone() {
+          if (lastStep) {
+            kept().mark(startingCheckpoint);
+          }
+        }
         @Override
         public void restore(int table, int partition, InputStream segment) throws IOException {
           runner.restore(table, partition, segment);
@@ -449,7 +472,7 @@ public final class WorkerEpoch {
       published = job.published().map(_ -> new RowCollector(context, environment.disk()));
       var parts =
           new PartFactory(environment, held.written(), job.allOutputs(), placement.partitions());
-      runner = new RoundRunner(job, placement, context.self(), held.inputs(), parts, published);
+      runner = new RoundRunner(job, placement, context.self(), held.inputs(), parts, published, kept());
       return runner();
     }
 
@@ -471,7 +494,9 @@ public final class WorkerEpoch {
       return held == null ? List.of() : held.inputs();
     }
 
-    private WorkerParts.InEpoch parts() {
+    private KeptTables kept() { return Objects.requireNonNull(cached).tables(); }
+
+private WorkerParts.InEpoch parts() {
       return Objects.requireNonNull(parts, "no parts before the epoch has begun");
     }
 

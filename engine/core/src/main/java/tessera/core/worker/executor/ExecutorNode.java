@@ -127,7 +127,7 @@ public final class ExecutorNode implements ChildEndpoint.Role {
     if (current == null || envelope.job() != current.assign.job()) {
       return;
     }
-    if (envelope.body().orElse(null) instanceof EpochMessage.Begin(EpochPlan plan)) {
+    if (envelope.body().orElse(null) instanceof EpochMessage.Begin(EpochPlan plan, _)) {
       int self = plan.members().indexOf(current.assign.worker());
       // The plan is for an earlier process at this address, or from a deposed leader.
       if (self < 0

@@ -1,0 +1,82 @@
+package tessera.core.table;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.HashSet;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import tessera.core.table.partition.TablePartition;
+
+/**
+ * The partitions of a job's tables that a worker carries from one epoch to the next, so that it need
+ * not restore them. Each is marked whenever it equals a checkpoint. It is kept if it can return to the
+ * mark of the checkpoint that the next epoch starts from: always after a move, which ends an epoch at
+ * a saved barrier, and after a fault if it has logged its commits. Belongs to the task that runs
+ * steps.
+ */
+public final class KeptTables {
+  private record Key(int table, int partition) {}
+
+  private final boolean undoable;
+  private final Map<Key, TablePartition> partitions = new LinkedHashMap<>();
+  private final Set<Key> empty = new HashSet<>();
+
+  // The checkpoints of the two latest marks. One may be in flight, and the other is then recorded.
+  private long latest;
+  private long previous;
+
+  /**
+   * Holds nothing yet.
+   *
+   * @param undoable whether commits are logged, which pays if rounds change little of the tables
+   */
+  public KeptTables(boolean undoable) {
+    this.undoable = undoable;
+  }
+
+  /** An epoch begins from a checkpoint, or from none if its id is 0. Frees what is of no use. */
+  public void revertTo(long checkpoint, IntPredicate owned) {
+    if (checkpoint == 0 || (checkpoint != latest && checkpoint != previous)) {
+      clear();
+    }
+    int age = checkpoint == latest ? 0 : 1;
+    partitions.entrySet().removeIf(each -> !owned.test(each.getKey().partition) || !each.getValue().revert(age));
+    mark(checkpoint);
+  }
+
+  /** All partitions were just restored from a checkpoint, or pinned for it. */
+  public void mark(long checkpoint) {
+    previous = latest;
+    latest = checkpoint;
+    empty.clear();
+    partitions.values().forEach(each -> each.mark(undoable && checkpoint != 0));
+  }
+
+  /** Whether a partition was made in this epoch, and has yet to be restored. */
+  public boolean lacks(int table, int partition) {
+    return empty.contains(new Key(table, partition));
+  }
+
+  public long bytes() {
+    return partitions.values().stream().mapToLong(TablePartition::bytes).sum();
+  }
+
+  public void clear() {
+    partitions.clear();
+  }
+
+  /** The partition that was kept, if it fits; or else a new one. */
+  @SuppressWarnings("unchecked") // A table's partitions are of one class in every epoch.
+  <P extends TablePartition> P take(int table, int partition, Predicate<P> fits, Supplier<P> make) {
+    Key key = new Key(table, partition);
+    P held = (P) partitions.remove(key);
+    if (held == null || !fits.test(held)) {
+      held = make.get();
+      empty.add(key);
+    }
+    partitions.put(key, held);
+    return held;
+  }
+}
