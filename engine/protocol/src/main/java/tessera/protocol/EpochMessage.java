@@ -13,7 +13,7 @@ public sealed interface EpochMessage {
    */
   record Begin(EpochPlan plan, long checkpoint) implements EpochMessage {}
 
-/**
+  /**
    * Down the tree: the next step. Each subtree is sent only its own workers' parts.
    *
    * @param columns the width of the grid that its messages take

@@ -157,10 +157,21 @@ class JobProcessesTest {
       Machine member = cluster.workers().get(lastMember());
       (crash % 2 == 0 ? child(member, "lucky") : child(Role.DRIVER, "lucky"))
           .end(new ProcessExit(Cause.CRASHED, "crashed"));
+      long before = furthestRound(job);
       world.eventQueue().runFor(2 * SECOND);
+      // Now and then a process takes seconds to start. The last few events may be on their way.
+      await(() -> furthestRound(job) > before + 5);
     }
     assertThat(job.state()).isEqualTo(JobState.RUNNING);
     assertThat(kinds(job)).filteredOn("recovery"::equals).hasSize(8);
+  }
+
+  private static long furthestRound(Submission job) {
+    return job.events().stream()
+        .flatMap(event -> event.get("round").stream())
+        .mapToLong(Long::parseLong)
+        .max()
+        .orElse(0);
   }
 
   @Test

@@ -94,7 +94,7 @@ public final class RestorePlan {
     return left.isEmpty();
   }
 
-/** Returns the result of the whole restore, if that step was the last or has failed. */
+  /** Returns the result of the whole restore, if that step was the last or has failed. */
   public Optional<Result> stepDone(Result step) {
     result = result.plus(step);
     return result.isWhole() && !left.isEmpty() ? Optional.empty() : Optional.of(result);

@@ -108,7 +108,9 @@ public final class RestoreStep implements Step {
 
   @Override
   public byte[] finish(TaskThreads threads) {
-if (lost.isEmpty() && unavailable.isEmpty()) { tables.stepDone(); }
+    if (lost.isEmpty() && unavailable.isEmpty()) {
+      tables.stepDone();
+    }
     List<BadCopy> bad = reader.badCopies.stream().distinct().toList();
     return Wire.encode(Result.class, new Result(bad, List.copyOf(lost), List.copyOf(unavailable)));
   }

@@ -1,6 +1,5 @@
 package tessera.core.kernel;
 
-import tessera.core.table.KeptTables;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -28,6 +27,7 @@ import tessera.core.kernel.view.IllegalCall;
 import tessera.core.published.RowCollector;
 import tessera.core.step.Snapshot;
 import tessera.core.step.Step;
+import tessera.core.table.KeptTables;
 import tessera.core.table.KeyRanges;
 import tessera.core.table.OwnedTable;
 import tessera.core.table.OwnedTables;
@@ -73,7 +73,8 @@ public final class RoundRunner {
       int worker,
       List<KernelInput> loaded,
       PartFactory parts,
-      Optional<RowCollector> published, KeptTables kept) {
+      Optional<RowCollector> published,
+      KeptTables kept) {
     this.job = job;
     this.loaded = loaded;
     this.placement = placement;

@@ -28,9 +28,22 @@ public final class EncodedTable<K, V> extends OwnedTable<ObjectPartition<K, V>> 
   private final ObjectTable<K, V> declared;
   private final boolean placedByEncoding;
 
-  EncodedTable(ObjectTable<K, V> table, Partitioner partitioner, Placement placement, int worker, KeptTables kept) { long heapBytes = placement.machines().get(worker).heapBytes();
+  EncodedTable(
+      ObjectTable<K, V> table,
+      Partitioner partitioner,
+      Placement placement,
+      int worker,
+      KeptTables kept) {
+    long heapBytes = placement.machines().get(worker).heapBytes();
     long share = heapBytes / Math.max(1, placement.partitionsOf(worker).length);
-    super(table, partitioner, placement, worker, partition -> kept.take(table.index(), partition, _ -> true, () -> new ObjectPartition<>(table, share)));
+    super(
+        table,
+        partitioner,
+        placement,
+        worker,
+        partition ->
+            kept.take(
+                table.index(), partition, _ -> true, () -> new ObjectPartition<>(table, share)));
     declared = table;
     placedByEncoding =
         table.placement() instanceof KeyHash<K>(Codec<K> codec)

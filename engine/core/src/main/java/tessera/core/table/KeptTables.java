@@ -1,20 +1,20 @@
 package tessera.core.table;
 
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.HashSet;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import tessera.core.table.partition.TablePartition;
 
 /**
- * The partitions of a job's tables that a worker carries from one epoch to the next, so that it need
- * not restore them. Each is marked whenever it equals a checkpoint. It is kept if it can return to the
- * mark of the checkpoint that the next epoch starts from: always after a move, which ends an epoch at
- * a saved barrier, and after a fault if it has logged its commits. Belongs to the task that runs
- * steps.
+ * The partitions of a job's tables that a worker carries from one epoch to the next, so that it
+ * need not restore them. Each is marked whenever it equals a checkpoint. It is kept if it can
+ * return to the mark of the checkpoint that the next epoch starts from: always after a move, which
+ * ends an epoch at a saved barrier, and after a fault if it has logged its commits. Belongs to the
+ * task that runs steps.
  */
 public final class KeptTables {
   private record Key(int table, int partition) {}
@@ -42,7 +42,9 @@ public final class KeptTables {
       clear();
     }
     int age = checkpoint == latest ? 0 : 1;
-    partitions.entrySet().removeIf(each -> !owned.test(each.getKey().partition) || !each.getValue().revert(age));
+    partitions
+        .entrySet()
+        .removeIf(each -> !owned.test(each.getKey().partition) || !each.getValue().revert(age));
     mark(checkpoint);
   }
 

@@ -1,6 +1,5 @@
 package tessera.core.table;
 
-import tessera.core.table.dense.DenseKeys;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -12,6 +11,7 @@ import tessera.api.ObjectTable;
 import tessera.api.Partitioner;
 import tessera.api.Table;
 import tessera.api.VectorTable;
+import tessera.core.table.dense.DenseKeys;
 import tessera.core.table.dense.DensePartition;
 import tessera.core.table.log.HashedPartition;
 import tessera.core.table.partition.NumberPartition;
@@ -27,15 +27,22 @@ public final class OwnedTables {
   private final Function<Input<?>, KeyRanges> ranges;
   private final List<OwnedTable<?>> tables;
   private final SharedReads sharedReads;
-private final KeptTables kept;
+  private final KeptTables kept;
 
   /** Empty tables. */
-public OwnedTables( List<Table> declared, Placement placement, int worker, Function<Input<?>, KeyRanges> ranges) {
- this(declared, placement, worker, ranges, new KeptTables(/* undoable= */ false)); }
+  public OwnedTables(
+      List<Table> declared, Placement placement, int worker, Function<Input<?>, KeyRanges> ranges) {
+    this(declared, placement, worker, ranges, new KeptTables(/* undoable= */ false));
+  }
 
-/** Tables of the partitions that were kept, and of empty ones, which are kept from now on. */
-public OwnedTables( List<Table> declared, Placement placement, int worker, Function<Input<?>, KeyRanges> ranges, KeptTables kept) {
-this.kept = kept;
+  /** Tables of the partitions that were kept, and of empty ones, which are kept from now on. */
+  public OwnedTables(
+      List<Table> declared,
+      Placement placement,
+      int worker,
+      Function<Input<?>, KeyRanges> ranges,
+      KeptTables kept) {
+    this.kept = kept;
     this.placement = placement;
     this.worker = worker;
     this.ranges = ranges;
@@ -79,12 +86,19 @@ this.kept = kept;
         partition -> {
           if (table.keys() instanceof Keys.Dense(Input<?> input)) {
             DenseKeys keys = ranges.apply(input).keysOf(partition);
-            return kept.<DensePartition>take(table.index(), partition, held -> held.hasKeys(keys),
+            return kept.<DensePartition>take(
+                table.index(),
+                partition,
+                held -> held.hasKeys(keys),
                 () -> new DensePartition(table.name(), keys, merger, width, table.lifetime()));
           }
-          return kept.take(table.index(), partition, _ -> true, () -> new HashedPartition(merger, width, table.lifetime()));
+          return kept.take(
+              table.index(),
+              partition,
+              _ -> true,
+              () -> new HashedPartition(merger, width, table.lifetime()));
         };
-return new NumberTable(
+    return new NumberTable(
         table, merger, width, partitionerOf(table.keys()), placement, worker, make);
   }
 

@@ -1,6 +1,5 @@
 package tessera.core.kernel;
 
-import tessera.core.table.KeptTables;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -33,6 +32,7 @@ import tessera.core.step.Step;
 import tessera.core.step.Steps;
 import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
+import tessera.core.table.KeptTables;
 import tessera.core.table.KeyRanges;
 import tessera.core.table.ListedKeys;
 import tessera.core.table.OwnedTables;
@@ -111,7 +111,8 @@ final class FakeWorkers {
                   written,
                   outputs,
                   PARTITIONS),
-              Optional.empty(), new KeptTables(/* undoable= */ false)));
+              Optional.empty(),
+              new KeptTables(/* undoable= */ false)));
     }
   }
 

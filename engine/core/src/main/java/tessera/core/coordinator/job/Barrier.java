@@ -76,7 +76,8 @@ final class Barrier {
   }
 
   /** Calls back once every worker has left earlier epochs and is in this one. */
-  void begin(long checkpoint, Consumer<Report> done) { issue(_ -> new EpochMessage.Begin(plan, checkpoint), done);
+  void begin(long checkpoint, Consumer<Report> done) {
+    issue(_ -> new EpochMessage.Begin(plan, checkpoint), done);
   }
 
   /** Runs one step. */

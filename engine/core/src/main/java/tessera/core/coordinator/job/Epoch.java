@@ -277,7 +277,9 @@ final class Epoch {
     stepPlace = "restoring";
     restoring = true;
     Map<Integer, byte[]> own = steps.nextCommands();
-run( new DriverMessage.Step(stepPlace, kind, 0, Wire.encode(Boolean.class, steps.isAllOrdered()), own),
+    run(
+        new DriverMessage.Step(
+            stepPlace, kind, 0, Wire.encode(Boolean.class, steps.isAllOrdered()), own),
         report -> {
           Optional<RestorePlan.Result> result =
               steps.stepDone(Wire.decode(RestorePlan.Result.class, report.report()));

@@ -45,8 +45,8 @@ public final class DensePartition implements NumberPartition {
   private boolean allTouched;
   private boolean keeping;
 
-/** How many marks there have been since the last commit. It cannot return past one. */
-private int marks;
+  /** How many marks there have been since the last commit. It cannot return past one. */
+  private int marks;
 
   /** What the last commit changed; in a table of one round, all that may not be the identity. */
   private long[] changed;
@@ -330,7 +330,7 @@ private int marks;
 
   @Override
   public synchronized boolean commit() {
-marks = 0;
+    marks = 0;
     if (allTouched && touched.length > 0) {
       Arrays.fill(touched, -1);
       touched[touched.length - 1] = -1L >>> -frozen.length;
@@ -445,7 +445,8 @@ marks = 0;
     return ownKeys.equals(keys);
   }
 
-@Override public long bytes() {
+  @Override
+  public long bytes() {
     return 2L * Long.BYTES * frozen.length + chain.bytes();
   }
 

@@ -32,7 +32,7 @@ public final class HashedPartition implements NumberPartition {
    */
   private final LongList changed = new LongList();
 
-private final Marks marks = new Marks(frozen, chain, changed);
+  private final Marks marks = new Marks(frozen, chain, changed);
 
   /** A key and its value, on their way into the log. */
   private final byte[] entry;
@@ -165,7 +165,7 @@ private final Marks marks = new Marks(frozen, chain, changed);
 
   @Override
   public synchronized boolean commit() {
-marks.beforeCommit();
+    marks.beforeCommit();
     changed.clear();
     if (lifetime == Lifetime.ROUND && !keeping) {
       frozen.clear();
@@ -252,10 +252,15 @@ marks.beforeCommit();
   @Override
   public synchronized boolean revert(int age) {
     keeping = false;
-    updates.endRound(); removals.endRound(); boolean reverted = marks.revert(age); chain.restart(); return reverted;
+    updates.endRound();
+    removals.endRound();
+    boolean reverted = marks.revert(age);
+    chain.restart();
+    return reverted;
   }
 
-@Override public long bytes() {
+  @Override
+  public long bytes() {
     return frozen.bytes() + updates.bytes() + removals.bytes() + changed.bytes() + marks.bytes();
   }
 }

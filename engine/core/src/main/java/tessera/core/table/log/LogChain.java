@@ -55,7 +55,7 @@ final class LogChain {
     savedBytes = earlier.savedBytes;
   }
 
-/** Where the tail should get to, for the chain to be short enough. */
+  /** Where the tail should get to, for the chain to be short enough. */
   long wantedTail() {
     int excess = ranges.size() - WANTED_SEGMENTS;
     return excess > 0 ? ranges.get(excess - 1).to() : 0;

@@ -1,8 +1,8 @@
 package tessera.core.table.log;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Partitioner;
 import tessera.core.table.primitive.LongList;
 import tessera.core.table.primitive.LongMap;
@@ -119,7 +119,7 @@ final class LogMap {
     } else if (undo != null) {
       undo.replacing(this, found);
     }
-if (found != LogIndex.ABSENT && found >= seal) {
+    if (found != LogIndex.ABSENT && found >= seal) {
       byte[] slab = log.slab(found);
       int at = Log.offset(found);
       if (LogRecord.valueLength(slab, at) == valueLength) {
@@ -146,8 +146,10 @@ if (found != LogIndex.ABSENT && found >= seal) {
     if (found == LogIndex.ABSENT) {
       return;
     }
-    if (undo != null) { undo.replacing(this, found); }
-index.remove(hash(key, keyAt, keyLength), found);
+    if (undo != null) {
+      undo.replacing(this, found);
+    }
+    index.remove(hash(key, keyAt, keyLength), found);
     size--;
     retire(found);
     if (seal >= 0) {
@@ -187,7 +189,9 @@ index.remove(hash(key, keyAt, keyLength), found);
   }
 
   void clear() {
-if (undo != null) { undo.clearing(this); }
+    if (undo != null) {
+      undo.clearing(this);
+    }
     if (log.recordBytes() > 0) {
       log.clear();
       index.clear();

@@ -63,6 +63,9 @@ final class Marks {
   }
 
   long bytes() {
-    return marks.stream().flatMap(mark -> mark.undo.stream()).mapToLong(undo -> undo.log.bytes()).sum();
+    return marks.stream()
+        .flatMap(mark -> mark.undo.stream())
+        .mapToLong(undo -> undo.log.bytes())
+        .sum();
   }
 }

@@ -1,6 +1,5 @@
 package tessera.core.table.log;
 
-import tessera.core.table.primitive.LongList;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -11,6 +10,7 @@ import tessera.api.Lifetime;
 import tessera.api.ObjectTable;
 import tessera.core.step.Snapshot;
 import tessera.core.table.partition.TablePartition;
+import tessera.core.table.primitive.LongList;
 
 /** A partition of any keys and values. They stay encoded, except while two values merge. */
 public final class ObjectPartition<K, V> implements TablePartition {
@@ -25,7 +25,7 @@ public final class ObjectPartition<K, V> implements TablePartition {
   private final ObjectTable<K, V> table;
   private final LogMap frozen = new LogMap();
   private final LogChain chain = new LogChain(frozen);
-private final Marks marks = new Marks(frozen, chain, new LongList());
+  private final Marks marks = new Marks(frozen, chain, new LongList());
 
   /**
    * This round's writes, by shard of the index (radix partitioning). A write is only appended. A
@@ -125,7 +125,7 @@ private final Marks marks = new Marks(frozen, chain, new LongList());
 
   @Override
   public synchronized boolean commit() {
-marks.beforeCommit();
+    marks.beforeCommit();
     if (table.lifetime() == Lifetime.ROUND && !keeping) {
       frozen.clear();
     }
@@ -170,10 +170,14 @@ marks.beforeCommit();
   @Override
   public synchronized boolean revert(int age) {
     keeping = false;
-    Arrays.fill(bins, null); Arrays.fill(limits, 0); combiner = WriteCombiner.of(table); return marks.revert(age);
+    Arrays.fill(bins, null);
+    Arrays.fill(limits, 0);
+    combiner = WriteCombiner.of(table);
+    return marks.revert(age);
   }
 
-@Override public long bytes() {
+  @Override
+  public long bytes() {
     long pending = Arrays.stream(bins).mapToLong(bin -> bin == null ? 0 : bin.bytes()).sum();
     return frozen.bytes() + pending + marks.bytes();
   }

@@ -62,7 +62,14 @@ final class UndoLog {
         map.remove(slab, keyAt, keyLength);
       } else {
         long found = map.find(slab, keyAt, keyLength);
-        map.put(found, slab, keyAt, keyLength, slab, keyAt + keyLength, LogRecord.valueLength(slab, at));
+        map.put(
+            found,
+            slab,
+            keyAt,
+            keyLength,
+            slab,
+            keyAt + keyLength,
+            LogRecord.valueLength(slab, at));
       }
     }
     return !givenUp;
@@ -76,7 +83,8 @@ final class UndoLog {
     if (whole || givenUp) {
       return false;
     }
-    if (records.recordBytes() + size > Math.max(LEAST_LIMIT_BYTES, map.log().recordBytes() / MAP_FRACTION)) {
+    if (records.recordBytes() + size
+        > Math.max(LEAST_LIMIT_BYTES, map.log().recordBytes() / MAP_FRACTION)) {
       givenUp = true;
       records = new Log();
       addresses = new LongList();

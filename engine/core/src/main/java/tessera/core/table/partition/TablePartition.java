@@ -37,7 +37,6 @@ public interface TablePartition {
   /** See {@code RoundRunner.rewrite}. */
   Snapshot renew(int table, int partition, int position);
 
-
   /**
    * Marks the frozen version, which was just pinned or restored, as one to {@link #revert} to.
    *

@@ -1,6 +1,5 @@
 package tessera.core.worker.epoch;
 
-import tessera.core.table.KeptTables;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,13 +17,14 @@ import tessera.core.saved.WorkerParts;
 import tessera.core.spi.Environment;
 import tessera.core.spi.FileStore;
 import tessera.core.store.DatasetDirectory;
+import tessera.core.table.KeptTables;
 import tessera.protocol.EpochPlan;
 import tessera.protocol.Fault;
 
 /**
  * What a worker keeps of a job from one epoch to the next: its code, the parts that it has written,
- * the input that it has loaded, and its tables. One epoch at a time has it; the next waits until the last one's
- * tasks have ended.
+ * the input that it has loaded, and its tables. One epoch at a time has it; the next waits until
+ * the last one's tasks have ended.
  */
 public record CachedInputs(
     Declarations job,
@@ -32,7 +32,8 @@ public record CachedInputs(
     List<KernelInput> inputs,
     LocalFiles localFiles,
     WorkerParts parts,
-    WrittenParts written, KeptTables tables) {
+    WrittenParts written,
+    KeptTables tables) {
   /** Keeps what the plan can use of what an earlier epoch cached. On a task. */
   static CachedInputs carriedInto(
       EpochPlan plan, long epoch, Optional<CachedInputs> earlier, Environment environment)
@@ -45,9 +46,15 @@ public record CachedInputs(
         && earlier.get().localFiles.failure().isEmpty()) {
       // No load is recorded yet, and this one goes on from whatever earlier ones left.
       CachedInputs kept = earlier.get();
-kept.tables.clear();
+      kept.tables.clear();
       return new CachedInputs(
-          kept.job, epoch, kept.inputs, kept.localFiles, kept.parts, kept.written, tablesOf(kept.job));
+          kept.job,
+          epoch,
+          kept.inputs,
+          kept.localFiles,
+          kept.parts,
+          kept.written,
+          tablesOf(kept.job));
     }
     Declarations job =
         earlier.isPresent() ? earlier.get().job : Declarations.of(plan, environment.jobs());
@@ -64,7 +71,9 @@ kept.tables.clear();
         inputs,
         localFiles,
         new WorkerParts(saving, localFiles),
-        new WrittenParts(), tablesOf(job)); }
+        new WrittenParts(),
+        tablesOf(job));
+  }
 
   /** A round of serving changes little, and clients wait for a restore. */
   private static KeptTables tablesOf(Declarations job) {
@@ -78,7 +87,7 @@ kept.tables.clear();
   /** Frees the inputs' memory and deletes their files, once no task can touch them. */
   public void release() {
     inputs.clear();
-tables.clear();
+    tables.clear();
     parts.closeParser();
     localFiles.close();
   }

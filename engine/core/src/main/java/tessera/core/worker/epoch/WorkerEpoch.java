@@ -1,7 +1,5 @@
 package tessera.core.worker.epoch;
 
-import tessera.protocol.Wire;
-import tessera.core.table.KeptTables;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -45,6 +43,7 @@ import tessera.core.step.Snapshot;
 import tessera.core.step.Step;
 import tessera.core.store.Manifest;
 import tessera.core.store.WorkerStore;
+import tessera.core.table.KeptTables;
 import tessera.core.table.KeyRanges;
 import tessera.core.task.Scope;
 import tessera.core.task.TaskQueue;
@@ -58,6 +57,7 @@ import tessera.protocol.HotKey;
 import tessera.protocol.Message;
 import tessera.protocol.Payload;
 import tessera.protocol.Placement;
+import tessera.protocol.Wire;
 import tessera.protocol.spi.Network.Connection;
 import tessera.protocol.spi.Scheduler;
 
@@ -70,7 +70,9 @@ public final class WorkerEpoch {
   private static final int HOT_KEYS_REPORTED = 5;
   private static final int HOT_KEY_TICKS = 2 * Ticks.PER_SECOND;
 
-  /** A load needs room, so a batch job frees tables of more than this fraction of the heap first. */
+  /**
+   * A load needs room, so a batch job frees tables of more than this fraction of the heap first.
+   */
   private static final int KEPT_HEAP_FRACTION = 4;
 
   private final Environment environment;
@@ -306,7 +308,7 @@ public final class WorkerEpoch {
     private volatile @Nullable RoundRunner runner;
     private Optional<RowCollector> published = Optional.empty();
     private boolean inputsWereKept;
-private long startingCheckpoint;
+    private long startingCheckpoint;
     private ByteArrayOutputStream sentAhead = new ByteArrayOutputStream();
 
     /** Waits for the previous epoch to let go, and keeps what this one can use. */
@@ -316,10 +318,12 @@ private long startingCheckpoint;
       startingCheckpoint = checkpoint;
       kept().revertTo(checkpoint, partition -> placement.ownerOf(partition) == context.self());
       long heapBytes = placement.machines().get(context.self()).heapBytes();
-      if (!inputs().isEmpty() && cached.job().allServices().isEmpty() && kept().bytes() > heapBytes / KEPT_HEAP_FRACTION) {
+      if (!inputs().isEmpty()
+          && cached.job().allServices().isEmpty()
+          && kept().bytes() > heapBytes / KEPT_HEAP_FRACTION) {
         kept().clear();
       }
-parts = cached.parts().enter(context, reads);
+      parts = cached.parts().enter(context, reads);
       inputsWereKept = earlier.filter(kept -> kept.canBeKeptFor(context.plan())).isPresent();
       var nodes = new KernelInput.Nodes(requests, context.plan().controller());
       inputs().forEach(input -> input.connect(nodes));
@@ -339,7 +343,8 @@ parts = cached.parts().enter(context, reads);
         case RESTORE -> {
           // A large checkpoint takes several steps.
           RoundRunner filled = runner == null ? newRunner() : runner();
-          yield new RestoreStep(context, store, targetOf(filled, Wire.decode(Boolean.class, command.common())), own);
+          yield new RestoreStep(
+              context, store, targetOf(filled, Wire.decode(Boolean.class, command.common())), own);
         }
         case ROUND, QUIET_ROUND -> runner().round(command.common(), own);
         case SHARE -> runner().share(command.input(), command.common());
@@ -411,7 +416,7 @@ parts = cached.parts().enter(context, reads);
       }
       snapshots.addAll(parts().snapshots());
       snapshots.addAll(runner().snapshot());
-kept().mark(save.checkpoint());
+      kept().mark(save.checkpoint());
       // Tables that hold nothing from outside clients could be computed again.
       boolean replaceable = Objects.requireNonNull(cached).job().allServices().isEmpty();
       checkpoints.save(save, snapshots, replaceable);
@@ -435,7 +440,8 @@ kept().mark(save.checkpoint());
           inputs().stream().flatMap(input -> input.hotKeys().stream()));
     }
 
-    private RestoreStep.Target targetOf(RoundRunner runner, boolean lastStep) { return new RestoreStep.Target() {
+    private RestoreStep.Target targetOf(RoundRunner runner, boolean lastStep) {
+      return new RestoreStep.Target() {
         @Override
         public boolean lacks(int table, int partition) {
           return kept().lacks(table, partition);
@@ -447,6 +453,7 @@ kept().mark(save.checkpoint());
             kept().mark(startingCheckpoint);
           }
         }
+
         @Override
         public void restore(int table, int partition, InputStream segment) throws IOException {
           runner.restore(table, partition, segment);
@@ -472,7 +479,8 @@ kept().mark(save.checkpoint());
       published = job.published().map(_ -> new RowCollector(context, environment.disk()));
       var parts =
           new PartFactory(environment, held.written(), job.allOutputs(), placement.partitions());
-      runner = new RoundRunner(job, placement, context.self(), held.inputs(), parts, published, kept());
+      runner =
+          new RoundRunner(job, placement, context.self(), held.inputs(), parts, published, kept());
       return runner();
     }
 
@@ -494,9 +502,11 @@ kept().mark(save.checkpoint());
       return held == null ? List.of() : held.inputs();
     }
 
-    private KeptTables kept() { return Objects.requireNonNull(cached).tables(); }
+    private KeptTables kept() {
+      return Objects.requireNonNull(cached).tables();
+    }
 
-private WorkerParts.InEpoch parts() {
+    private WorkerParts.InEpoch parts() {
       return Objects.requireNonNull(parts, "no parts before the epoch has begun");
     }
 
