@@ -70,7 +70,7 @@ class PageRankTest {
     JobResult result = tester.run(PageRank::new, "--input", "links", "--tolerance", "1e-8");
 
     int rounds = result.rounds();
-    assertClose(result, plainLoop(0.85, rounds), 1e-12);
+    assertClose(result, plainLoop(0.85, rounds), 1e-8 / 10);
     assertThat(changeIn(rounds - 1)).isLessThan(1e-8);
     assertThat(changeIn(rounds - 2)).isGreaterThanOrEqualTo(1e-8);
   }

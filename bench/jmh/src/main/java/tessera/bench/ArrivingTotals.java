@@ -76,7 +76,9 @@ public class ArrivingTotals {
   @Benchmark
   public void mergedBlockByBlock() {
     for (int route = 0; route < routes.size(); route++) {
-      deferred.get(partitionOf(route)).add(routes.get(route), null, message, 0, length);
+      deferred
+          .get(partitionOf(route))
+          .add(routes.get(route), BitPacking::decoder, message, 0, length);
     }
     for (int partition = 0; partition < PARTITIONS; partition++) {
       deferred.get(partition).mergeInto(tables[partition], BlockSizes.DEFAULT.blockVertices(), sum);

@@ -150,6 +150,26 @@ public record Graph(int index, String name, GraphInput input, Reservation reserv
     void sendAlong(LongTable table, Scope scope, ToLongFunction<Vertex> value);
 
     /**
+     * As {@link #sendAlong(DoubleTable, ToDoubleFunction)}, and with the same bits, for an
+     * iteration that converges. When consecutive rounds call it, only the change in each value
+     * travels between machines, which takes far fewer bytes. Along weighted edges, values travel
+     * whole.
+     *
+     * <p>The table must be an exact sum that lasts for a round. In a round that calls this, the
+     * kernel of every partition must call it once, with the same scope, and nothing else may write
+     * to the table or keep it. A job is failed before a breach of that can change its result.
+     *
+     * @param value the whole value, and not its change. Multiples of a power of two take fewer bits
+     */
+    default void sendChanges(DoubleTable table, ToDoubleFunction<Vertex> value) {
+      sendChanges(table, Scope.ALL_VERTICES, value, _ -> {});
+    }
+
+    /** The same, among only some of the vertices. {@code sent} is told of the whole values. */
+    void sendChanges(
+        DoubleTable table, Scope scope, ToDoubleFunction<Vertex> value, DoubleConsumer sent);
+
+    /**
      * Visits the edges of one of this partition's vertices. Needs {@link GraphInput.Use#FOLLOW}.
      */
     void forEachEdge(long vertex, EdgeVisitor visitor);

@@ -26,7 +26,8 @@ import tessera.graph.VertexIds;
  * without links can therefore be left out (Lee, Golub and Zenios, 2003).
  */
 public final class PageRank implements Job {
-  private record Round(Ranks ranks, Graph.Scope scope) {}
+  /** The ranks with which it begins, those of the round before, and its {@link Rounding}. */
+  private record Round(Ranks ranks, Ranks before, Graph.Scope scope, double step) {}
 
   @Override
   public Program declare(Tables tables, Options options) {
@@ -59,14 +60,16 @@ public final class PageRank implements Job {
             (partition, round) -> {
               ToDoubleFunction<Graph.Vertex> teleport = Seeds.teleportWeights(seeds, partition);
               Graph.View own = partition.of(links);
-              own.sendAlong(
+              own.sendChanges(
                   received,
                   round.scope,
                   page -> {
-                    double rank = round.ranks.of(teleport.applyAsDouble(page), page.get(received));
-                    stop.observe(partition, page, rank);
+                    double weight = teleport.applyAsDouble(page);
+                    double total = page.get(received);
+                    double rank = round.ranks.of(weight, total);
+                    stop.observe(partition, page, total, rank, round.before, weight);
                     double outWeight = page.outWeight();
-                    return outWeight > 0 ? rank / outWeight : 0;
+                    return outWeight > 0 ? Rounding.apply(rank / outWeight, round.step) : 0;
                   },
                   sent -> partition.update(passedOn, sent));
             });
@@ -92,9 +95,15 @@ public final class PageRank implements Job {
       Ranks ranks =
           earlier.flatMap(each -> each.load(controller)).orElse(new Ranks(1.0 / pages, 0));
       controller.expectRounds(stop.expectedRounds());
-      for (long done = 0; !stop.isMet(controller, done); done++) {
-        controller.round(spread, new Round(ranks, stop.scopeAfter(done)));
-        double dangling = Math.max(0, 1 - controller.get(passedOn));
+      // Along weighted links values travel whole, so rounding them would gain nothing.
+      Rounding rounding = stop.rounding(!weighted, damping, links.edgeCount(controller));
+      Ranks before = new Ranks(0, 0);
+      for (long done = 0; !stop.isMet(controller, done, rounding); done++) {
+        double step = rounding.nextStep();
+        controller.round(spread, new Round(ranks, before, stop.scopeAfter(done), step));
+        before = ranks;
+        // What rounding up has added is taken back, or the ranks would not add up to 1.
+        double dangling = Math.max(step > 0 ? -1 : 0, 1 - controller.get(passedOn));
         ranks = new Ranks((1 - damping + damping * dangling) / pages, damping);
       }
       controller.pass(write, ranks);

@@ -16,7 +16,7 @@ import tessera.graph.Graph;
  * after the ranks change by less than that in total.
  */
 final class StoppingRule {
-  /** Compares each rank with that of the round before. */
+  /** Compares each rank with that of the round before, by what the page had received then. */
   private record Change(DoubleTable previous, DoubleAggregate total) {}
 
   private final double tolerance;
@@ -37,7 +37,8 @@ final class StoppingRule {
     maxRounds =
         options.integer("--iterations", minIterations, 1_000_000, tolerance == 0 ? 30 : 1000);
     if (tolerance > 0) {
-      var previous = tables.doubles("previous", links.vertices(), Merge.sum(), Lifetime.ROUND);
+      var previous =
+          tables.doubles("previous", links.vertices(), Merge.exactSum(1), Lifetime.ROUND);
       change = new Change(previous, tables.doubleAggregate("change", Merge.exactSum(2)));
     }
   }
@@ -47,18 +48,34 @@ final class StoppingRule {
     return change == null ? maxRounds : 0;
   }
 
-  /** Notes the rank with which a page begins a round. */
-  void observe(Partition partition, Graph.Vertex page, double rank) {
+  /** The rounding that the tolerance allows, if any is wanted. */
+  Rounding rounding(boolean wanted, double damping, long links) {
+    return new Rounding(wanted ? tolerance : 0, damping, maxRounds, links);
+  }
+
+  /** Notes what a page has received, and the rank with which it therefore begins a round. */
+  void observe(
+      Partition partition,
+      Graph.Vertex page,
+      double received,
+      double rank,
+      Ranks before,
+      double teleportWeight) {
     if (change != null) {
-      partition.update(change.total, Math.abs(rank - page.get(change.previous)));
-      page.update(change.previous, rank);
+      double earlier = before.of(teleportWeight, page.get(change.previous));
+      partition.update(change.total, Math.abs(rank - earlier));
+      page.update(change.previous, received);
     }
   }
 
-  /** Warns if the rounds have run out before the tolerance was reached. */
-  boolean isMet(Controller controller, long roundsDone) {
-    boolean converged =
-        change != null && roundsDone > 0 && controller.get(change.total) < tolerance;
+  /** Called once before each round. Warns if they have run out before the tolerance was reached. */
+  boolean isMet(Controller controller, long roundsDone, Rounding rounding) {
+    boolean converged = false;
+    if (change != null && roundsDone > 0) {
+      double total = controller.get(change.total);
+      rounding.measured(total);
+      converged = total < tolerance && (rounding.isFine() || roundsDone == maxRounds);
+    }
     if (change != null && !converged && roundsDone == maxRounds) {
       // A round measures what the one before it changed.
       String last =

@@ -52,6 +52,12 @@ public final class BitPacking {
     return at;
   }
 
+  /** For what was packed at this position. */
+  public static Decoder decoder(byte[] bytes, int start) {
+    int[] position = {start};
+    return (values, count) -> position[0] = unpack(bytes, position[0], values, count);
+  }
+
   private static int packEight(long[] values, int from, byte[] bytes, int start) {
     long union = 0;
     for (int i = 0; i < 8; i++) {

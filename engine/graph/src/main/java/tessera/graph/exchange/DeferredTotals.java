@@ -2,7 +2,7 @@ package tessera.graph.exchange;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.BiFunction;
 import tessera.core.input.LocalFile;
 import tessera.graph.layout.EdgeMerger;
 import tessera.graph.layout.KeyBlock;
@@ -24,20 +24,16 @@ public final class DeferredTotals {
   /** What is left of one message, whose values are for ascending vertices. */
   private static final class Message {
     final LocalFile.Block<int[]> route;
-    final char @Nullable [] history;
-    final byte[] chunk;
-    int position;
+    final Decoder values;
     int nextKey;
     int[] vertices = NO_BUFFER;
 
     /** Kept here, so that passing over a message reads nothing else. */
     int nextVertex;
 
-    Message(LocalFile.Block<int[]> route, char @Nullable [] history, byte[] chunk, int position) {
-      this.history = history;
+    Message(LocalFile.Block<int[]> route, Decoder values) {
       this.route = route;
-      this.chunk = chunk;
-      this.position = position;
+      this.values = values;
     }
 
     void readVertices() {
@@ -54,10 +50,7 @@ public final class DeferredTotals {
       }
       nextVertex = end < route.length() ? vertices[end] : Integer.MAX_VALUE;
       int count = Math.min(end, route.length()) - first;
-      position = BitPacking.unpack(chunk, position, scratch, count);
-      if (history != null) {
-        Differences.decode(scratch, count, history, first);
-      }
+      values.next(scratch, count);
       nextKey += count;
       merger.mergeAll(scratch, 0, count, vertices, first, totals);
     }
@@ -74,13 +67,10 @@ public final class DeferredTotals {
   private int bytesInLastChunk;
   private volatile long bytes;
 
-  /**
-   * Keeps a copy of a message's packed values, which are differences if there is a history. Returns
-   * how many are held.
-   */
+  /** Keeps a copy of a message's packed values. Returns how many are held. */
   public synchronized int add(
       LocalFile.Block<int[]> vertices,
-      char @Nullable [] history,
+      BiFunction<byte[], Integer, Decoder> coding,
       byte[] packed,
       int start,
       int length) {
@@ -94,7 +84,7 @@ public final class DeferredTotals {
     }
     byte[] chunk = chunks.get(chunksUsed - 1);
     System.arraycopy(packed, start, chunk, bytesInLastChunk, length);
-    messages.add(new Message(vertices, history, chunk, bytesInLastChunk));
+    messages.add(new Message(vertices, coding.apply(chunk, bytesInLastChunk)));
     bytesInLastChunk += length;
     held += vertices.length();
     return held;

@@ -8,9 +8,10 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 import tessera.core.table.NumberTable;
 import tessera.core.table.dense.DensePartition;
-import tessera.core.table.primitive.Merger;
 import tessera.graph.layout.BlockSizes;
 import tessera.graph.layout.EdgeMerger;
 import tessera.graph.layout.EdgePartition;
@@ -21,6 +22,9 @@ import tessera.graph.layout.RoutingTable;
 
 /** Merges the values that reach a worker along edges into one table's pending version. */
 public final class Inbound {
+  /** By their numbers in messages. */
+  static final List<Content> CONTENTS = List.of(Content.values());
+
   /** A partition with no more blocks of vertices than this stays in the cache. */
   private static final int CACHED_BLOCKS = 4;
 
@@ -33,23 +37,38 @@ public final class Inbound {
   /** For merging one message. */
   private record Buffers(long[] values, ReadBuffers read) {}
 
-  /** The messages that one scatter sends along one route, one in each round. */
-  private record Stream(long route, int scatter) {}
+  /**
+   * Counts the routes on which a partition is sent something in a round, and its own kernel. A
+   * route carries one message a round, and changes only if it carried the last round's values. So
+   * if as many bring changes as were counted then, no sender has dropped out.
+   */
+  private static final class Arrivals {
+    @Nullable Content content;
+    int count;
+    int lastCount;
+  }
 
   private final LocalGraph graph;
   private final NumberTable table;
   private final BlockSizes sizes;
   private final EdgeMerger merger;
+  private final boolean addsChanges;
 
   /** By partition. */
   private final Map<Integer, DeferredTotals> deferred = new ConcurrentSkipListMap<>();
 
-  private final Map<Stream, char[]> histories = new ConcurrentHashMap<>();
+  private final Map<Integer, Arrivals> arrivals = new ConcurrentHashMap<>();
 
   /** Those that no thread is using. */
   private final Queue<Buffers> spare = new ArrayDeque<>();
 
-  public Inbound(LocalGraph graph, NumberTable table, BlockSizes sizes) {
+  /**
+   * For one table in one epoch.
+   *
+   * @param addsChanges the same on all workers. If false, whole values travel even in a series
+   */
+  public Inbound(LocalGraph graph, NumberTable table, BlockSizes sizes, boolean addsChanges) {
+    this.addsChanges = addsChanges;
     this.sizes = sizes;
     this.graph = graph;
     this.table = table;
@@ -63,14 +82,12 @@ public final class Inbound {
   public void receive(ByteBuffer message) {
     EdgePartition partition = graph.partition(message.getInt());
     long route = message.getLong();
-    int scatter = message.getInt();
+    count(partition.partition(), CONTENTS.get(message.get()));
+    BiFunction<byte[], Integer, Decoder> coding =
+        message.get() == 0 ? BitPacking::decoder : ExpGolomb::decoder;
     List<RoutingTable.Entry> entries = partition.routing().entriesOf(route);
     int count = Objects.checkIndex(message.getChar(), KeyBlock.MAX_KEYS + 1);
     int start = message.arrayOffset() + message.position();
-    char[] history =
-        scatter == Outbound.PLAIN
-            ? null
-            : histories.computeIfAbsent(new Stream(route, scatter), _ -> new char[count]);
     int vertices = partition.vertices().count();
     if (count > 1
         && entries.getFirst().sparse()
@@ -80,7 +97,7 @@ public final class Inbound {
               .computeIfAbsent(partition.partition(), _ -> new DeferredTotals())
               .add(
                   entries.getFirst().vertices(),
-                  history,
+                  coding,
                   message.array(),
                   start,
                   message.remaining());
@@ -90,15 +107,12 @@ public final class Inbound {
       return;
     }
     Buffers buffers = borrow();
-    BitPacking.unpack(message.array(), start, buffers.values, count);
-    if (history != null) {
-      Differences.decode(buffers.values, count, history, 0);
-    }
+    coding.apply(message.array(), start).next(buffers.values, count);
     merge(partition.partition(), entries, buffers.values, 0, count, buffers.read);
     giveBack(buffers);
   }
 
-  /** Merges what has been deferred for a partition. */
+  /** Merges what has been deferred for a partition, and turns changes into totals. */
   public void finish(int partition) {
     DeferredTotals totals = deferred.get(partition);
     if (totals != null && !totals.isEmpty()) {
@@ -108,6 +122,12 @@ public final class Inbound {
         totals.mergeInto(dense.pendingForAll(), vertices, merger);
       }
     }
+    if (takeContent(partition) == Content.CHANGES && addsChanges) {
+      DensePartition dense = table.dense(partition);
+      synchronized (dense) {
+        addAll(dense.frozen(), dense.pendingForAll());
+      }
+    }
   }
 
   /** Callable from any thread. */
@@ -115,8 +135,52 @@ public final class Inbound {
     return deferred.values().stream().mapToLong(DeferredTotals::bytes).sum();
   }
 
-  boolean takesSums() {
-    return merger.merger().kind() == Merger.Kind.ADD;
+  boolean addsChanges() {
+    return addsChanges;
+  }
+
+  /** Notes one arrival at a partition. */
+  void count(int partition, Content content) {
+    Arrivals seen = arrivals.computeIfAbsent(partition, _ -> new Arrivals());
+    synchronized (seen) {
+      if (seen.content != null && seen.content != content) {
+        throw misuse();
+      }
+      seen.content = content;
+      seen.count++;
+    }
+  }
+
+  /** For a round whose result would depend on whether changes or whole values travel. */
+  public IllegalStateException misuse() {
+    return new IllegalStateException(
+        ("in a round that calls sendChanges on \"%s\", the kernel of every partition must call it"
+                + " once, with the same scope, and nothing else may write to that table or keep it;"
+                + " otherwise use sendAlong")
+            .formatted(table.name()));
+  }
+
+  /** Checks what a partition was sent in this round, if anything, and starts counting anew. */
+  private @Nullable Content takeContent(int partition) {
+    Arrivals seen = arrivals.computeIfAbsent(partition, _ -> new Arrivals());
+    synchronized (seen) {
+      Content content = seen.content;
+      boolean inSeries = content == Content.WHOLE || content == Content.CHANGES;
+      if ((content == Content.CHANGES && seen.count != seen.lastCount)
+          || (inSeries && table.hasSingleWrites(partition))) {
+        throw misuse();
+      }
+      seen.content = null;
+      seen.lastCount = seen.count;
+      seen.count = 0;
+      return content;
+    }
+  }
+
+  private static void addAll(long[] values, long[] sums) {
+    for (int i = 0; i < sums.length; i++) {
+      sums[i] += values[i];
+    }
   }
 
   /** Merges the values of a route from this worker, which begin at this position. */
@@ -150,8 +214,9 @@ public final class Inbound {
     for (RoutingTable.Entry entry : entries) {
       int[] vertices = buffers.ints(entry.vertices());
       synchronized (dense) {
+        long[] pending = dense.pendingForAll();
         for (int i = 0; i < entry.vertices().length(); i++) {
-          dense.mergeAt(vertices[i], values[from]);
+          pending[vertices[i]] = merger.merger().apply(pending[vertices[i]], values[from]);
         }
       }
     }

@@ -1,24 +1,18 @@
 package tessera.graph.exchange;
 
 import java.nio.ByteBuffer;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Optional;
 import tessera.core.step.TaskThread;
 import tessera.graph.layout.Route;
 import tessera.protocol.Placement;
 
 /**
  * Sends one scatter's values along routes. After the prefix, a message has its partition, the
- * {@link Route#id} of its route, the scatter's number if the values are {@link Differences} or else
- * {@link #PLAIN}, and the number of values; and then those, in {@link BitPacking}.
+ * {@link Route#id} of its route, its {@link Content}, whether the values are in {@link ExpGolomb}
+ * code or in {@link BitPacking}, and the number of values; and then those.
  */
 public final class Outbound {
-  static final int PLAIN = -1;
-
-  private static final int HEADER_BYTES = 2 * Integer.BYTES + Long.BYTES + Character.BYTES;
-
-  /** A shorter message would save too few bytes to pay for finding its history. */
-  private static final int MIN_VALUES_WITH_HISTORY = 16;
+  private static final int HEADER_BYTES = Integer.BYTES + Long.BYTES + 2 + Character.BYTES;
 
   /** Takes what is for this worker, which needs no message. */
   final Inbound local;
@@ -26,48 +20,53 @@ public final class Outbound {
   final Placement placement;
   final int worker;
   private final byte[] prefix;
-  private final int scatter;
-  private final RoundMemory memory;
+  private volatile Content content = Content.UPDATES;
 
-  /** By the id of a route. Empty where there was no room. */
-  private final Map<Long, char[]> histories = new ConcurrentHashMap<>();
-
-  /** No two scatters on a worker have the same number. */
-  public Outbound(
-      Placement placement,
-      int worker,
-      byte[] prefix,
-      Inbound local,
-      int scatter,
-      RoundMemory memory) {
+  public Outbound(Placement placement, int worker, byte[] prefix, Inbound local) {
     this.placement = placement;
     this.worker = worker;
     this.prefix = prefix;
     this.local = local;
-    this.scatter = scatter;
-    this.memory = memory;
   }
 
-  /** Sends the values of one of a group's routes, which begin at this position. May change them. */
+  /** Notes what a partition's kernel sends in this round. */
+  void begin(int partition, Content sent) {
+    content = sent;
+    local.count(partition, sent);
+  }
+
+  /**
+   * Sends the values of one of a group's routes, which begin at this position. It may change them,
+   * unless there is only one, which other routes may need too.
+   */
   void send(long group, Route route, long[] values, int from, TaskThread thread) {
     int owner = placement.ownerOf(route.partition());
     long id = Route.id(group, route.number(), route.toSinks());
     int count = route.values();
     if (owner == worker) {
+      local.count(route.partition(), content);
       local.merge(route.partition(), id, values, from, count);
       return;
     }
-    int coding = PLAIN;
-    if (count >= MIN_VALUES_WITH_HISTORY && local.takesSums()) {
-      char[] history = histories.computeIfAbsent(id, _ -> memory.newHistory(owner, count));
-      Differences.encode(values, from, history);
-      coding = history.length > 0 ? scatter : PLAIN;
-    }
-    ByteBuffer message =
-        thread.message(owner, prefix.length + HEADER_BYTES + BitPacking.maxBytes(count));
-    message.put(prefix).putInt(route.partition()).putLong(id).putInt(coding).putChar((char) count);
+    Optional<ExpGolomb> code =
+        count > 1 && content != Content.UPDATES && local.addsChanges()
+            ? ExpGolomb.prepare(values, from, count)
+            : Optional.empty();
+    int maxBytes = code.isPresent() ? code.get().bytes() : BitPacking.maxBytes(count);
+    ByteBuffer message = thread.message(owner, prefix.length + HEADER_BYTES + maxBytes);
+    message
+        .put(prefix)
+        .putInt(route.partition())
+        .putLong(id)
+        .put((byte) Inbound.CONTENTS.indexOf(content));
+    message.put((byte) (code.isPresent() ? 1 : 0)).putChar((char) count);
     int start = message.arrayOffset() + message.position();
-    int end = BitPacking.pack(values, from, count, message.array(), start);
+    int end = start + maxBytes;
+    if (code.isPresent()) {
+      code.get().write(values, from, message.array(), start);
+    } else {
+      end = BitPacking.pack(values, from, count, message.array(), start);
+    }
     message.position(end - message.arrayOffset());
     thread.send();
   }

@@ -14,19 +14,18 @@ import tessera.graph.layout.BlockSizes;
 import tessera.graph.layout.EdgePartition;
 import tessera.graph.layout.LocalGraph;
 import tessera.graph.layout.MemoryBudget;
-import tessera.protocol.Placement;
 
 /**
- * The memory of a round that would otherwise grow with the graph: the bins, the sources' values and
- * histories. All scatters on a worker share it for one epoch, within its {@link MemoryBudget}.
- * Between rounds it is only softly reachable, so a pass that needs the room, such as one that
- * writes output, gets it.
+ * The memory of a round that would otherwise grow with the graph: the bins and the sources' values.
+ * All scatters on a worker share it for one epoch, within its {@link MemoryBudget}. Between rounds,
+ * all but what {@link Changes} remember is only softly reachable, so a pass that needs the room,
+ * such as one that writes output, gets it.
  */
 public final class RoundMemory {
   /** For each entry, a value and the slot of its source. */
   record Bins(long[] values, char[] slots) {}
 
-  /** The values of one partition's sources, from its kernel until they have been sent. */
+  /** The values of one partition's sources, by block. */
   final class KeptValues {
     private final int partition;
     private final long @Nullable [] onHeap;
@@ -36,10 +35,10 @@ public final class RoundMemory {
 
     private final List<LocalFile.Block<long[]>> inFile = new ArrayList<>();
 
-    KeptValues(EdgePartition partition) {
-      this.partition = partition.partition();
-      onHeap = takeArray(partition);
-      file = onHeap == null ? graph.createRoundFile() : null;
+    private KeptValues(int partition, long @Nullable [] onHeap, @Nullable LocalFile file) {
+      this.partition = partition;
+      this.onHeap = onHeap;
+      this.file = file;
     }
 
     /** Blocks must be put in order. */
@@ -48,6 +47,24 @@ public final class RoundMemory {
         System.arraycopy(values, 0, onHeap, block * sizes.blockVertices(), count);
       } else {
         inFile.add(Objects.requireNonNull(file).append(values, 0, count));
+      }
+    }
+
+    /** Puts the values, and subtracts the last ones from them. On the heap, those are its own. */
+    void putAndSubtract(int block, long[] values, int count, KeptValues last) {
+      if (onHeap != null) {
+        exchange(values, count, onHeap, block * sizes.blockVertices());
+      } else {
+        put(block, values, count);
+        exchange(values, count, last.inFile.get(block).read(new long[0]), 0);
+      }
+    }
+
+    private static void exchange(long[] values, int count, long[] last, int first) {
+      for (int i = 0; i < count; i++) {
+        long value = values[i];
+        values[i] = value - last[first + i];
+        last[first + i] = value;
       }
     }
 
@@ -70,42 +87,27 @@ public final class RoundMemory {
   /** However little is spare, bins get a twenty-fourth of the heap, or passes would be too many. */
   private static final int HEAP_BYTES_PER_LEAST_ENTRY = 24 * MemoryBudget.BIN_ENTRY_BYTES;
 
-  /** The histories of what a worker sends take this part of its heap, and the others as much. */
-  private static final double HISTORY_HEAP = 1.0 / 32;
-
   private final LocalGraph graph;
   private final BlockSizes sizes;
-  private final int passEntries;
+  private final MemoryBudget budget;
   private final Map<Integer, Queue<SoftReference<long[]>>> spareArrays = new TreeMap<>();
   private long roomForValues;
 
-  /** By worker. An even share for each bounds what a receiver holds as well. */
-  private final long[] roomForHistories;
+  /** What the budget leaves for bins and for the values that were last sent. */
+  private long freeBytes;
+
+  private long binBytes;
 
   private SoftReference<Bins> bins = new SoftReference<>(new Bins(new long[0], new char[0]));
   private int binEntries;
   private volatile long bytes;
 
-  public RoundMemory(LocalGraph graph, BlockSizes sizes, Placement placement, int worker) {
+  public RoundMemory(LocalGraph graph, BlockSizes sizes) {
     this.graph = graph;
     this.sizes = sizes;
-    MemoryBudget budget = graph.budget();
-    long binBytes = budget.binBytes();
-    long free = budget.spareBytes() - Long.BYTES * budget.sources() - graph.residentBytes();
-    double historyBytes = HISTORY_HEAP * budget.heapBytes();
-    roomForHistories = new long[placement.workers()];
-    for (int other = 0; other < roomForHistories.length && free >= 3 * historyBytes; other++) {
-      Placement.Machine machine = placement.machines().get(other);
-      // Within a machine, sending a byte costs less than saving it.
-      if (!machine.host().equals(placement.machines().get(worker).host())) {
-        roomForHistories[other] =
-            (long) Math.min(historyBytes, HISTORY_HEAP * machine.heapBytes()) / placement.workers();
-        binBytes = Math.min(binBytes, free - (long) (2 * historyBytes));
-      }
-    }
-    long entries = binBytes / MemoryBudget.BIN_ENTRY_BYTES;
-    long least = Math.min(sizes.leastBinEntries(), budget.heapBytes() / HEAP_BYTES_PER_LEAST_ENTRY);
-    passEntries = Math.clamp(Math.max(entries, least), 1, 1 << 30);
+    budget = graph.budget();
+    binBytes = budget.binBytes();
+    freeBytes = budget.spareBytes() - Long.BYTES * budget.sources() - graph.residentBytes();
     roomForValues = budget.valueBytes(graph.residentBytes());
   }
 
@@ -115,8 +117,10 @@ public final class RoundMemory {
   }
 
   /** The most bin entries that a pass should have. */
-  int passEntries() {
-    return passEntries;
+  synchronized int passEntries() {
+    long entries = binBytes / MemoryBudget.BIN_ENTRY_BYTES;
+    long least = Math.min(sizes.leastBinEntries(), budget.heapBytes() / HEAP_BYTES_PER_LEAST_ENTRY);
+    return Math.clamp(Math.max(entries, least), 1, 1 << 30);
   }
 
   /** With at least so many entries. Only one scatter at a time may use them. */
@@ -131,16 +135,30 @@ public final class RoundMemory {
     return held;
   }
 
-  /** For the {@link Differences} of so many sums that go to a worker; empty if there is no room. */
-  synchronized char[] newHistory(int worker, int keys) {
-    long wanted = (long) Character.BYTES * keys;
-    if (wanted > roomForHistories[worker]) {
-      return new char[0];
+  /** Takes room for another value of every source, if that leaves the bins half as much. */
+  synchronized boolean reserveLastValues() {
+    long wanted = Long.BYTES * budget.sources();
+    if (freeBytes < wanted + wanted / 2) {
+      return false;
     }
-    roomForHistories[worker] -= wanted;
-    // Others send this worker about as many.
-    bytes += 2 * wanted;
-    return new char[keys];
+    freeBytes -= wanted;
+    binBytes = Math.min(binBytes, freeBytes);
+    bytes += wanted;
+    return true;
+  }
+
+  /** For a partition's values from its kernel until they have been sent, and are released. */
+  KeptValues forThisRound(EdgePartition partition) {
+    long[] array = takeArray(partition);
+    return new KeptValues(
+        partition.partition(), array, array == null ? graph.createRoundFile() : null);
+  }
+
+  /** For a partition's values until the next round's kernel. */
+  KeptValues forNextRound(EdgePartition partition, boolean reserved) {
+    return reserved
+        ? new KeptValues(partition.partition(), new long[partition.sources()], null)
+        : new KeptValues(partition.partition(), null, graph.createFileForNextRound());
   }
 
   private synchronized long @Nullable [] takeArray(EdgePartition partition) {

@@ -43,8 +43,8 @@ public final class Scatter {
   /** Computes what a partition's vertices send. */
   @FunctionalInterface
   public interface Evaluation {
-    /** Visits a range of vertices, and gives its sources the slots from 0. */
-    void evaluate(int from, int to, long[] values);
+    /** Visits a block's range of vertices, gives its sources the slots from 0, and counts them. */
+    int evaluate(int block, int from, int to, long[] values);
   }
 
   /** A target block, and where its bin begins. */
@@ -104,16 +104,18 @@ public final class Scatter {
   }
 
   /** A kernel's part: takes the values of all of its partition's vertices. */
-  public void scatter(EdgePartition partition, Evaluation evaluation, TaskThread thread) {
+  public void scatter(
+      EdgePartition partition, Content content, Evaluation evaluation, TaskThread thread) {
+    outbound.begin(partition.partition(), content);
     long[] values = byThread[thread.index()].values;
-    KeptValues own = memory.new KeptValues(partition);
+    KeptValues own = memory.forThisRound(partition);
     synchronized (kept) {
       kept.add(own);
     }
     int next = 0;
     for (int number = 0; number < partition.blocks().size(); number++) {
       EdgePartition.Block block = partition.blocks().get(number);
-      evaluation.evaluate(next, block.endVertex(), values);
+      evaluation.evaluate(number, next, block.endVertex(), values);
       next = block.endVertex();
       own.put(number, values, block.sources().sources());
       byTile[block.sources().tile()] = new Computed(own, number, block.sources().sources());
@@ -121,7 +123,7 @@ public final class Scatter {
       mergeInternal(partition.partition(), block, thread);
     }
     // The vertices after the last source.
-    evaluation.evaluate(next, partition.vertices().count(), values);
+    evaluation.evaluate(partition.blocks().size(), next, partition.vertices().count(), values);
   }
 
   /** Sends what was scattered since the last call, if anything was. */

@@ -6,7 +6,9 @@ import java.util.function.DoubleConsumer;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import tessera.api.DoubleTable;
+import tessera.api.Lifetime;
 import tessera.api.LongTable;
+import tessera.api.Merge;
 import tessera.api.Table;
 import tessera.core.input.LocalFile;
 import tessera.core.input.ScratchSpace;
@@ -14,6 +16,8 @@ import tessera.core.kernel.view.KernelRun;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
 import tessera.graph.VertexIds;
+import tessera.graph.exchange.Changes;
+import tessera.graph.exchange.Content;
 import tessera.graph.exchange.Scatter;
 import tessera.graph.layout.EdgePartition;
 import tessera.graph.layout.Vertices;
@@ -115,6 +119,7 @@ final class GraphView implements Graph.View, Import.Rows, ScratchSpace {
       send(
           table,
           scope,
+          false,
           cursor,
           (from, to, values, firstSlot) ->
               evaluateSources(cursor, value, from, to, values, firstSlot),
@@ -130,6 +135,29 @@ final class GraphView implements Graph.View, Import.Rows, ScratchSpace {
       Graph.Scope scope,
       ToDoubleFunction<Graph.Vertex> value,
       DoubleConsumer sent) {
+    sendDoubles(table, scope, false, value, sent);
+  }
+
+  @Override
+  public void sendChanges(
+      DoubleTable table,
+      Graph.Scope scope,
+      ToDoubleFunction<Graph.Vertex> value,
+      DoubleConsumer sent) {
+    if (!(table.merge() instanceof Merge.ExactSum) || table.lifetime() != Lifetime.ROUND) {
+      throw new IllegalArgumentException(
+          "sendChanges needs a table with Merge.exactSum and Lifetime.ROUND; use sendAlong for \"%s\""
+              .formatted(table.name()));
+    }
+    sendDoubles(table, scope, true, value, sent);
+  }
+
+  private void sendDoubles(
+      DoubleTable table,
+      Graph.Scope scope,
+      boolean asChanges,
+      ToDoubleFunction<Graph.Vertex> value,
+      DoubleConsumer sent) {
     try (VertexCursor cursor = cursor()) {
       VertexColumn target = cursor.column(table);
       SourceBatch batch =
@@ -137,6 +165,7 @@ final class GraphView implements Graph.View, Import.Rows, ScratchSpace {
       send(
           table,
           scope,
+          asChanges,
           cursor,
           (from, to, values, firstSlot) -> {
             int sources = batch.evaluate(cursor, value, from, to, values, firstSlot);
@@ -153,6 +182,7 @@ final class GraphView implements Graph.View, Import.Rows, ScratchSpace {
   private void send(
       Table table,
       Graph.Scope scope,
+      boolean asChanges,
       VertexCursor cursor,
       Evaluation sources,
       Consumer<Graph.Vertex> sinks) {
@@ -160,12 +190,10 @@ final class GraphView implements Graph.View, Import.Rows, ScratchSpace {
       throw new IllegalStateException(
           "sending along edges needs GraphInput.Use.SEND_ALONG or BOTH");
     }
-    Scatter scatter = views.scatter(table, sendsByTable[table.index()]++, scope, partition);
-    run.beginFlush();
-    scatter.scatter(
-        partition,
-        (first, end, values) -> {
-          for (int from = first, slot = 0; from < end; from += BATCH) {
+    Scatter.Evaluation evaluation =
+        (_, first, end, values) -> {
+          int slot = 0;
+          for (int from = first; from < end; from += BATCH) {
             run.thread().checkAborted();
             int to = Math.min(end, from + BATCH);
             slot += sources.evaluate(from, to, values, slot);
@@ -173,8 +201,19 @@ final class GraphView implements Graph.View, Import.Rows, ScratchSpace {
               visitWithoutEdges(cursor, sinks, from, to);
             }
           }
-        },
-        run.thread());
+          return slot;
+        };
+    run.beginFlush();
+    int earlier = sendsByTable[table.index()]++;
+    Content content = Content.UPDATES;
+    if (asChanges) {
+      Changes changes = views.changes(table, earlier);
+      content = changes.join(scope);
+      evaluation = changes.of(partition, evaluation);
+    }
+    views
+        .scatter(table, earlier, scope, partition)
+        .scatter(partition, content, evaluation, run.thread());
     run.endFlush();
   }
 

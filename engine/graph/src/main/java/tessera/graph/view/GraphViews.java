@@ -23,6 +23,7 @@ import tessera.core.table.ShuffleMessages;
 import tessera.core.table.primitive.Merger;
 import tessera.graph.Graph;
 import tessera.graph.VertexIds;
+import tessera.graph.exchange.Changes;
 import tessera.graph.exchange.Inbound;
 import tessera.graph.exchange.Outbound;
 import tessera.graph.exchange.RoundMemory;
@@ -49,6 +50,7 @@ public final class GraphViews implements KernelInput.Views, PreparedExchange {
   private final Placement placement;
   private final int worker;
   private final RoundMemory memory;
+  private final boolean sendsChanges;
 
   private final Map<Sending, Scatter> scatters =
       new TreeMap<>(
@@ -61,6 +63,7 @@ public final class GraphViews implements KernelInput.Views, PreparedExchange {
 
   // By table.
   private final Map<Integer, Inbound> inbounds = new ConcurrentSkipListMap<>();
+  private final Map<Integer, Changes> changes = new ConcurrentSkipListMap<>();
 
   public GraphViews(
       Graph graph,
@@ -79,7 +82,12 @@ public final class GraphViews implements KernelInput.Views, PreparedExchange {
     this.tables = tables;
     this.placement = placement;
     this.worker = worker;
-    memory = new RoundMemory(local, sizes, placement, worker);
+    memory = new RoundMemory(local, sizes);
+    // Within a machine, sending a byte costs less than saving it. A product with a weight is
+    // rounded, so that of a change is not the change of the product.
+    sendsChanges =
+        local.partitions().stream().noneMatch(each -> each.vertices().hasWeights())
+            && placement.machines().stream().map(Placement.Machine::host).distinct().count() > 1;
   }
 
   @Override
@@ -107,6 +115,15 @@ public final class GraphViews implements KernelInput.Views, PreparedExchange {
     return rows.apply(partition);
   }
 
+  /** For a kernel that has sent to the table so many times before in this round. */
+  synchronized Changes changes(Table table, int earlier) {
+    Inbound inbound = inbound(table.index());
+    if (earlier > 0) {
+      throw inbound.misuse();
+    }
+    return changes.computeIfAbsent(table.index(), _ -> new Changes(local, inbound, memory));
+  }
+
   /** The scatter for a kernel that has sent to the table so many times before in this round. */
   synchronized Scatter scatter(
       Table table, int earlier, Graph.Scope scope, EdgePartition partition) {
@@ -123,8 +140,7 @@ public final class GraphViews implements KernelInput.Views, PreparedExchange {
                   sizes,
                   new EdgeMerger(
                       merger, partition.vertices().hasWeights() && table instanceof DoubleTable),
-                  new Outbound(
-                      placement, worker, prefix(index), inbound(index), scatters.size(), memory),
+                  new Outbound(placement, worker, prefix(index), inbound(index)),
                   memory);
           bytesInScatters.addAndGet(scatter.bytes());
           return scatter;
@@ -133,6 +149,7 @@ public final class GraphViews implements KernelInput.Views, PreparedExchange {
 
   @Override
   public void send(TaskThreads threads) throws IOException {
+    changes.values().forEach(Changes::endRound);
     for (Scatter scatter : scatters.values()) {
       scatter.send(threads);
     }
@@ -150,7 +167,8 @@ public final class GraphViews implements KernelInput.Views, PreparedExchange {
   }
 
   private Inbound inbound(int table) {
-    return inbounds.computeIfAbsent(table, _ -> new Inbound(local, numbers(table), sizes));
+    return inbounds.computeIfAbsent(
+        table, _ -> new Inbound(local, numbers(table), sizes, sendsChanges));
   }
 
   private byte[] prefix(int table) {

@@ -53,10 +53,10 @@ class PlantedBugsTest {
               "",
               "MergedExactlyOnce"),
           new PlantedBug(
-              "a receiver that does not keep its history of totals",
-              "graph/exchange/Differences",
-              "history[firstKey + i] = approximate(sum);",
-              "",
+              "a sender that does not remember what it last sent",
+              "graph/exchange/RoundMemory",
+              "last[first + i] = value;",
+              "last[first + i] = value - (value >> 8);",
               "CrashesLeaveResultsIdentical"),
           new PlantedBug(
               "a receiver that takes a route's first total for all of them",
