@@ -139,10 +139,11 @@ public final class FarBytes {
     long[] last = new long[standIns.length];
     Count count = new Count(0, 0, 0);
     for (double change = 1; ; ) {
-      double step = rounding.nextStep();
+      Rounding.Rounder rounder = new Rounding.Rounder(rounding.nextStep());
       long[] values = new long[pages];
       Arrays.setAll(
-          values, page -> Math.round(Rounding.apply(ranks[page] / degrees[page], step) * 0x1p60));
+          values,
+          page -> Math.round(rounder.round(ranks[page] / degrees[page], degrees[page]) * 0x1p60));
       long[] totals = new long[pages + standIns.length];
       for (int link = 0; link < sources.length; link++) {
         totals[targets[link]] += values[sources[link]];
@@ -162,8 +163,10 @@ public final class FarBytes {
         }
       }
       count = new Count(count.rounds + 1, relayed, direct);
-      rounding.measured(change);
-      if (isLast || (change < tolerance && rounding.isFine())) {
+      Rounding.Errors own = rounder.errors();
+      rounding.measured(
+          change, new Rounding.Errors((long) (own.up() / part), (long) (own.down() / part)));
+      if (isLast || (change < tolerance && rounding.isWithinBound())) {
         return count;
       }
       change = advance(ranks, totals, part) / part;

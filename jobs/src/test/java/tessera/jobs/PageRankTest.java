@@ -70,7 +70,13 @@ class PageRankTest {
     JobResult result = tester.run(PageRank::new, "--input", "links", "--tolerance", "1e-8");
 
     int rounds = result.rounds();
-    assertClose(result, plainLoop(0.85, rounds), 1e-8 / 10);
+    Map<String, String> ranks = result.byKey();
+    double distance = 0;
+    for (Map.Entry<Long, Double> page : plainLoop(0.85, rounds).entrySet()) {
+      double rank = Double.parseDouble(ranks.get(Long.toUnsignedString(page.getKey())));
+      distance += Math.abs(rank - page.getValue());
+    }
+    assertThat(distance).isLessThan(1e-8 / 10);
     assertThat(changeIn(rounds - 1)).isLessThan(1e-8);
     assertThat(changeIn(rounds - 2)).isGreaterThanOrEqualTo(1e-8);
   }

@@ -60,6 +60,7 @@ public final class PageRank implements Job {
             (partition, round) -> {
               ToDoubleFunction<Graph.Vertex> teleport = Seeds.teleportWeights(seeds, partition);
               Graph.View own = partition.of(links);
+              Rounding.Rounder rounder = new Rounding.Rounder(round.step);
               own.sendChanges(
                   received,
                   round.scope,
@@ -69,9 +70,10 @@ public final class PageRank implements Job {
                     double rank = round.ranks.of(weight, total);
                     stop.observe(partition, page, total, rank, round.before, weight);
                     double outWeight = page.outWeight();
-                    return outWeight > 0 ? Rounding.apply(rank / outWeight, round.step) : 0;
+                    return outWeight > 0 ? rounder.round(rank / outWeight, page.outDegree()) : 0;
                   },
                   sent -> partition.update(passedOn, sent));
+              stop.observe(partition, rounder);
             });
     Kernel<Ranks> write =
         tables.kernel(

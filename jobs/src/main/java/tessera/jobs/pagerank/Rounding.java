@@ -2,77 +2,106 @@ package tessera.jobs.pagerank;
 
 /**
  * With {@code --tolerance}, what a page sends is rounded to a multiple of a power of two, the
- * <em>step</em>, so that its change takes few bits. The step shrinks as the ranks settle, so what
- * one round leaves out is sent by a later one, and no remainder is stored. Steps follow from exact
- * aggregates, and so are the same on any cluster.
+ * <em>step</em>, so that its change takes fewer bits. The whole value is rounded anew in each
+ * round, which carries the remainder without storing it.
  *
- * <p>Rounding moves the ranks of one round by at most {@code links * step} in total: half on the
- * links, and half in the dangling rank. That is the round's <em>error</em>, which each later round
- * multiplies by the damping. The least error adds up to a twentieth of the tolerance over any
- * number of rounds. Greater ones are allowed only far from the end. See
+ * <p>Each round measures how far rounding moved the ranks in total, and each later round shrinks
+ * that error by the damping. So the distance from a run without rounding has a known bound, and
+ * steps are chosen to bring it under a tenth of the tolerance by the last round. They follow from
+ * exact aggregates, and so are the same on any cluster. See
  * journal/decisions/changes-in-place-of-totals.md.
  */
 public final class Rounding {
-  /** On a smaller graph the errors of single links do not cancel, and bytes do not matter. */
-  private static final long MIN_LINKS_FOR_COARSE_STEPS = 1 << 20;
+  /** Errors are counted in whole numbers, of which a step has so many. */
+  private static final double PARTS_OF_STEP = 1 << 10;
 
-  /** The last rounds begin when a change of this many tolerances is expected. */
-  private static final double NEAR = 4;
+  /** By how many parts of a step the values along all links were rounded up, and down. */
+  public record Errors(long up, long down) {
+    Errors plus(Errors other) {
+      return new Errors(up + other.up, down + other.down);
+    }
+  }
 
-  /** What a round's error may add up to, as a part of the change that is expected of it. */
-  private static final double PART_OF_CHANGE = 0.5;
+  /** Rounds the values of one kernel, and adds up the errors. */
+  public static final class Rounder {
+    private final double shifter;
+    private final double parts;
+    private long signed;
+    private long absolute;
+
+    /** A step of 0 leaves values as they are. */
+    public Rounder(double step) {
+      shifter = 0x1p52 * step;
+      parts = PARTS_OF_STEP / step;
+    }
+
+    /** Rounds a value that is not negative, and will travel along so many links. */
+    public double round(double value, long links) {
+      if (value >= shifter) {
+        // It is a multiple of the step already.
+        return value;
+      }
+      double rounded = value + shifter - shifter;
+      long error = (long) ((rounded - value) * parts) * links;
+      signed += error;
+      absolute += Math.abs(error);
+      return rounded;
+    }
+
+    public Errors errors() {
+      return new Errors((absolute + signed) / 2, (absolute - signed) / 2);
+    }
+  }
 
   private final double tolerance;
   private final double damping;
   private final long maxRounds;
   private final long links;
-  private final double leastError;
   private long rounds;
-  private int fineRounds;
-  private double lastChange = 1;
-  private double expectedChange;
+  private double step;
+  private double lastChange;
+
+  /** How many rounds are expected after the next. Ranks settle ever more slowly, so it is low. */
+  private double expectedRounds;
+
+  /** The most by which the ranks differ, in total, from those of a run without rounding. */
+  private double bound;
 
   /** With a tolerance of 0 nothing is rounded. */
   public Rounding(double tolerance, double damping, long maxRounds, long links) {
     this.tolerance = tolerance;
     this.damping = damping;
     this.maxRounds = maxRounds;
-    this.links = links;
-    leastError = tolerance / 20 * (1 - damping);
-  }
-
-  /** Rounds a number from 0 to 1. A step of 0 leaves it as it is. */
-  public static double apply(double value, double step) {
-    double shifter = 0x1.8p52 * step;
-    return value + shifter - shifter;
+    this.links = Math.max(1, links);
   }
 
   /** Begins a round. */
   public double nextStep() {
     rounds++;
-    double error = leastError;
-    if (links >= MIN_LINKS_FOR_COARSE_STEPS && expectedChange > NEAR * tolerance) {
-      // Should the rounds run out, what is left of all such errors is another twentieth.
-      double fading = StrictMath.pow(damping, (double) (maxRounds - rounds));
-      double affordable = tolerance / 20 / (double) maxRounds / Math.max(fading, Double.MIN_NORMAL);
-      error = Math.min(PART_OF_CHANGE * (1 - damping) * expectedChange, affordable);
-    }
-    fineRounds = error > leastError ? 0 : fineRounds + 1;
-    double step = Math.max(error, leastError) / (double) Math.max(1, links);
-    return step < Double.MIN_NORMAL ? 0 : Math.scalb(1.0, Math.getExponent(step));
+    double later = Math.min(expectedRounds, (double) (maxRounds - rounds));
+    double room = tolerance / 10 / StrictMath.pow(damping, later) - damping * bound;
+    // The error is at most links * step, which must fit. It is usually a quarter of that, which
+    // leaves room for the later rounds. And it must not outweigh the random jump.
+    double most = Math.min(room * Math.min(1, 4 / (later + 1)), 1 - damping) / (double) links;
+    step = most > 0x1p-60 ? Math.scalb(1.0, Math.getExponent(most)) : 0;
+    return step;
   }
 
   /** Ends a round, which has measured by how much the one before it changed the ranks. */
-  public void measured(double change) {
-    if (rounds > 1) {
-      double ratio = change < damping * lastChange ? change / lastChange : damping;
-      expectedChange = change * ratio * ratio;
-      lastChange = change;
+  public void measured(double change, Errors errors) {
+    // What links carry too much, the dangling rank lacks. Each link's count was cut off.
+    double steps = 2 * (double) (Math.max(errors.up, errors.down) + links) / PARTS_OF_STEP;
+    bound = damping * (bound + Math.min(steps, (double) links) * step);
+    if (rounds > 2) {
+      double ratio = Math.min(damping, change / lastChange);
+      double needed = StrictMath.log(tolerance / change) / StrictMath.log(ratio);
+      expectedRounds = needed > 2 ? Math.floor(needed) - 1 : 0;
     }
+    lastChange = change;
   }
 
-  /** Whether the last round, and the one whose change it measured, had the least error. */
-  public boolean isFine() {
-    return fineRounds >= Math.min(2, rounds);
+  /** False only if the ranks have settled sooner than was expected. */
+  public boolean isWithinBound() {
+    return bound <= tolerance / 10;
   }
 }

@@ -1,6 +1,8 @@
 package tessera.jobs.pagerank;
 
 import org.jspecify.annotations.Nullable;
+import tessera.api.Aggregate;
+import tessera.api.Codec;
 import tessera.api.Controller;
 import tessera.api.DoubleAggregate;
 import tessera.api.DoubleTable;
@@ -17,7 +19,8 @@ import tessera.graph.Graph;
  */
 final class StoppingRule {
   /** Compares each rank with that of the round before, by what the page had received then. */
-  private record Change(DoubleTable previous, DoubleAggregate total) {}
+  private record Change(
+      DoubleTable previous, DoubleAggregate total, Aggregate<Rounding.Errors> errors) {}
 
   private final double tolerance;
   private final long maxRounds;
@@ -39,7 +42,12 @@ final class StoppingRule {
     if (tolerance > 0) {
       var previous =
           tables.doubles("previous", links.vertices(), Merge.exactSum(1), Lifetime.ROUND);
-      change = new Change(previous, tables.doubleAggregate("change", Merge.exactSum(2)));
+      change =
+          new Change(
+              previous,
+              tables.doubleAggregate("change", Merge.exactSum(2)),
+              tables.aggregate(
+                  "rounding", Codec.ofRecord(Rounding.Errors.class), Rounding.Errors::plus));
     }
   }
 
@@ -68,13 +76,20 @@ final class StoppingRule {
     }
   }
 
+  /** Notes what a kernel has rounded. */
+  void observe(Partition partition, Rounding.Rounder rounder) {
+    if (change != null) {
+      partition.update(change.errors, rounder.errors());
+    }
+  }
+
   /** Called once before each round. Warns if they have run out before the tolerance was reached. */
   boolean isMet(Controller controller, long roundsDone, Rounding rounding) {
     boolean converged = false;
     if (change != null && roundsDone > 0) {
       double total = controller.get(change.total);
-      rounding.measured(total);
-      converged = total < tolerance && (rounding.isFine() || roundsDone == maxRounds);
+      rounding.measured(total, controller.get(change.errors).orElseThrow());
+      converged = total < tolerance && (rounding.isWithinBound() || roundsDone == maxRounds);
     }
     if (change != null && !converged && roundsDone == maxRounds) {
       // A round measures what the one before it changed.

@@ -9,10 +9,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A plain loop, with and without rounding, on a graph that is large enough for coarse steps. */
+/** A plain loop, with and without rounding. */
 class RoundingTest {
-  private static final int LINKS = 1 << 20;
-  private static final int PAGES = 100_000;
+  private static final int LINKS = 200_000;
+  private static final int PAGES = 20_000;
 
   private final int[] sources = new int[LINKS];
   private final int[] targets = new int[LINKS];
@@ -27,6 +27,9 @@ class RoundingTest {
     "50, 0.1, 0.85, 1e-9, 6",
     "50, 0.1, 0.5, 1e-4, 1000",
     "50, 0, 0.85, 1e-6, 1000",
+    "10000, 0, 0.85, 1e-6, 1000",
+    "1000, 0, 0.85, 1e-8, 1000",
+    "1, 0, 0.85, 1e-3, 1000",
     "50, 1, 0.85, 1e-8, 1000"
   })
   void ranksStayWithinATenthOfTheTolerance(
@@ -41,18 +44,34 @@ class RoundingTest {
   }
 
   @Test
-  void earlyStepsAreFarCoarserThanTheTolerance() {
-    draw(50, 0.1);
+  void errorsThatWillHaveFadedMayExceedTheTolerance() {
+    draw(4, 0.01);
     run(1e-8, 0.85, 1e-8, 1000);
-    assertThat(greatestStep * LINKS).isGreaterThan(1e-4);
+    assertThat(greatestStep * LINKS).isGreaterThan(10 * 1e-8);
+  }
+
+  @Test
+  void ranksThatSettleSuddenlyMustWaitForTheErrorsToFade() {
+    Rounding rounding = new Rounding(1e-8, 0.85, 1000, LINKS);
+    Rounding.Errors usual = new Rounding.Errors(128L * LINKS, 128L * LINKS);
+    for (double change : new double[] {1, 0.8, 0.64, 0.5, 0.4, 0}) {
+      assertThat(rounding.nextStep()).isPositive();
+      rounding.measured(change, usual);
+    }
+    int more = 0;
+    for (; !rounding.isWithinBound(); more++) {
+      assertThat(rounding.nextStep() * LINKS).isLessThan(1e-9);
+      rounding.measured(0, usual);
+    }
+    assertThat(more).isBetween(1, 80);
   }
 
   @Test
   void withoutAToleranceOrARandomJumpNothingIsRounded() {
     assertThat(new Rounding(0, 0.85, 30, LINKS).nextStep()).isZero();
     assertThat(new Rounding(1e-6, 1, 1000, LINKS).nextStep()).isZero();
-    assertThat(Rounding.apply(0.1, 0)).isEqualTo(0.1);
-    assertThat(Rounding.apply(0.1, 0x1p-5)).isEqualTo(3 * 0x1p-5);
+    assertThat(new Rounding.Rounder(0).round(0.1, 1)).isEqualTo(0.1);
+    assertThat(new Rounding.Rounder(0x1p-5).round(0.1, 1)).isEqualTo(3 * 0x1p-5);
   }
 
   private void draw(int sitePages, double far) {
@@ -74,17 +93,17 @@ class RoundingTest {
     for (rounds = 1; ; rounds++) {
       double step = rounding.nextStep();
       greatestStep = Math.max(greatestStep, step);
+      Rounding.Rounder rounder = new Rounding.Rounder(step);
       double[] received = new double[PAGES];
       for (int link = 0; link < LINKS; link++) {
-        received[targets[link]] +=
-            Rounding.apply(ranks[sources[link]] / degrees[sources[link]], step);
+        received[targets[link]] += rounder.round(ranks[sources[link]] / degrees[sources[link]], 1);
       }
       double base = (1 - damping * Arrays.stream(received).sum()) / PAGES;
       double change = distance(before, ranks);
-      rounding.measured(change);
+      rounding.measured(change, rounder.errors());
       before = ranks;
       ranks = Arrays.stream(received).map(each -> base + damping * each).toArray();
-      if (rounds == maxRounds || (change < tolerance && rounding.isFine())) {
+      if (rounds == maxRounds || (change < tolerance && rounding.isWithinBound())) {
         return ranks;
       }
     }
