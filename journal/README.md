@@ -43,7 +43,6 @@ counted when its row was last changed, over the mechanism's own classes. They le
 | [A checkpoint gets the processor first](decisions/checkpoint-first.md) | A checkpoint takes 1.6 s against 2.2. The job is no faster | 45 | A checkpoint need not be shorter than a round |
 | [Smaller shares for slow readers](decisions/shares-by-speed.md) | The load of 40B links takes 123 to 141 s against 153, in single runs | 60 | Machines differ so little that it saves under 5% of a job |
 | [Direct I/O for temporary files](decisions/direct-io.md) | A gigabyte takes 0.1 s of a core against 0.8 to 2.2. Not measured in pairs for a whole job | 160 | Edges fit in memory, or the kernel's cache resists a cyclic scan |
-| [Totals as differences](decisions/totals-as-differences.md) | 15% of a round on `crawl` and 7% on `web`, on 100 VMs | 70 | Bytes are so cheap that it saves under 5% of a job |
 | [Merging received totals together](decisions/totals-as-differences.md) | 5% of a round on `web` and 4% on `crawl`, on 100 VMs. That is under 5% of the job | 101 | A second paired run confirms a gain under 5% |
 | [Committing output in the background](measurements/main-job-on-vms.md) | 7% of a light job on 100 VMs | Not counted | It saves under 5% of such a job |
 | [Striped checkpoints](decisions/stripes.md) | A checkpoint takes 0.61 s against 0.91 | 96 | Three copies cost a job under 5% more |

@@ -1,6 +1,6 @@
 # Totals as differences, measured again
 
-Date: 2027-01-05. Status: standing.
+Date: 2027-01-05. Status: partly replaced by [changes-in-place-of-totals](changes-in-place-of-totals.md): only `DeferredTotals` is left.
 
 **The problem.** On 100 one-core VMs, half of the slowest worker's round went to the network: its tunnel, the kernel, TLS, and time that the host took away meanwhile.
 A worker sends 65 MB a round for 40B `web` links, and 190 MB for a `crawl`. [Coding totals as differences](../replaced/bytes-of-a-round.md) had been

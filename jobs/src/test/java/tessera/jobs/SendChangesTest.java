@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Random;
-import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -30,16 +29,16 @@ import tessera.testkit.TesseraExtension;
 @ExtendWith(TesseraExtension.class)
 class SendChangesTest {
   private record Sender(Partition partition, Graph.View pages, DoubleTable sums, long round) {
-    ToDoubleFunction<Graph.Vertex> value() {
-      return page -> Math.sin((double) page.id()) / 1e4 + page.get(sums) / 30;
+    double value(Graph.Vertex page) {
+      return Math.sin((double) page.id()) / 1e4 + page.get(sums) / 30;
     }
 
     void sendChanges(Scope scope) {
-      pages.sendChanges(sums, scope, value(), _ -> {});
+      pages.sendChanges(sums, scope, this::value, _ -> {});
     }
 
     void sendAlong(Scope scope) {
-      pages.sendAlong(sums, scope, value(), _ -> {});
+      pages.sendAlong(sums, scope, this::value, _ -> {});
     }
   }
 

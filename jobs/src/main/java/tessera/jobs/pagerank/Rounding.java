@@ -42,7 +42,7 @@ public final class Rounding {
         return value;
       }
       double rounded = value + shifter - shifter;
-      long error = (long) ((rounded - value) * parts) * links;
+      long error = links * (long) ((rounded - value) * parts);
       signed += error;
       absolute += Math.abs(error);
       return rounded;
