@@ -1,0 +1,156 @@
+package tessera.formats.parquet;
+
+import com.github.luben.zstd.Zstd;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.zip.CRC32;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.DataPageHeader;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.PageType;
+import org.apache.parquet.format.Type;
+import org.apache.parquet.format.Util;
+import tessera.internal.ByteSink;
+
+/** Holds one column of a row group, as pages that are compressed with zstd. For one thread. */
+final class ColumnChunkWriter {
+  /** Its buffers stay in the processor's cache, and under half of the collector's least region. */
+  private static final int PAGE_BYTES = 192 << 10;
+
+  private final Type type;
+  private final List<String> path;
+  private final ColumnValues values;
+  private final ByteSink plain = new ByteSink(0);
+  private final ByteSink packed = new ByteSink(0);
+  private final List<byte[]> pieces = new ArrayList<>();
+
+  // For each entry of a list's page: whether it continues a row, and whether it is an element.
+  private final BitSet repeated = new BitSet();
+  private final BitSet defined = new BitSet();
+
+  private int pageEntries;
+  private int pageBytes;
+  private long entries;
+  private long emptyLists;
+  private long plainBytes;
+  private long storedBytes;
+
+  /**
+   * @param path the column's name, or a list's three
+   */
+  ColumnChunkWriter(Type type, List<String> path, ColumnValues values) {
+    this.type = type;
+    this.path = path;
+    this.values = values;
+  }
+
+  /** Those of its finished pages. */
+  long storedBytes() {
+    return storedBytes;
+  }
+
+  void add(long number, byte[] text) throws IOException {
+    pageBytes += values.add(number, text);
+    endRow(1);
+  }
+
+  void addList(long[] numbers, int from, int to, byte[] text) throws IOException {
+    for (int field = from; field < to; field++) {
+      pageBytes += values.add(numbers[field], text);
+    }
+    int rowEntries = Math.max(1, to - from);
+    repeated.set(pageEntries + 1, pageEntries + rowEntries);
+    defined.set(pageEntries, pageEntries + to - from);
+    emptyLists += from == to ? 1 : 0;
+    pageBytes++;
+    endRow(rowEntries);
+  }
+
+  private void endRow(int rowEntries) throws IOException {
+    pageEntries += rowEntries;
+    if (pageBytes >= PAGE_BYTES) {
+      endPage();
+    }
+  }
+
+  private void endPage() throws IOException {
+    plain.clear();
+    if (path.size() > 1) {
+      writeLevels(repeated);
+      writeLevels(defined);
+    }
+    values.writePage(plain);
+    byte[] body = compress();
+    CRC32 checksum = new CRC32();
+    checksum.update(body);
+    ByteSink header = new ByteSink(0);
+    Util.writePageHeader(
+        new PageHeader(PageType.DATA_PAGE, plain.length(), body.length)
+            .setCrc((int) checksum.getValue())
+            .setData_page_header(
+                new DataPageHeader(pageEntries, values.encoding(), Encoding.RLE, Encoding.RLE)),
+        header);
+    pieces.add(header.toArray());
+    pieces.add(body);
+    plainBytes += header.length() + plain.length();
+    storedBytes += header.length() + body.length;
+    entries += pageEntries;
+    pageEntries = 0;
+    pageBytes = 0;
+  }
+
+  /** As one bit-packed run, after its length. */
+  private void writeLevels(BitSet levels) {
+    int groups = Math.ceilDiv(pageEntries, Byte.SIZE);
+    packed.clear();
+    packed.writeVarint(2L * groups + 1);
+    packed.write(Arrays.copyOf(levels.toByteArray(), groups));
+    plain.writeInt(Integer.reverseBytes(packed.length()));
+    plain.write(packed.array(), 0, packed.length());
+    levels.clear();
+  }
+
+  private byte[] compress() {
+    packed.clear();
+    packed.reserve((int) Zstd.compressBound(plain.length()));
+    long length =
+        Zstd.compressByteArray(
+            packed.array(), 0, packed.length(), plain.array(), 0, plain.length(), /* level= */ 1);
+    return Arrays.copyOf(packed.array(), (int) length);
+  }
+
+  /** Writes the chunk at an offset of the file, and begins the next. */
+  ColumnChunk writeTo(OutputStream file, long offset) throws IOException {
+    if (pageEntries > 0) {
+      endPage();
+    }
+    for (byte[] piece : pieces) {
+      file.write(piece);
+    }
+    List<Encoding> encodings = List.of(values.encoding(), Encoding.RLE);
+    ColumnMetaData chunk =
+        new ColumnMetaData(
+                type,
+                encodings,
+                path,
+                CompressionCodec.ZSTD,
+                entries,
+                plainBytes,
+                storedBytes,
+                offset)
+            .setStatistics(values.takeBounds().setNull_count(emptyLists));
+    pieces.clear();
+    entries = 0;
+    emptyLists = 0;
+    plainBytes = 0;
+    storedBytes = 0;
+    return new ColumnChunk(0).setMeta_data(chunk);
+  }
+}
