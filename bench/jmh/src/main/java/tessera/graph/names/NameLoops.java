@@ -23,6 +23,7 @@ import org.openjdk.jmh.infra.Blackhole;
 import tessera.core.table.primitive.LongList;
 import tessera.formats.Storage;
 import tessera.formats.edges.EdgeReader;
+import tessera.formats.records.ShortStrings;
 
 /** The hot loops that number names, in time for each target of a generated crawl's first edges. */
 @BenchmarkMode(Mode.AverageTime)
@@ -74,7 +75,7 @@ public class NameLoops {
     Random random = new Random(1);
     List<ByteString> lasts = Stream.generate(ByteString::new).limit(RUNS).toList();
     sort(
-        (start, end) -> {
+        (start, end, _) -> {
           int run = random.nextInt(RUNS);
           ByteString last = lasts.get(run);
           int common = Math.min(last.length(), end - start);
@@ -83,7 +84,7 @@ public class NameLoops {
                   distinct,
                   start,
                   end,
-                  ByteString.shared(last.array(), 0, distinct, start, common));
+                  ShortStrings.shared(last.array(), 0, distinct, start, common));
           last.set(distinct, start, end);
         });
     runs.forEach(run -> run.bytes.truncate(run.bytes.reserve(ByteString.PADDING)));
@@ -99,7 +100,7 @@ public class NameLoops {
   /** There is a distinct name for about every 11, here and in {@link #merge}. */
   @Benchmark
   public void sort(Blackhole sorted) {
-    sort((start, _) -> sorted.consume(start));
+    sort((start, _, _) -> sorted.consume(start));
   }
 
   @Benchmark

@@ -14,14 +14,16 @@ import tessera.protocol.encoding.Bytes;
  * bad records.
  */
 final class PlainTextLines implements LineParser {
-  private static final long LOW_BITS = 0x7f7f7f7f7f7f7f7fL;
-  private static final long HIGH_BITS = ~LOW_BITS;
+  private static final long HIGH_BITS = 0x8080808080808080L;
   private static final int BYTE_ORDER_MARK_BYTES = 3;
-  private static final int STRIDE = 2 * Long.BYTES;
+  private static final int STRIDE = Long.SIZE;
 
   private final boolean rows;
-  private final boolean spacesSeparate;
-  private final int comment;
+
+  // By unsigned byte: whether an id of a plain line may begin with it, and may end before it.
+  private final boolean[] begins = new boolean[256];
+  private final boolean[] separates = new boolean[256];
+
   private final Output.Format outputFormat;
   private final LineParser general;
   private final EdgeReader.TextSink sink;
@@ -31,7 +33,8 @@ final class PlainTextLines implements LineParser {
   /** Where the text has a blank or a control character. */
   private int[] ends = new int[TextEdges.CAPACITY];
 
-  private boolean isAscii;
+  /** Zero if the text is all ASCII. */
+  private long highBits;
 
   /**
    * @param rows whether a line may have any number of targets, and not just one
@@ -44,8 +47,11 @@ final class PlainTextLines implements LineParser {
       LineParser general,
       EdgeReader.TextSink sink) {
     this.rows = rows;
-    this.spacesSeparate = spacesSeparate;
-    this.comment = comment;
+    for (int first = '0'; first <= 'z'; first++) {
+      begins[first] = Character.isLetterOrDigit(first) && first != comment;
+    }
+    separates['\t'] = true;
+    separates[' '] = spacesSeparate;
     this.outputFormat = outputFormat;
     this.general = general;
     this.sink = sink;
@@ -84,63 +90,67 @@ final class PlainTextLines implements LineParser {
   }
 
   /**
-   * As simdjson does, it writes a place for every stride, and keeps it only if there is one. A loop
+   * As simdjson does, it writes two places for every stride, and keeps as many as there are. A loop
    * over each id would mispredict its end. It may go on past the limit.
    */
   private void findEnds(byte[] text, int start, int limit) {
-    int found = 0;
-    long any = 0;
-    for (int at = start; at < limit; at += STRIDE) {
+    highBits = 0;
+    for (int at = start, found = 0; at < limit; at += STRIDE) {
       if (found + STRIDE > ends.length) {
         ends = Arrays.copyOf(ends, 2 * ends.length);
       }
-      long first = Bytes.getLong(text, at);
-      long second = Bytes.getLong(text, at + Long.BYTES);
-      any |= first | second;
-      long both = blanksIn(first) >>> 7 | blanksIn(second) >>> 3;
-      if (Long.bitCount(both) > 1) {
-        found = addEnds(blanksIn(second), at + Long.BYTES, addEnds(blanksIn(first), at, found));
-      } else {
-        int bit = Long.numberOfTrailingZeros(both);
-        ends[found] = at + (bit >>> 3) + 2 * (bit & 4);
-        found += Long.bitCount(both);
-      }
+      found = addEnds(blanksOfStride(text, at), at, found);
     }
-    isAscii = (any & HIGH_BITS) == 0;
   }
 
-  /** Sets the high bit of each byte that is a space or below. */
-  private static long blanksIn(long word) {
-    return ~((word & LOW_BITS) + 0x5f5f5f5f5f5f5f5fL | word) & HIGH_BITS;
+  /** A bit for each byte that is a space or below, and perhaps for a {@code !} just after one. */
+  private long blanksOfStride(byte[] text, int at) {
+    long any = 0;
+    long blanks = 0;
+    for (int i = 0; i < STRIDE / Long.BYTES; i++) {
+      long word = Bytes.getLong(text, at + Long.BYTES * i);
+      any |= word;
+      blanks = (blanks >>> 1) | ((word - 0x2121212121212121L) & ~word & HIGH_BITS);
+    }
+    highBits |= any & HIGH_BITS;
+    // Transposes the 8 by 8 bits (Hacker's Delight, 7-3).
+    blanks = swapBits(blanks, 7, 0x00aa00aa00aa00aaL);
+    blanks = swapBits(blanks, 14, 0x0000cccc0000ccccL);
+    return swapBits(blanks, 28, 0x00000000f0f0f0f0L);
   }
 
-  private int addEnds(long blanks, int at, int before) {
-    int found = before;
-    for (long rest = blanks; rest != 0; rest &= rest - 1) {
-      ends[found++] = at + (Long.numberOfTrailingZeros(rest) >>> 3);
+  private static long swapBits(long bits, int distance, long mask) {
+    long differing = (bits ^ (bits >>> distance)) & mask;
+    return bits ^ differing ^ (differing << distance);
+  }
+
+  private int addEnds(long blanks, int at, int found) {
+    ends[found] = at + Long.numberOfTrailingZeros(blanks);
+    long rest = blanks & (blanks - 1);
+    ends[found + 1] = at + Long.numberOfTrailingZeros(rest);
+    rest &= rest - 1;
+    for (int next = found + 2; rest != 0; rest &= rest - 1) {
+      ends[next++] = at + Long.numberOfTrailingZeros(rest);
     }
-    return found;
+    return found + Long.bitCount(blanks);
   }
 
   /** The index in {@link #ends} of the line's newline, or -1 if the line is not plain. */
   private int lastFieldIfPlain(byte[] text, int line, int first) {
-    for (int field = first, start = line; ; start = ends[field++] + 1) {
-      int end = ends[field];
-      if (end - start > TextEdges.LONGEST_ID_BYTES
-          || !isLetterOrDigit(text[start])
-          || text[start] == comment
-          || !(isAscii || canBeWritten(text, start, end))) {
-        return -1;
-      } else if (text[end] == '\n') {
-        return rows || field == first + 1 ? field : -1;
-      } else if (text[end] != '\t' && !(text[end] == ' ' && spacesSeparate)) {
-        return -1;
+    int last = first;
+    int end = ends[first];
+    while (separates[text[end] & 0xff] && begins[text[end + 1] & 0xff]) {
+      end = ends[++last];
+    }
+    boolean plain = begins[text[line] & 0xff] && text[end] == '\n' && (rows || last == first + 1);
+    if (highBits != 0 || end - line > TextEdges.LONGEST_ID_BYTES) {
+      for (int field = first, start = line; plain && field <= last; start = ends[field++] + 1) {
+        plain =
+            ends[field] - start <= TextEdges.LONGEST_ID_BYTES
+                && (highBits == 0 || canBeWritten(text, start, ends[field]));
       }
     }
-  }
-
-  private static boolean isLetterOrDigit(byte first) {
-    return Integer.compareUnsigned((first | 0x20) - 'a', 26) < 0 || Digits.isDigit(first);
+    return plain ? last : -1;
   }
 
   private boolean canBeWritten(byte[] text, int start, int end) {

@@ -3,12 +3,13 @@ package tessera.graph.names;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import tessera.formats.records.ShortStrings;
 import tessera.protocol.encoding.Bytes;
 
 /** A reusable string of bytes. */
 final class ByteString {
   /** Readable bytes after the string, so that it can be read a word at a time. */
-  static final int PADDING = 16;
+  static final int PADDING = ShortStrings.PADDING;
 
   private static final long FIRST_MASK = 0x9e3779b97f4a7c15L;
   private static final long SECOND_MASK = 0xd1b54a32d192ed03L;
@@ -49,7 +50,7 @@ final class ByteString {
   }
 
   void set(byte[] source, int start, int end) {
-    System.arraycopy(source, start, resize(end - start), 0, end - start);
+    ShortStrings.copy(source, start, resize(end - start), 0, end - start);
   }
 
   int compareTo(ByteString other) {
@@ -62,7 +63,7 @@ final class ByteString {
     int at = position + FrontCoder.sizeOf(kept);
     int rest = FrontCoder.lengthAt(in, at);
     at += FrontCoder.sizeOf(rest);
-    System.arraycopy(in, at, resize(kept + rest), kept, rest);
+    ShortStrings.copy(in, at, resize(kept + rest), kept, rest);
     return at + rest;
   }
 
@@ -84,22 +85,9 @@ final class ByteString {
     return foldedProduct(first ^ FIRST_MASK, second ^ state) * FIRST_MASK;
   }
 
-  /**
-   * The length of the prefix that two padded strings share, up to a limit. For the few words that
-   * keys share, this loop costs half as much as the JDK's.
-   */
-  static int shared(byte[] one, int start, byte[] other, int otherStart, int limit) {
-    for (int at = 0; ; at += Long.BYTES) {
-      long differing = Bytes.getLong(one, start + at) ^ Bytes.getLong(other, otherStart + at);
-      if (differing != 0 || at >= limit) {
-        return Math.min(limit, at + (Long.numberOfTrailingZeros(differing) >>> 3));
-      }
-    }
-  }
-
   /** Whether some padded bytes begin with this string. */
   boolean begins(byte[] text, int start, int end) {
-    return end - start >= length && shared(bytes, 0, text, start, length) == length;
+    return end - start >= length && ShortStrings.shared(bytes, 0, text, start, length) == length;
   }
 
   /** A mask for 0 to 8 bytes. Two shifts, because Java takes a shift by 64 for one by 0. */

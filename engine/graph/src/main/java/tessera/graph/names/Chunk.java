@@ -3,6 +3,7 @@ package tessera.graph.names;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import tessera.formats.edges.TextEdges;
+import tessera.formats.records.ShortStrings;
 import tessera.graph.rows.RowBatch;
 
 /**
@@ -97,16 +98,11 @@ final class Chunk {
     sorter.sort(
         new KeySorter.Visitor() {
           private int position;
-          private int lastStart;
-          private int lastLength;
 
           @Override
-          public void visit(int start, int end) {
+          public void visit(int start, int end, int shared) {
             positions[NameTable.numberAt(text, end)] = position++;
-            int common = Math.min(lastLength, end - start);
-            run.add(text, start, end, ByteString.shared(text, lastStart, text, start, common));
-            lastStart = start;
-            lastLength = end - start;
+            run.add(text, start, end, shared);
           }
         });
   }
@@ -162,14 +158,12 @@ final class Chunk {
   }
 
   private static boolean hasSourceOfLast(TextEdges edges, int i) {
-    return edges.repeatsSource(i)
-        || Arrays.equals(
-            edges.bytes(),
-            edges.sourceStarts[i],
-            edges.sourceEnds[i],
-            edges.bytes(),
-            edges.sourceStarts[i - 1],
-            edges.sourceEnds[i - 1]);
+    int start = edges.sourceStarts[i];
+    int before = edges.sourceStarts[i - 1];
+    int length = edges.sourceEnds[i] - start;
+    return length == edges.sourceEnds[i - 1] - before
+        && (start == before
+            || ShortStrings.areEqual(edges.bytes(), start, edges.bytes(), before, length));
   }
 
   private void addRows(TextEdges edges, int from, int to) {

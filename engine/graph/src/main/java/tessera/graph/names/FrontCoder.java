@@ -1,5 +1,6 @@
 package tessera.graph.names;
 
+import tessera.formats.records.ShortStrings;
 import tessera.internal.ByteSink;
 
 /**
@@ -25,9 +26,11 @@ final class FrontCoder {
 
   /** Adds a key that shares so many bytes with the one before. */
   void add(byte[] key, int start, int end, int shared) {
-    writeLength(shared);
-    writeLength(end - start - shared);
-    bytes.write(key, start + shared, end - start - shared);
+    int rest = end - start - shared;
+    int at = bytes.reserve(2 * Short.BYTES + rest + ShortStrings.PADDING);
+    at = writeLength(rest, writeLength(shared, at));
+    ShortStrings.copy(key, start + shared, bytes.array(), at, rest);
+    bytes.truncate(at + rest);
     count++;
   }
 
@@ -40,10 +43,12 @@ final class FrontCoder {
     count = 0;
   }
 
-  private void writeLength(int value) {
+  private int writeLength(int value, int start) {
+    int at = start;
     if (value > Byte.MAX_VALUE) {
-      bytes.write(value >>> 8 | 0x80);
+      bytes.array()[at++] = (byte) (value >>> 8 | 0x80);
     }
-    bytes.write(value);
+    bytes.array()[at] = (byte) value;
+    return at + 1;
   }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import tessera.formats.records.ShortStrings;
 
 /**
  * Merges the keys that sorted runs have in a range, with a tree of losers and offset-value codes
@@ -90,7 +91,7 @@ final class KeyMerge {
     if (!isRepeat()) {
       int base = cursors[STRIDE * run + BASE];
       int length = cursors[STRIDE * run + ENTRY_END] - base;
-      System.arraycopy(
+      ShortStrings.copy(
           blocks[run], base + shared(), key.resize(length), shared(), length - shared());
     }
     return true;
@@ -153,7 +154,7 @@ final class KeyMerge {
     readEntry(run, 0);
     int start = cursors[STRIDE * run + BASE];
     int common = Math.min(key.length(), cursors[STRIDE * run + ENTRY_END] - start);
-    return entry(run, ByteString.shared(key.array(), 0, blocks[run], start, common));
+    return entry(run, ShortStrings.shared(key.array(), 0, blocks[run], start, common));
   }
 
   /** Returns the length of the prefix that the entry leaves out. */
@@ -191,7 +192,7 @@ final class KeyMerge {
         Math.min(
             cursors[STRIDE * one + ENTRY_END] - start,
             cursors[STRIDE * other + ENTRY_END] - otherStart);
-    int shared = from + ByteString.shared(blocks[one], start, blocks[other], otherStart, common);
+    int shared = from + ShortStrings.shared(blocks[one], start, blocks[other], otherStart, common);
     long recodedHolder = entry(one, shared);
     long recodedChallenger = entry(other, shared);
     losers[node] = Math.min(recodedHolder, recodedChallenger);

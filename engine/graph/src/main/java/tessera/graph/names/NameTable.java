@@ -2,42 +2,55 @@ package tessera.graph.names;
 
 import java.util.Arrays;
 import tessera.api.Partitioner;
+import tessera.formats.records.ShortStrings;
 import tessera.protocol.encoding.Bytes;
 
 /**
- * Numbers distinct byte strings from 0, in the order of their arrival. For one thread.
+ * Numbers distinct byte strings from 0, in about the order of their arrival. For one thread.
  *
- * <p>The strings lie end to end in one array, each between its length in two bytes and its number
- * in four. The hash table uses linear probing, and a slot has a string's hash in its high half and
- * its start in the low one. Equal hashes are always followed by a comparison of the bytes.
+ * <p>The strings lie in one array, each between its length in two bytes and its number in four. The
+ * hash table uses linear probing, and a slot has a string's start below some bits of its hash.
+ * Equal hashes are always followed by a comparison of the bytes.
+ *
+ * <p>A name that was sought moves to its first slot. So a group of names goes through a few short
+ * loops that look only there, whose branches are predictable and whose cache misses overlap. What
+ * is left for probing is nearly all new.
  */
 final class NameTable {
   /** Beside its bytes, a name takes its length and number, up to four slots, and its sorting. */
   static final int OVERHEAD_BYTES = 56;
 
-  /** So many names are looked up together, so that their cache misses overlap. */
-  private static final int GROUP = 64;
-
+  private static final int GROUP = 128;
   private static final int FIRST_SLOTS = 1 << 9;
   private static final int FRAME_BYTES = Short.BYTES + Integer.BYTES;
 
-  /** A lookup may load so many bytes after a string's start, however short the string is. */
-  private static final int SLACK_BYTES = 2 * GROUP;
+  /** Names start at multiples of this, so that a slot has bits to spare. */
+  private static final int ALIGNMENT = 8;
 
-  /** Names are hashed and compared in strides of two words, and the first six without a loop. */
-  private static final int STRIDE = 2 * Long.BYTES;
+  /** The bits of a slot that are from the hash. The others reach 1 GiB. */
+  private static final int TAG = -1 << 27;
 
-  private static final int UNROLLED = 6;
+  /** Names are hashed in windows of four words, and up to three without a loop. */
+  private static final int WINDOW = 4 * Long.BYTES;
+
   private static final long MIXER = 0x9e3779b97f4a7c15L;
 
-  private final long[] seeds = new long[2 * UNROLLED];
+  private final long[] seeds = new long[4];
   private final int expectedBytes;
-  private final int[] hashes = new int[GROUP];
+
+  // For each name of a group: its hash, and what its first slot holds.
+  private final long[] hashes = new long[GROUP];
   private final int[] candidates = new int[GROUP];
-  private long[] slots = new long[FIRST_SLOTS];
+
+  // The names of a group whose first slot has their tag, and those that need probing.
+  private final int[] likely = new int[GROUP];
+  private final int[] others = new int[GROUP];
+
+  private int[] slots = new int[FIRST_SLOTS];
   private byte[] text = new byte[FIRST_SLOTS];
-  private int used;
+  private int next = firstStart();
   private int size;
+  private long bytes;
 
   /** Keeps the loads that warm the cache from being optimised away. */
   @SuppressWarnings("UnusedVariable")
@@ -54,24 +67,25 @@ final class NameTable {
 
   /** The memory that it takes to hold and to sort the names. */
   long bytes() {
-    return used + (long) (OVERHEAD_BYTES - FRAME_BYTES) * size;
+    return bytes;
   }
 
   /**
    * Writes the number of each name, and adds those that are new. A name is a range of the array,
    * and has {@link ByteString#PADDING} readable bytes after it.
    */
-  void addAll(byte[] bytes, int[] starts, int[] ends, int count, int[] numbers) {
+  void addAll(byte[] names, int[] starts, int[] ends, int count, int[] numbers) {
     for (int first = 0; first < count; first += GROUP) {
-      int names = Math.min(GROUP, count - first);
-      if (2 * (size + names) > slots.length) {
+      int group = Math.min(GROUP, count - first);
+      if (2 * (size + group) > slots.length) {
         growSlots();
       }
-      hashAll(bytes, starts, ends, first, names);
-      prefetch(names);
-      for (int i = 0; i < names; i++) {
-        numbers[first + i] = add(bytes, starts[first + i], ends[first + i], hashes[i]);
-      }
+      hashAll(names, starts, ends, first, group);
+      readSlots(group);
+      int tagged = divide(group);
+      prefetch(tagged);
+      int left = compareAll(names, starts, ends, first, tagged, group - tagged, numbers);
+      probeAll(names, starts, ends, first, left, numbers);
     }
   }
 
@@ -82,12 +96,12 @@ final class NameTable {
 
   /** Where the first name starts. Two bytes before each name may be overwritten. */
   static int firstStart() {
-    return Short.BYTES;
+    return ALIGNMENT;
   }
 
   /** Where the name starts that came after the one that ends here. */
   static int nextStart(int end) {
-    return end + FRAME_BYTES;
+    return (end + FRAME_BYTES + ALIGNMENT - 1) & -ALIGNMENT;
   }
 
   static int lengthAt(byte[] text, int start) {
@@ -107,138 +121,178 @@ final class NameTable {
   void clear(long seed) {
     Arrays.setAll(seeds, index -> Partitioner.mix(Partitioner.mix(seed) + index + 1));
     Arrays.fill(slots, 0);
-    used = 0;
+    next = firstStart();
     size = 0;
+    bytes = 0;
   }
 
-  private void hashAll(byte[] bytes, int[] starts, int[] ends, int first, int names) {
-    for (int i = 0; i < names; i++) {
-      hashes[i] =
-          (int) ((hash(bytes, starts[first + i], ends[first + i]) * MIXER) >>> Integer.SIZE);
+  private void hashAll(byte[] names, int[] starts, int[] ends, int first, int group) {
+    for (int i = 0; i < group; i++) {
+      hashes[i] = hash(names, starts[first + i], ends[first + i]);
     }
   }
 
-  /** A short name repeats its last stride, which costs less than a loop whose end is unforeseen. */
-  private long hash(byte[] bytes, int start, int end) {
-    int length = end - start;
-    if (length < STRIDE) {
-      long first = Bytes.getLong(bytes, start) & ByteString.lowBytes(Math.min(length, Long.BYTES));
+  /** Windows may overlap, which costs less than a loop whose end is unforeseen. */
+  private long hash(byte[] name, int start, int end) {
+    int last = end - WINDOW;
+    long hash = (end - start) * MIXER;
+    if (last < start) {
+      return hashRest(name, start, end, hash) * MIXER;
+    }
+    hash = hashWindow(name, start, hash);
+    hash = hashWindow(name, Math.min(start + WINDOW, last), hash);
+    hash = hashWindow(name, last, hash);
+    return (last > start + 2 * WINDOW ? hashRest(name, start + 2 * WINDOW, last, hash) : hash)
+        * MIXER;
+  }
+
+  private long hashWindow(byte[] name, int at, long hash) {
+    return mix(Bytes.getLong(name, at) ^ seeds[0], Bytes.getLong(name, at + 24) ^ seeds[1] ^ hash)
+        + mix(Bytes.getLong(name, at + 8) ^ seeds[2], Bytes.getLong(name, at + 16) ^ seeds[3]);
+  }
+
+  private long hashRest(byte[] name, int start, int end, long before) {
+    long hash = before;
+    for (int at = start; at < end; at += 2 * Long.BYTES) {
+      long first = Bytes.getLong(name, at) & ByteString.lowBytes(Math.min(end - at, 8));
       long second =
-          Bytes.getLong(bytes, start + Long.BYTES)
-              & ByteString.lowBytes(Math.max(length - Long.BYTES, 0));
-      return length + ByteString.foldedProduct(first ^ seeds[0], second ^ seeds[1]);
-    }
-    int last = end - STRIDE;
-    long hash =
-        length
-            + mix(bytes, start, seeds[0], seeds[1])
-            + mix(bytes, Math.min(start + STRIDE, last), seeds[2], seeds[3])
-            + mix(bytes, Math.min(start + 2 * STRIDE, last), seeds[4], seeds[5])
-            + mix(bytes, Math.min(start + 3 * STRIDE, last), seeds[6], seeds[7])
-            + mix(bytes, Math.min(start + 4 * STRIDE, last), seeds[8], seeds[9])
-            + mix(bytes, last, seeds[10], seeds[11]);
-    for (int at = start + (UNROLLED - 1) * STRIDE; at < last; at += STRIDE) {
-      hash = mix(bytes, at, seeds[0], hash);
+          Bytes.getLong(name, at + 8) & ByteString.lowBytes(Math.clamp(end - at - 8, 0, 8));
+      hash = mix(first ^ seeds[0], second ^ seeds[1] ^ hash);
     }
     return hash;
   }
 
-  private static long mix(byte[] bytes, int at, long firstSeed, long secondSeed) {
-    long first = Bytes.getLong(bytes, at) ^ firstSeed;
-    long second = Bytes.getLong(bytes, at + Long.BYTES) ^ secondSeed;
+  private static long mix(long first, long second) {
     return (first * second) ^ Math.multiplyHigh(first, second);
   }
 
-  /** Whether two strings of one length are equal, in the same strides as the hash. */
-  private static boolean areEqual(byte[] one, int start, byte[] other, int otherStart, int length) {
-    if (length < STRIDE) {
-      return ByteString.shared(one, start, other, otherStart, length) == length;
+  private void readSlots(int group) {
+    int[] table = slots;
+    for (int i = 0; i < group; i++) {
+      candidates[i] = table[homeOf(hashes[i], table)];
     }
-    int shift = otherStart - start;
-    int last = start + length - STRIDE;
-    long differing =
-        difference(one, other, start, shift)
-            | difference(one, other, Math.min(start + STRIDE, last), shift)
-            | difference(one, other, Math.min(start + 2 * STRIDE, last), shift)
-            | difference(one, other, Math.min(start + 3 * STRIDE, last), shift)
-            | difference(one, other, Math.min(start + 4 * STRIDE, last), shift)
-            | difference(one, other, last, shift);
-    for (int at = start + (UNROLLED - 1) * STRIDE; at < last; at += STRIDE) {
-      differing |= difference(one, other, at, shift);
-    }
-    return differing == 0;
   }
 
-  private static long difference(byte[] one, byte[] other, int at, int shift) {
-    return (Bytes.getLong(one, at) ^ Bytes.getLong(other, at + shift))
-        | (Bytes.getLong(one, at + Long.BYTES) ^ Bytes.getLong(other, at + shift + Long.BYTES));
+  /** Without a branch: a name is written to both lists, and kept in one. Returns the likely. */
+  private int divide(int group) {
+    int tagged = 0;
+    for (int i = 0; i < group; i++) {
+      likely[tagged] = i;
+      others[i - tagged] = i;
+      // With the right tag, only a start is left, and that is not 0.
+      int rest = candidates[i] ^ tagOf(hashes[i]);
+      tagged += ((((rest | (rest - 1)) & TAG) >>> 1) - 1) >>> 31;
+    }
+    return tagged;
   }
 
   /** Java has no prefetch instruction, but loads that nothing waits for have the same effect. */
-  private void prefetch(int names) {
-    long[] table = slots;
-    for (int i = 0; i < names; i++) {
-      long slot = table[hashes[i] & (table.length - 1)];
-      // Without a branch: the start if the hashes are equal, and otherwise 0.
-      long differing = (slot >>> Integer.SIZE) ^ Integer.toUnsignedLong(hashes[i]);
-      candidates[i] = (int) slot & (int) ((differing - 1) >> 63);
-    }
+  private void prefetch(int tagged) {
     byte[] all = text;
     int sum = 0;
-    for (int i = 0; i < names; i++) {
-      sum += all[candidates[i]] + all[candidates[i] + 44] + all[candidates[i] + 88];
+    for (int i = 0; i < tagged; i++) {
+      int start = startOf(candidates[likely[i]]);
+      sum += all[start] + all[start + ByteString.PADDING];
     }
     touched = sum;
   }
 
-  private int add(byte[] bytes, int start, int end, int hash) {
-    long[] table = slots;
-    int position = hash & (table.length - 1);
-    for (long slot = table[position]; slot != 0; slot = table[position]) {
-      if ((int) (slot >>> Integer.SIZE) == hash) {
-        int from = (int) slot;
-        if (lengthAt(text, from) == end - start
-            && areEqual(text, from, bytes, start, end - start)) {
-          return numberAt(text, from + end - start);
-        }
+  /** Numbers the likely names, and returns how many others there are with those that differ. */
+  private int compareAll(
+      byte[] names, int[] starts, int[] ends, int first, int tagged, int untagged, int[] numbers) {
+    int left = untagged;
+    for (int i = 0; i < tagged; i++) {
+      int name = first + likely[i];
+      int number = numberIfEqual(candidates[likely[i]], names, starts[name], ends[name]);
+      numbers[name] = number;
+      if (number < 0) {
+        others[left++] = likely[i];
       }
-      position = (position + 1) & (table.length - 1);
     }
-    table[position] = (long) hash << Integer.SIZE | append(bytes, start, end - start);
-    return size++;
+    return left;
   }
 
-  private int append(byte[] bytes, int start, int length) {
-    int at = used + Short.BYTES;
-    used += length + FRAME_BYTES;
-    if (used + SLACK_BYTES > text.length) {
+  /** The number of a slot's name if that is the given one, and otherwise -1. */
+  private int numberIfEqual(int slot, byte[] name, int start, int end) {
+    int held = startOf(slot);
+    int length = end - start;
+    return lengthAt(text, held) == length && ShortStrings.areEqual(text, held, name, start, length)
+        ? numberAt(text, held + length)
+        : -1;
+  }
+
+  private void probeAll(
+      byte[] names, int[] starts, int[] ends, int first, int left, int[] numbers) {
+    for (int i = 0; i < left; i++) {
+      int name = first + others[i];
+      numbers[name] = probe(names, starts[name], ends[name], hashes[others[i]]);
+    }
+  }
+
+  private int probe(byte[] name, int start, int end, long hash) {
+    int[] table = slots;
+    int home = homeOf(hash, table);
+    for (int at = home; ; at = (at + 1) & (table.length - 1)) {
+      int slot = table[at];
+      int number = -1;
+      if (slot == 0) {
+        number = size;
+        slot = tagOf(hash) | append(name, start, end - start) / ALIGNMENT;
+      } else if ((slot & TAG) == tagOf(hash)) {
+        number = numberIfEqual(slot, name, start, end);
+      }
+      if (number >= 0) {
+        // No slot between the two is empty, so the displaced name is still found.
+        table[at] = table[home];
+        table[home] = slot;
+        return number;
+      }
+    }
+  }
+
+  private int append(byte[] name, int start, int length) {
+    int at = next;
+    next = nextStart(at + length);
+    if (next + ByteString.PADDING > text.length) {
       growText();
     }
     Bytes.putInt(text, at - Short.BYTES, length);
-    System.arraycopy(bytes, start, text, at, length);
-    Bytes.putInt(text, at + length, size);
+    ShortStrings.copy(name, start, text, at, length);
+    Bytes.putInt(text, at + length, size++);
+    bytes += length + OVERHEAD_BYTES;
     return at;
+  }
+
+  private static int homeOf(long hash, int[] table) {
+    return (int) (hash >>> Integer.SIZE) & (table.length - 1);
+  }
+
+  private static int tagOf(long hash) {
+    return (int) hash & TAG;
+  }
+
+  private static int startOf(int slot) {
+    return (slot & ~TAG) * ALIGNMENT;
   }
 
   /** In few steps, since each touches new memory. */
   private void growText() {
-    int needed = used + SLACK_BYTES;
+    int needed = next + ByteString.PADDING;
     text =
         Arrays.copyOf(
             text, Math.max(needed + needed / 8, (int) Math.min(4L * needed, expectedBytes)));
   }
 
   private void growSlots() {
-    long[] grown = new long[2 * slots.length];
-    for (long slot : slots) {
-      if (slot != 0) {
-        int position = (int) (slot >>> Integer.SIZE) & (grown.length - 1);
-        while (grown[position] != 0) {
-          position = (position + 1) & (grown.length - 1);
-        }
-        grown[position] = slot;
+    slots = new int[2 * slots.length];
+    for (int start = firstStart(), end; start < next; start = nextStart(end)) {
+      end = start + lengthAt(text, start);
+      long hash = hash(text, start, end);
+      int at = homeOf(hash, slots);
+      while (slots[at] != 0) {
+        at = (at + 1) & (slots.length - 1);
       }
+      slots[at] = tagOf(hash) | start / ALIGNMENT;
     }
-    slots = grown;
   }
 }

@@ -10,6 +10,7 @@ import java.util.Iterator;
 import java.util.List;
 import tessera.api.Codec;
 import tessera.core.spi.FileStore;
+import tessera.formats.records.ShortStrings;
 import tessera.graph.saved.GraphManifest;
 import tessera.internal.Varints;
 
@@ -181,7 +182,7 @@ record SavedNames(boolean numbered, List<Block> blocks) {
           key.array(),
           0,
           key.length(),
-          ByteString.shared(lastKey.array(), 0, key.array(), 0, common));
+          ShortStrings.shared(lastKey.array(), 0, key.array(), 0, common));
       lastKey.set(key.array(), 0, key.length());
       lastNumber = number;
       if (pending.bytes.length() >= BLOCK_BYTES) {

@@ -3,6 +3,7 @@ package tessera.graph.names;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.Arrays;
+import tessera.formats.records.ShortStrings;
 import tessera.protocol.encoding.Bytes;
 
 /**
@@ -20,28 +21,29 @@ final class SortKeys {
   private static final byte[][] SCHEMES = {{}, ascii("http://"), ascii("https://")};
   private static final byte END_OF_HOST = '/';
 
+  private static final long HTTP = Bytes.getLong(ascii("http://\0"), 0);
+  private static final long HTTPS = Bytes.getLong(SCHEMES[2], 0);
+  private static final long ONES = 0x0101010101010101L;
+  private static final int STRIDE = 4 * Long.BYTES;
+
   private final ByteString result = new ByteString();
+  private final byte[] path = new byte[ByteString.PADDING];
 
-  // The beginning of the last name, up to the slash after its host, and the same of its key.
-  private final ByteString lastSite = new ByteString();
-  private final ByteString lastSiteKey = new ByteString();
+  /** Where the labels of the last host end, after the place just before the first. */
+  private int[] labelEnds = new int[8];
 
-  // The other way: the last key up to its scheme, and its name, which begins with so much site.
+  private int labels;
+
+  // The last key up to its scheme, and its name, which begins with so much site.
   private final ByteString lastKeySite = new ByteString();
   private final ByteString name = new ByteString();
   private int siteLength;
 
-  /** The key of a name. The result is overwritten by the next call. */
+  /** The key of a padded name. The result is overwritten by the next call. */
   ByteString toKey(byte[] name, int start, int end) {
-    int scheme = schemeOf(name, start, end);
-    int hostStart = start + SCHEMES[scheme].length;
-    int hostEnd = scheme == 0 ? start : endOfHost(name, hostStart, end);
-    int hostLength = hostEnd - hostStart;
-    byte[] key = result.resize(end - hostStart + MAX_GROWTH);
-    reverseLabels(name, hostStart, hostEnd, key, 0);
-    key[hostLength] = END_OF_HOST;
-    key[hostLength + 1] = (byte) scheme;
-    System.arraycopy(name, hostEnd, key, hostLength + MAX_GROWTH, end - hostEnd);
+    int hostEnd = toKeyOfSite(name, start, end);
+    int site = result.length();
+    System.arraycopy(name, hostEnd, result.resize(site + end - hostEnd), site, end - hostEnd);
     return result;
   }
 
@@ -50,19 +52,25 @@ final class SortKeys {
    * bytes before the name may be overwritten.
    */
   int toKeyInPlace(byte[] text, int start, int end) {
-    int known = lastSite.length();
-    if (known == 0 || !lastSite.begins(text, start, end)) {
-      int scheme = schemeOf(text, start, end);
-      int hostEnd = scheme == 0 ? start : endOfHost(text, start + SCHEMES[scheme].length, end);
-      // With the slash after it, the host cannot be the beginning of a longer one.
-      lastSite.set(text, start, scheme == 0 || hostEnd == end ? start : hostEnd + 1);
-      ByteString site = toKey(text, start, hostEnd);
-      lastSiteKey.set(site.array(), 0, site.length());
-      known = hostEnd + 1 - start;
-    }
-    int keyStart = start + known - 1 - lastSiteKey.length();
-    System.arraycopy(lastSiteKey.array(), 0, text, keyStart, lastSiteKey.length());
+    int hostEnd = toKeyOfSite(text, start, end);
+    int keyStart = hostEnd - result.length();
+    // Copying too much and putting it back is quicker than copying an unforeseen length.
+    System.arraycopy(text, hostEnd, path, 0, ByteString.PADDING);
+    ShortStrings.copy(result.array(), 0, text, keyStart, result.length());
+    System.arraycopy(path, 0, text, hostEnd, ByteString.PADDING);
     return keyStart;
+  }
+
+  /** Sets the result to a name's key up to its scheme, and returns where the name's host ends. */
+  private int toKeyOfSite(byte[] name, int start, int end) {
+    int scheme = schemeOf(name, start, end);
+    int hostStart = start + SCHEMES[scheme].length;
+    int hostLength = findLabels(name, hostStart, scheme == 0 ? start : end) - hostStart;
+    byte[] key = result.resize(hostLength + MAX_GROWTH);
+    reverseLabels(name, key, 0);
+    key[hostLength] = END_OF_HOST;
+    key[hostLength + 1] = (byte) scheme;
+    return hostStart + hostLength;
   }
 
   ByteString toKey(ByteString name) {
@@ -95,48 +103,65 @@ final class SortKeys {
   ByteString toName(ByteString key) {
     byte[] bytes = key.array();
     if (lastKeySite.length() == 0 || !lastKeySite.begins(bytes, 0, key.length())) {
-      int hostLength = endOfHost(bytes, 0, key.length());
+      int hostLength = findLabels(bytes, 0, key.length());
       byte[] scheme = SCHEMES[bytes[hostLength + 1]];
       lastKeySite.set(bytes, 0, hostLength + MAX_GROWTH);
       siteLength = scheme.length + hostLength;
       System.arraycopy(scheme, 0, name.resize(siteLength), 0, scheme.length);
-      reverseLabels(bytes, 0, hostLength, name.array(), scheme.length);
+      reverseLabels(bytes, name.array(), scheme.length);
     }
     int rest = key.length() - lastKeySite.length();
-    System.arraycopy(bytes, lastKeySite.length(), name.resize(siteLength + rest), siteLength, rest);
+    ShortStrings.copy(
+        bytes, lastKeySite.length(), name.resize(siteLength + rest), siteLength, rest);
     return name;
   }
 
   private static int schemeOf(byte[] name, int start, int end) {
-    int scheme = SCHEMES.length - 1;
-    while (!Arrays.equals(
-        SCHEMES[scheme],
-        0,
-        SCHEMES[scheme].length,
-        name,
-        start,
-        Math.min(end, start + SCHEMES[scheme].length))) {
-      scheme--;
-    }
-    return scheme;
+    long word = Bytes.getLong(name, start) & ByteString.lowBytes(Math.min(end - start, Long.BYTES));
+    return isZero((word ^ HTTP) << Byte.SIZE) + 2 * isZero(word ^ HTTPS);
   }
 
-  private static int endOfHost(byte[] text, int start, int limit) {
-    int end = start;
-    while (end < limit && text[end] != END_OF_HOST) {
-      end++;
-    }
-    return end;
+  private static int isZero(long value) {
+    return Long.numberOfLeadingZeros(value) / Long.SIZE;
   }
 
-  /** Also writes one byte after the host. */
-  private static void reverseLabels(byte[] from, int start, int end, byte[] to, int offset) {
-    for (int at = end, labelEnd = end; at >= start; at--) {
-      if (at == start || from[at - 1] == '.') {
-        System.arraycopy(from, at, to, offset + end - labelEnd, labelEnd - at);
-        to[offset + end - at] = '.';
-        labelEnd = at - 1;
+  /** Notes the labels of the host that starts here, and returns its end: a slash, or the limit. */
+  private int findLabels(byte[] text, int start, int limit) {
+    labelEnds[0] = start - 1;
+    labels = 0;
+    for (int at = start; ; at += STRIDE) {
+      long marks =
+          dotsAndSlashes(text, at)
+              | dotsAndSlashes(text, at + 8) << 8
+              | dotsAndSlashes(text, at + 16) << 16
+              | dotsAndSlashes(text, at + 24) << 24
+              | 1L << Math.min(limit - at, STRIDE);
+      for (int rest = (int) marks; rest != 0; rest &= rest - 1) {
+        int end = at + Integer.numberOfTrailingZeros(rest);
+        if (++labels == labelEnds.length) {
+          labelEnds = Arrays.copyOf(labelEnds, 2 * labels);
+        }
+        labelEnds[labels] = end;
+        if (end == limit || text[end] == END_OF_HOST) {
+          return end;
+        }
       }
+    }
+  }
+
+  /** A bit for each of eight bytes. The two characters differ only in their lowest bit. */
+  private static long dotsAndSlashes(byte[] text, int at) {
+    long others = (Bytes.getLong(text, at) | ONES) ^ (ONES * END_OF_HOST);
+    return (((others - ONES) & ~others & (ONES << 7)) * 0x0002040810204081L) >>> 56;
+  }
+
+  /** Writes the labels that were last found, and overwrites some padding after them. */
+  private void reverseLabels(byte[] from, byte[] to, int offset) {
+    for (int label = labels, at = offset; label > 0; label--) {
+      int start = labelEnds[label - 1] + 1;
+      ShortStrings.copy(from, start, to, at, labelEnds[label] - start);
+      at += labelEnds[label] - start;
+      to[at++] = '.';
     }
   }
 

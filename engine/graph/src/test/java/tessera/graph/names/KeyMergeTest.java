@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
@@ -48,7 +47,7 @@ class KeyMergeTest {
       String key = Names.text(merge.key());
       assertThat(key).isGreaterThanOrEqualTo(last);
       assertThat(merge.isRepeat()).isEqualTo(key.equals(last));
-      assertThat(merge.shared()).isEqualTo(shared(last, key));
+      assertThat(merge.shared()).isEqualTo(Names.shared(last, key));
       merged.get(merge.run()).add(key);
       last = key;
     }
@@ -71,16 +70,11 @@ class KeyMergeTest {
       String last = "";
       for (int left = 1 + random.nextInt(6); left > 0 && unread.hasNext(); left--) {
         String key = unread.next();
-        block.add(Names.bytes(key).array(), 0, key.length(), shared(last, key));
+        block.add(Names.bytes(key).array(), 0, key.length(), Names.shared(last, key));
         last = key;
       }
       int length = block.bytes.reserve(ByteString.PADDING);
       return ByteBuffer.wrap(block.bytes.array(), 0, length);
     };
-  }
-
-  private static int shared(String one, String other) {
-    int mismatch = Arrays.mismatch(one.toCharArray(), other.toCharArray());
-    return mismatch < 0 ? one.length() : mismatch;
   }
 }

@@ -2,6 +2,10 @@ package tessera.graph.names;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -9,9 +13,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 class NameTableTest {
   private final NameTable table = new NameTable(1 << 20);
 
-  /** Among so many names, some pairs have equal hashes of 32 bits. They differ in one stride. */
+  /** Among so many names, some pairs have one slot and tag. They differ in one word. */
   @ParameterizedTest
-  @CsvSource({"0, 0", "9, 0", "0, 100", "20, 80", "36, 64", "52, 48", "68, 32", "84, 40", "100, 0"})
+  @CsvSource({
+    "0, 0", "9, 0", "0, 100", "20, 80", "36, 64", "52, 48", "68, 32", "84, 40", "100, 0", "0, 25",
+    "25, 0", "30, 30", "45, 44", "60, 30"
+  })
   void namesWithEqualHashesStayApart(int before, int after) {
     table.clear(7);
     for (int pass = 0; pass < 2; pass++) {
@@ -35,6 +42,30 @@ class NameTableTest {
       assertThat(number[0]).isEqualTo(length);
       assertThat(add("ab".repeat(100).substring(0, length))).isEqualTo(length);
     }
+  }
+
+  @Test
+  void namesThatComeTogetherGetOneNumberEach() {
+    table.clear(7);
+    Random random = new Random(1);
+    List<String> names = Names.awkward(20_000, random);
+    Map<String, Integer> known = new HashMap<>();
+    for (int reach = 50; reach <= names.size(); reach += 50) {
+      List<String> batch = random.ints(300, 0, reach).mapToObj(names::get).toList();
+      int[] starts = new int[batch.size()];
+      int[] ends = new int[batch.size()];
+      for (int i = 0; i < starts.length; i++) {
+        starts[i] = i == 0 ? 0 : ends[i - 1];
+        ends[i] = starts[i] + batch.get(i).length();
+      }
+      int[] numbers = new int[batch.size()];
+      table.addAll(Names.bytes(String.join("", batch)).array(), starts, ends, ends.length, numbers);
+      for (int i = 0; i < numbers.length; i++) {
+        known.putIfAbsent(batch.get(i), numbers[i]);
+        assertThat(numbers[i]).isEqualTo(known.get(batch.get(i)));
+      }
+    }
+    assertThat(known.values()).hasSize(table.size()).doesNotHaveDuplicates();
   }
 
   private int add(String name) {

@@ -3,6 +3,7 @@ package tessera.graph.names;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Random;
@@ -61,5 +62,10 @@ final class Names {
 
   static String keyOf(String name) {
     return text(new SortKeys().toKey(bytes(name)));
+  }
+
+  static int shared(String one, String other) {
+    int mismatch = Arrays.mismatch(one.toCharArray(), other.toCharArray());
+    return mismatch < 0 ? one.length() : mismatch;
   }
 }
