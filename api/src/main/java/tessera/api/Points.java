@@ -12,10 +12,41 @@ import java.util.Optional;
  *     are the id and the vector, or the vector alone
  * @param textIds whether ids that are integers in the files are written as text
  * @param outputFormat an id that it cannot hold is a bad record. {@code BINARY} holds any
+ * @param reservation the memory that the job needs beside the points
  */
 public record Points(
-    int index, String name, FileInput files, boolean textIds, Output.Format outputFormat)
+    int index,
+    String name,
+    FileInput files,
+    boolean textIds,
+    Output.Format outputFormat,
+    Optional<Reservation> reservation)
     implements Input<Points.View> {
+  /**
+   * Bytes of the workers' heaps.
+   *
+   * @param purpose names it in messages, such as "4096 centroids of 768 dimensions"
+   * @param onEachWorker what more workers do not make smaller, such as a {@link Replica}
+   * @param partitioned what the workers divide among them
+   */
+  public record Memory(String purpose, long onEachWorker, long partitioned) {}
+
+  /**
+   * What a job needs for an input of some size. {@code plan} counts it, a job that lacks it is
+   * refused before any vector is loaded, and vectors go to local files to leave it free.
+   */
+  @FunctionalInterface
+  public interface Reservation {
+    /** The count is an estimate if the files are text. */
+    Memory of(long count, int dimensions);
+  }
+
+  /** With no reservation. */
+  public Points(
+      int index, String name, FileInput files, boolean textIds, Output.Format outputFormat) {
+    this(index, name, files, textIds, outputFormat, Optional.empty());
+  }
+
   /** With ids that may be any. */
   public Points(int index, String name, FileInput files, boolean textIds) {
     this(index, name, files, textIds, Output.Format.BINARY);
@@ -26,9 +57,17 @@ public record Points(
     return tables.input(index -> new Points(index, name, files, false));
   }
 
+  /** The same, for a job that needs much memory for them. */
+  public static Points declare(
+      Tables tables, String name, FileInput files, Reservation reservation) {
+    return tables.input(
+        index ->
+            new Points(index, name, files, false, Output.Format.BINARY, Optional.of(reservation)));
+  }
+
   /** Adds the vectors that {@code --input}, {@code --columns} and {@code --ids} describe. */
   public static Points declare(Tables tables, String name, Options options) {
-    return declare(tables, name, options, Output.Format.BINARY);
+    return declare(tables, name, options, Output.Format.BINARY, Optional.empty());
   }
 
   /**
@@ -36,19 +75,30 @@ public record Points(
    * record.
    */
   public static Points declare(Tables tables, String name, Options options, Output output) {
-    return declare(
-        tables,
-        name,
-        options,
-        output.location().isEmpty() ? Output.Format.BINARY : output.format());
+    return declare(tables, name, options, formatOf(output), Optional.empty());
   }
 
-  private static Points declare(Tables tables, String name, Options options, Output.Format format) {
+  /** The same, for a job that needs much memory for them. */
+  public static Points declare(
+      Tables tables, String name, Options options, Output output, Reservation reservation) {
+    return declare(tables, name, options, formatOf(output), Optional.of(reservation));
+  }
+
+  private static Output.Format formatOf(Output output) {
+    return output.location().isEmpty() ? Output.Format.BINARY : output.format();
+  }
+
+  private static Points declare(
+      Tables tables,
+      String name,
+      Options options,
+      Output.Format format,
+      Optional<Reservation> reservation) {
     FileInput files = FileInput.from(options);
     options.describe("--columns", "ID,VECTOR or the vector alone, which is a list or FIRST..LAST.");
     options.describe("--ids", "How integer ids are written; as numbers by default.");
     boolean textIds = options.choice("--ids", "numbers", "text").equals(Optional.of("text"));
-    return tables.input(index -> new Points(index, name, files, textIds, format));
+    return tables.input(index -> new Points(index, name, files, textIds, format, reservation));
   }
 
   /** How many points were loaded; at least one. */

@@ -156,6 +156,48 @@ class KMeansTest {
     assertThat(Arrays.mismatch(result.file("centroids.fvecs"), fvecs(points))).isEqualTo(-1);
   }
 
+  @Test
+  void aLargeKStartsFromDistinctPointsWhateverTheWorkers(JobTester tester) {
+    tester.file("vectors", onALine(IntStream.range(0, 3300).mapToDouble(i -> i % 1100).toArray()));
+    String options = "--input vectors --iterations 0 --k ";
+    JobResult result = run(tester.crashRuns(2), options + 1050);
+    assertThat(Set.copyOf(result.byKey().values())).hasSize(1050);
+
+    tester.workers(5).partitions(17).crashRuns(0);
+    assertThat(run(tester, options + 1050).file("centroids.fvecs"))
+        .isEqualTo(result.file("centroids.fvecs"));
+    assertThat(run(tester, options + 1200).warning().orElseThrow())
+        .startsWith("100 of the 1200 clusters are empty");
+  }
+
+  @Test
+  void probingSaysThatItIsApproximateAndDoesNotDependOnTheWorkers(JobTester tester) {
+    tester.file("vectors", fvecs(uniform(1500, 12)));
+    String options = "--input vectors --k 100 --iterations 4";
+    JobResult result = run(tester.crashRuns(3), options + " --probes 2");
+    assertThat(result.notes()).anyMatch(note -> note.contains("approximate"));
+
+    tester.workers(5).partitions(17).crashRuns(0);
+    assertThat(run(tester, options + " --probes 2").byKey()).isEqualTo(result.byKey());
+    assertThat(run(tester, options).byKey())
+        .isNotEqualTo(result.byKey())
+        .isEqualTo(run(tester, options + " --probes 10").byKey());
+  }
+
+  @Test
+  void centroidsThatCannotFitAreRefusedBeforeAnyVectorIsRead(JobTester tester) {
+    tester.file("vectors", onALine(1, Double.NaN));
+    assertThatThrownBy(() -> run(tester, "--input vectors --k 2000000000"))
+        .hasMessageContaining("2,000,000,000 centroids of 1 dimensions do not fit in memory");
+  }
+
+  private static double[][] uniform(int count, int dimensions) {
+    Random random = new Random(1);
+    double[][] points = new double[count][];
+    Arrays.setAll(points, _ -> random.doubles(dimensions).toArray());
+    return points;
+  }
+
   private static JobResult run(JobTester tester, String options) {
     return tester.run(KMeans::new, options.split(" ", -1));
   }

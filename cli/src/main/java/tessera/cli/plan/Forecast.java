@@ -5,16 +5,19 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import tessera.api.BadInputException;
 import tessera.api.Input;
 import tessera.api.Keys;
 import tessera.api.ObjectTable;
 import tessera.api.Table;
+import tessera.cli.command.Numbers;
 import tessera.core.coordinator.assignment.Assignment;
 import tessera.core.input.MemoryCheck;
 import tessera.core.job.Declarations;
 import tessera.core.kernel.InputEstimate;
 import tessera.core.kernel.InputProvider;
 import tessera.core.spi.FileStore;
+import tessera.formats.vectors.Reserved;
 
 /**
  * What a job needs. Its input tables are in files, so its memory is that of the tables that are
@@ -23,7 +26,12 @@ import tessera.core.spi.FileStore;
  * @param counts of the first input of each kind, under the names that the {@code loaded} event uses
  * @param uncounted the tables whose size depends on what kernels do
  */
-record Forecast(Map<String, Long> counts, long tableBytes, long diskBytes, List<String> uncounted) {
+record Forecast(
+    Map<String, Long> counts,
+    long tableBytes,
+    long diskBytes,
+    Reserved reserved,
+    List<String> uncounted) {
   /** Less leaves too little for buffers, however small the tables are. */
   static final long MIN_HEAP_BYTES = 128 << 20;
 
@@ -43,22 +51,39 @@ record Forecast(Map<String, Long> counts, long tableBytes, long diskBytes, List<
         }
       }
     }
+    Reserved reserved = Reserved.by(job.allInputs(), files);
+    // A job that reserves memory has counted its tables itself.
     List<String> uncounted =
-        job.allTables().stream().filter(table -> !isDense(table)).map(Table::name).toList();
-    return new Forecast(counts, tableBytes, diskBytes, uncounted);
+        !reserved.parts().isEmpty()
+            ? List.of()
+            : job.allTables().stream().filter(table -> !isDense(table)).map(Table::name).toList();
+    return new Forecast(
+        counts, tableBytes + reserved.partitioned(), diskBytes, reserved, uncounted);
   }
 
   /** The heap with which each of so many workers gets through a run in which none is lost. */
   long heapBytes(int workers) {
     return Math.max(
-        MIN_HEAP_BYTES, MemoryCheck.heapFor(MemoryCheck.IMBALANCE * tableBytes / workers, workers));
+        MIN_HEAP_BYTES,
+        MemoryCheck.heapFor(
+            reserved.onEachWorker() + MemoryCheck.IMBALANCE * tableBytes / workers, workers));
   }
 
   int fewestWorkers(long heapBytes) {
     double bytes = MemoryCheck.IMBALANCE * tableBytes;
-    return bytes <= MemoryCheck.room(heapBytes, 1)
-        ? 1
-        : (int) Math.ceil(bytes / MemoryCheck.room(heapBytes, 2));
+    if (bytes + reserved.onEachWorker() <= MemoryCheck.room(heapBytes, 1)) {
+      return 1;
+    }
+    double room = MemoryCheck.room(heapBytes, 2) - reserved.onEachWorker();
+    if (room <= 0) {
+      throw new BadInputException(
+          "%s do not fit in a heap of %s on any number of workers: each needs more than %s. Raise --heap"
+              .formatted(
+                  reserved.purpose(),
+                  Numbers.bytes(heapBytes),
+                  Numbers.bytes(MemoryCheck.heapFor((double) reserved.onEachWorker(), 2))));
+    }
+    return (int) Math.ceil(bytes / room);
   }
 
   /** A survivor takes lost partitions whole, so it needs room for at least one more than it has. */

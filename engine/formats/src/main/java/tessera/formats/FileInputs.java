@@ -27,7 +27,8 @@ public final class FileInputs implements InputProvider, SavedForm.Provider {
     return switch (handle) {
       case Records<?> records ->
           Optional.of(new RecordTable<>(records, environment.files(), local));
-      case Points points -> Optional.of(new PointTable(points, environment.files(), local));
+      case Points points ->
+          Optional.of(new PointTable(points, job.allInputs(), environment.files(), local));
       default -> Optional.empty();
     };
   }

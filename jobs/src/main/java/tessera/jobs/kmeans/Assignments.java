@@ -1,95 +1,177 @@
 package tessera.jobs.kmeans;
 
 import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Codec;
+import tessera.api.Derived;
 import tessera.api.ExactTotal;
+import tessera.api.Lifetime;
+import tessera.api.ObjectTable;
+import tessera.api.Partition;
+import tessera.api.Partitioner;
 import tessera.api.Points;
+import tessera.api.Tables;
 
 /**
- * One partition's clusters and their sums. Each point has a bound for each of the {@link
- * DistanceBounds}'s groups, as in Yinyang k-means (Ding and others, 2015): no centroid of the
- * group, its own aside, is nearer than this. A group whose bound is beyond the point's own centroid
- * needs no search. Starting afresh, as after a recovery, costs a full search and changes no answer.
+ * Each point's cluster. The clusters are in a table, and are saved with the sums, so a round sends
+ * only the points that change their cluster.
  *
- * <p>A bound is kept as its <em>lead</em> over the distance to the point's own centroid, for which
- * the upper half of a float is precise enough.
+ * <p>Each point also has Hamerly's bound (2010): no centroid but its own is nearer than this. If
+ * its own is nearer, it needs no search. Losing the bounds, as in a recovery, changes no answer.
  */
 final class Assignments {
-  /** Far more than the rounding of the few float operations that a bound goes through. */
-  private static final float MARGIN = 1e-6f;
+  /**
+   * Far more than the rounding of a distance, and of the few operations that a bound goes through.
+   */
+  private static final double MARGIN = 1e-6;
 
-  private static final int UNASSIGNED = -1;
+  private static final int POINTS_PER_ROW = 8 << 10;
 
-  private final int[] clusters;
-  private final float[] distances;
-  private final char[] leads;
-  final ClusterSums sums;
-  private Centroids previous;
-  private ExactTotal cost = new ExactTotal();
+  /** A kernel sends its changes to sums whenever they have this many elements. */
+  private static final int MOST_HELD_ELEMENTS = 2 << 20;
 
-  Assignments(int size, Scale scale, Centroids first) {
-    clusters = new int[size];
-    Arrays.fill(clusters, UNASSIGNED);
-    leads = new char[Math.multiplyExact(first.bounds().groups(), size)];
-    sums = new ClusterSums(scale, first.count());
-    previous = first;
-    distances = new float[size];
+  private final Points points;
+  private final CentroidTable table;
+  private final int probes;
+  private final ObjectTable<Long, int[]> saved;
+  private final Derived<Bounds> bounds;
+
+  private static final class Bounds {
+    final float[] distances;
+
+    /** How often the centroids had moved when the distances held. */
+    int moves = Integer.MIN_VALUE;
+
+    Bounds(int size) {
+      distances = new float[size];
+    }
   }
 
-  int clusterOf(int place) {
-    return clusters[place];
+  Assignments(Tables tables, Points points, CentroidTable table, int probes) {
+    this.points = points;
+    this.table = table;
+    this.probes = probes;
+    Partitioner inTurn = (key, partitions) -> (int) (key % partitions);
+    // Its rows are only ever put.
+    saved = tables.objects("clusters", inTurn, Codec.INTS, (one, _) -> one, Lifetime.JOB);
+    bounds = tables.derived("bounds", partition -> new Bounds(partition.of(points).size()));
   }
 
-  /** Assigns every point, and returns the summed squared distances. */
-  ExactTotal renew(Points.View points, Centroids centroids) {
-    long first = points.first();
-    float[] closing = closingSince(previous, centroids);
-    previous = centroids;
-    cost = new ExactTotal();
-    Nearest search = new Nearest(centroids, found -> keep((int) (found.number - first), found));
-    points.forEach(
-        (number, values, offset) -> {
-          int place = (int) (number - first);
-          recall(place, closing, search.nextBounds());
-          search.add(number, values, offset, Math.max(0, clusters[place]));
-        });
-    search.flush();
+  /** Assigns a partition's points, updates the tables, and returns the summed squared distances. */
+  ExactTotal renew(Partition partition, Progress progress) {
+    ExactTotal cost = new ExactTotal();
+    Changes changes = new Changes(partition.of(table.sums), partition.get(table.all));
+    int[] clusters =
+        search(
+            partition,
+            partition.get(table.all),
+            progress,
+            (point, before) -> {
+              cost.add(point.distance());
+              if (before != point.nearest()) {
+                changes.add(point, point.nearest(), 1);
+                if (before != Query.NONE) {
+                  changes.add(point, before, -1);
+                }
+              }
+            });
+    changes.send();
+    for (int row = 0; row < Math.ceilDiv(clusters.length, POINTS_PER_ROW); row++) {
+      int from = row * POINTS_PER_ROW;
+      int to = from + Math.min(POINTS_PER_ROW, clusters.length - from);
+      long key = (long) row * partition.count() + partition.index();
+      partition.of(saved).put(key, Arrays.copyOfRange(clusters, from, to));
+    }
     return cost;
   }
 
-  private void recall(int place, float[] closing, float[] bounds) {
-    for (int group = 0; group < bounds.length; group++) {
-      float lead = Float.intBitsToFloat(leads[place * bounds.length + group] << Character.SIZE);
-      bounds[group] = (distances[place] + lead) * (1 - MARGIN) - closing[group];
-    }
+  /** Returns each point's new cluster. The visitor gets each point with its saved one. */
+  int[] search(
+      Partition partition, Centroids centroids, Progress progress, ObjIntConsumer<Query> visitor) {
+    Points.View own = partition.of(points);
+    long first = own.first();
+    int[] clusters = savedClusters(partition, own.size());
+    Bounds known = partition.get(bounds);
+    float[] distances = known.distances;
+    double closing =
+        known.moves == progress.moves() - 1
+            ? progress.furthest() * (1 + MARGIN)
+            : Double.POSITIVE_INFINITY;
+    known.moves = progress.moves();
+    Nearest search =
+        new Nearest(
+            centroids,
+            probes,
+            point -> {
+              int place = (int) (point.number - first);
+              visitor.accept(point, clusters[place]);
+              clusters[place] = point.nearest();
+              distances[place] = Math.nextDown((float) Math.sqrt(Math.max(0, point.others)));
+            });
+    own.forEach(
+        (number, values, offset) -> {
+          int place = (int) (number - first);
+          double bound = Math.max(0, distances[place] * (1 - MARGIN) - closing);
+          search.add(number, values, offset, clusters[place], bound * bound);
+        });
+    search.flush();
+    return clusters;
   }
 
-  private void keep(int place, Nearest.Candidate found) {
-    float own = Math.nextDown((float) Math.sqrt(found.distance));
-    float[] bounds = found.bounds;
-    for (int group = 0; group < bounds.length; group++) {
-      // The point's own centroid is the nearest, so a lead is never below zero.
-      int lead = Math.max(0, Float.floatToRawIntBits(bounds[group] - own));
-      leads[place * bounds.length + group] = (char) (lead >> Character.SIZE);
+  private int[] savedClusters(Partition partition, int size) {
+    int[] clusters = new int[size];
+    Arrays.fill(clusters, Query.NONE);
+    partition
+        .of(saved)
+        .forEach(
+            (key, row) ->
+                System.arraycopy(
+                    row,
+                    0,
+                    clusters,
+                    (int) (key / partition.count()) * POINTS_PER_ROW,
+                    row.length));
+    return clusters;
+  }
+
+  /** One kernel's changes to the sums, combined for each cluster. */
+  private static final class Changes {
+    private final ObjectTable.View<Long, ClusterSum> sums;
+    private final @Nullable ClusterSum[] held;
+    private final int[] changed;
+    private final double[] scratch;
+    private int count;
+
+    Changes(ObjectTable.View<Long, ClusterSum> sums, Centroids centroids) {
+      this.sums = sums;
+      held = new ClusterSum[centroids.count()];
+      // A sum's objects take about as much as 16 elements.
+      changed =
+          new int[Math.clamp(MOST_HELD_ELEMENTS / (centroids.dimensions() + 16), 1, held.length)];
+      scratch = new double[centroids.dimensions()];
     }
-    distances[place] = own;
-    cost.add(found.distance);
-    if (clusters[place] != found.nearest) {
-      if (clusters[place] != UNASSIGNED) {
-        sums.add(found.values, found.offset, clusters[place], -1);
+
+    void add(Query point, int cluster, int sign) {
+      ClusterSum sum = held[cluster];
+      if (sum == null) {
+        if (count == changed.length) {
+          send();
+        }
+        sum = new ClusterSum();
+        held[cluster] = sum;
+        changed[count++] = cluster;
       }
-      sums.add(found.values, found.offset, found.nearest, 1);
-      clusters[place] = found.nearest;
+      sum.add(point.values, point.offset, sign, scratch);
     }
-  }
 
-  /** For each group, the most that any of its centroids can have come closer to a point. */
-  private static float[] closingSince(Centroids earlier, Centroids now) {
-    double[] moved = now.distancesFrom(earlier);
-    float[] closing = new float[now.bounds().groups()];
-    for (int index = 0; index < moved.length; index++) {
-      int group = index / now.bounds().groupWidth();
-      closing[group] = Math.max(closing[group], Math.nextUp((float) moved[index] * (1 + MARGIN)));
+    void send() {
+      while (count > 0) {
+        int cluster = changed[--count];
+        sums.update((long) cluster, Objects.requireNonNull(held[cluster]));
+        held[cluster] = null;
+      }
     }
-    return closing;
   }
 }

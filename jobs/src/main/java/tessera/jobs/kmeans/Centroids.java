@@ -2,23 +2,21 @@ package tessera.jobs.kmeans;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Codec;
 
 /** One or more centroids in order. Nobody changes their arrays. */
 final class Centroids {
-  static final Codec<Centroids> CODEC =
-      Codec.listOf(Codec.DOUBLES).as(Centroids::new, centroids -> List.of(centroids.rows));
-
-  /** Half the size, for centroids that are points of the input. */
+  /** For centroids that are points of the input. */
   static final Codec<Centroids> FLOAT_CODEC =
       Codec.listOf(Codec.FLOATS.as(Centroids::widen, Centroids::narrow))
           .as(Centroids::new, centroids -> List.of(centroids.rows));
 
   private final double[][] rows;
   private @Nullable DistanceBounds bounds;
+  private @Nullable Groups groups;
 
   Centroids(List<double[]> rows) {
     this.rows = rows.toArray(double[][]::new);
@@ -43,44 +41,50 @@ final class Centroids {
         throw new IllegalStateException(
             "k-means needs the Vector API: start this JVM with --add-modules=jdk.incubator.vector");
       }
-      bounds = new DistanceBounds(this);
+      bounds = new DistanceBounds(this, List.of(IntStream.range(0, count()).toArray()));
     }
     return bounds;
   }
 
-  /** How far each centroid is from its counterpart. */
-  double[] distancesFrom(Centroids earlier) {
-    double[] distances = new double[rows.length];
-    for (int index = 0; index < rows.length; index++) {
-      double squared = 0;
-      for (int i = 0; i < rows[index].length; i++) {
-        double difference = rows[index][i] - earlier.rows[index][i];
-        squared += difference * difference;
-      }
-      distances[index] = Math.sqrt(squared);
+  /** Likewise. */
+  synchronized Groups groups() {
+    if (groups == null) {
+      groups = Groups.of(this);
     }
-    return distances;
+    return groups;
   }
 
-  Centroids roundedToFloats() {
-    return new Centroids(List.of(rows).stream().map(row -> widen(narrow(row))).toList());
-  }
-
-  byte[] toFvecs() {
-    ByteBuffer bytes = ByteBuffer.allocate(count() * (Integer.BYTES + dimensions() * Float.BYTES));
+  /** Some of the centroids, in the format of a file. */
+  byte[] toFvecs(int from, int to) {
+    ByteBuffer bytes =
+        ByteBuffer.allocate((to - from) * (Integer.BYTES + dimensions() * Float.BYTES));
     bytes.order(ByteOrder.LITTLE_ENDIAN);
-    for (double[] row : rows) {
-      bytes.putInt(row.length);
-      for (double value : row) {
+    for (int index = from; index < to; index++) {
+      bytes.putInt(dimensions());
+      for (double value : rows[index]) {
         bytes.putFloat((float) value);
       }
     }
     return bytes.array();
   }
 
+  static double distance(double[] one, double[] other) {
+    double squared = 0;
+    for (int i = 0; i < one.length; i++) {
+      squared += (one[i] - other[i]) * (one[i] - other[i]);
+    }
+    return Math.sqrt(squared);
+  }
+
   static double[] widen(float[] values) {
-    double[] wide = new double[values.length];
-    Arrays.setAll(wide, i -> values[i]);
+    return widen(values, 0, values.length);
+  }
+
+  static double[] widen(float[] values, int offset, int count) {
+    double[] wide = new double[count];
+    for (int i = 0; i < count; i++) {
+      wide[i] = values[offset + i];
+    }
     return wide;
   }
 

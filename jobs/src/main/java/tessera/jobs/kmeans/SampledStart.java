@@ -1,12 +1,12 @@
 package tessera.jobs.kmeans;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import tessera.api.Aggregate;
 import tessera.api.Codec;
 import tessera.api.Kernel;
 import tessera.api.Partition;
-import tessera.api.Partitioner;
 import tessera.api.Points;
 import tessera.api.Shared;
 import tessera.api.Tables;
@@ -18,14 +18,18 @@ import tessera.api.Tables;
  * <p>A pass keeps the points whose exponential waiting times are shortest. That needs no total of
  * the distances, and a point's time depends only on the seed, the pass and its number.
  */
-record SampledStart(Points points, int clusters, long seed) {
+record SampledStart(Points points, CentroidTable table, int clusters, long seed) {
   private static final int PASSES = 3;
+
+  /** Whether the pick, which runs on one core, takes at most a second or two. */
+  static boolean isQuick(int clusters, int dimensions) {
+    return (double) clusters * Math.max(clusters, 128) * Math.max(dimensions, 128) <= 1 << 27;
+  }
 
   Start declare(Tables tables) {
     Shared<Centroids> candidates = tables.shared("candidates", Centroids.FLOAT_CODEC);
     Aggregate<Sample> drawn = tables.aggregate("drawn", Sample.CODEC, Sample::merge);
-    Aggregate<long[]> weights = tables.aggregate("weights", Codec.LONGS, ClusterSums::merge);
-    var picked = tables.aggregate("picked", Centroids.FLOAT_CODEC, (only, _) -> only);
+    Aggregate<long[]> weights = tables.aggregate("weights", Codec.LONGS, SampledStart::add);
     Kernel<Integer> draw =
         tables.kernel(
             "draw",
@@ -42,11 +46,13 @@ record SampledStart(Points points, int clusters, long seed) {
             (partition, counts) -> {
               if (partition.index() == 0) {
                 PlusPlus choice = new PlusPlus(partition.get(candidates), counts, seed);
-                partition.update(picked, choice.pick(clusters));
+                Centroids picked = choice.pick(clusters);
+                for (int index = 0; index < clusters; index++) {
+                  table.put(partition, index, picked.get(index));
+                }
               }
             });
     return controller -> {
-      Start.checkCount(controller, points, clusters, "--k");
       List<double[]> found = new ArrayList<>();
       for (int pass = 0; pass <= PASSES; pass++) {
         controller.pass(draw, pass);
@@ -57,7 +63,7 @@ record SampledStart(Points points, int clusters, long seed) {
       controller.pass(pick, controller.get(weights).orElseThrow());
       // Every checkpoint would otherwise hold all the candidates.
       controller.set(candidates, new Centroids(found.subList(0, 1)));
-      return controller.get(picked).orElseThrow();
+      return clusters;
     };
   }
 
@@ -67,14 +73,15 @@ record SampledStart(Points points, int clusters, long seed) {
     Sample sample = new Sample(pass == 0 ? 1 : 2 * clusters, own.dimensions());
     if (pass == 0) {
       own.forEach(
-          (number, values, offset) -> sample.offer(uniform(pass, number), number, values, offset));
+          (number, values, offset) ->
+              sample.offer(Sample.uniform(seed, pass, number), number, values, offset));
     } else {
       Nearest.findAll(
           own,
           partition.get(candidates),
           point -> {
-            if (point.distance > 0) {
-              double time = -StrictMath.log(uniform(pass, point.number)) / point.distance;
+            if (point.distance() > 0) {
+              double time = Sample.rank(seed, pass, point.number, point.distance());
               sample.offer(time, point.number, point.values, point.offset);
             }
           });
@@ -85,13 +92,12 @@ record SampledStart(Points points, int clusters, long seed) {
   private long[] weigh(Partition partition, Shared<Centroids> candidates) {
     Centroids all = partition.get(candidates);
     long[] counts = new long[all.count()];
-    Nearest.findAll(partition.of(points), all, point -> counts[point.nearest]++);
+    Nearest.findAll(partition.of(points), all, point -> counts[point.nearest()]++);
     return counts;
   }
 
-  /** Above 0 and at most 1. */
-  private double uniform(int pass, long number) {
-    long stream = Partitioner.mix(Partitioner.mix(seed) + pass + 1);
-    return ((Partitioner.mix(stream + number * 0x9e3779b97f4a7c15L) >>> 11) + 1) * 0x1p-53;
+  private static long[] add(long[] counts, long[] others) {
+    Arrays.setAll(counts, i -> counts[i] + others[i]);
+    return counts;
   }
 }

@@ -1,9 +1,10 @@
 package tessera.jobs.kmeans;
 
+import java.util.stream.IntStream;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
@@ -17,13 +18,32 @@ final class Simd {
       VectorShape.forBitSize(Math.min(512, VectorShape.preferredShape().vectorBitSize()));
   private static final VectorSpecies<Float> FLOATS = SHAPE.withLanes(float.class);
   private static final VectorSpecies<Double> DOUBLES = SHAPE.withLanes(double.class);
-  private static final VectorSpecies<Long> LONGS = SHAPE.withLanes(long.class);
+  private static final VectorSpecies<Integer> INTS = SHAPE.withLanes(int.class);
+  private static final VectorSpecies<Short> SHORTS = SHAPE.withLanes(short.class);
   private static final VectorSpecies<Float> HALF_FLOATS =
       VectorShape.forBitSize(SHAPE.vectorBitSize() / 2).withLanes(float.class);
 
   static final int FLOAT_LANES = FLOATS.length();
+  static final int SHORT_LANES = SHORTS.length();
 
-  /** Six rows by two panels is twelve sums, which leaves room in sixteen registers. */
+  /** A <em>key</em> is the bits of a floor, with one of so many columns in place of the lowest. */
+  static final int COLUMNS = 256;
+
+  private static final int[] COLUMN_NUMBERS = IntStream.range(0, COLUMNS).toArray();
+
+  /** The key of a column that needs no more attention. */
+  static final int TRIED = Float.floatToRawIntBits(Float.POSITIVE_INFINITY);
+
+  /** A window on this raises one key to {@link #TRIED}. */
+  private static final int[] SKIPS =
+      IntStream.rangeClosed(-COLUMNS, COLUMNS)
+          .map(at -> at == 0 ? TRIED : Integer.MIN_VALUE)
+          .toArray();
+
+  /** Adding this rounds a small float to an integer, and leaves that in the low bits. */
+  private static final float ROUNDER = 0x1.8p23f;
+
+  /** Six rows by two registers is twelve sums, which leaves room in sixteen registers. */
   static final int TILE_ROWS = 6;
 
   /** How many partial sums a distance has, on every processor. */
@@ -76,42 +96,30 @@ final class Simd {
     return total;
   }
 
-  /** For six chosen rows and the columns of two panels, stores both terms plus the dot product. */
-  static void multiplyTile(
-      float[][] rows,
-      float[] rowTerms,
-      int[] chosen,
-      int at,
-      float[][] panels,
-      float[] columnTerms,
-      int panel,
-      float[][] into) {
+  /** Stores the dot products of six chosen rows with a panel's columns. */
+  static void multiplyFloats(
+      float[][] rows, int[] chosen, int at, float[] panel, float[][] into, int slot, int column) {
     float[] row0 = rows[chosen[at]];
     float[] row1 = rows[chosen[at + 1]];
     float[] row2 = rows[chosen[at + 2]];
     float[] row3 = rows[chosen[at + 3]];
     float[] row4 = rows[chosen[at + 4]];
     float[] row5 = rows[chosen[at + 5]];
-    float[] left = panels[panel];
-    float[] right = panels[panel + 1];
-    int column = panel * FLOAT_LANES;
-    FloatVector leftTerms = FloatVector.fromArray(FLOATS, columnTerms, column);
-    FloatVector rightTerms = FloatVector.fromArray(FLOATS, columnTerms, column + FLOAT_LANES);
-    FloatVector left0 = leftTerms.add(rowTerms[chosen[at]]);
-    FloatVector right0 = rightTerms.add(rowTerms[chosen[at]]);
-    FloatVector left1 = leftTerms.add(rowTerms[chosen[at + 1]]);
-    FloatVector right1 = rightTerms.add(rowTerms[chosen[at + 1]]);
-    FloatVector left2 = leftTerms.add(rowTerms[chosen[at + 2]]);
-    FloatVector right2 = rightTerms.add(rowTerms[chosen[at + 2]]);
-    FloatVector left3 = leftTerms.add(rowTerms[chosen[at + 3]]);
-    FloatVector right3 = rightTerms.add(rowTerms[chosen[at + 3]]);
-    FloatVector left4 = leftTerms.add(rowTerms[chosen[at + 4]]);
-    FloatVector right4 = rightTerms.add(rowTerms[chosen[at + 4]]);
-    FloatVector left5 = leftTerms.add(rowTerms[chosen[at + 5]]);
-    FloatVector right5 = rightTerms.add(rowTerms[chosen[at + 5]]);
+    FloatVector left0 = FloatVector.zero(FLOATS);
+    FloatVector right0 = FloatVector.zero(FLOATS);
+    FloatVector left1 = FloatVector.zero(FLOATS);
+    FloatVector right1 = FloatVector.zero(FLOATS);
+    FloatVector left2 = FloatVector.zero(FLOATS);
+    FloatVector right2 = FloatVector.zero(FLOATS);
+    FloatVector left3 = FloatVector.zero(FLOATS);
+    FloatVector right3 = FloatVector.zero(FLOATS);
+    FloatVector left4 = FloatVector.zero(FLOATS);
+    FloatVector right4 = FloatVector.zero(FLOATS);
+    FloatVector left5 = FloatVector.zero(FLOATS);
+    FloatVector right5 = FloatVector.zero(FLOATS);
     for (int i = 0; i < row0.length; i++) {
-      FloatVector a = FloatVector.fromArray(FLOATS, left, i * FLOAT_LANES);
-      FloatVector b = FloatVector.fromArray(FLOATS, right, i * FLOAT_LANES);
+      FloatVector a = FloatVector.fromArray(FLOATS, panel, i * 2 * FLOAT_LANES);
+      FloatVector b = FloatVector.fromArray(FLOATS, panel, i * 2 * FLOAT_LANES + FLOAT_LANES);
       FloatVector x = FloatVector.broadcast(FLOATS, row0[i]);
       left0 = a.fma(x, left0);
       right0 = b.fma(x, right0);
@@ -131,66 +139,224 @@ final class Simd {
       left5 = a.fma(x, left5);
       right5 = b.fma(x, right5);
     }
-    left0.intoArray(into[chosen[at]], column);
-    right0.intoArray(into[chosen[at]], column + FLOAT_LANES);
-    left1.intoArray(into[chosen[at + 1]], column);
-    right1.intoArray(into[chosen[at + 1]], column + FLOAT_LANES);
-    left2.intoArray(into[chosen[at + 2]], column);
-    right2.intoArray(into[chosen[at + 2]], column + FLOAT_LANES);
-    left3.intoArray(into[chosen[at + 3]], column);
-    right3.intoArray(into[chosen[at + 3]], column + FLOAT_LANES);
-    left4.intoArray(into[chosen[at + 4]], column);
-    right4.intoArray(into[chosen[at + 4]], column + FLOAT_LANES);
-    left5.intoArray(into[chosen[at + 5]], column);
-    right5.intoArray(into[chosen[at + 5]], column + FLOAT_LANES);
+    left0.intoArray(into[slot], column);
+    right0.intoArray(into[slot], column + FLOAT_LANES);
+    left1.intoArray(into[slot + 1], column);
+    right1.intoArray(into[slot + 1], column + FLOAT_LANES);
+    left2.intoArray(into[slot + 2], column);
+    right2.intoArray(into[slot + 2], column + FLOAT_LANES);
+    left3.intoArray(into[slot + 3], column);
+    right3.intoArray(into[slot + 3], column + FLOAT_LANES);
+    left4.intoArray(into[slot + 4], column);
+    right4.intoArray(into[slot + 4], column + FLOAT_LANES);
+    left5.intoArray(into[slot + 5], column);
+    right5.intoArray(into[slot + 5], column + FLOAT_LANES);
   }
 
-  /** The lowest of some values, or else any of them that is negative: they are compared as ints. */
-  static float lowest(float[] values, int start, int count) {
-    IntVector lowest = FloatVector.fromArray(FLOATS, values, start).reinterpretAsInts();
-    for (int i = FLOAT_LANES; i < count; i += FLOAT_LANES) {
-      lowest = lowest.min(FloatVector.fromArray(FLOATS, values, start + i).reinterpretAsInts());
+  /** The same modulo 2^16, for twice the columns. A row has each value in both halves of an int. */
+  static void multiplyShorts(
+      int[][] rows, int[] chosen, int at, short[] panel, short[][] into, int slot, int column) {
+    int[] row0 = rows[chosen[at]];
+    int[] row1 = rows[chosen[at + 1]];
+    int[] row2 = rows[chosen[at + 2]];
+    int[] row3 = rows[chosen[at + 3]];
+    int[] row4 = rows[chosen[at + 4]];
+    int[] row5 = rows[chosen[at + 5]];
+    ShortVector left0 = ShortVector.zero(SHORTS);
+    ShortVector right0 = ShortVector.zero(SHORTS);
+    ShortVector left1 = ShortVector.zero(SHORTS);
+    ShortVector right1 = ShortVector.zero(SHORTS);
+    ShortVector left2 = ShortVector.zero(SHORTS);
+    ShortVector right2 = ShortVector.zero(SHORTS);
+    ShortVector left3 = ShortVector.zero(SHORTS);
+    ShortVector right3 = ShortVector.zero(SHORTS);
+    ShortVector left4 = ShortVector.zero(SHORTS);
+    ShortVector right4 = ShortVector.zero(SHORTS);
+    ShortVector left5 = ShortVector.zero(SHORTS);
+    ShortVector right5 = ShortVector.zero(SHORTS);
+    for (int i = 0; i < row0.length; i++) {
+      ShortVector a = ShortVector.fromArray(SHORTS, panel, i * 2 * SHORT_LANES);
+      ShortVector b = ShortVector.fromArray(SHORTS, panel, i * 2 * SHORT_LANES + SHORT_LANES);
+      ShortVector x = IntVector.broadcast(INTS, row0[i]).reinterpretAsShorts();
+      left0 = a.mul(x).add(left0);
+      right0 = b.mul(x).add(right0);
+      x = IntVector.broadcast(INTS, row1[i]).reinterpretAsShorts();
+      left1 = a.mul(x).add(left1);
+      right1 = b.mul(x).add(right1);
+      x = IntVector.broadcast(INTS, row2[i]).reinterpretAsShorts();
+      left2 = a.mul(x).add(left2);
+      right2 = b.mul(x).add(right2);
+      x = IntVector.broadcast(INTS, row3[i]).reinterpretAsShorts();
+      left3 = a.mul(x).add(left3);
+      right3 = b.mul(x).add(right3);
+      x = IntVector.broadcast(INTS, row4[i]).reinterpretAsShorts();
+      left4 = a.mul(x).add(left4);
+      right4 = b.mul(x).add(right4);
+      x = IntVector.broadcast(INTS, row5[i]).reinterpretAsShorts();
+      left5 = a.mul(x).add(left5);
+      right5 = b.mul(x).add(right5);
     }
-    return Float.intBitsToFloat(lowest.reduceLanes(VectorOperators.MIN));
+    left0.intoArray(into[slot], column);
+    right0.intoArray(into[slot], column + SHORT_LANES);
+    left1.intoArray(into[slot + 1], column);
+    right1.intoArray(into[slot + 1], column + SHORT_LANES);
+    left2.intoArray(into[slot + 2], column);
+    right2.intoArray(into[slot + 2], column + SHORT_LANES);
+    left3.intoArray(into[slot + 3], column);
+    right3.intoArray(into[slot + 3], column + SHORT_LANES);
+    left4.intoArray(into[slot + 4], column);
+    right4.intoArray(into[slot + 4], column + SHORT_LANES);
+    left5.intoArray(into[slot + 5], column);
+    right5.intoArray(into[slot + 5], column + SHORT_LANES);
+  }
+
+  /** Roughly. */
+  static float squaredLength(float[] values, int from, int count) {
+    FloatVector sum = FloatVector.zero(FLOATS);
+    int whole = FLOATS.loopBound(count);
+    for (int i = 0; i < whole; i += FLOAT_LANES) {
+      FloatVector value = FloatVector.fromArray(FLOATS, values, from + i);
+      sum = value.fma(value, sum);
+    }
+    float total = sum.reduceLanes(VectorOperators.ADD);
+    for (int i = whole; i < count; i++) {
+      total += values[from + i] * values[from + i];
+    }
+    return total;
   }
 
   /**
-   * Adds a point's limbs, or with a sign of -1 their opposites, to the totals from {@code start}.
-   * Adding an anchor rounds a value to that limb's unit and leaves the count of units in the low
-   * bits; the exact rest goes to the next limb.
+   * Scales and rounds values to fill a row for {@link #multiplyShorts}. Returns the squared error.
    */
-  static void addExactly(
-      float[] values,
-      int offset,
-      int dimensions,
-      double sign,
-      double[] anchors,
-      long[] totals,
-      int start) {
-    int whole = DOUBLES.loopBound(dimensions);
+  static float quantize(float[] values, int from, float scale, int[] row) {
+    FloatVector sum = FloatVector.zero(FLOATS);
+    int whole = FLOATS.loopBound(row.length);
+    for (int i = 0; i < whole; i += FLOAT_LANES) {
+      FloatVector scaled = FloatVector.fromArray(FLOATS, values, from + i).mul(scale);
+      FloatVector rounded = scaled.add(ROUNDER);
+      IntVector bits = rounded.reinterpretAsInts();
+      bits.and(0xffff).or(bits.lanewise(VectorOperators.LSHL, Short.SIZE)).intoArray(row, i);
+      FloatVector error = scaled.sub(rounded.sub(ROUNDER));
+      sum = error.fma(error, sum);
+    }
+    float total = sum.reduceLanes(VectorOperators.ADD);
+    for (int i = whole; i < row.length; i++) {
+      float scaled = values[from + i] * scale;
+      int rounded = Math.round(scaled);
+      row[i] = (rounded & 0xffff) | (rounded << Short.SIZE);
+      total += (scaled - rounded) * (scaled - rounded);
+    }
+    return total;
+  }
+
+  /** Adds shorts to the totals: first the even lanes of each register, and then the odd ones. */
+  static void widen(short[] values, int from, int count, float[] totals) {
+    for (int i = 0; i < count; i += SHORT_LANES) {
+      IntVector pairs = ShortVector.fromArray(SHORTS, values, from + i).reinterpretAsInts();
+      IntVector even =
+          pairs
+              .lanewise(VectorOperators.LSHL, Short.SIZE)
+              .lanewise(VectorOperators.ASHR, Short.SIZE);
+      IntVector odd = pairs.lanewise(VectorOperators.ASHR, Short.SIZE);
+      FloatVector.fromArray(FLOATS, totals, i)
+          .add(even.convert(VectorOperators.I2F, 0))
+          .intoArray(totals, i);
+      FloatVector.fromArray(FLOATS, totals, i + FLOAT_LANES)
+          .add(odd.convert(VectorOperators.I2F, 0))
+          .intoArray(totals, i + FLOAT_LANES);
+    }
+  }
+
+  /**
+   * Turns a point's products into the keys of its floors, clears them, and returns the lowest key.
+   * The skipped column, which may be -1, is {@link #TRIED}.
+   */
+  static int floors(
+      float[] products,
+      float term,
+      float unit,
+      float slack,
+      float[] terms,
+      float[] units,
+      float[] slacks,
+      int skipped,
+      int[] keys) {
+    IntVector lowest = IntVector.broadcast(INTS, Integer.MAX_VALUE);
+    for (int i = 0; i < terms.length; i += FLOAT_LANES) {
+      FloatVector product =
+          FloatVector.fromArray(FLOATS, products, i).mul(FloatVector.fromArray(FLOATS, units, i));
+      FloatVector floor =
+          FloatVector.fromArray(FLOATS, terms, i)
+              .add(term)
+              .sub(product.mul(2 * unit))
+              .sub(FloatVector.fromArray(FLOATS, slacks, i).mul(2 * slack));
+      IntVector key =
+          floor
+              .reinterpretAsInts()
+              .and(-COLUMNS)
+              .or(IntVector.fromArray(INTS, COLUMN_NUMBERS, i))
+              .max(IntVector.fromArray(INTS, SKIPS, COLUMNS - skipped + i));
+      key.intoArray(keys, i);
+      lowest = lowest.min(key);
+      FloatVector.zero(FLOATS).intoArray(products, i);
+    }
+    return lowest.reduceLanes(VectorOperators.MIN);
+  }
+
+  /**
+   * Marks a column as tried, and returns the key of the lowest floor, or else of any floor that is
+   * negative.
+   */
+  static int lowest(int[] keys, int count, int tried) {
+    IntVector lowest = IntVector.broadcast(INTS, Integer.MAX_VALUE);
+    for (int i = 0; i < count; i += FLOAT_LANES) {
+      IntVector key =
+          IntVector.fromArray(INTS, keys, i)
+              .max(IntVector.fromArray(INTS, SKIPS, COLUMNS - tried + i));
+      key.intoArray(keys, i);
+      lowest = lowest.min(key);
+    }
+    return lowest.reduceLanes(VectorOperators.MIN);
+  }
+
+  /** Stores a point times a sign. Adding zero removes negative zeros, which would encode apart. */
+  static void toDoubles(float[] values, int offset, double sign, double[] into) {
+    int whole = DOUBLES.loopBound(into.length);
     for (int i = 0; i < whole; i += DOUBLES.length()) {
-      DoubleVector rest =
+      DoubleVector point =
           (DoubleVector)
               FloatVector.fromArray(HALF_FLOATS, values, offset + i)
                   .convertShape(VectorOperators.F2D, DOUBLES, 0);
-      rest = rest.mul(sign);
-      for (int at = i; at < anchors.length; at += dimensions) {
-        DoubleVector anchor = DoubleVector.fromArray(DOUBLES, anchors, at);
-        DoubleVector rounded = rest.add(anchor);
-        LongVector.fromArray(LONGS, totals, start + at)
-            .add(rounded.reinterpretAsLongs().sub(anchor.reinterpretAsLongs()))
-            .intoArray(totals, start + at);
-        rest = rest.sub(rounded.sub(anchor));
-      }
+      point.mul(sign).add(0.0).intoArray(into, i);
     }
-    for (int i = whole; i < dimensions; i++) {
-      double rest = sign * values[offset + i];
-      for (int at = i; at < anchors.length; at += dimensions) {
-        double rounded = rest + anchors[at];
-        totals[start + at] +=
-            Double.doubleToRawLongBits(rounded) - Double.doubleToRawLongBits(anchors[at]);
-        rest -= rounded - anchors[at];
-      }
+    for (int i = whole; i < into.length; i++) {
+      into[i] = values[offset + i] * sign + 0.0;
     }
+  }
+
+  /** Adds terms to sums, leaves in each term what was rounded off, and says whether nothing was. */
+  static boolean twoSum(double[] sums, double[] terms) {
+    DoubleVector squares = DoubleVector.zero(DOUBLES);
+    int whole = DOUBLES.loopBound(sums.length);
+    for (int i = 0; i < whole; i += DOUBLES.length()) {
+      DoubleVector before = DoubleVector.fromArray(DOUBLES, sums, i);
+      DoubleVector term = DoubleVector.fromArray(DOUBLES, terms, i);
+      DoubleVector sum = before.add(term);
+      DoubleVector added = sum.sub(before);
+      DoubleVector error = before.sub(sum.sub(added)).add(term.sub(added));
+      sum.intoArray(sums, i);
+      error.intoArray(terms, i);
+      // Sums of floats are multiples of 2^-149, so no square underflows.
+      squares = squares.add(error.mul(error));
+    }
+    double total = squares.reduceLanes(VectorOperators.ADD);
+    for (int i = whole; i < sums.length; i++) {
+      double sum = sums[i] + terms[i];
+      double added = sum - sums[i];
+      terms[i] = (sums[i] - (sum - added)) + (terms[i] - added);
+      sums[i] = sum;
+      total += terms[i] * terms[i];
+    }
+    return total == 0;
   }
 }

@@ -6,47 +6,136 @@ import static org.assertj.core.api.Assertions.within;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import tessera.testkit.JobResult;
+import tessera.testkit.JobTester;
+import tessera.testkit.TesseraExtension;
 
 /** The SIMD arithmetic against plain loops. The build runs it at several register widths. */
 @Tag("simd")
+@ExtendWith(TesseraExtension.class)
 class ArithmeticTest {
   private static final int COUNT = 700;
   private static final int[][] DIMENSIONS_AND_CLUSTERS = {
-    {1, 1}, {2, 5}, {16, 32}, {43, 70}, {17, 150}, {64, 33}
+    {1, 1}, {2, 5}, {16, 32}, {43, 70}, {17, 150}, {64, 33}, {128, 64}, {150, 270}
   };
 
   @ParameterizedTest
   @EnumSource
-  void screeningAndBoundsNeverChangeTheNearestCentroidOrItsDistance(Data data) {
+  void screeningNeverChangesTheNearestCentroidOrItsDistance(Data data) {
     for (int[] shape : DIMENSIONS_AND_CLUSTERS) {
       float[][] points = data.points(COUNT, shape[0], shape[1]);
-      Scale scale = Scale.of(Data.view(points, 0, COUNT));
       Centroids centroids = Data.firstOf(points, shape[1]);
-      Assignments assignments = new Assignments(COUNT, scale, centroids);
-      for (int round = 0; round < 12; round++) {
-        ClusterSums sums = new ClusterSums(scale, centroids.count());
-        double shownCost = assignments.renew(Data.view(points, 0, COUNT), centroids).value();
+      for (int round = 0; round < (shape[0] > 64 ? 2 : 12); round++) {
+        int[] clusters = new int[COUNT];
         double[] distances = new double[COUNT];
         Nearest.findAll(
             Data.view(points, 0, COUNT),
             centroids,
-            point -> distances[(int) point.number] += point.distance);
-        BigDecimal cost = BigDecimal.ZERO;
+            point -> {
+              clusters[(int) point.number] = point.nearest();
+              distances[(int) point.number] += point.distance();
+            });
         for (int number = 0; number < COUNT; number++) {
-          int nearest = plainNearest(points[number], centroids);
-          assertThat(assignments.clusterOf(number)).isEqualTo(nearest);
+          assertThat(clusters[number]).isEqualTo(plainNearest(points[number], centroids));
           assertThat(distances[number])
-              .isEqualTo(plainDistance(points[number], centroids.get(nearest)));
-          sums.add(points[number], 0, nearest, 1);
-          cost = cost.add(new BigDecimal(distances[number]));
+              .isEqualTo(plainDistance(points[number], centroids.get(clusters[number])));
         }
-        assertThat(assignments.sums.totals()).isEqualTo(sums.totals());
-        assertThat(shownCost).isEqualTo(cost.doubleValue());
-        centroids = ClusterSums.means(scale, sums.totals(), centroids);
+        centroids = means(points, clusters, centroids);
       }
+    }
+  }
+
+  /** The reference searches all centroids, and sums all points, afresh in each round. */
+  @ParameterizedTest
+  @EnumSource
+  void boundsAndKeptSumsNeverChangeAClusterOrACentroid(Data data, JobTester tester) {
+    for (int[] shape : Arrays.copyOf(DIMENSIONS_AND_CLUSTERS, 6)) {
+      float[][] points = data.points(COUNT, shape[0], shape[1]);
+      Centroids centroids = Data.firstOf(points, shape[1]);
+      tester.file("in.fvecs", Data.firstOf(points, COUNT).toFvecs(0, COUNT));
+      tester
+          .file("start.fvecs", centroids.toFvecs(0, shape[1]))
+          .workers(1)
+          .partitions(2)
+          .crashRuns(0);
+      JobResult result =
+          tester.run(
+              KMeans::new,
+              "--input",
+              "in.fvecs",
+              "--centroids",
+              "start.fvecs",
+              "--iterations",
+              "12");
+      for (int round = 0; round < 12; round++) {
+        centroids = means(points, plainClusters(points, centroids), centroids);
+      }
+      assertThat(result.file("centroids.fvecs")).isEqualTo(centroids.toFvecs(0, shape[1]));
+      int[] clusters =
+          plainClusters(
+              points, Centroids.FLOAT_CODEC.decode(Centroids.FLOAT_CODEC.encode(centroids)));
+      assertThat(result.byKey())
+          .hasSize(COUNT)
+          .allSatisfy(
+              (number, cluster) ->
+                  assertThat(cluster).isEqualTo("" + clusters[Integer.parseInt(number)]));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void noFloorIsAboveItsDistance(Data data) {
+    for (int dimensions : new int[] {1, 2, 7, 128, 129, 300}) {
+      float[][] points = data.points(Filter.SLOTS, dimensions, dimensions);
+      Centroids centroids = Data.firstOf(points, 70);
+      DistanceBounds bounds = centroids.bounds();
+      int[] rows = IntStream.range(0, points.length).toArray();
+      for (Filter filter :
+          List.of(new ShortFilter(bounds, rows.length), new FloatFilter(bounds, rows.length))) {
+        Arrays.stream(rows).forEach(row -> filter.set(row, points[row], 0));
+        filter.multiply(bounds.groups.getFirst().getFirst(), rows, 0, rows.length);
+        int[] keys = new int[Simd.COLUMNS];
+        for (int row : rows) {
+          filter.floors(row, row, -1, keys);
+          for (int index = 0; index < centroids.count(); index++) {
+            double floor = Float.intBitsToFloat(keys[index] & -Simd.COLUMNS);
+            double distance = plainDistance(points[row], centroids.get(index));
+            boolean easy = data == Data.UNIFORM && dimensions >= 128 && distance > 0;
+            assertThat(floor).isBetween(easy ? 0.9 * distance : -Double.MAX_VALUE, distance);
+          }
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aTwoLevelSearchIsExactWithinTheNearestGroups(Data data) {
+    float[][] points = data.points(COUNT, 21, 3);
+    Centroids centroids = Data.firstOf(points, 300);
+    Groups groups = centroids.groups();
+    int[] found = new int[COUNT];
+    Nearest search =
+        new Nearest(centroids, 3, point -> found[(int) point.number] = point.nearest());
+    Data.view(points, 0, COUNT).forEach(search::add);
+    search.flush();
+    for (int number = 0; number < COUNT; number++) {
+      Stream<Integer> probed =
+          IntStream.range(0, groups.centres().count())
+              .boxed()
+              .sorted(byDistance(points[number], groups.centres()))
+              .limit(3)
+              .flatMap(group -> groups.members().groups.get(group).stream())
+              .flatMap(stripe -> Arrays.stream(stripe.members).boxed());
+      assertThat(probed.min(byDistance(points[number], centroids))).contains(found[number]);
     }
   }
 
@@ -60,32 +149,48 @@ class ArithmeticTest {
         points[COUNT - number][i] = -points[number][i];
       }
     }
-    Centroids means = meansOf(points, 0, 1, 333, COUNT);
-    assertThat(means.get(0)).isEqualTo(meansOf(points, 0, 0, COUNT).get(0));
-    assertThat(means.get(1)).as("an empty cluster").isEqualTo(Centroids.widen(points[1]));
+    ClusterSum total = sumOf(points, 0, 1, 333, COUNT);
+    assertThat(ClusterSum.CODEC.encode(total))
+        .isEqualTo(ClusterSum.CODEC.encode(sumOf(points, 0, COUNT)));
     for (int i = 0; i < 19; i++) {
       BigDecimal sum = BigDecimal.ZERO;
       for (float[] point : points) {
         sum = sum.add(new BigDecimal(point[i]));
       }
       double mean = sum.divide(BigDecimal.valueOf(COUNT), MathContext.DECIMAL128).doubleValue();
-      assertThat(means.get(0)[i]).isCloseTo(mean, within(2 * Math.ulp(mean)));
+      assertThat(total.mean()[i]).isCloseTo(mean, within(2 * Math.ulp(mean)));
     }
   }
 
-  /** Puts every point in the first of two clusters. */
-  private static Centroids meansOf(float[][] points, int... cuts) {
-    Scale scale = Scale.of(Data.view(points, 0, 0));
+  private static ClusterSum sumOf(float[][] points, int... cuts) {
+    ClusterSum total = new ClusterSum();
     for (int part = 1; part < cuts.length; part++) {
-      scale = scale.widen(Scale.of(Data.view(points, cuts[part - 1], cuts[part])));
+      ClusterSum sum = new ClusterSum();
+      Arrays.stream(points, cuts[part - 1], cuts[part])
+          .forEach(point -> sum.add(point, 0, 1, new double[point.length]));
+      total = total.merge(ClusterSum.CODEC.decode(ClusterSum.CODEC.encode(sum)));
     }
-    long[] totals = new ClusterSums(scale, 2).totals();
-    for (int part = 1; part < cuts.length; part++) {
-      ClusterSums sums = new ClusterSums(scale, 2);
-      Arrays.stream(points, cuts[part - 1], cuts[part]).forEach(point -> sums.add(point, 0, 0, 1));
-      totals = ClusterSums.merge(totals, sums.totals());
+    return total;
+  }
+
+  private static Centroids means(float[][] points, int[] clusters, Centroids previous) {
+    List<ClusterSum> sums = Stream.generate(ClusterSum::new).limit(previous.count()).toList();
+    for (int number = 0; number < points.length; number++) {
+      sums.get(clusters[number]).add(points[number], 0, 1, new double[previous.dimensions()]);
     }
-    return ClusterSums.means(scale, totals, Data.firstOf(points, 2));
+    return new Centroids(
+        IntStream.range(0, sums.size())
+            .mapToObj(at -> sums.get(at).count() > 0 ? sums.get(at).mean() : previous.get(at))
+            .toList());
+  }
+
+  private static Comparator<Integer> byDistance(float[] point, Centroids centroids) {
+    return Comparator.<Integer>comparingDouble(index -> plainDistance(point, centroids.get(index)))
+        .thenComparing(Comparator.naturalOrder());
+  }
+
+  private static int[] plainClusters(float[][] points, Centroids centroids) {
+    return Arrays.stream(points).mapToInt(point -> plainNearest(point, centroids)).toArray();
   }
 
   private static int plainNearest(float[] point, Centroids centroids) {

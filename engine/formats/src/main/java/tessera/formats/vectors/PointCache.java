@@ -19,9 +19,14 @@ final class PointCache {
 
   private final LocalFiles localFiles;
   private volatile @Nullable LocalFile cache;
+  private volatile long reservedBytes;
 
   PointCache(LocalFiles localFiles) {
     this.localFiles = localFiles;
+  }
+
+  void leaveFree(long bytes) {
+    reservedBytes = bytes;
   }
 
   /** Throws unless the worker has room for its share of so many vectors, beside those it holds. */
@@ -32,7 +37,9 @@ final class PointCache {
     long stateBytes = owned * STATE_BYTES_A_POINT;
 
     long room =
-        (long) Math.min(HEAP_SHARE * heapBytes, MemoryCheck.room(heapBytes, 1)) - stateBytes;
+        (long) Math.min(HEAP_SHARE * heapBytes, MemoryCheck.room(heapBytes, 1))
+            - stateBytes
+            - reservedBytes;
     LocalFile file = cache != null ? cache : localFiles.create(room - localFiles.heapBytes());
     cache = file;
     localFiles.requireRoom(owned * shape.bytesEach() - Math.max(room, heldBytes));

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import tessera.api.BadInputException;
+import tessera.api.Input;
 import tessera.api.Points;
 import tessera.core.input.LocalFiles;
 import tessera.core.input.Scan;
@@ -37,9 +38,11 @@ public final class PointTable implements KernelInput {
   // The first bytes of the commands.
   private static final byte COUNT = 0;
   private static final byte FILL = 1;
+  private static final byte RESERVE = 2;
 
   private final Points points;
   private final FileStore store;
+  private final List<Input<?>> otherInputs;
 
   // On a worker.
   private final OwnedSplits<PointPartition> runs;
@@ -47,6 +50,13 @@ public final class PointTable implements KernelInput {
   private final PointCache cache;
 
   public PointTable(Points points, FileStore store, LocalFiles localFiles) {
+    this(points, List.of(), store, localFiles);
+  }
+
+  /** It leaves room for what any of the job's inputs reserve. */
+  public PointTable(
+      Points points, List<Input<?>> allInputs, FileStore store, LocalFiles localFiles) {
+    otherInputs = allInputs.stream().filter(input -> input.index() != points.index()).toList();
     this.points = points;
     this.store = store;
     cache = new PointCache(localFiles);
@@ -56,8 +66,18 @@ public final class PointTable implements KernelInput {
 
   /** From the files' headers and footers. */
   public static InputEstimate estimate(Points points, FileStore store) throws IOException {
+    PointFiles all = survey(points, store);
+    return new InputEstimate(all.counts(), all.count() * all.bytesEach(), 0, 0);
+  }
+
+  static PointFiles survey(Points points, FileStore store) throws IOException {
     List<Split> blocks = PointFiles.blocks(store, points);
-    PointFiles found = new PointSurvey(store, points, _ -> {}).describe(blocks);
+    return withEstimatedCounts(
+        points, new PointSurvey(store, points, _ -> {}).describe(blocks), store);
+  }
+
+  static PointFiles withEstimatedCounts(Points points, PointFiles found, FileStore store)
+      throws IOException {
     List<PointFile> files = new ArrayList<>();
     for (PointFile file : found.files()) {
       long count =
@@ -67,8 +87,7 @@ public final class PointTable implements KernelInput {
               : file.count();
       files.add(new PointFile(file.entry(), file.encoding(), count, 0, List.of()));
     }
-    PointFiles all = new PointFiles(found.dimensions(), found.idType(), files);
-    return new InputEstimate(all.counts(), all.count() * all.bytesEach(), 0, 0);
+    return new PointFiles(found.dimensions(), found.idType(), files);
   }
 
   /** A partition that this worker owns, for a kernel that runs on the thread. */
@@ -105,12 +124,14 @@ public final class PointTable implements KernelInput {
       if (store.rules() != InputRules.FORMAT_5) {
         input.requireSameFiles(store, points);
       }
+      reserve(steps, input, /* mayRefuse= */ false);
       List<Split> all = input.runs(points.location(), count, List.of());
       OwnedSplits.reload(steps.tagged(FILL), _ -> List.of(all), layout, points.location());
       return recorded.get();
     }
     List<Split> blocks = PointFiles.blocks(store, points);
     PointFiles described = new PointSurvey(store, points, steps::note).describe(blocks);
+    reserve(steps, described, /* mayRefuse= */ true);
     PointCounter.Counted counted = PointCounter.count(steps.tagged(COUNT), points, described);
     PointFiles input = counted.input();
     if (Math.ceilDiv(input.count(), count) > MAX_POINTS_IN_PARTITION) {
@@ -135,10 +156,26 @@ public final class PointTable implements KernelInput {
     return new Loaded(counts, read.layout().encode());
   }
 
+  /** Tells the workers what to leave free. A recovery is not refused, since that is an estimate. */
+  private void reserve(Steps steps, PointFiles own, boolean mayRefuse) throws IOException {
+    Reserved reserved = Reserved.by(otherInputs, store).and(points, own, store);
+    if (!reserved.parts().isEmpty()) {
+      if (mayRefuse) {
+        reserved.requireRoom(steps.placement());
+      }
+      steps.tagged(RESERVE).run(Wire.encode(Reserved.class, reserved), Map.of());
+    }
+  }
+
   @Override
   public Step step(Placement placement, int worker, byte[] common, byte[] own) {
+    byte[] command = Arrays.copyOfRange(common, 1, common.length);
+    if (common[0] == RESERVE) {
+      cache.leaveFree(Wire.decode(Reserved.class, command).bytesOn(placement, worker));
+      return Step.reporting(Boolean.class, true, Boolean::logicalAnd);
+    }
     OwnedSplits<?> splits = common[0] == COUNT ? pieces : runs;
-    return splits.step(placement, worker, Arrays.copyOfRange(common, 1, common.length), own);
+    return splits.step(placement, worker, command, own);
   }
 
   private final class Cached implements OwnedSplits.Table<PointPartition> {

@@ -1,0 +1,65 @@
+package tessera.jobs.kmeans;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The upper level of a two-level search, as in an inverted file: k centroids, clustered into about
+ * √k groups. Each worker builds it from the centroids alone, in a fixed order, so all have the
+ * same.
+ */
+record Groups(Centroids centres, DistanceBounds members) {
+  private static final int ITERATIONS = 3;
+
+  /** At most; empty groups are dropped. */
+  static int countFor(int clusters) {
+    return (int) Math.ceil(Math.sqrt(clusters));
+  }
+
+  static Groups of(Centroids centroids) {
+    int count = countFor(centroids.count());
+    Centroids centres =
+        new Centroids(
+            IntStream.range(0, count)
+                .mapToObj(group -> centroids.get((int) ((long) group * centroids.count() / count)))
+                .toList());
+    List<int[]> members = List.of();
+    for (int iteration = 0; iteration < ITERATIONS; iteration++) {
+      members = membersOf(centres, centroids);
+      centres = new Centroids(members.stream().map(group -> mean(group, centroids)).toList());
+    }
+    return new Groups(centres, new DistanceBounds(centroids, members));
+  }
+
+  private static List<int[]> membersOf(Centroids centres, Centroids centroids) {
+    List<IntStream.Builder> groups =
+        Stream.generate(IntStream::builder).limit(centres.count()).toList();
+    Nearest search =
+        new Nearest(
+            centres,
+            Nearest.EXACT,
+            found -> groups.get(found.nearest()).accept((int) found.number));
+    for (int index = 0; index < centroids.count(); index++) {
+      search.add(index, Centroids.narrow(centroids.get(index)), 0);
+    }
+    search.flush();
+    return groups.stream()
+        .map(group -> group.build().toArray())
+        .filter(group -> group.length > 0)
+        .toList();
+  }
+
+  private static double[] mean(int[] group, Centroids centroids) {
+    double[] sum = new double[centroids.dimensions()];
+    for (int index : group) {
+      double[] centroid = centroids.get(index);
+      for (int i = 0; i < sum.length; i++) {
+        sum[i] += centroid[i];
+      }
+    }
+    Arrays.setAll(sum, i -> sum[i] / group.length);
+    return sum;
+  }
+}
