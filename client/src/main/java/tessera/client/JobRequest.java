@@ -21,6 +21,7 @@ public final class JobRequest {
   private int minWorkers = 1;
   private int checkpointEvery = JobSpec.AUTOMATIC;
   private String checkpoints = "";
+  private String store = "";
   private int partitions;
   private long memoryBytes = JobSpec.DEFAULT_MEMORY;
   boolean attaches;
@@ -82,12 +83,24 @@ public final class JobRequest {
    * A path, which starts from the current directory, or a URI. By default, the workers' own disks.
    */
   public JobRequest checkpoints(String checkpoints) {
-    // Only an absolute path has the identity of its file system recorded.
-    this.checkpoints =
-        checkpoints.isEmpty() || Locations.isUri(checkpoints)
-            ? checkpoints
-            : absolute(Locations.withoutScheme(checkpoints));
+    this.checkpoints = location(checkpoints);
     return this;
+  }
+
+  /**
+   * A path or URI that outlives the workers, to which what the job saves is also copied. By
+   * default, the cluster's.
+   */
+  public JobRequest store(String store) {
+    this.store = location(store);
+    return this;
+  }
+
+  /** Only an absolute path has the identity of its file system recorded. */
+  private static String location(String given) {
+    return given.isEmpty() || Locations.isUri(given)
+        ? given
+        : absolute(Locations.withoutScheme(given));
   }
 
   /** How many each table has. The default suits the cluster. */
@@ -140,16 +153,17 @@ public final class JobRequest {
         name.isEmpty() ? "%s-%08x".formatted(JobSpec.usualName(job), (int) submission) : name;
     String directory = currentDirectory();
     return new JobSpec(
-        chosen,
-        submission,
-        job,
-        jar,
-        options,
-        directory,
-        minWorkers,
-        checkpointEvery,
-        checkpoints,
-        partitions,
-        memoryBytes);
+            chosen,
+            submission,
+            job,
+            jar,
+            options,
+            directory,
+            minWorkers,
+            checkpointEvery,
+            checkpoints,
+            partitions,
+            memoryBytes)
+        .withStore(store);
   }
 }

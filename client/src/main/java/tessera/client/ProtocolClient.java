@@ -44,6 +44,7 @@ import tessera.protocol.spi.Scheduler;
 public final class ProtocolClient extends Client {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(60);
 
+  private final String defaultStore;
   private final LeaderConnection leader;
   private final Executor callbacks;
   private final Runnable release;
@@ -51,12 +52,14 @@ public final class ProtocolClient extends Client {
   private final LeaderConnection.@Nullable Caller onBehalfOf;
 
   private ProtocolClient(
+      String defaultStore,
       LeaderConnection leader,
       Executor callbacks,
       Runnable release,
       Duration timeout,
       LeaderConnection.@Nullable Caller onBehalfOf) {
     this.onBehalfOf = onBehalfOf;
+    this.defaultStore = defaultStore;
     this.leader = leader;
     this.callbacks = callbacks;
     this.release = release;
@@ -93,12 +96,12 @@ public final class ProtocolClient extends Client {
     Executor callbacks =
         new ThreadPoolExecutor(0, 1, 10, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), daemon);
     LeaderConnection leader = new LeaderConnection(cluster.controllers(), scheduler, network);
-    return new ProtocolClient(leader, callbacks, release, DEFAULT_TIMEOUT, null);
+    return new ProtocolClient(cluster.store(), leader, callbacks, release, DEFAULT_TIMEOUT, null);
   }
 
   @Override
   public ProtocolClient withTimeout(Duration limit) {
-    return new ProtocolClient(leader, callbacks, release, limit, onBehalfOf);
+    return new ProtocolClient(defaultStore, leader, callbacks, release, limit, onBehalfOf);
   }
 
   /**
@@ -109,13 +112,23 @@ public final class ProtocolClient extends Client {
    */
   public ProtocolClient onBehalfOf(Identity client, BooleanSupplier isWaiting) {
     return new ProtocolClient(
-        leader, callbacks, release, timeout, new LeaderConnection.Caller(client, isWaiting));
+        defaultStore,
+        leader,
+        callbacks,
+        release,
+        timeout,
+        new LeaderConnection.Caller(client, isWaiting));
   }
 
   /** The same connection, for a caller of ours. Nothing more is sent once that stops waiting. */
   public ProtocolClient onlyWhile(BooleanSupplier isWaiting) {
     return new ProtocolClient(
-        leader, callbacks, release, timeout, new LeaderConnection.Caller(null, isWaiting));
+        defaultStore,
+        leader,
+        callbacks,
+        release,
+        timeout,
+        new LeaderConnection.Caller(null, isWaiting));
   }
 
   @Override
@@ -217,7 +230,8 @@ public final class ProtocolClient extends Client {
   }
 
   Reply submit(JobSpec spec, Request.Submit.Unless unless) {
-    Request submit = new Request.Submit(withVolumes(spec).withJarDigest(), unless);
+    JobSpec stored = spec.store().isEmpty() ? spec.withStore(defaultStore) : spec;
+    Request submit = new Request.Submit(withVolumes(stored).withJarDigest(), unless);
     Reply reply;
     while ((reply = ask(submit)) instanceof Reply.JarMissing) {
       JarPart.upload(spec, this::ask);
@@ -303,6 +317,11 @@ public final class ProtocolClient extends Client {
   /** The same, but is refused by a job of that name with another {@link JobSpec#submission}. */
   public void resume(String job, long submission) {
     ask(new Request.Resume(job, Optional.of(submission)));
+  }
+
+  /** Has a job whose checkpoint has lost files go on from the older copy in its store. */
+  public void resumeFromStore(String job, long submission) {
+    ask(new Request.Resume(job, Optional.of(submission), true));
   }
 
   /** Returns once no job needs the worker, so that it can be stopped with no rollback. */

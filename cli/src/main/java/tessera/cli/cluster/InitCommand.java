@@ -44,12 +44,13 @@ final class InitCommand implements Action {
   @Option(names = "--zookeeper", paramLabel = "HOST:PORT,...", description = ZOOKEEPER)
   String zookeeper = "";
 
+  @Mixin StoreOption store = new StoreOption();
   @Mixin Validity validity = new Validity();
 
   @Override
   public void perform() throws IOException {
     ClusterDirectory.requireNew(directory);
-    ClusterDirectory.create(directory, controllers, zookeeper, validity.duration);
+    store.applyTo(ClusterDirectory.create(directory, controllers, zookeeper, validity.duration));
     if (!zookeeper.isEmpty()) {
       System.err.println("Set up TLS to ZooKeeper in " + directory.resolve("zookeeper.properties"));
     } else {

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tessera.api.BadInputException;
@@ -50,6 +51,8 @@ final class UpCommand implements Action {
   @Option(names = "--zookeeper", paramLabel = "HOST:PORT,...", description = InitCommand.ZOOKEEPER)
   String zookeeper = "";
 
+  @Mixin StoreOption store = new StoreOption();
+
   @Override
   public void perform() throws IOException {
 
@@ -59,7 +62,7 @@ final class UpCommand implements Action {
     }
     Path home = DurableFiles.createDirectory(directory).toRealPath();
     try (FileChannel _ = LocalCluster.lock(home)) {
-      ClusterDirectory cluster = openOrCreate(home);
+      ClusterDirectory cluster = store.applyTo(openOrCreate(home));
       if (!cluster.zooKeeper().isEmpty()) {
         // Refused here, and not by each controller in turn.
         var _ = cluster.zooKeeperSettings();

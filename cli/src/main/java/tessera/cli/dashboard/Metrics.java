@@ -75,9 +75,26 @@ final class Metrics {
             "When the first of the nodes' credentials expires.")
         .put(Labels.EMPTY, expiries.min().orElse(0));
     status.workers().forEach(this::worker);
+    status.saved().forEach(this::saved);
     for (Status.Job job : status.jobs()) {
       job(job);
       shares(job, status.workers());
+    }
+  }
+
+  private void saved(Status.Saved saved) {
+    Labels labels = Labels.of("owner", saved.owner());
+    gauge("saved_lost_files", "Files of a checkpoint, or shards of a table, that cannot be read.")
+        .put(labels, saved.lostFiles());
+    saved
+        .survivesLostDisks()
+        .ifPresent(
+            disks ->
+                gauge("saved_survives_lost_disks", "How many workers' disks could be lost now.")
+                    .put(labels, disks));
+    for (Status.InStore state : Status.InStore.values()) {
+      gauge("saved_in_store", "1 for the state of the copy in the store.")
+          .put(labels.add("state", Json.label(state)), state == saved.inStore() ? 1 : 0);
     }
   }
 

@@ -68,19 +68,24 @@ final class JobEndpoints {
     byte[] jar = Base64.getDecoder().decode(body.optionalText("jar").orElse(""));
     Frames.checkSize("the jar", jar.length);
     String checkpoints = body.optionalText("checkpoints").orElse("");
+    String store = body.optionalText("store").orElse("");
     Optional<String> memory = body.optionalText("memory");
     return new JobSpec(
-        name,
-        body.optionalNumber("submission").orElseGet(() -> ThreadLocalRandom.current().nextLong()),
-        body.text("code"),
-        jar,
-        body.texts("arguments"),
-        directory,
-        body.count("min_workers", 1, 1),
-        body.count("checkpoint_every", 0, JobSpec.AUTOMATIC),
-        checkpoints.isEmpty() ? "" : Arguments.resolve(directory, checkpoints),
-        body.count("partitions", 1, 0),
-        memory.map(size -> WorkerMemory.parseSize("memory", size)).orElse(JobSpec.DEFAULT_MEMORY));
+            name,
+            body.optionalNumber("submission")
+                .orElseGet(() -> ThreadLocalRandom.current().nextLong()),
+            body.text("code"),
+            jar,
+            body.texts("arguments"),
+            directory,
+            body.count("min_workers", 1, 1),
+            body.count("checkpoint_every", 0, JobSpec.AUTOMATIC),
+            checkpoints.isEmpty() ? "" : Arguments.resolve(directory, checkpoints),
+            body.count("partitions", 1, 0),
+            memory
+                .map(size -> WorkerMemory.parseSize("memory", size))
+                .orElse(JobSpec.DEFAULT_MEMORY))
+        .withStore(store.isEmpty() ? "" : Arguments.resolve(directory, store));
   }
 
   static Json submission(ApiRequest request) {

@@ -25,7 +25,18 @@ public final class StatusJson {
         .put("survives_lost_controller_disks", status.survivesLostDisks().orElse(null))
         .put("workers", status.workers().stream().map(StatusJson::worker).toList())
         .put("lost_workers", status.lostWorkers().stream().map(StatusJson::member).toList())
-        .put("jobs", status.jobs().stream().map(StatusJson::job).toList());
+        .put("jobs", status.jobs().stream().map(StatusJson::job).toList())
+        .put("saved", status.saved().stream().map(StatusJson::saved).toList());
+  }
+
+  private static Json saved(Status.Saved saved) {
+    return new Json()
+        .put("owner", saved.owner())
+        .put("files", saved.files())
+        .put("lost_files", saved.lostFiles())
+        .put("survives_lost_disks", saved.survivesLostDisks().orElse(null))
+        .put("in_store", saved.inStore())
+        .put("problem", saved.problem());
   }
 
   /** The leader's dashboard, or empty. */

@@ -29,9 +29,12 @@ public final class StatusText {
     }
     text.add(table("CONTROLLER,ADDRESS,PID,ROLE,", status.controllers(), StatusText::cells));
     status.survivesLostDisks().map(StatusText::durability).ifPresent(text::add);
-    return text.add(table(WORKER_HEADINGS, status.workers(), StatusText::cells))
-        .add(table("JOB,STATE,ROUND,SAVED,", status.jobs(), StatusText::cells))
-        .toString();
+    text.add(table(WORKER_HEADINGS, status.workers(), StatusText::cells))
+        .add(table("JOB,STATE,ROUND,SAVED,", status.jobs(), StatusText::cells));
+    if (!status.saved().isEmpty()) {
+      text.add(table("SAVED,FILES,LOST,SURVIVES,IN STORE,", status.saved(), StatusText::cells));
+    }
+    return text.toString();
   }
 
   private static String durability(int lostDisks) {
@@ -59,6 +62,17 @@ public final class StatusText {
         Numbers.bytes(worker.processes().freeBytes()),
         worker.partitions(),
         remarks(worker));
+  }
+
+  private static List<?> cells(Status.Saved saved) {
+    String survives =
+        saved
+            .survivesLostDisks()
+            .map(disks -> disks + (disks == 1 ? " lost disk" : " lost disks"))
+            .orElse("");
+    String inStore = Json.label(saved.inStore()).replace('_', ' ');
+    return List.of(
+        saved.owner(), saved.files(), saved.lostFiles(), survives, inStore, saved.problem());
   }
 
   private static List<?> cells(Status.Job job) {

@@ -43,6 +43,16 @@ final class JobOptions {
       description = "A shared directory, hdfs:// or s3://. By default, the workers' own disks.")
   String checkpoints = "";
 
+  // Lets a job go on after any number of workers are lost at once. Off because it needs a place
+  // that outlives them. Turn it on if machines can be taken away. See
+  // journal/decisions/store-copies.md.
+  @Option(
+      names = "--store",
+      paramLabel = "URI",
+      description =
+          "A shared directory, hdfs:// or s3:// that outlives the workers. What the job saves is also copied there, in the background. By default, the cluster's.")
+  String store = "";
+
   @Option(
       names = "--partitions",
       paramLabel = "P",
@@ -60,17 +70,18 @@ final class JobOptions {
   JobSpec spec(String name, int workers) throws IOException {
     String directory = Path.of("").toAbsolutePath().toString();
     return new JobSpec(
-        name,
-        ThreadLocalRandom.current().nextLong() ^ ProcessHandle.current().pid(),
-        choice.code(),
-        choice.readJar(),
-        choice.arguments(),
-        directory,
-        workers,
-        checkpointEvery,
-        checkpoints.isEmpty() ? "" : Arguments.resolve(directory, checkpoints),
-        partitions,
-        memory.isEmpty() ? JobSpec.DEFAULT_MEMORY : WorkerMemory.parseSize("--memory", memory));
+            name,
+            ThreadLocalRandom.current().nextLong() ^ ProcessHandle.current().pid(),
+            choice.code(),
+            choice.readJar(),
+            choice.arguments(),
+            directory,
+            workers,
+            checkpointEvery,
+            checkpoints.isEmpty() ? "" : Arguments.resolve(directory, checkpoints),
+            partitions,
+            memory.isEmpty() ? JobSpec.DEFAULT_MEMORY : WorkerMemory.parseSize("--memory", memory))
+        .withStore(store.isEmpty() ? "" : Arguments.resolve(directory, store));
   }
 
   /**

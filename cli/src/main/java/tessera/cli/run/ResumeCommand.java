@@ -30,6 +30,12 @@ public final class ResumeCommand implements Action {
   @Option(names = "--detach", description = "Returns once the job is under way again.")
   boolean detach;
 
+  @Option(
+      names = "--from-store",
+      description =
+          "If its checkpoint is lost, goes back to the copy in its --store. A serving job loses the updates since.")
+  boolean fromStore;
+
   @Mixin ClusterOption cluster = new ClusterOption();
   @Mixin EventsFile events = new EventsFile();
 
@@ -39,6 +45,9 @@ public final class ResumeCommand implements Action {
     events.open();
     try (ProtocolClient client = ProtocolClient.connect(directory)) {
       JobSpec spec = client.specification(job);
+      if (fromStore) {
+        client.resumeFromStore(job, spec.submission());
+      }
       Admitting.resume(client, spec);
       requireItsTable(client, spec);
       if (detach) {

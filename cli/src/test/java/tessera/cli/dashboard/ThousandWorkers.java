@@ -78,7 +78,8 @@ final class ThousandWorkers implements ClusterSource {
                 57_200,
                 Optional.of(new Status.OpenStep("round 31, kernel spread", 36, 93, 4200)),
                 List.of(slow),
-                counts)));
+                counts)),
+        List.of());
   }
 
   @Override

@@ -22,6 +22,7 @@ import tessera.protocol.encoding.Bytes;
  * @param memoryBytes its budget on each worker, or {@link #DEFAULT_MEMORY}
  * @param volumes the file systems at its paths: as its client saw them, and once it is admitted, as
  *     the leader did
+ * @param store an absolute path or URI to which what it saves is also copied, or empty
  */
 public record JobSpec(
     String name,
@@ -35,7 +36,8 @@ public record JobSpec(
     String checkpoints,
     int partitions,
     long memoryBytes,
-    @Since(9) Volumes volumes) {
+    @Since(9) Volumes volumes,
+    @Since(9) String store) {
   public static final int NEVER = 0;
   public static final int AUTOMATIC = -1;
 
@@ -73,7 +75,8 @@ public record JobSpec(
         checkpoints,
         partitions,
         memoryBytes,
-        Volumes.NONE);
+        Volumes.NONE,
+        "");
   }
 
   /** What to call a job that is given no name: a bundled job's name, or its class's. */
@@ -133,7 +136,25 @@ public record JobSpec(
         checkpoints,
         partitions,
         memoryBytes,
-        volumes);
+        volumes,
+        store);
+  }
+
+  public JobSpec withStore(String other) {
+    return new JobSpec(
+        name,
+        submission,
+        code,
+        jar,
+        arguments,
+        directory,
+        minWorkers,
+        checkpointEvery,
+        checkpoints,
+        partitions,
+        memoryBytes,
+        volumes,
+        other);
   }
 
   public JobSpec withVolumes(Volumes other) {
@@ -153,6 +174,7 @@ public record JobSpec(
         checkpoints,
         otherPartitions,
         memoryBytes,
-        otherVolumes);
+        otherVolumes,
+        store);
   }
 }

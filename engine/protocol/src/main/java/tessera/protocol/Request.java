@@ -75,8 +75,13 @@ public sealed interface Request {
    * Continues the job if it has failed. Answered by {@link Reply.Accepted}.
    *
    * @param submission if present, a job of that name with another one refuses the request
+   * @param fromStore whether a checkpoint that has lost files gives way to its copy in the store
    */
-  record Resume(String job, Optional<Long> submission) implements Request {
+  record Resume(String job, Optional<Long> submission, boolean fromStore) implements Request {
+    public Resume(String job, Optional<Long> submission) {
+      this(job, submission, false);
+    }
+
     public Resume(String job) {
       this(job, Optional.empty());
     }

@@ -18,7 +18,32 @@ public record Status(
     Optional<Integer> survivesLostDisks,
     List<Worker> workers,
     List<Member> lostWorkers,
-    List<Job> jobs) {
+    List<Job> jobs,
+    List<Saved> saved) {
+  /** What a {@code --store} holds of something that is saved. */
+  public enum InStore {
+    NO_STORE,
+    NOT_YET,
+    OLDER,
+    CURRENT
+  }
+
+  /**
+   * A job's checkpoint, or a table.
+   *
+   * @param owner a job's name, or "the table NAME"
+   * @param lostFiles those of which no copy can be read. A table has a file for each shard
+   * @param survivesLostDisks empty if no file is on workers' disks
+   * @param problem what holds up the copy to the store, or empty
+   */
+  public record Saved(
+      String owner,
+      int files,
+      int lostFiles,
+      Optional<Integer> survivesLostDisks,
+      InStore inStore,
+      String problem) {}
+
   /** The certificate that each node uses for new connections, by the node's name. */
   public Map<String, Identity> identities() {
     Map<String, Identity> identities = new LinkedHashMap<>();

@@ -155,9 +155,12 @@ public record Volumes(Map<String, Volume> byDirectory, Map<String, Long> changeT
     }
   }
 
-  /** The job's {@code --checkpoints}, and each of its options that could be a path, as one. */
+  /**
+   * The job's {@code --checkpoints} and {@code --store}, and each of its options that could be a
+   * path, as one.
+   */
   public static List<String> pathsIn(JobSpec job) {
-    List<String> words = new ArrayList<>(List.of(job.checkpoints()));
+    List<String> words = new ArrayList<>(List.of(job.checkpoints(), job.store()));
     job.arguments().forEach(word -> words.add(word.replaceFirst("^--[^=]*=?", "")));
     return words.stream().flatMap(word -> asPath(word, job.directory()).stream()).toList();
   }

@@ -22,7 +22,7 @@ abstract class CountingCluster extends ServingCluster {
   static final int WORKERS = 8;
   static final int ROUNDS = 20;
   private static final int PARTITIONS = 16;
-  private static final int KEYS = 64;
+  static final int KEYS = 64;
   private static final String OUTPUT = World.SHARED + "/out";
 
   CountingCluster() {
@@ -82,9 +82,11 @@ abstract class CountingCluster extends ServingCluster {
                 .flatMap(file -> new String(file.getValue(), UTF_8).lines())
                 .map(line -> line.replace('\t', ' ')))
         .containsExactlyInAnyOrderElementsOf(
-            IntStream.range(0, KEYS)
-                .mapToObj(key -> key + " " + (key + 1) * PARTITIONS * ROUNDS)
-                .toList());
+            IntStream.range(0, KEYS).mapToObj(CountingCluster::lineOf).toList());
+  }
+
+  static String lineOf(int key) {
+    return key + " " + (key + 1) * PARTITIONS * ROUNDS;
   }
 
   static List<Integer> numbers(Submission job, String kind, String field) {

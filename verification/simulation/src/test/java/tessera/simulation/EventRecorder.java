@@ -37,7 +37,8 @@ final class EventRecorder implements Observer {
   private final Set<Machine> returned = new HashSet<>();
   private final Set<Set<Machine>> allowed = new HashSet<>();
   private final Set<Set<Machine>> forbiddenAttempts = new HashSet<>();
-  private Status latest = new Status(List.of(), Optional.empty(), List.of(), List.of(), List.of());
+  private Status latest =
+      new Status(List.of(), Optional.empty(), List.of(), List.of(), List.of(), List.of());
 
   private EventRecorder(Cluster cluster) {
     this.cluster = cluster;

@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tessera.core.coordinator.job.JobRun;
 import tessera.core.coordinator.job.Jobs;
+import tessera.core.coordinator.job.StoreFallback;
 import tessera.core.metadata.EventLog;
 import tessera.core.metadata.JobMetadata;
 import tessera.protocol.Event;
@@ -85,7 +86,13 @@ record JobRequests(Scheduler scheduler, Jobs jobs, Submissions submissions) {
         job -> {
           long submission = job.metadata().spec().submission();
           if (request.submission().orElse(submission) == submission) {
-            submissions.resume(job, client);
+            if (request.fromStore()) {
+              var rest = new Request.Resume(job.name(), Optional.of(submission));
+              new StoreFallback(job.metadata(), job.dataset())
+                  .order(job.state(), client, () -> resume(rest, client));
+            } else {
+              submissions.resume(job, client);
+            }
           } else {
             client.accept(
                 Reply.error("a later job took the name " + job.name() + ", so this one is gone"));

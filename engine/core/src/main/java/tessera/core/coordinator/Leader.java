@@ -26,6 +26,7 @@ import tessera.core.published.ShardClient;
 import tessera.core.spi.Environment;
 import tessera.core.store.Membership;
 import tessera.core.store.Store;
+import tessera.core.store.StoreCopy;
 import tessera.core.task.TickClock;
 import tessera.core.task.Ticks;
 import tessera.core.upgrade.StoreUpgrade;
@@ -133,7 +134,8 @@ final class Leader {
             drains,
             rollbackCheck,
             jobs,
-            admissions);
+            admissions,
+            store);
     int mostHeardDirectly = node.shuffleSettings.mostHeardDirectly();
     relaySelection = new HeartbeatRelaySelection(failureDetector, health, mostHeardDirectly);
     relaySelection.review(Optional.empty());
@@ -141,6 +143,9 @@ final class Leader {
     if (rollbackCheck.halt().isEmpty()) {
       StoreUpgrade.run(term, environment.scheduler());
       drains.inherit();
+      store.inheritCopies(
+          term.inheritedUnder(StoreCopy.KEY, StoreCopy.Recorded.class).values(),
+          this::recordStoreCopy);
       catalog.inherit();
       jobs.inherit();
       store.inherit(
@@ -152,6 +157,12 @@ final class Leader {
           .forEach(inheritedWithJars::add);
       retainJars();
     }
+  }
+
+  private void recordStoreCopy(long dataset, Optional<StoreCopy.Recorded> value, Runnable done) {
+    Term.Changes changes = new Term.Changes().delete(StoreCopy.KEY + dataset);
+    value.ifPresent(each -> changes.put(StoreCopy.KEY + dataset, StoreCopy.Recorded.class, each));
+    term.write(changes, done);
   }
 
   void tick() {

@@ -7,6 +7,7 @@ import tessera.core.coordinator.job.JobRun;
 import tessera.core.coordinator.job.Jobs;
 import tessera.core.health.FailureDetector;
 import tessera.core.health.HealthLedger;
+import tessera.core.store.Store;
 import tessera.protocol.Member;
 import tessera.protocol.Message;
 import tessera.protocol.Status;
@@ -20,14 +21,16 @@ record StatusReporter(
     Drains drains,
     RollbackCheck rollbackCheck,
     Jobs jobs,
-    Admissions admissions) {
+    Admissions admissions,
+    Store store) {
   Status status() {
     return new Status(
         controllers.asLeaderSees(),
         jars.survivableDiskLosses(),
         failureDetector.heartbeats().stream().map(this::statusOf).toList(),
         failureDetector.lostWorkers(),
-        jobStatus());
+        jobStatus(),
+        store.status());
   }
 
   /** Where the worker or controller with this name listens, if it is answering. */

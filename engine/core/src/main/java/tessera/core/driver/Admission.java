@@ -32,6 +32,7 @@ import tessera.core.spi.Environment;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.JobLoader;
 import tessera.core.store.DatasetDirectory;
+import tessera.core.store.StoreLayout;
 import tessera.core.task.Ticks;
 import tessera.internal.volume.Mounts;
 import tessera.protocol.Failure;
@@ -243,6 +244,15 @@ public record Admission(Environment environment) {
       prepareCheckpoints(
           checkpoints.get(), spec.volumes(), request, !job.allServices().isEmpty(), leader);
     }
+    for (StoreLayout store : StoreLayout.of(spec).stream().toList()) {
+      awaitVolume(mounts -> spec.volumes().requireMounted(store.jobDirectory(), mounts), leader);
+      for (Output output : job.declaredOutput().stream().toList()) {
+        if (files.liesIn(store.jobDirectory(), output.location())) {
+          throw new BadInputException("--store lies within --output; choose another place for it");
+        }
+      }
+      store.make(files, job.published().isPresent());
+    }
   }
 
   private void prepareCheckpoints(
@@ -286,7 +296,7 @@ public record Admission(Environment environment) {
 
   /** What is recorded: the client's mounts within the input, and this machine's on the way. */
   private Volumes volumesOf(JobSpec spec, Declarations job) throws IOException {
-    List<String> locations = new ArrayList<>(List.of(spec.checkpoints()));
+    List<String> locations = new ArrayList<>(List.of(spec.checkpoints(), spec.store()));
     job.declaredOutput().map(Output::location).ifPresent(locations::add);
     Volumes within = Volumes.NONE;
     for (Input<?> input : job.allInputs()) {

@@ -44,6 +44,7 @@ public final class Arguments implements Options {
           "--name",
           "--partitions",
           "--rerun",
+          "--store",
           "--threads",
           "--workers");
 

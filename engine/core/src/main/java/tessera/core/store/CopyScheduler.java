@@ -170,7 +170,12 @@ final class CopyScheduler {
         Kind.INSPECTION,
         work,
         bytes,
-        report -> done.accept(FileCopier.Inspect.badFilesIn(report)),
+        report -> {
+          if (report.outcome() == Outcome.FAILED) {
+            LOG.warn("{} cannot use {}: {}", worker.name(), work.location(), report.problem());
+          }
+          done.accept(FileCopier.Inspect.badFilesIn(report));
+        },
         () -> done.accept(Optional.empty()));
   }
 
@@ -359,8 +364,13 @@ final class CopyScheduler {
     }
 
     Manifest.Relocation relocation() {
+      return relocationOf(segments());
+    }
+
+    /** For segments that have the same content as the sources'. */
+    Manifest.Relocation relocationOf(List<Segment> replaced) {
       List<String> holders = targets.stream().map(Member::name).toList();
-      return Manifest.Relocation.of(segments(), name, to.isShared() ? List.of() : holders);
+      return Manifest.Relocation.of(replaced, name, to.isShared() ? List.of() : holders);
     }
 
     /**

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.protocol.Member;
 import tessera.protocol.Message;
 import tessera.protocol.SavedFileName;
+import tessera.protocol.Status;
 
 /**
  * One directory of saved files on the workers, and the rule for deleting them. Runs on the event
@@ -62,6 +63,11 @@ public final class Dataset {
       return false;
     }
 
+    /** A clock of its own that goes on through changes of leader, if its manifest ever changes. */
+    default long ageNanos() {
+      return 0;
+    }
+
     /** Some file cannot be read at all. An owner that still has its data should save it again. */
     default void filesAreLost() {}
 
@@ -70,6 +76,7 @@ public final class Dataset {
   }
 
   final Repair repair;
+  Optional<StoreCopy> storeCopy = Optional.empty();
   String stagedBy = "a restore";
 
   private final Store store;
@@ -108,6 +115,44 @@ public final class Dataset {
     owner = Optional.of(next);
     recorded = manifest;
     releaseUnneeded();
+  }
+
+  /**
+   * Has all that is recorded from now on copied to a directory in a store, under later leaders too,
+   * until the dataset is dropped. The directory's parent must exist.
+   */
+  public void copyTo(String directory) {
+    if (storeCopy.isEmpty() && !dropped) {
+      var empty = new StoreCopy.Recorded(id, directory, Optional.empty(), 0);
+      store.copyRecords.write(id, Optional.of(empty), () -> {});
+      storeCopy = Optional.of(new StoreCopy(store, this, empty));
+    }
+  }
+
+  public Optional<StoreCopy> storeCopy() {
+    return storeCopy;
+  }
+
+  /** Whether an epoch of its job is under way. */
+  public boolean hasWriters() {
+    return owner.flatMap(Owner::writers).isPresent();
+  }
+
+  /** How safe the recorded files are, if there are any. */
+  Optional<Status.Saved> status() {
+    if (owner.isEmpty() || recorded.filter(each -> !each.files().isEmpty()).isEmpty()) {
+      return Optional.empty();
+    }
+    CopyCount.Census census = repair.census();
+    List<Manifest.SavedFile> files = recorded.get().files();
+    return Optional.of(
+        new Status.Saved(
+            user(),
+            files.size(),
+            (int) files.stream().filter(census::isLost).count(),
+            survivableDiskLosses(recorded.get()).stream().boxed().findFirst(),
+            storeCopy.map(StoreCopy::state).orElse(Status.InStore.NO_STORE),
+            storeCopy.map(StoreCopy::problem).orElse("")));
   }
 
   /** Drops the dataset, unless it has been adopted. */
@@ -162,6 +207,7 @@ public final class Dataset {
   /** The oldest such write is durable. */
   public void committed() {
     recorded = Optional.of(recording.remove());
+    storeCopy.ifPresent(each -> each.committed(recorded.orElseThrow()));
     releaseUnneeded();
   }
 
@@ -293,7 +339,15 @@ public final class Dataset {
   }
 
   boolean isUnused() {
-    return dropped && pinned.isEmpty();
+    return dropped && !isPinned() && storeCopy.map(StoreCopy::isRemoved).orElse(true);
+  }
+
+  boolean isDropped() {
+    return dropped;
+  }
+
+  boolean isPinned() {
+    return !pinned.isEmpty();
   }
 
   void releaseUnneeded() {

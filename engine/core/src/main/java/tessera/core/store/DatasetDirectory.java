@@ -23,8 +23,13 @@ public record DatasetDirectory(FileStore files, String location) {
 
   /** Where that directory is. */
   public static Optional<String> sharedLocation(JobSpec spec) {
-    String name = spec.name() + "-" + Long.toHexString(spec.submission());
-    return spec.savesOnWorkers() ? Optional.empty() : Optional.of(spec.checkpoints() + "/" + name);
+    return spec.savesOnWorkers()
+        ? Optional.empty()
+        : Optional.of(spec.checkpoints() + "/" + nameOf(spec));
+  }
+
+  static String nameOf(JobSpec spec) {
+    return spec.name() + "-" + Long.toHexString(spec.submission());
   }
 
   public String locationOf(SavedFileName file) {
@@ -85,7 +90,9 @@ public record DatasetDirectory(FileStore files, String location) {
 
   /** Deletes checkpoints and jars, and the directory too unless somebody has put more into it. */
   public void remove() throws IOException {
-    if (files.list(location).stream().allMatch(entry -> isCheckpointFile(entry) || isJar(entry))) {
+    if (StoreLayout.isJobDirectory(location)
+        || files.list(location).stream()
+            .allMatch(entry -> isCheckpointFile(entry) || isJar(entry))) {
       files.delete(location);
     } else {
       sweep(Long.MAX_VALUE, List.of());

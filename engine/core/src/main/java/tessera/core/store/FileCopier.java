@@ -36,11 +36,26 @@ public final class FileCopier {
   /** What the leader asks for. */
   public sealed interface Task {}
 
-  /** A directory of checkpoint files: one in shared storage, or else a dataset's on the workers. */
-  public record Place(long dataset, String shared) {
+  /**
+   * A directory of checkpoint files: one in shared storage, or else a dataset's on the workers.
+   *
+   * @param inStore where the files lie that have no holders, if the others are on the workers
+   */
+  public record Place(long dataset, String shared, String inStore) {
+    public Place(long dataset, String shared) {
+      this(dataset, shared, "");
+    }
+
+    Place ofSharedFiles() {
+      return isShared() ? this : new Place(dataset, inStore);
+    }
+
     /** Where a job's checkpoints go. */
     public static Place ofJob(long id, JobSpec spec) {
-      return new Place(id, DatasetDirectory.sharedLocation(spec).orElse(""));
+      return new Place(
+          id,
+          DatasetDirectory.sharedLocation(spec).orElse(""),
+          StoreLayout.checkpointOf(spec).orElse(""));
     }
 
     public boolean isShared() {

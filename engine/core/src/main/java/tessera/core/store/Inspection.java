@@ -12,7 +12,7 @@ import tessera.protocol.Message;
 import tessera.protocol.Payload;
 import tessera.protocol.SavedFileName;
 
-/** One look at a job's files in {@code --checkpoints}, which the leader or a worker can take. */
+/** One look at saved files in shared storage, which the leader or a worker can take. */
 public sealed interface Inspection {
   /** How many files it looks for. */
   int size();
@@ -51,6 +51,29 @@ public sealed interface Inspection {
         LOG.warn("cannot sweep {}: {}", directory.location(), e.toString());
         return directory.missing(retention.keep());
       }
+    }
+  }
+
+  /** A {@link Sweep} of a {@link StoreCopy}'s directory, which it makes if need be. */
+  record Upkeep(Message.Retention retention) implements Inspection {
+    @Override
+    public int size() {
+      return retention.keep().size();
+    }
+
+    @Override
+    public List<SavedFileName> findBad(DatasetDirectory directory) throws IOException {
+      FileStore files = directory.files();
+      String location = directory.location();
+      if (files.describe(location).isEmpty()) {
+        String parent = location.substring(0, location.lastIndexOf('/'));
+        if (new DatasetDirectory(files, parent).mayLackItsMount()) {
+          throw new IOException("cannot see " + parent + "; mount it on every worker");
+        }
+        files.makeDirectory(location);
+        files.tryMakePrivate(location);
+      }
+      return new Sweep(retention).findBad(directory);
     }
   }
 

@@ -6,12 +6,16 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import tessera.core.spi.FileStore;
 import tessera.protocol.EpochMessage;
@@ -41,6 +45,10 @@ public record Manifest(
     /** The holders, or else {@link #SHARED}. */
     public List<String> places() {
       return holders.isEmpty() ? List.of(SHARED) : holders;
+    }
+
+    public boolean isShared() {
+      return holders.isEmpty();
     }
 
     public boolean isStriped() {
@@ -228,10 +236,31 @@ public record Manifest(
     return new Manifest(id, round, history, neededBy(next, all), next, bytes);
   }
 
+  /** The same checkpoint, with those segments in shared storage for which a place is given. */
+  Manifest withShared(Function<Segment, Optional<Segment>> place) {
+    Map<SavedFileName, Map<Segment, Segment>> byFile = new LinkedHashMap<>();
+    for (Segment from : segments().toList()) {
+      place
+          .apply(from)
+          .ifPresent(to -> byFile.computeIfAbsent(to.file, _ -> new HashMap<>()).put(from, to));
+    }
+    List<Relocation> relocations = new ArrayList<>();
+    byFile.forEach(
+        (name, moved) -> {
+          long end = moved.values().stream().mapToLong(Segment::end).max().orElseThrow();
+          relocations.add(new Relocation(new SavedFile(name, List.of(), 0, end), moved));
+        });
+    return relocated(relocations);
+  }
+
+  /** Chain by chain. */
+  Stream<Segment> segments() {
+    return chains.stream().flatMap(chain -> chain.segments.stream());
+  }
+
   /** The segments that are in use, in the order in which they lie in their checkpoint files. */
   public Map<SavedFileName, List<Segment>> segmentsByFile() {
-    return chains.stream()
-        .flatMap(chain -> chain.segments.stream())
+    return segments()
         .sorted(Comparator.comparingLong(Segment::offset))
         .collect(Collectors.groupingBy(Segment::file));
   }
@@ -239,7 +268,7 @@ public record Manifest(
   private static List<SavedFile> neededBy(List<Chain> chains, List<SavedFile> files) {
     Set<SavedFileName> needed = new HashSet<>();
     chains.forEach(chain -> chain.segments.forEach(each -> needed.add(each.file)));
-    return files.stream().filter(file -> needed.contains(file.name)).toList();
+    return files.stream().filter(file -> needed.remove(file.name)).toList();
   }
 
   private static Chain changed(

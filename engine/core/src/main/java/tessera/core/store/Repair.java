@@ -42,6 +42,9 @@ import tessera.protocol.SavedFileName;
  * <p>A file is copied without its dead segments. The old file is deleted only once the recorded
  * manifest no longer names it. {@code verification/faults/model/repair.pml} checks this.
  *
+ * <p>A file that has no copy left is made again from the dataset's {@link StoreCopy}, if that has
+ * the very same segments.
+ *
  * <p>A worker that restarts may have an empty, old or corrupt disk, so each process is asked to
  * verify its copies, and again every day. A copy that a reader or its holder has missed is verified
  * at once. {@link CopyCount} says which copies count.
@@ -67,6 +70,9 @@ final class Repair implements CopyCount.Findings {
 
   /** By the name of their source. */
   private final Map<SavedFileName, Copy> copies = new LinkedHashMap<>();
+
+  /** For those of them that read from the store, the segments that they stand in for. */
+  private final Map<SavedFileName, List<Segment>> fromStore = new HashMap<>();
 
   /** For each degraded file, when to stop waiting for its absent holders. */
   private Map<SavedFileName, Long> dueTicks = new HashMap<>();
@@ -187,6 +193,7 @@ final class Repair implements CopyCount.Findings {
           Objects.requireNonNull(copies.remove(source)).abandon();
         }
       }
+      fromStore.keySet().retainAll(dueNames);
       // A checkpoint that was refused is built on too, although it is not recorded.
       missingShared.removeIf(file -> !dataset.keeps(file));
       conditions
@@ -227,7 +234,8 @@ final class Repair implements CopyCount.Findings {
           degraded.put(file.name(), dueTick);
           Copy copy = copies.get(file.name());
           boolean begun = copy != null && !copy.isWaiting();
-          if (begun || (now >= dueTick && census.isWithinReach(file))) {
+          if (begun
+              || (now >= dueTick && (census.isWithinReach(file) || inStore(file).isPresent()))) {
             due.add(file);
           }
         }
@@ -239,6 +247,7 @@ final class Repair implements CopyCount.Findings {
 
     private boolean lacksCopies(SavedFile file) {
       return isOnDrainedWorker(file)
+          || (file.isShared() && inStore(file).isPresent())
           || (!file.holders().isEmpty() && census.sound(file) < possibleCopies);
     }
 
@@ -263,7 +272,13 @@ final class Repair implements CopyCount.Findings {
 
     /** Returns the file's replacement, once that is durable. */
     private Optional<Manifest.Relocation> advanceCopy(SavedFile file) {
-      Copy copy = copies.computeIfAbsent(file.name(), _ -> newCopy(file));
+      Optional<List<Source>> stored = inStore(file);
+      List<Segment> replaced = stored.isPresent() ? sourceOf(file).segments() : List.of();
+      if (!replaced.equals(fromStore.getOrDefault(file.name(), List.of()))) {
+        fromStore.put(file.name(), replaced);
+        Optional.ofNullable(copies.remove(file.name())).ifPresent(Copy::abandon);
+      }
+      Copy copy = copies.computeIfAbsent(file.name(), _ -> newCopy(file, stored));
       int sound = census.sound(file);
       // A drained worker's copy is kept until the repair is recorded, so it still protects the
       // file.
@@ -288,17 +303,41 @@ final class Repair implements CopyCount.Findings {
       copies.remove(file.name());
       copy.targets()
           .forEach(each -> conditions.put(new Replica(each, copy.name()), Condition.INTACT));
-      return Optional.of(copy.relocation());
+      return Optional.of(copy.relocationOf(stored.isPresent() ? replaced : copy.segments()));
     }
 
-    private Copy newCopy(SavedFile file) {
+    /**
+     * Where the store has a file that no worker can read. A batch job does not wait for this: it
+     * reads from the store itself, and soon saves again.
+     */
+    private Optional<List<Source>> inStore(SavedFile file) {
+      if (dataset.storeCopy.isEmpty() || owner.isRecomputable() || census.readable(file) > 0) {
+        return Optional.empty();
+      }
+      List<Source> sources = new ArrayList<>();
+      for (Segment segment : sourceOf(file).segments()) {
+        Optional<Segment> found =
+            file.isShared() ? Optional.of(segment) : dataset.storeCopy.get().find(segment);
+        if (found.isEmpty()) {
+          return Optional.empty();
+        }
+        var shared = new SavedFile(found.get().file(), List.of(), 0, found.get().end());
+        sources.add(new Source(shared, List.of(found.get())));
+      }
+      return Optional.of(sources);
+    }
+
+    private Copy newCopy(SavedFile file, Optional<List<Source>> stored) {
       Place disks = new Place(dataset.id(), "");
       Copy copy =
           store.scheduler
           .new Copy(
               CopyScheduler.Kind.REPAIR,
-              disks,
-              List.of(sourceOf(file)),
+              stored
+                  .flatMap(_ -> dataset.storeCopy)
+                  .map(it -> new Place(0, it.directory()))
+                  .orElse(disks),
+              stored.orElseGet(() -> List.of(sourceOf(file))),
               disks,
               Repair.this::copyChanged);
       // A disk that has lost one copy may take the next without complaint, and lose that too.

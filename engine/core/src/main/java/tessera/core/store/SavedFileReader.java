@@ -234,11 +234,12 @@ public final class SavedFileReader {
 
   /** A store that hangs is treated like one that fails, so that a batch job can do without it. */
   private List<Payload> readShared(FileRange range) throws IOException {
+    Place shared = place.ofSharedFiles();
     Duration patience = STORE_PATIENCE.plusMillis(range.bytes() / STORE_BYTES_PER_MILLI);
     try {
       return scope
-          .await(store.readLocally(patience, () -> readHere(range)))
-          .orElseThrow(() -> new IOException(place.shared() + " does not answer"));
+          .await(store.readLocally(patience, () -> readHere(shared, range)))
+          .orElseThrow(() -> new IOException(shared.shared() + " does not answer"));
     } catch (CompletionException e) {
       if (e.getCause() instanceof IOException cause) {
         throw cause;
@@ -250,32 +251,32 @@ public final class SavedFileReader {
   /** A hung or very slow local disk is skipped like a silent holder, and tried again last. */
   private Optional<List<Payload>> readOwnDisk(boolean lastTry, FileRange range) throws IOException {
     if (lastTry) {
-      return Optional.of(readHere(range));
+      return Optional.of(readHere(place, range));
     }
     if (ownDiskIsSlow) {
       return Optional.empty();
     }
     Duration patience = OWN_DISK_PATIENCE.plusMillis(range.bytes() / OWN_DISK_BYTES_PER_MILLI);
     Optional<List<Payload>> chunks =
-        scope.await(store.readLocally(patience, () -> readHere(range)));
+        scope.await(store.readLocally(patience, () -> readHere(place, range)));
     if (chunks.isEmpty()) {
       ownDiskIsSlow = true;
     }
     return chunks;
   }
 
-  private List<Payload> readHere(FileRange range) throws IOException {
+  private List<Payload> readHere(Place from, FileRange range) throws IOException {
     List<Payload> chunks = new ArrayList<>();
-    try (FileStore.Reader file = store.directoryAt(place).open(range.file())) {
+    try (FileStore.Reader file = store.directoryAt(from).open(range.file())) {
       for (long at = 0; at < range.bytes(); at += range.chunkBytes()) {
         DatasetDirectory.read(file, range.offset() + at, range.lengthAt(at)).ifPresent(chunks::add);
       }
     } catch (IOException e) {
       // A worker's failing disk is one bad copy of several, but shared storage may yet come back.
-      if (place.isShared() && !(e instanceof NoSuchFileException)) {
+      if (from.isShared() && !(e instanceof NoSuchFileException)) {
         throw e;
-      } else if (place.isShared()) {
-        store.directoryAt(place).confirmAbsent(range.file());
+      } else if (from.isShared()) {
+        store.directoryAt(from).confirmAbsent(range.file());
       }
     }
     return chunks;

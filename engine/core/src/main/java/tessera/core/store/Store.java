@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.partitioningBy;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -23,6 +24,7 @@ import tessera.protocol.Member;
 import tessera.protocol.Message;
 import tessera.protocol.Message.ReplicaReport;
 import tessera.protocol.SavedFileName;
+import tessera.protocol.Status;
 
 /**
  * All saved files, as one leader knows them: the {@link Dataset} of each job, of each version of a
@@ -47,6 +49,7 @@ public final class Store {
   final CopyCount copyCount;
   final Membership membership = new Membership();
 
+  StoreCopy.Records copyRecords = (_, _, _) -> {};
   private final LongSupplier stamps;
   private final Map<Long, Dataset> datasets = new TreeMap<>();
 
@@ -108,7 +111,25 @@ public final class Store {
   public void inherit(Optional<Membership.Recorded> recorded, Consumer<Membership.Recorded> write) {
     recordedMembership = recorded;
     recordMembership = write;
+    // Of those without an owner, only a copy in a store was left.
+    datasets.values().stream().filter(each -> each.storeCopy.isPresent()).forEach(Dataset::abandon);
     membership.inherit(recorded.orElseGet(this::holders), clock.now());
+  }
+
+  /** Takes over the copies in stores, before the recorded datasets get their owners. */
+  public void inheritCopies(Collection<StoreCopy.Recorded> recorded, StoreCopy.Records records) {
+    copyRecords = records;
+    for (StoreCopy.Recorded each : recorded) {
+      Dataset dataset = dataset(each.dataset());
+      dataset.storeCopy = Optional.of(new StoreCopy(this, dataset, each));
+    }
+  }
+
+  /** How safe each job's checkpoint and each table's latest version is. */
+  public List<Status.Saved> status() {
+    Map<String, Status.Saved> latest = new TreeMap<>();
+    datasets.values().forEach(each -> each.status().ifPresent(it -> latest.put(it.owner(), it)));
+    return List.copyOf(latest.values());
   }
 
   private Membership.Recorded holders() {
@@ -135,6 +156,7 @@ public final class Store {
       horizon = nextStamp();
     }
     List.copyOf(datasets.values()).forEach(dataset -> dataset.repair.tick());
+    List.copyOf(datasets.values()).forEach(dataset -> dataset.storeCopy.ifPresent(StoreCopy::tick));
   }
 
   public long horizon() {

@@ -16,8 +16,8 @@ import tessera.protocol.Member;
 import tessera.protocol.SavedFileName;
 
 /**
- * Copies the segments of a manifest into a backup or out of one, for as long as its user keeps
- * calling {@link #tick}. Runs on the event loop.
+ * Copies the segments of a manifest into a backup or a {@link StoreCopy}, or out of a backup, for
+ * as long as its user keeps calling {@link #tick}. Runs on the event loop.
  *
  * <p>A file in shared storage is written by one worker, and a file on workers' disks by three. A
  * smaller cluster makes fewer copies, but only once no worker has joined or left for a while: the
@@ -35,6 +35,7 @@ public final class Transfer {
   private final Store store;
   private final List<Copy> copies = new ArrayList<>();
   private Manifest manifest = Manifest.EMPTY;
+  private List<SavedFile> inPlace = List.of();
   private boolean toDisks;
   private String problem = "";
 
@@ -48,13 +49,17 @@ public final class Transfer {
    * @param merge whether small files are to be merged into files of about the part size
    */
   public void copy(Manifest next, Place from, Place to, boolean merge) {
+    copy(next, next.files(), from, to, merge);
+  }
+
+  private void copy(Manifest next, List<SavedFile> files, Place from, Place to, boolean merge) {
     stop();
     manifest = next;
     toDisks = !to.isShared();
     Set<Segment> copied =
         copies.stream().flatMap(copy -> copy.segments().stream()).collect(Collectors.toSet());
     Map<SavedFileName, List<Segment>> live = manifest.segmentsByFile();
-    List<SavedFile> byWriter = new ArrayList<>(manifest.files());
+    List<SavedFile> byWriter = new ArrayList<>(files);
     byWriter.sort(Comparator.comparing(file -> file.places().getFirst()));
     List<List<Source>> groups = new ArrayList<>();
     for (SavedFile file : byWriter) {
@@ -73,6 +78,12 @@ public final class Transfer {
           .new Copy(
               CopyScheduler.Kind.TRANSFER, from, sources, to, copy -> problem = copy.problem()));
     }
+  }
+
+  /** The same for a manifest whose files in shared storage are at the destination already. */
+  void copyRest(Manifest next, Place from, Place to) {
+    inPlace = next.files().stream().filter(SavedFile::isShared).toList();
+    copy(next, next.files().stream().filter(file -> !file.isShared()).toList(), from, to, true);
   }
 
   /** Withdraws the tasks of all files that are not finished. */
@@ -128,7 +139,7 @@ public final class Transfer {
     // The old files are left out: a backup's names are another cluster's, and may equal ours.
     Manifest chains =
         new Manifest(
-            id, manifest.round(), manifest.history(), List.of(), manifest.chains(), totalBytes());
+            id, manifest.round(), manifest.history(), inPlace, manifest.chains(), totalBytes());
     return Optional.of(chains.relocated(copies.stream().map(Copy::relocation).toList()));
   }
 

@@ -56,9 +56,12 @@ public final class ClusterDirectory {
   private final String id;
   private final List<ControllerPorts> ports;
   private final String zooKeeper;
+  private final String store;
   private @Nullable Credentials credentials;
 
-  private ClusterDirectory(Path path, String id, List<ControllerPorts> ports, String zooKeeper) {
+  private ClusterDirectory(
+      Path path, String id, List<ControllerPorts> ports, String zooKeeper, String store) {
+    this.store = store;
     this.path = path;
     this.id = id;
     this.ports = ports;
@@ -191,7 +194,7 @@ public final class ClusterDirectory {
     } else {
       grown.addAll(ControllerPorts.derive(added, ports));
     }
-    ClusterDirectory cluster = new ClusterDirectory(path, id, List.copyOf(grown), zooKeeper);
+    ClusterDirectory cluster = new ClusterDirectory(path, id, List.copyOf(grown), zooKeeper, store);
     cluster.writeSettings(path);
     return cluster;
   }
@@ -212,6 +215,18 @@ public final class ClusterDirectory {
   /** The connect string of an existing ensemble, or empty if it is embedded. */
   public String zooKeeper() {
     return zooKeeper;
+  }
+
+  /** The {@code --store} of jobs that name none, or empty. */
+  public String store() {
+    return store;
+  }
+
+  /** Writes that setting. Jobs that were submitted before keep theirs. */
+  public ClusterDirectory withStore(String location) throws IOException {
+    ClusterDirectory cluster = new ClusterDirectory(path, id, ports, zooKeeper, location);
+    cluster.writeSettings(path);
+    return cluster;
   }
 
   /** Each controller's {@code host:port}, in the order of their ids. */
@@ -426,6 +441,10 @@ public final class ClusterDirectory {
     // The addresses make this setting needless.
     settings.remove("local");
     String zooKeeper = take(settings, "zookeeper");
+    String store = settings.containsKey("store") ? take(settings, "store") : "";
+    if (!store.isEmpty() && !store.startsWith("/") && !store.contains("://")) {
+      throw new BadInputException("store must be an absolute path or a URI, not " + store);
+    }
     List<ControllerPorts> ports = new ArrayList<>();
     while (settings.containsKey("controller." + ports.size())) {
       ports.add(ControllerPorts.parse(take(settings, "controller." + ports.size())));
@@ -435,7 +454,7 @@ public final class ClusterDirectory {
           "unknown settings " + new TreeSet<>(settings.stringPropertyNames()));
     }
     checkCount(ports.size(), zooKeeper);
-    return new ClusterDirectory(directory, id, List.copyOf(ports), zooKeeper);
+    return new ClusterDirectory(directory, id, List.copyOf(ports), zooKeeper, store);
   }
 
   private static String take(Properties settings, String name) {
@@ -484,7 +503,7 @@ public final class ClusterDirectory {
     }
     String id = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
     DurableFiles.createDirectoryForOwner(directory);
-    return new ClusterDirectory(directory.toAbsolutePath(), id, List.copyOf(ports), zooKeeper);
+    return new ClusterDirectory(directory.toAbsolutePath(), id, List.copyOf(ports), zooKeeper, "");
   }
 
   private ClusterDirectory withAuthority(Duration validity) throws IOException {
@@ -508,6 +527,9 @@ public final class ClusterDirectory {
     StringBuilder text = new StringBuilder("# Keep this file the same on every machine.\n");
     text.append("format=").append(FORMAT).append("\nid=").append(id);
     text.append("\nzookeeper=").append(zooKeeper);
+    if (!store.isEmpty()) {
+      text.append("\nstore=").append(store.replace("\\", "\\\\"));
+    }
     text.append("\n# For workers and clients; then replication, election and recovery.\n");
     for (int i = 0; i < ports.size(); i++) {
       text.append("controller.").append(i).append('=').append(ports.get(i)).append('\n');

@@ -45,17 +45,18 @@ public interface Workload {
     return new Submission(
         cluster,
         new JobSpec(
-            name,
-            random.bits(),
-            name,
-            new byte[0],
-            arguments,
-            World.SHARED,
-            random.oneIn(4) ? 1 : cluster.shape().workers(),
-            checkpointEvery,
-            random.oneIn(3) ? Cluster.CHECKPOINTS : "",
-            partitions,
-            0));
+                name,
+                random.bits(),
+                name,
+                new byte[0],
+                arguments,
+                World.SHARED,
+                random.oneIn(4) ? 1 : cluster.shape().workers(),
+                checkpointEvery,
+                random.oneIn(3) ? Cluster.CHECKPOINTS : "",
+                partitions,
+                0)
+            .withStore(random.oneIn(3) ? World.SHARED + "/store" : ""));
   }
 
   /** Any number, fewer than the workers included; or 0, which leaves it to the core. */

@@ -14,6 +14,7 @@ import tessera.core.published.WriteStep;
 import tessera.core.store.Dataset;
 import tessera.core.store.Manifest;
 import tessera.core.store.Store;
+import tessera.core.store.StoreLayout;
 import tessera.core.task.TickClock;
 import tessera.core.task.Ticks;
 import tessera.protocol.TableInfo;
@@ -89,7 +90,8 @@ public final class Catalog {
   }
 
   /** Adds the publication of a staged version to a write, and returns the new version. */
-  public TableInfo publish(StagedVersion stagedVersion, Term.Changes changes) {
+  public TableInfo publish(
+      StagedVersion stagedVersion, Optional<StoreLayout> copyTo, Term.Changes changes) {
     List<WriteStep.Written> shards = stagedVersion.written.inOrder();
     Manifest manifest = stagedVersion.manifest;
     TableInfo info =
@@ -103,6 +105,7 @@ public final class Catalog {
             shards.stream().mapToInt(WriteStep.Written::maxValueBytes).max().orElseThrow(),
             shards.stream().map(WriteStep.Written::shard).toList(),
             fewestHolders(manifest));
+    copyTo.ifPresent(layout -> store.dataset(manifest.id()).copyTo(layout.kept(manifest.id())));
     add(info, stagedVersion.files, manifest, changes);
     return info;
   }

@@ -16,6 +16,7 @@ import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.store.Dataset;
 import tessera.core.store.Manifest;
+import tessera.core.store.StoreCopy;
 import tessera.protocol.Wire;
 
 /**
@@ -185,10 +186,17 @@ public final class SavedHistory {
     afterLastPage = () -> {};
   }
 
-  /** Deletes the pages that no checkpoint names that is recorded, being recorded or in flight. */
+  /**
+   * Deletes the pages that no checkpoint names that is recorded, being recorded, in flight or in a
+   * store.
+   */
   public void deleteUnusedPages(Term.Changes changes) {
     List<Batch> used = new ArrayList<>(batches);
-    Stream.concat(dataset.recorded().stream(), dataset.latest().stream())
+    Stream.of(
+            dataset.recorded().stream(),
+            dataset.latest().stream(),
+            dataset.storeCopy().stream().flatMap(StoreCopy::manifests))
+        .flatMap(manifests -> manifests)
         .forEach(saved -> used.addAll(decode(saved.history()).batches));
     metadata.historyPages.retain(
         used.stream().flatMap(batch -> batch.pages.stream()).toList(), changes);

@@ -23,6 +23,7 @@ import tessera.core.store.Manifest;
 import tessera.core.store.ReplicaSet;
 import tessera.core.store.SegmentSearch;
 import tessera.core.store.SharedFiles;
+import tessera.core.store.StoreLayout;
 import tessera.protocol.EpochMessage;
 import tessera.protocol.Event.Field;
 import tessera.protocol.Member;
@@ -76,6 +77,9 @@ final class CheckpointCoordinator implements Dataset.Owner {
     this.completion = completion;
     dataset = completion.dataset;
     dataset.adopt(this, metadata.checkpoint.get());
+    StoreLayout.checkpointOf(metadata.spec())
+        .filter(_ -> completion.mayRunAgain())
+        .ifPresent(dataset::copyTo);
     history = new SavedHistory(metadata, dataset, pageBytes);
     state = new CheckpointState(metadata.spec().checkpointEvery(), dataset);
     boolean serves = metadata.job().serves();
@@ -287,6 +291,11 @@ final class CheckpointCoordinator implements Dataset.Owner {
     int members = writers().map(List::size).orElse(0);
     int least = metadata.job().serves() && hadAllCopies() ? 2 : Readiness.leastWorkers(metadata);
     return Math.max(least, Math.min(ReplicaSet.COPIES, members));
+  }
+
+  @Override
+  public long ageNanos() {
+    return metadata.events.elapsedNanos();
   }
 
   @Override

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import tessera.core.coordinator.catalog.Catalog;
 import tessera.core.coordinator.checkpoint.SavedHistory;
 import tessera.core.health.Patience;
@@ -19,6 +20,7 @@ import tessera.core.spi.Environment;
 import tessera.core.spi.FileStore;
 import tessera.core.store.Dataset;
 import tessera.core.store.DatasetDirectory;
+import tessera.core.store.StoreLayout;
 import tessera.core.task.Scope;
 import tessera.core.task.Ticks;
 import tessera.protocol.Event.Field;
@@ -113,7 +115,9 @@ final class JobCompletion {
     lease.ifPresent(Lease::close);
     publishing = true;
     Term.Changes changes = new Term.Changes();
-    table.ifPresent(stagedVersion -> announce(catalog.publish(stagedVersion, changes)));
+    table.ifPresent(
+        stagedVersion ->
+            announce(catalog.publish(stagedVersion, StoreLayout.of(metadata.spec()), changes)));
     if (publication.isEmpty()) {
       stop(JobState.DONE, Optional.empty(), changes);
       return;
@@ -164,7 +168,7 @@ final class JobCompletion {
       directories.add(output().staging());
     }
     if (!resumable) {
-      DatasetDirectory.sharedLocation(metadata.spec()).ifPresent(directories::add);
+      directories.addAll(sharedDirectories());
     }
     metadata.events.flush(changes);
     storageCleanup.list(changes, directories, this::stopped);
@@ -193,10 +197,16 @@ final class JobCompletion {
       storageCleanup.listCommit(changes, output());
     }
     metadata.erase(changes);
-    Optional<String> files = DatasetDirectory.sharedLocation(metadata.spec());
-    if (mayRunAgain() && files.isPresent()) {
-      storageCleanup.list(changes, List.of(files.get()), () -> {});
+    if (mayRunAgain() && !sharedDirectories().isEmpty()) {
+      storageCleanup.list(changes, sharedDirectories(), () -> {});
     }
+  }
+
+  private List<String> sharedDirectories() {
+    return Stream.concat(
+            DatasetDirectory.sharedLocation(metadata.spec()).stream(),
+            StoreLayout.of(metadata.spec()).map(StoreLayout::jobDirectory).stream())
+        .toList();
   }
 
   /**

@@ -13,6 +13,7 @@ import tessera.core.store.Dataset;
 import tessera.core.store.Manifest;
 import tessera.core.store.Membership;
 import tessera.core.store.ReplicaSet;
+import tessera.core.store.StoreCopy;
 import tessera.core.task.TickClock;
 import tessera.core.task.Ticks;
 import tessera.protocol.Event.Field;
@@ -20,8 +21,8 @@ import tessera.protocol.Member;
 
 /**
  * Whether a job's next epoch can begin: it needs enough workers, and every part of its checkpoint.
- * A job that has acknowledged outside updates waits for a missing part indefinitely. Any other soon
- * recomputes from its input. Runs on the event loop.
+ * A job that has acknowledged outside updates waits for a missing part indefinitely. Any other
+ * turns to the copy in its store, or else soon recomputes from its input. Runs on the event loop.
  */
 final class Readiness {
   /** After a restart of everything, workers get this long to find the controller again. */
@@ -38,6 +39,7 @@ final class Readiness {
   private final JobMetadata metadata;
   private final Dataset dataset;
   private final Downtime downtime;
+  private final StoreFallback fallback;
   private final BooleanSupplier servingJobRecovers;
   private final boolean inheritedCheckpoint;
   private long missedSinceTick = -1;
@@ -56,6 +58,7 @@ final class Readiness {
     this.dataset = dataset;
     this.downtime = downtime;
     this.servingJobRecovers = servingJobRecovers;
+    fallback = new StoreFallback(metadata, dataset);
     inheritedCheckpoint = metadata.checkpoint.get().isPresent();
   }
 
@@ -102,8 +105,8 @@ final class Readiness {
   /** Jobs that recover together share the same cores, and a serving job's clients are waiting. */
   boolean yieldsToServingJob() {
     return !metadata.job().serves()
-        && downtime.isYoungerThan(YIELDING)
-        && servingJobRecovers.getAsBoolean();
+        && (dataset.isRecording()
+            || (downtime.isYoungerThan(YIELDING) && servingJobRecovers.getAsBoolean()));
   }
 
   private Optional<String> awaitHoldersOrDiscard() {
@@ -119,8 +122,13 @@ final class Readiness {
     holdersWereAbsent = true;
     List<String> absent =
         missing.get().holders().stream().filter(holder -> !alive.contains(holder)).toList();
-    return keepWaitingOrDiscard("none of " + absent + " is answering")
-        ? Optional.of("waiting for " + absent + ", which hold part of its checkpoint")
+    String why = "none of " + absent + " is answering";
+    if (!metadata.job().serves() && fallback.doWithout(alive, why)) {
+      return Optional.empty();
+    }
+    return keepWaitingOrDiscard(why)
+        ? Optional.of(
+            "waiting for " + absent + ", which hold part of its checkpoint" + fallback.offer())
         : Optional.empty();
   }
 
@@ -135,8 +143,13 @@ final class Readiness {
     return false;
   }
 
-  /** Erases the checkpoint, so that the next epoch starts from the input. */
+  /** Gives up the checkpoint, so that the next epoch starts from the store's copy or the input. */
   void discardCheckpoint(String why) {
+    if (fallback.tryWholeCopy(why)) {
+      resetTimeout();
+      return;
+    }
+    dataset.storeCopy().ifPresent(StoreCopy::forget);
     String message =
         "the checkpoint cannot be restored, because " + why + "; recomputing from the input";
     metadata.events.add("checkpoint_lost", Field.of("message", message));

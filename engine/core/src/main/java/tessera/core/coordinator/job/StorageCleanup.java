@@ -11,6 +11,7 @@ import tessera.core.output.OutputDirectory;
 import tessera.core.spi.Environment;
 import tessera.core.store.DatasetDirectory;
 import tessera.core.store.Store;
+import tessera.core.store.StoreLayout;
 import tessera.core.task.Scope;
 
 /**
@@ -119,7 +120,9 @@ public final class StorageCleanup {
   }
 
   private void remove(String key, List<String> directories, Runnable tried) {
-    remove(key, directories, key.startsWith(CLAIM_KEY) ? CLAIM_REMOVALS : 1, tried);
+    // A copy that was on its way to a store may arrive after the first removal.
+    int usual = directories.stream().anyMatch(StoreLayout::isJobDirectory) ? 2 : 1;
+    remove(key, directories, key.startsWith(CLAIM_KEY) ? CLAIM_REMOVALS : usual, tried);
   }
 
   private void remove(String key, List<String> directories, int times, Runnable tried) {
