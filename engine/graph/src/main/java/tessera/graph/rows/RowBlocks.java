@@ -15,6 +15,8 @@ import tessera.protocol.encoding.Bytes;
  * rows, edges, flags   4 bytes each, little-endian
  * sources              each as its difference from the one before
  * degrees
+ * repeats              if the flag REPEATS is set: how many first targets each row has in common with
+ *                      the row before, as pages have their site's menu. Those are left out below
  * targets              each as its difference from its source, in zigzag form; but if the flag
  *                      GAPS is set, all but a row's first as their difference from the one before
  * weights              8 bytes each, if the flag WEIGHTS is set; otherwise all are 1
@@ -31,6 +33,10 @@ public final class RowBlocks {
   private static final int HEADER_BYTES = 3 * Integer.BYTES;
   private static final int WEIGHTS = 1;
   private static final int GAPS = 2;
+  private static final int REPEATS = 4;
+
+  /** Unless one target in so many is a repeat, a loop for each row is not worth its branches. */
+  private static final int RAREST_REPEATS = 6;
 
   /** By length in bytes; padded to a length that spares the bounds check. */
   private static final long[] MASKS = new long[16];
@@ -42,6 +48,7 @@ public final class RowBlocks {
   }
 
   private long[] column = new long[0];
+  private long[] repeats = new long[0];
   private byte[] encoded = new byte[0];
 
   /** What {@link #encode} wrote, from the array's start. */
@@ -75,13 +82,18 @@ public final class RowBlocks {
     int at = write(values, rows, encoded, HEADER_BYTES);
     findDegrees(batch, values);
     at = write(values, rows, encoded, at);
-    if (gaps) {
+    boolean repeating = !gaps && RAREST_REPEATS * findRepeats(batch, repeats(rows)) > edges;
+    int written = edges;
+    if (repeating) {
+      at = write(repeats, rows, encoded, at);
+      written = leaveOutRepeats(batch, repeats, values);
+    } else if (gaps) {
       subtractPrevious(batch, values);
     } else {
       batch.spreadSources(values);
       toDifferences(batch.targets, values, edges);
     }
-    at = write(values, edges, encoded, at);
+    at = write(values, written, encoded, at);
     boolean hasWeights = hasWeights(batch);
     if (hasWeights) {
       doublesAt(encoded, at).put(batch.weights, 0, edges);
@@ -89,7 +101,10 @@ public final class RowBlocks {
     }
     Bytes.putInt(encoded, 0, rows);
     Bytes.putInt(encoded, Integer.BYTES, edges);
-    Bytes.putInt(encoded, 2 * Integer.BYTES, (hasWeights ? WEIGHTS : 0) | (gaps ? GAPS : 0));
+    Bytes.putInt(
+        encoded,
+        2 * Integer.BYTES,
+        (hasWeights ? WEIGHTS : 0) | (gaps ? GAPS : 0) | (repeating ? REPEATS : 0));
     return at;
   }
 
@@ -111,7 +126,11 @@ public final class RowBlocks {
     int at = read(bytes, HEADER_BYTES, rows, batch.sources);
     at = read(bytes, at, rows, values);
     accumulateRows(batch, values);
-    if (withTargets && (flags & GAPS) != 0) {
+    if (withTargets && (flags & REPEATS) != 0) {
+      at = read(bytes, at, rows, repeats(rows));
+      read(bytes, at, edges - sum(repeats, rows), values);
+      fillInRepeats(batch, repeats, values);
+    } else if (withTargets && (flags & GAPS) != 0) {
       read(bytes, at, edges, batch.targets);
       addPrevious(batch);
     } else if (withTargets) {
@@ -139,6 +158,11 @@ public final class RowBlocks {
   private long[] column(int length) {
     column = column.length <= length ? new long[length + length / 8 + 1] : column;
     return column;
+  }
+
+  private long[] repeats(int rows) {
+    repeats = repeats.length <= rows ? new long[2 * rows + 1] : repeats;
+    return repeats;
   }
 
   private static DoubleBuffer doublesAt(byte[] bytes, int offset) {
@@ -179,6 +203,56 @@ public final class RowBlocks {
     for (int edge = 0; edge < count; edge++) {
       targets[edge] = Varints.unzigzag(targets[edge]) + sources[edge];
     }
+  }
+
+  /** Returns how many there are in all. */
+  private static int findRepeats(RowBatch batch, long[] repeats) {
+    long[] targets = batch.targets;
+    repeats[0] = 0;
+    for (int row = 1; row < batch.rows; row++) {
+      int before = batch.starts[row - 1];
+      int first = batch.starts[row];
+      int most = Math.min(first - before, batch.starts[row + 1] - first);
+      int same = 0;
+      while (same < most && targets[before + same] == targets[first + same]) {
+        same++;
+      }
+      repeats[row] = same;
+    }
+    return sum(repeats, batch.rows);
+  }
+
+  /** Returns how many differences are left. */
+  private static int leaveOutRepeats(RowBatch batch, long[] repeats, long[] differences) {
+    int count = 0;
+    for (int row = 0; row < batch.rows; row++) {
+      long source = batch.sources[row];
+      int end = batch.starts[row + 1];
+      for (int edge = batch.starts[row] + (int) repeats[row]; edge < end; edge++) {
+        differences[count++] = Varints.zigzag(batch.targets[edge] - source);
+      }
+    }
+    return count;
+  }
+
+  private static void fillInRepeats(RowBatch batch, long[] repeats, long[] differences) {
+    long[] targets = batch.targets;
+    for (int row = 0, before = 0, next = 0; row < batch.rows; before = batch.starts[row++]) {
+      System.arraycopy(targets, before, targets, batch.starts[row], (int) repeats[row]);
+      long source = batch.sources[row];
+      int end = batch.starts[row + 1];
+      for (int edge = batch.starts[row] + (int) repeats[row]; edge < end; edge++) {
+        targets[edge] = source + Varints.unzigzag(differences[next++]);
+      }
+    }
+  }
+
+  private static int sum(long[] values, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += values[i];
+    }
+    return (int) sum;
   }
 
   private static void subtractPrevious(RowBatch batch, long[] gaps) {
