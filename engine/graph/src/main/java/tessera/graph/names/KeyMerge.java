@@ -5,18 +5,16 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import tessera.formats.records.ShortStrings;
-import tessera.protocol.encoding.Bytes;
 
 /**
  * Merges the keys that sorted runs have in a range, with a tree of losers and offset-value codes
  * (Conner, 1977; Do and Graefe, 2023).
  *
- * <p>Keys are cut into <em>columns</em> of four bytes. A key's <em>code</em> says how many it
- * shares with the key that last beat it, and holds the next. Of two keys coded against the same
- * one, the greater code is the lesser key. Front coding supplies those lengths, so nearly every
- * comparison is of two integers, however long the prefixes that URLs share. A comparison never
- * looks at the columns that a key shares with the one before it in its run, so only the winner is
- * ever spelt out.
+ * <p>A key's <em>code</em> says how long a prefix it shares with the key that last beat it, and
+ * which byte follows. Of two keys coded against the same one, the greater code is the lesser key.
+ * Front coding supplies those lengths, so nearly every comparison is of two integers, however long
+ * the prefixes that URLs share. A comparison never looks at the prefix that a key shares with the
+ * one before it in its run, so only the winner is ever spelt out.
  */
 final class KeyMerge {
   /** A run's blocks of {@linkplain FrontCoder entries}, each of which begins with a whole key. */
@@ -28,13 +26,12 @@ final class KeyMerge {
     ByteBuffer next() throws IOException;
   }
 
-  private static final int COLUMN = Integer.BYTES;
-  private static final int RUN_BITS = 18;
+  private static final int VALUE_BITS = 9;
 
-  /** The code of a key that equals the other. It is above that of any column. */
-  private static final long REPEAT = Long.MAX_VALUE >>> RUN_BITS;
+  /** The value of a key that has no byte after the shared prefix, and so repeats the other key. */
+  private static final int REPEAT = 256;
 
-  private static final long EXHAUSTED = -1;
+  private static final int EXHAUSTED = -1;
 
   // What is kept of each run, side by side so that it takes one cache line.
   private static final int BASE = 0;
@@ -48,22 +45,16 @@ final class KeyMerge {
   /** Byte {@code i} of a run's key is at its base plus {@code i} in its block. */
   private final int[] cursors;
 
-  /** Each has a code above a run. The root is at index 1. */
+  /** Each has a code in its high half and a run in its low half. The root is at index 1. */
   private final long[] losers;
 
   private final ByteString key = new ByteString();
   private long winner;
-  private int shared;
   private boolean begun;
 
   /** The end of the range is one more run, which wins any tie by being the last. */
   KeyMerge(List<Run> inputs, KeyRange range) throws IOException {
     int count = inputs.size() + 1;
-    if (count > 1 << RUN_BITS) {
-      throw new IllegalStateException(
-          "the names fill %,d runs, which are too many to merge; give the workers more memory"
-              .formatted(count));
-    }
     runs = inputs.toArray(new Run[count]);
     blocks = new byte[count][];
     cursors = new int[STRIDE * count];
@@ -98,23 +89,17 @@ final class KeyMerge {
       return false;
     }
     if (!isRepeat()) {
-      spell(run);
+      int base = cursors[STRIDE * run + BASE];
+      int length = cursors[STRIDE * run + ENTRY_END] - base;
+      ShortStrings.copy(
+          blocks[run], base + shared(), key.resize(length), shared(), length - shared());
     }
     return true;
   }
 
-  private void spell(int run) {
-    int known = sharedColumnsOf(winner) * COLUMN;
-    int start = cursors[STRIDE * run + BASE] + known;
-    int rest = cursors[STRIDE * run + ENTRY_END] - start;
-    int common = Math.min(rest, key.length() - known);
-    shared = known + ShortStrings.shared(key.array(), known, blocks[run], start, common);
-    ShortStrings.copy(blocks[run], start, key.resize(known + rest), known, rest);
-  }
-
   /** The index of the run that has the key. */
   int run() {
-    return runOf(winner);
+    return (int) winner;
   }
 
   ByteString key() {
@@ -123,12 +108,12 @@ final class KeyMerge {
 
   /** The length of the prefix that the key shares with the one before it. */
   int shared() {
-    return isRepeat() ? key.length() : shared;
+    return codeOf(winner) >>> VALUE_BITS;
   }
 
   /** Whether the key equals the one before it. */
   boolean isRepeat() {
-    return codeOf(winner) == REPEAT;
+    return (codeOf(winner) & REPEAT) != 0;
   }
 
   /**
@@ -158,9 +143,7 @@ final class KeyMerge {
   private long advance(int run) throws IOException {
     int at = cursors[STRIDE * run + ENTRY_END];
     if (at < cursors[STRIDE * run + BLOCK_END]) {
-      int leftOut = readEntry(run, at);
-      completeColumn(run, leftOut);
-      return entry(run, leftOut);
+      return entry(run, readEntry(run, at));
     }
     ByteBuffer block = runs[run].next();
     if (!block.hasRemaining()) {
@@ -178,83 +161,55 @@ final class KeyMerge {
   private int readEntry(int run, int start) {
     byte[] block = blocks[run];
     int at = start;
-    int leftOut = FrontCoder.lengthAt(block, at);
-    at += FrontCoder.sizeOf(leftOut);
+    int shared = FrontCoder.lengthAt(block, at);
+    at += FrontCoder.sizeOf(shared);
     int rest = FrontCoder.lengthAt(block, at);
     at += FrontCoder.sizeOf(rest);
-    cursors[STRIDE * run + BASE] = at - leftOut;
+    cursors[STRIDE * run + BASE] = at - shared;
     cursors[STRIDE * run + ENTRY_END] = at + rest;
-    return leftOut;
-  }
-
-  /**
-   * Copies what the entry leaves out of its first column from the winner, over bytes that were
-   * read.
-   */
-  private void completeColumn(int run, int leftOut) {
-    int start = leftOut & -COLUMN;
-    int at = cursors[STRIDE * run + BASE] + start;
-    int own = -1 << (Byte.SIZE * (leftOut - start));
-    int column = (Bytes.getInt(blocks[run], at) & own) | (Bytes.getInt(key.array(), start) & ~own);
-    Bytes.putInt(blocks[run], at, column);
+    return shared;
   }
 
   /** Leaves the greater of two keys at the node, and returns the lesser. */
   private long play(int node, long challenger) {
     long holder = losers[node];
-    // The code of exhausted runs has all the bits of a repeat's.
-    if (codeOf(holder ^ challenger) != 0 || (codeOf(holder) & REPEAT) == REPEAT) {
-      long swap = (holder ^ challenger) & ((codeOf(challenger) - codeOf(holder)) >> 63);
-      losers[node] = holder ^ swap;
-      return challenger ^ swap;
+    int code = codeOf(holder);
+    // Exhausted runs have the bit of a repeat too.
+    if (code != codeOf(challenger) || (code & REPEAT) != 0) {
+      losers[node] = Math.min(holder, challenger);
+      return Math.max(holder, challenger);
     }
     return breakTie(node, holder, challenger);
   }
 
   private long breakTie(int node, long holder, long challenger) {
-    int one = runOf(holder);
-    int other = runOf(challenger);
-    int known = sharedColumnsOf(holder) * COLUMN;
-    int start = cursors[STRIDE * one + BASE] + known;
-    int otherStart = cursors[STRIDE * other + BASE] + known;
-    int rest = cursors[STRIDE * one + ENTRY_END] - start;
-    int otherRest = cursors[STRIDE * other + ENTRY_END] - otherStart;
-    int common = Math.min(rest, otherRest);
-    int equal = ShortStrings.shared(blocks[one], start, blocks[other], otherStart, common);
-    int order =
-        equal == common
-            ? rest - otherRest
-            : Byte.compareUnsigned(blocks[one][start + equal], blocks[other][otherStart + equal]);
-    int swap = (one ^ other) & ((order == 0 ? other - one : order) >> 31);
-    losers[node] = order == 0 ? withCode(REPEAT, one ^ swap) : entry(one ^ swap, known + equal);
-    return challenger ^ swap;
+    int one = (int) holder;
+    int other = (int) challenger;
+    int from = (codeOf(holder) >>> VALUE_BITS) + 1;
+    int start = cursors[STRIDE * one + BASE] + from;
+    int otherStart = cursors[STRIDE * other + BASE] + from;
+    int common =
+        Math.min(
+            cursors[STRIDE * one + ENTRY_END] - start,
+            cursors[STRIDE * other + ENTRY_END] - otherStart);
+    int shared = from + ShortStrings.shared(blocks[one], start, blocks[other], otherStart, common);
+    long recodedHolder = entry(one, shared);
+    long recodedChallenger = entry(other, shared);
+    losers[node] = Math.min(recodedHolder, recodedChallenger);
+    return recodedHolder > recodedChallenger ? holder : challenger;
   }
 
-  /** Codes a run's key against a lesser one, with which it shares so many bytes. */
-  private long entry(int run, int equal) {
-    int at = cursors[STRIDE * run + BASE] + (equal & -COLUMN);
-    int length = Math.min(COLUMN, cursors[STRIDE * run + ENTRY_END] - at);
-    long column = ~ByteString.prefix(blocks[run], at, length) >>> Integer.SIZE;
-    return withCode((long) (equal / COLUMN) << Integer.SIZE | column, run);
+  private long entry(int run, int shared) {
+    int at = cursors[STRIDE * run + BASE] + shared;
+    int value = at == cursors[STRIDE * run + ENTRY_END] ? REPEAT : ~blocks[run][at] & 0xff;
+    return (long) (shared << VALUE_BITS | value) << Integer.SIZE | run;
   }
 
   private static long exhausted(int run) {
-    return withCode(EXHAUSTED, run);
+    return (long) EXHAUSTED << Integer.SIZE | run;
   }
 
-  private static long withCode(long code, int run) {
-    return code << RUN_BITS | run;
-  }
-
-  private static long codeOf(long entry) {
-    return entry >> RUN_BITS;
-  }
-
-  private static int sharedColumnsOf(long entry) {
-    return (int) (codeOf(entry) >>> Integer.SIZE);
-  }
-
-  private static int runOf(long entry) {
-    return (int) entry & ((1 << RUN_BITS) - 1);
+  private static int codeOf(long entry) {
+    return (int) (entry >> Integer.SIZE);
   }
 }
