@@ -163,20 +163,30 @@ final class PlainTextLines implements LineParser {
   }
 
   private void addEdges(byte[] text, int line, int first, int last) {
+    int sourceEnd = ends[first];
     if (first == last) {
-      add(text, line, ends[first], TextEdges.NO_TARGET, TextEdges.NO_TARGET);
+      edges.targetStarts[count] = TextEdges.NO_TARGET;
+      edges.targetEnds[count] = TextEdges.NO_TARGET;
+      addSource(text, line, sourceEnd, 1);
     }
-    for (int field = first; field < last; field++) {
-      add(text, line, ends[first], ends[field] + 1, ends[field + 1]);
+    for (int field = first, fitting; field < last; field += fitting) {
+      fitting = Math.min(last - field, TextEdges.CAPACITY - count);
+      for (int i = 0, at = count; i < fitting; i++) {
+        edges.targetStarts[at + i] = ends[field + i] + 1;
+        edges.targetEnds[at + i] = ends[field + i + 1];
+      }
+      addSource(text, line, sourceEnd, fitting);
     }
   }
 
-  private void add(byte[] text, int sourceStart, int sourceEnd, int targetStart, int targetEnd) {
-    edges.sourceStarts[count] = sourceStart;
-    edges.sourceEnds[count] = sourceEnd;
-    edges.targetStarts[count] = targetStart;
-    edges.targetEnds[count] = targetEnd;
-    if (++count == TextEdges.CAPACITY) {
+  /** Completes so many edges. */
+  private void addSource(byte[] text, int start, int end, int added) {
+    for (int i = count; i < count + added; i++) {
+      edges.sourceStarts[i] = start;
+      edges.sourceEnds[i] = end;
+    }
+    count += added;
+    if (count == TextEdges.CAPACITY) {
       flush(text);
     }
   }

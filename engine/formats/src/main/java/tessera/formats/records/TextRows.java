@@ -57,11 +57,22 @@ final class TextRows {
       if (window.cursor < window.limit) {
         batch.flush();
         window.parseHeldLines(end, wholeLines);
-      } else {
+      } else if (end < Long.MAX_VALUE || !findsWholeLine()) {
         readLine(window.position());
       }
     }
     batch.flush();
+  }
+
+  /**
+   * Reads on, as whole lines are parsed sooner. Only for text that is read to its end: a split's
+   * checksum depends on how far beyond it the reads go.
+   */
+  private boolean findsWholeLine() throws IOException {
+    batch.flush();
+    boolean whole = window.cursor > 0 && window.extend() && window.limit > 0;
+    batch.borrow(window.buffer);
+    return whole;
   }
 
   private void readWholeLines(int start, int limit) {

@@ -47,11 +47,15 @@ final class Chunk {
   /** By its number, each name's position among the sorted keys. */
   private int[] positions = {};
 
-  // For one batch of edges: the names to look up, their numbers, and which edges have a new source.
+  // For one batch of edges: the names to look up, and their numbers. Each row is its source and
+  // then its targets.
   private final int[] nameStarts = new int[2 * TextEdges.CAPACITY];
   private final int[] nameEnds = new int[2 * TextEdges.CAPACITY];
   private final int[] numbers = new int[2 * TextEdges.CAPACITY];
-  private final boolean[] namesSource = new boolean[TextEdges.CAPACITY];
+
+  // Where each of the batch's rows begins, among the names and among the edges.
+  private final int[] firstNames = new int[TextEdges.CAPACITY + 1];
+  private final int[] firstEdges = new int[TextEdges.CAPACITY];
 
   Chunk(int expectedBytes, boolean weighted) {
     names = new NameTable(expectedBytes);
@@ -70,9 +74,10 @@ final class Chunk {
   }
 
   void add(TextEdges edges, int from, int to) {
-    names.addAll(edges.bytes(), nameStarts, nameEnds, listNames(edges, from, to), numbers);
+    int listed = listNames(edges, from, to);
+    names.addAll(edges.bytes(), nameStarts, nameEnds, firstNames[listed], numbers);
     reserve(to - from);
-    addRows(edges, from, to);
+    addRows(edges, listed);
   }
 
   /** Adds a name that has no row, and returns its number. */
@@ -140,21 +145,37 @@ final class Chunk {
     rows = 0;
   }
 
-  /** Lists each edge's target, after its source unless that is the last edge's too. */
+  /** Returns how many rows the edges make. */
   private int listNames(TextEdges edges, int from, int to) {
-    int count = 0;
-    for (int i = from; i < to; i++) {
-      namesSource[i] = i == from || !hasSourceOfLast(edges, i);
-      if (namesSource[i]) {
-        nameStarts[count] = edges.sourceStarts[i];
-        nameEnds[count++] = edges.sourceEnds[i];
-      }
-      if (edges.hasTarget(i)) {
-        nameStarts[count] = edges.targetStarts[i];
-        nameEnds[count++] = edges.targetEnds[i];
+    int listed = 0;
+    int name = 0;
+    for (int first = from, end; first < to; first = end) {
+      firstNames[listed] = name;
+      firstEdges[listed++] = first;
+      nameStarts[name] = edges.sourceStarts[first];
+      nameEnds[name++] = edges.sourceEnds[first];
+      end = first + 1;
+      if (edges.hasTarget(first)) {
+        end = endOfRow(edges, first, to);
+        System.arraycopy(edges.targetStarts, first, nameStarts, name, end - first);
+        System.arraycopy(edges.targetEnds, first, nameEnds, name, end - first);
+        name += end - first;
       }
     }
-    return count;
+    firstNames[listed] = name;
+    return listed;
+  }
+
+  private static int endOfRow(TextEdges edges, int first, int to) {
+    int end = first + 1;
+    // Rows repeat their source's very range, and pairs only its bytes.
+    while (end < to && edges.hasTarget(end) && edges.repeatsSource(end)) {
+      end++;
+    }
+    while (end < to && edges.hasTarget(end) && hasSourceOfLast(edges, end)) {
+      end++;
+    }
+    return end;
   }
 
   private static boolean hasSourceOfLast(TextEdges edges, int i) {
@@ -162,28 +183,23 @@ final class Chunk {
     int before = edges.sourceStarts[i - 1];
     int length = edges.sourceEnds[i] - start;
     return length == edges.sourceEnds[i - 1] - before
-        && (start == before
-            || ShortStrings.areEqual(edges.bytes(), start, edges.bytes(), before, length));
+        && ShortStrings.areEqual(edges.bytes(), start, edges.bytes(), before, length);
   }
 
-  private void addRows(TextEdges edges, int from, int to) {
-    int edge = starts[rows];
-    for (int i = from, name = 0; i < to; i++) {
-      if (namesSource[i]) {
-        int source = numbers[name++];
-        if (rows == 0 || sources[rows - 1] != source) {
-          starts[rows] = edge;
-          sources[rows++] = source;
-        }
+  private void addRows(TextEdges edges, int listed) {
+    for (int row = 0; row < listed; row++) {
+      int name = firstNames[row];
+      int count = firstNames[row + 1] - name - 1;
+      int edge = starts[rows];
+      if (rows == 0 || sources[rows - 1] != numbers[name]) {
+        sources[rows++] = numbers[name];
       }
-      if (edges.hasTarget(i)) {
-        if (weighted) {
-          weights[edge] = edges.weights[i];
-        }
-        targets[edge++] = numbers[name++];
+      System.arraycopy(numbers, name + 1, targets, edge, count);
+      if (weighted) {
+        System.arraycopy(edges.weights, firstEdges[row], weights, edge, count);
       }
+      starts[rows] = edge + count;
     }
-    starts[rows] = edge;
   }
 
   private void reserve(int more) {

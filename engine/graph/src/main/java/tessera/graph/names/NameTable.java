@@ -137,7 +137,7 @@ final class NameTable {
     int last = end - WINDOW;
     long hash = (end - start) * MIXER;
     if (last < start) {
-      return hashRest(name, start, end, hash) * MIXER;
+      return hashShort(name, start, end, hash) * MIXER;
     }
     hash = hashWindow(name, start, hash);
     hash = hashWindow(name, Math.min(start + WINDOW, last), hash);
@@ -146,12 +146,20 @@ final class NameTable {
         * MIXER;
   }
 
+  private long hashRest(byte[] name, int start, int last, long before) {
+    long hash = before;
+    for (int at = start; at < last; at = Math.min(at + 2 * WINDOW, last)) {
+      hash = hashWindow(name, Math.min(at + WINDOW, last), hashWindow(name, at, hash));
+    }
+    return hash;
+  }
+
   private long hashWindow(byte[] name, int at, long hash) {
     return mix(Bytes.getLong(name, at) ^ seeds[0], Bytes.getLong(name, at + 24) ^ seeds[1] ^ hash)
         + mix(Bytes.getLong(name, at + 8) ^ seeds[2], Bytes.getLong(name, at + 16) ^ seeds[3]);
   }
 
-  private long hashRest(byte[] name, int start, int end, long before) {
+  private long hashShort(byte[] name, int start, int end, long before) {
     long hash = before;
     for (int at = start; at < end; at += 2 * Long.BYTES) {
       long first = Bytes.getLong(name, at) & ByteString.lowBytes(Math.min(end - at, 8));

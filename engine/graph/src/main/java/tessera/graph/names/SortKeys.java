@@ -27,7 +27,6 @@ final class SortKeys {
   private static final int STRIDE = 4 * Long.BYTES;
 
   private final ByteString result = new ByteString();
-  private final byte[] path = new byte[ByteString.PADDING];
 
   /** Where the labels of the last host end, after the place just before the first. */
   private int[] labelEnds = new int[8];
@@ -54,10 +53,16 @@ final class SortKeys {
   int toKeyInPlace(byte[] text, int start, int end) {
     int hostEnd = toKeyOfSite(text, start, end);
     int keyStart = hostEnd - result.length();
-    // Copying too much and putting it back is quicker than copying an unforeseen length.
-    System.arraycopy(text, hostEnd, path, 0, ByteString.PADDING);
-    ShortStrings.copy(result.array(), 0, text, keyStart, result.length());
-    System.arraycopy(path, 0, text, hostEnd, ByteString.PADDING);
+    int last = result.length() - Long.BYTES;
+    if (last < 0 || last > STRIDE) {
+      System.arraycopy(result.array(), 0, text, keyStart, result.length());
+    } else {
+      // Words that overlap cost less than a copy of an unforeseen length.
+      for (int word = 0; word <= STRIDE; word += Long.BYTES) {
+        int at = Math.min(word, last);
+        Bytes.putLong(text, keyStart + at, Bytes.getLong(result.array(), at));
+      }
+    }
     return keyStart;
   }
 
@@ -159,8 +164,14 @@ final class SortKeys {
   private void reverseLabels(byte[] from, byte[] to, int offset) {
     for (int label = labels, at = offset; label > 0; label--) {
       int start = labelEnds[label - 1] + 1;
-      ShortStrings.copy(from, start, to, at, labelEnds[label] - start);
-      at += labelEnds[label] - start;
+      int length = labelEnds[label] - start;
+      for (int word = 0; word < STRIDE; word += Long.BYTES) {
+        Bytes.putLong(to, at + word, Bytes.getLong(from, start + word));
+      }
+      if (length > STRIDE) {
+        System.arraycopy(from, start, to, at, length);
+      }
+      at += length;
       to[at++] = '.';
     }
   }
