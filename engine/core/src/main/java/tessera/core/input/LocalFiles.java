@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ public final class LocalFiles implements AutoCloseable {
 
   private final PagePool pool = new PagePool();
   private final AtomicLong writtenBytes = new AtomicLong();
+  private final List<Runnable> users = new CopyOnWriteArrayList<>();
   final LocalDisk disk;
   final Set<LocalFile> open = Collections.synchronizedSet(new LinkedHashSet<>());
   private volatile LocalFile.@Nullable DiskException failure;
@@ -108,9 +110,15 @@ public final class LocalFiles implements AutoCloseable {
     return Optional.ofNullable(failure);
   }
 
+  /** Has {@link #close} first stop something that uses the files between steps. */
+  public void beforeClosing(Runnable stop) {
+    users.add(stop);
+  }
+
   /** Deletes every file that is still open. */
   @Override
   public void close() {
+    users.forEach(Runnable::run);
     List.copyOf(open).forEach(LocalFile::close);
   }
 

@@ -92,13 +92,7 @@ public final class StepThreads implements TaskThreads {
     }
     loop.run();
     threads.forEach(thread -> thread.awaitBackground(0));
-    switch (firstThrown.getAndSet(null)) {
-      case null -> {}
-      case IOException thrown -> throw thrown;
-      case RuntimeException thrown -> throw thrown;
-      case Error thrown -> throw thrown;
-      case Throwable thrown -> throw new IllegalStateException(thrown);
-    }
+    Scope.rethrow(firstThrown.getAndSet(null));
   }
 
   /**
@@ -257,6 +251,24 @@ public final class StepThreads implements TaskThreads {
       T value = scope.await(answer);
       waitedNanos += scope.nowNanos() - startNanos;
       return value;
+    }
+
+    @Override
+    public Detached detach(Runnable work) {
+      return scope.detach(name, work);
+    }
+
+    @Override
+    public void awaitDetached(CompletableFuture<?> ended) {
+      scope.await(ended);
+    }
+
+    @Override
+    public void checkFailed() {
+      Throwable thrown = firstThrown.get();
+      if (thrown != null && !(thrown instanceof Aborted)) {
+        throw new Aborted();
+      }
     }
 
     @Override

@@ -65,6 +65,7 @@ final class Backlog {
    * @param part its stage, among those of the step
    * @param inputs for each input, the tasks that it reads, if not all
    * @param pinned whether only the worker that is given it may run it
+   * @param begun whether the worker that is given it began it in an earlier epoch
    * @param original the worker to copy its result from, or {@link Stages#NOBODY}
    */
   record Entry(
@@ -74,7 +75,14 @@ final class Backlog {
       byte[] argument,
       List<Optional<int[]>> inputs,
       boolean pinned,
+      boolean begun,
       int original) {}
+
+  /** What the tasks of a stage that have finished on this worker took, in all epochs. */
+  static final class Pace {
+    private long nanos;
+    private long cost;
+  }
 
   /** A task, and the workers that may steal it, ascending. */
   record Unclaimed(Entry entry, int[] thieves) {}
@@ -126,21 +134,19 @@ final class Backlog {
   /** A cancellation may overtake the reply that hands the backup over. */
   private final Set<Request.Cancel> cancelled = new HashSet<>();
 
-  // By part, of the tasks that have finished here.
-  private final long[] nanos;
-  private final long[] costs;
+  /** By part. */
+  private final List<Pace> paces;
 
   private LongSupplier clock = () -> 0;
   private int stolen;
   private volatile boolean victimsAreEmpty;
 
-  Backlog(int worker, int workers, int parts, byte[] share) {
+  Backlog(int worker, int workers, List<Pace> paces, byte[] share) {
     this.worker = worker;
     this.workers = workers;
     this.share = Wire.decode(Share.class, share);
     unclaimed = new ArrayDeque<>(this.share.tasks);
-    nanos = new long[parts];
-    costs = new long[parts];
+    this.paces = paces;
   }
 
   /** In the driver: what to tell each worker, given an offer for each entry. */
@@ -214,8 +220,8 @@ final class Backlog {
       running.remove(run);
       twin = run.cancelled ? Stages.NOBODY : run.twin;
       if (!run.cancelled) {
-        nanos[run.entry.part] += thread.nowNanos() - run.startNanos;
-        costs[run.entry.part] += run.entry.cost;
+        paces.get(run.entry.part).nanos += thread.nowNanos() - run.startNanos;
+        paces.get(run.entry.part).cost += run.entry.cost;
       }
     }
     if (twin != Stages.NOBODY) {
@@ -276,8 +282,8 @@ final class Backlog {
   }
 
   private synchronized List<Double> paces() {
-    return IntStream.range(0, nanos.length)
-        .mapToObj(part -> costs[part] == 0 ? 0 : (double) Math.max(1, nanos[part]) / costs[part])
+    return paces.stream()
+        .map(each -> each.cost == 0 ? 0 : (double) Math.max(1, each.nanos) / each.cost)
         .toList();
   }
 
@@ -355,6 +361,7 @@ final class Backlog {
         .sorted(Comparator.comparingInt(i -> Math.abs(i - first)))
         .map(tasks::get)
         .sorted(Comparator.comparingInt(each -> Long.numberOfLeadingZeros(each.entry.cost)))
+        .sorted(Comparator.comparing(each -> !each.entry.begun))
         .toList();
   }
 

@@ -34,12 +34,19 @@ sealed interface Command {
 
   record Summary(int task, byte[] bytes) {}
 
+  /** A task that a worker has been running since an earlier epoch. */
+  record Begun(long stage, int task, int worker) {}
+
   /** What some workers report on any command. */
-  record Report(List<Holding> holdings, List<Decision> decisions, List<Summary> summaries) {
+  record Report(
+      List<Holding> holdings,
+      List<Decision> decisions,
+      List<Summary> summaries,
+      List<Begun> begun) {
     static final Report EMPTY = of(List.of());
 
     static Report of(List<Holding> holdings) {
-      return new Report(holdings, List.of(), List.of());
+      return new Report(holdings, List.of(), List.of(), List.of());
     }
 
     Report with(Report other) {
@@ -53,7 +60,8 @@ sealed interface Command {
       return new Report(
           both(holdings, other.holdings),
           List.copyOf(distinct.values()),
-          both(summaries, other.summaries));
+          both(summaries, other.summaries),
+          both(begun, other.begun));
     }
 
     private static <T> List<T> both(List<T> one, List<T> other) {

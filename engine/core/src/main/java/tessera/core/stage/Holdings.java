@@ -17,6 +17,20 @@ final class Holdings {
   /** By stage and task. The first is the result that counts. */
   private final Map<Long, Map<Integer, List<Holding>>> byStage = new TreeMap<>();
 
+  /** By stage and task, a worker that was running it when the epoch began. */
+  private final Map<Long, Map<Integer, Integer>> begun = new HashMap<>();
+
+  void addBegun(Command.Begun task) {
+    begun
+        .computeIfAbsent(task.stage(), _ -> new HashMap<>())
+        .merge(task.task(), task.worker(), Math::min);
+  }
+
+  /** Who has begun each of some tasks. */
+  Map<Integer, Integer> begun(Stage stage) {
+    return begun.getOrDefault(stage.identity(), Map.of());
+  }
+
   /** The order is the same however the reports were combined. */
   void addAll(List<Holding> reported) {
     for (Holding each :

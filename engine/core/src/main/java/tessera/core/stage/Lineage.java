@@ -96,12 +96,14 @@ final class Lineage {
     for (Missing each : ready) {
       Stage stage = each.stage;
       missing.remove(stage.identity());
-      int[] free = each.tasks.stream().filter(task -> !each.pinnedTo.containsKey(task)).toArray();
+      Map<Integer, Integer> given = new HashMap<>(holdings.begun(stage));
+      given.putAll(each.pinnedTo);
+      int[] free = each.tasks.stream().filter(task -> !given.containsKey(task)).toArray();
       Iterator<Stage.Offer> dealt = deal(stage, free).iterator();
       for (int task : each.tasks.stream().toArray()) {
-        Integer pinned = each.pinnedTo.get(task);
-        entries.add(entry(parts.size(), stage, task, pinned != null));
-        offers.add(pinned == null ? dealt.next() : new Stage.Offer(pinned, new int[0], false));
+        Integer worker = given.get(task);
+        entries.add(entry(parts.size(), stage, task, each.pinnedTo.containsKey(task)));
+        offers.add(worker == null ? dealt.next() : new Stage.Offer(worker, new int[0], false));
       }
       List<Command.Source> inputs =
           stage.inputs.stream()
@@ -134,12 +136,19 @@ final class Lineage {
     Optional<Holding> original = holdings.of(stage, task).filter(_ -> stage.canBeCopied);
     if (original.isPresent()) {
       return new Backlog.Entry(
-          part, task, cost, new byte[0], List.of(), true, original.get().worker());
+          part, task, cost, new byte[0], List.of(), true, false, original.get().worker());
     }
     List<Optional<int[]>> inputs =
         stage.inputs.stream().map(input -> input.listed().map(each -> each.apply(task))).toList();
     return new Backlog.Entry(
-        part, task, cost, stage.arguments.apply(task), inputs, pinned, Stages.NOBODY);
+        part,
+        task,
+        cost,
+        stage.arguments.apply(task),
+        inputs,
+        pinned,
+        holdings.begun(stage).containsKey(task),
+        Stages.NOBODY);
   }
 
   private Optional<Integer> holderOfListedInput(Stage stage, int task) {

@@ -2,6 +2,7 @@ package tessera.core.stage;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -36,16 +37,21 @@ final class RunStep implements Step {
   private final List<Command.Part> parts;
   private final List<Work> works;
   private final Backlog backlog;
+  private final LiveTasks liveTasks;
   private final Results results;
   private final LocalFiles files;
   private final Placement.Machine machine;
   private final int worker;
   private final Queue<Holding> made = new ConcurrentLinkedQueue<>();
 
+  /** How many tasks may run at once. */
+  private int width;
+
   RunStep(
       List<Command.Part> parts,
       List<Work> works,
       Backlog backlog,
+      LiveTasks liveTasks,
       Results results,
       LocalFiles files,
       Placement.Machine machine,
@@ -53,6 +59,7 @@ final class RunStep implements Step {
     this.parts = parts;
     this.works = works;
     this.backlog = backlog;
+    this.liveTasks = liveTasks;
     this.results = results;
     this.files = files;
     this.machine = machine;
@@ -61,7 +68,7 @@ final class RunStep implements Step {
 
   @Override
   public void run(TaskThreads threads) throws IOException {
-    int width = works.stream().mapToInt(Work::maxThreads).reduce(threads.count(), Math::min);
+    width = works.stream().mapToInt(Work::maxThreads).reduce(threads.count(), Math::min);
     threads.forEach(width, (thread, _) -> runAll(backlog::claim, thread));
     threads.forEach(1, (thread, _) -> runAll(backlog::backUp, thread));
   }
@@ -121,20 +128,17 @@ final class RunStep implements Step {
   private void runAll(Function<TaskThread, Optional<Backlog.Run>> source, TaskThread thread)
       throws IOException {
     for (var next = source.apply(thread); next.isPresent(); next = source.apply(thread)) {
-      try (Running task = new Running(next.get(), thread)) {
-        task.runUnlessCancelled();
-      }
+      new Running(next.get(), thread).runUnlessCancelled();
       backlog.ended(next.get(), thread);
     }
   }
 
-  private final class Running implements TaskThread, AutoCloseable {
+  private final class Running implements TaskThread {
     private final Backlog.Run run;
     private final Backlog.Entry entry;
     private final Command.Part part;
     private final TaskThread thread;
-    private final LocalFile file;
-    private final Result.Writer output;
+    private final LiveTasks.Live live;
     private final List<CompletableFuture<byte[]>> unanswered = new ArrayList<>();
     private @Nullable LocalFile temporary;
 
@@ -143,8 +147,7 @@ final class RunStep implements Step {
       this.thread = thread;
       entry = run.entry;
       part = parts.get(entry.part());
-      file = results.takeFile(part.stage(), machine.heapBytes());
-      output = new Result.Writer(entry.task(), file, results::hasFile);
+      live = new LiveTasks.Live(part.stage(), entry);
     }
 
     void runUnlessCancelled() throws IOException {
@@ -161,19 +164,44 @@ final class RunStep implements Step {
     }
 
     private void run() throws IOException {
+      thread.checkAborted();
       checkAborted();
-      Result result = entry.original() == Stages.NOBODY ? compute() : copy();
-      results.put(part.stage(), entry.task(), result);
+      if (!liveTasks.awaitEarlier(live, this)
+          || results.find(part.stage(), entry.task()).isEmpty()) {
+        if (outlivesEpoch()) {
+          liveTasks.run(live, width, thread, this::make);
+        } else {
+          make();
+        }
+      }
+      Result result = results.get(part.stage(), entry.task());
       made.add(Holding.of(part.stage(), entry.task(), worker, result));
     }
 
-    private Result compute() throws IOException {
+    /** A pinned task may leave more than its result, and the next epoch may want it elsewhere. */
+    private boolean outlivesEpoch() {
+      return !entry.pinned();
+    }
+
+    private void make() throws IOException {
+      LocalFile file = results.takeFile(part.stage(), machine.heapBytes());
+      try {
+        Result result = entry.original() == Stages.NOBODY ? compute(file) : copy(file);
+        results.put(part.stage(), entry.task(), result);
+      } finally {
+        results.giveBack(part.stage(), file);
+        Optional.ofNullable(temporary).ifPresent(LocalFile::close);
+      }
+    }
+
+    private Result compute(LocalFile file) throws IOException {
       long startNanos = nowNanos();
-      byte[] summary = works.get(entry.part()).run(new View());
+      Result.Writer output = new Result.Writer(entry.task(), file, results::hasFile);
+      byte[] summary = works.get(entry.part()).run(new View(output));
       return output.finish(summary, nowNanos() - startNanos);
     }
 
-    private Result copy() {
+    private Result copy(LocalFile file) {
       var holder = new TreeMap<>(Map.of(entry.original(), new int[] {entry.task()}));
       return Result.Writer.copy(transfer().fetch(part.stage(), holder, new Request.Whole(), file));
     }
@@ -183,14 +211,18 @@ final class RunStep implements Step {
     }
 
     @Override
-    public void close() {
-      results.giveBack(part.stage(), file);
-      Optional.ofNullable(temporary).ifPresent(LocalFile::close);
+    public void sleep(Duration pause) {
+      thread.sleep(pause);
     }
 
     @Override
     public void checkAborted() {
-      thread.checkAborted();
+      if (outlivesEpoch()) {
+        thread.checkFailed();
+        live.check(nowNanos());
+      } else {
+        thread.checkAborted();
+      }
       if (run.isCancelled()) {
         throw new Aborted();
       }
@@ -230,6 +262,12 @@ final class RunStep implements Step {
     }
 
     private final class View implements Task {
+      private final Result.Writer output;
+
+      View(Result.Writer output) {
+        this.output = output;
+      }
+
       @Override
       public int index() {
         return entry.task();

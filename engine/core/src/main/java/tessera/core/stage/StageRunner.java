@@ -20,14 +20,17 @@ import tessera.protocol.Wire;
  * results and decisions from epoch to epoch. They go when the job's {@link LocalFiles} do.
  */
 public final class StageRunner {
-  private final LocalFiles files;
-  private final Results results;
+  final LocalFiles files;
+  final Results results;
+  private final LiveTasks live = new LiveTasks();
+  private final Map<Long, Backlog.Pace> paces = new HashMap<>();
   private final Map<String, BiFunction<byte[], Placement.Machine, Work>> kinds = new HashMap<>();
   private final Map<Long, byte[]> decisions = new TreeMap<>();
 
   public StageRunner(LocalFiles files) {
     this.files = files;
     results = new Results(files);
+    files.beforeClosing(live::stopAll);
   }
 
   /** Says how to make the work of a kind of stage, from its command and for this machine. */
@@ -43,7 +46,8 @@ public final class StageRunner {
       case Command.Survey _ -> {
         List<Command.Decision> kept = new ArrayList<>();
         decisions.forEach((key, value) -> kept.add(new Command.Decision(key, value, 1)));
-        yield reporting(new Command.Report(results.holdings(worker), kept, List.of()));
+        List<Command.Begun> begun = live.survey(worker);
+        yield reporting(new Command.Report(results.holdings(worker), kept, List.of(), begun));
       }
       case Command.Keep(long key, byte[] value) -> {
         decisions.put(key, value);
@@ -55,16 +59,21 @@ public final class StageRunner {
             parts.stream()
                 .map(part -> definitionOf(part.kind()).apply(part.command(), machine))
                 .toList();
-        Backlog backlog = new Backlog(worker, placement.workers(), parts.size(), own);
-        yield new RunStep(parts, works, backlog, results, files, machine, worker);
+        List<Backlog.Pace> known =
+            parts.stream()
+                .map(part -> paces.computeIfAbsent(part.stage(), _ -> new Backlog.Pace()))
+                .toList();
+        Backlog backlog = new Backlog(worker, placement.workers(), known, own);
+        yield new RunStep(parts, works, backlog, live, results, files, machine, worker);
       }
       case Command.Summarise(long stage) -> {
         int[] tasks = own.length == 0 ? new int[0] : Wire.decode(int[].class, own);
         List<Command.Summary> summaries =
             Arrays.stream(tasks).mapToObj(task -> summaryOf(stage, task)).toList();
-        yield reporting(new Command.Report(List.of(), List.of(), summaries));
+        yield reporting(new Command.Report(List.of(), List.of(), summaries, List.of()));
       }
       case Command.Drop(long[] stages) -> {
+        live.stopAll();
         results.drop(stages);
         yield reporting(Command.Report.EMPTY);
       }
@@ -90,6 +99,7 @@ public final class StageRunner {
    * take more of the heap than this. Nobody may be reading any.
    */
   public void makeWay(long heapBytes) {
+    live.stopAll();
     results.makeWay(heapBytes);
   }
 

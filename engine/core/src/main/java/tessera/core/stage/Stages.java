@@ -53,6 +53,7 @@ public final class Stages {
     this.steps = steps;
     Command.Report held = run(new Command.Survey(), Map.of());
     holdings.addAll(held.holdings());
+    held.begun().forEach(holdings::addBegun);
     resumed = !held.holdings().isEmpty();
     // A decision that reached only some workers may have been made again without them.
     Comparator<Command.Decision> byKeepers =

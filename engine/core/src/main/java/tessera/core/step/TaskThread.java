@@ -50,6 +50,29 @@ public interface TaskThread {
     }
   }
 
+  /** Work that goes on when its epoch ends. */
+  @FunctionalInterface
+  interface Detached {
+    /** From any task: breaks it out of blocking I/O, and waits until it has ended. */
+    void stop();
+  }
+
+  /** Starts work that takes this thread's place, but outlives the epoch. It must throw nothing. */
+  default Detached detach(Runnable work) {
+    work.run();
+    return () -> {};
+  }
+
+  /** As {@link #await}, but the time counts as this thread's own work. */
+  default void awaitDetached(CompletableFuture<?> ended) {
+    await(ended);
+  }
+
+  /** For detached work: as {@link #checkAborted}, but only if another thread's work has failed. */
+  default void checkFailed() {
+    checkAborted();
+  }
+
   /** The worker's monotonic time. */
   long nowNanos();
 

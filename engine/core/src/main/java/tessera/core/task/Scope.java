@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.core.step.Aborted;
+import tessera.core.step.TaskThread;
 import tessera.protocol.Failure;
 import tessera.protocol.spi.Scheduler;
 
@@ -171,6 +172,33 @@ public final class Scope {
             onFailure.accept(failure);
           }
         });
+  }
+
+  /** Throws on this task what another has thrown, if anything. */
+  public static void rethrow(@Nullable Throwable caught) throws IOException {
+    switch (caught) {
+      case null -> {}
+      case IOException thrown -> throw thrown;
+      case RuntimeException thrown -> throw thrown;
+      case Error thrown -> throw thrown;
+      case Throwable thrown -> throw new IllegalStateException(thrown);
+    }
+  }
+
+  /** Starts a task that is no part of the scope, and that must throw nothing. */
+  public TaskThread.Detached detach(String name, Runnable work) {
+    CompletableFuture<Boolean> done = new CompletableFuture<>();
+    Scheduler.Task task =
+        scheduler.start(
+            name,
+            () -> {
+              work.run();
+              done.complete(true);
+            });
+    return () -> {
+      task.interrupt();
+      scheduler.await(done);
+    };
   }
 
   private void run(Running started, Body body) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
@@ -296,6 +297,45 @@ class StagesTest {
     assertThat(recovered.holders(build)).doesNotContain(Stages.NOBODY);
     assertThat(List.of(first.steps, second.steps)).containsOnly(3);
     assertThat(Math.max(first.longestMessage, second.longestMessage)).isLessThan(32 * 132_000);
+  }
+
+  @Test
+  void taskGoesOnIntoTheNextEpochAndRunsOnce() {
+    List<StageRunner> workers = workers(2);
+    Semaphore gate = endEpochInFirstTask(workers.getFirst());
+    ThreadedWorkers next = inTurn(workers.reversed());
+    next.onSleep = _ -> gate.release();
+
+    assertThat(sums(new Stages(next))).isEqualTo(SUMS);
+    assertThat(ran).hasSize(MAPS + BUCKETS).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void taskThatHangsAfterItsEpochIsInterruptedAndRunAgain() {
+    List<StageRunner> workers = workers(2);
+    endEpochInFirstTask(workers.getFirst());
+
+    assertThat(sums(new Stages(inTurn(workers)))).isEqualTo(SUMS);
+    assertThat(ran).hasSize(MAPS + BUCKETS + 1).filteredOn("map 0"::equals).hasSize(2);
+  }
+
+  /** The task waits until it is interrupted, or is given a permit. */
+  private Semaphore endEpochInFirstTask(StageRunner worker) {
+    Semaphore gate = new Semaphore(0);
+    ThreadedWorkers first = inTurn(List.of(worker));
+    first.detaching = true;
+    beforeMap =
+        (_, _) -> {
+          beforeMap = (_, _) -> {};
+          first.aborted = true;
+          try {
+            gate.acquire();
+          } catch (InterruptedException e) {
+            throw new IllegalStateException(e);
+          }
+        };
+    assertThatThrownBy(() -> sums(new Stages(first))).hasCauseInstanceOf(Aborted.class);
+    return gate;
   }
 
   private Stages epoch(List<StageRunner> workers) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import tessera.core.step.Aborted;
 import tessera.core.step.Step;
@@ -33,7 +34,11 @@ final class ThreadedWorkers implements Steps {
   /** One after another, workers need no threads. */
   boolean inTurn;
 
+  /** Whether tasks get threads of their own, and so can outlive the epoch. */
+  boolean detaching;
+
   long heapBytes = 1 << 30;
+  Consumer<Duration> onSleep = pause -> clock.addAndGet(pause.toNanos());
   int steps;
   int longestMessage;
 
@@ -143,9 +148,44 @@ final class ThreadedWorkers implements Steps {
     }
 
     @Override
+    public Detached detach(Runnable work) {
+      if (!detaching) {
+        return TaskThread.super.detach(work);
+      }
+      CompletableFuture<Boolean> done = new CompletableFuture<>();
+      Thread thread =
+          Thread.ofPlatform()
+              .daemon()
+              .start(
+                  () -> {
+                    work.run();
+                    done.complete(true);
+                  });
+      return () -> {
+        thread.interrupt();
+        done.join();
+      };
+    }
+
+    @Override
+    public void awaitDetached(CompletableFuture<?> ended) {
+      while (!ended.isDone()) {
+        checkAborted();
+        Thread.onSpinWait();
+      }
+    }
+
+    @Override
+    public void checkFailed() {
+      if (!detaching) {
+        checkAborted();
+      }
+    }
+
+    @Override
     public void sleep(Duration pause) {
       checkAborted();
-      clock.addAndGet(pause.toNanos());
+      onSleep.accept(pause);
     }
 
     @Override
