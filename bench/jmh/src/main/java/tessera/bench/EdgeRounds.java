@@ -32,6 +32,7 @@ import tessera.graph.layout.GroupedRows;
 import tessera.graph.layout.KeyBlock;
 import tessera.graph.layout.ReadBuffers;
 import tessera.graph.layout.TargetBlock;
+import tessera.graph.layout.VertexBlock;
 
 /** The loops of a round along a graph's edges, in nanoseconds for an edge or a value. */
 @State(Scope.Thread)
@@ -177,7 +178,7 @@ public class EdgeRounds {
       made.add(
           new InternalRows(
               writer.write(block.starts, from, to, block.slots, weights, file),
-              file.append(block.targets, from, to - from),
+              VertexBlock.write(Arrays.copyOfRange(block.targets, from, to), to - from, file),
               false));
     }
     return made;
@@ -188,7 +189,7 @@ public class EdgeRounds {
       int count = each.targets().length();
       Arrays.fill(blockTotals, 0, count, 0);
       each.rows().mergeInto(blockTotals, 0, bySlot, merger, buffers);
-      merger.mergeAll(blockTotals, 0, count, buffers.ints(each.targets()), 0, totals);
+      merger.mergeAll(blockTotals, 0, count, each.targets().read(buffers), 0, totals);
     }
   }
 

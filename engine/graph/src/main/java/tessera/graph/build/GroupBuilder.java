@@ -251,7 +251,7 @@ final class GroupBuilder {
   private Sources findSources(StoredRows partition, TaskThread thread) throws IOException {
     return new Sources(
         partition.open(false, thread::checkAborted),
-        Math.clamp(partition.edges(), 1, sizes.blockVertices()),
+        Math.clamp(partition.edges(), 1, sizes.blockSources()),
         hasWeights,
         temporary,
         degreeHistogram);

@@ -60,6 +60,7 @@ final class SourceBlockBuilder {
   private final TargetBuckets buckets;
   private final TargetBuckets.Writer toBuckets;
   private final TargetSorter sorter;
+  private final ListFinder lists;
   private final IdCounts targets = new IdCounts();
 
   /** The internal edges. Their targets are counted a batch at a time, and held as cells. */
@@ -113,6 +114,7 @@ final class SourceBlockBuilder {
     popular = new Edges(buckets.popularIds.length > 1 ? capacity / 8 + external.room() : 0);
     popularNumbers = new int[popular.room()];
     handles = new int[Math.clamp(edges, 1, sizes.blockVertices())];
+    lists = new ListFinder(handles.length, edges);
   }
 
   /** Turns to the next partition. {@link #proceed} adds its blocks to the draft. */
@@ -185,8 +187,9 @@ final class SourceBlockBuilder {
       int firstHandle = TargetBuckets.handle(sizes.hubBlocks() + tile, 0);
       char[] hubSlots = new char[degrees.length];
       int hubs = 0;
+      Arrays.setAll(handles, each -> firstHandle + each);
+      lists.begin(degrees.length);
       for (int each = 0; each < degrees.length; each++) {
-        handles[each] = firstHandle + each;
         hubSlots[hubs] = (char) each;
         hubs += degrees[each] >= hubDegree ? 1 : 0;
       }
@@ -198,14 +201,17 @@ final class SourceBlockBuilder {
       hubSlots = Arrays.copyOf(hubSlots, hubs);
       built =
           new SourceBlock(
-              tile, degrees.length, hubSlots, firstHub, new ArrayList<>(), new ArrayList<>());
+              tile, degrees.length, hubSlots, firstHub, new ArrayList<>(), new ArrayList<>(), null);
     }
 
     /** Takes rows from this one on, and returns the first that belongs to the next block. */
     int add(RowBatch batch, int firstRow) {
+      ListFinder.Output newList =
+          (list, from, to) -> collect(list, batch.targets, batch.weights, from, to);
       for (int row = firstRow; row < batch.rows; row++) {
         int from = batch.starts[row];
         int to = batch.starts[row + 1];
+        int unshared = from;
         if (from < to && (slot < 0 || source != batch.sources[row])) {
           if (slot + 1 == degrees.length) {
             return row;
@@ -215,10 +221,12 @@ final class SourceBlockBuilder {
           slot++;
           if (degrees[slot] >= mirrorDegree) {
             mirror = new MirrorKeys();
+          } else if (group.sendsAlong && !weighted) {
+            unshared = lists.share(slot, batch.targets, from, to, newList);
           }
         }
         if (from < to) {
-          addEdges(batch, from, to);
+          addEdges(batch, from, unshared, to);
         }
       }
       return batch.rows;
@@ -234,12 +242,12 @@ final class SourceBlockBuilder {
           .blocks()
           .add(
               new PartitionDraft.Block(
-                  built,
+                  built.with(lists.finish(group.files().edges())),
                   outWeights == null ? null : outWeights.write(group.temporary),
                   internalRows));
     }
 
-    private void addEdges(RowBatch batch, int first, int end) {
+    private void addEdges(RowBatch batch, int first, int unshared, int end) {
       double[] weights = batch.weights;
       if (outWeights != null) {
         weights = relativeWeights ? scale(weights, first, end, outWeights.factor(slot)) : weights;
@@ -248,13 +256,16 @@ final class SourceBlockBuilder {
       if (partition.adjacency() != null) {
         partition.adjacency().append(batch.targets, weights, first, end);
       }
-      if (!group.needsTargets) {
-        return;
+      if (group.needsTargets) {
+        collect(slot, batch.targets, weights, unshared, end);
       }
+    }
+
+    private void collect(int sender, long[] ids, double[] weights, int first, int end) {
       Edges leaving = mirror == null ? external : mirror.edges;
       for (int from = first, to; from < end; from = to) {
         to = from + Math.min(end - from, Math.min(uncounted.room(), leaving.room()));
-        separate(batch.targets, weights, from, to, leaving);
+        separate(sender, ids, weights, from, to, leaving);
         if (uncounted.room() == 0) {
           countInternal();
         }
@@ -267,7 +278,8 @@ final class SourceBlockBuilder {
     }
 
     /** Has no branch: each edge is written to both collections, and counted in one. */
-    private void separate(long[] ids, double[] weights, int from, int to, Edges leaving) {
+    private void separate(
+        int sender, long[] ids, double[] weights, int from, int to, Edges leaving) {
       long least = partition.least();
       long span = partition.most() - least;
       int inside = uncounted.count;
@@ -275,9 +287,9 @@ final class SourceBlockBuilder {
       for (int edge = from; edge < to; edge++) {
         long target = ids[edge];
         uncounted.targets[inside] = target;
-        uncounted.slots[inside] = (char) slot;
+        uncounted.slots[inside] = (char) sender;
         leaving.targets[outside] = target;
-        leaving.slots[outside] = (char) slot;
+        leaving.slots[outside] = (char) sender;
         if (weighted) {
           uncounted.weights[inside] = weights[edge];
           leaving.weights[outside] = weights[edge];

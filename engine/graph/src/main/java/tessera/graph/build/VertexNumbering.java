@@ -18,6 +18,7 @@ import tessera.graph.layout.GroupFiles;
 import tessera.graph.layout.IdBlock;
 import tessera.graph.layout.KeyBlock;
 import tessera.graph.layout.RoutingTable;
+import tessera.graph.layout.VertexBlock;
 import tessera.graph.layout.Vertices;
 
 /**
@@ -170,9 +171,8 @@ final class VertexNumbering {
       PartitionDraft.Rows rows, IdIndex index, GroupFiles files) {
     return new EdgePartition.InternalRows(
         Objects.requireNonNull(rows.rows()),
-        files
-            .forEdges(rows.toSinks())
-            .append(lookUp(rows.targets(), index), 0, rows.targets().count()),
+        VertexBlock.write(
+            lookUp(rows.targets(), index), rows.targets().count(), files.forEdges(rows.toSinks())),
         rows.toSinks());
   }
 }

@@ -30,13 +30,21 @@ public final class RoundMemory {
     private final int partition;
     private final long @Nullable [] onHeap;
 
+    /** Where each block begins there. */
+    private final int[] starts;
+
     /** Used instead if the budget has no room. */
     private final @Nullable LocalFile file;
 
     private final List<LocalFile.Block<long[]>> inFile = new ArrayList<>();
 
-    private KeptValues(int partition, long @Nullable [] onHeap, @Nullable LocalFile file) {
-      this.partition = partition;
+    private KeptValues(
+        EdgePartition partition, long @Nullable [] onHeap, @Nullable LocalFile file) {
+      this.partition = partition.partition();
+      starts = new int[partition.blocks().size()];
+      for (int block = 1; block < starts.length; block++) {
+        starts[block] = starts[block - 1] + partition.blocks().get(block - 1).sources().slots();
+      }
       this.onHeap = onHeap;
       this.file = file;
     }
@@ -44,7 +52,7 @@ public final class RoundMemory {
     /** Blocks must be put in order. */
     void put(int block, long[] values, int count) {
       if (onHeap != null) {
-        System.arraycopy(values, 0, onHeap, block * sizes.blockVertices(), count);
+        System.arraycopy(values, 0, onHeap, starts[block], count);
       } else {
         inFile.add(Objects.requireNonNull(file).append(values, 0, count));
       }
@@ -53,7 +61,7 @@ public final class RoundMemory {
     /** Puts the values, and subtracts the last ones from them. On the heap, those are its own. */
     void putAndSubtract(int block, long[] values, int count, KeptValues last) {
       if (onHeap != null) {
-        exchange(values, count, onHeap, block * sizes.blockVertices());
+        exchange(values, count, onHeap, starts[block]);
       } else {
         put(block, values, count);
         exchange(values, count, last.inFile.get(block).read(new long[0]), 0);
@@ -71,7 +79,7 @@ public final class RoundMemory {
     /** Copying brings the values into the cache far faster than scattered reads would. */
     void get(int block, long[] values, int count) {
       if (onHeap != null) {
-        System.arraycopy(onHeap, block * sizes.blockVertices(), values, 0, count);
+        System.arraycopy(onHeap, starts[block], values, 0, count);
       } else {
         inFile.get(block).copyTo(values, 0);
       }
@@ -150,15 +158,14 @@ public final class RoundMemory {
   /** For a partition's values from its kernel until they have been sent, and are released. */
   KeptValues forThisRound(EdgePartition partition) {
     long[] array = takeArray(partition);
-    return new KeptValues(
-        partition.partition(), array, array == null ? graph.createRoundFile() : null);
+    return new KeptValues(partition, array, array == null ? graph.createRoundFile() : null);
   }
 
   /** For a partition's values until the next round's kernel. */
   KeptValues forNextRound(EdgePartition partition, boolean reserved) {
     return reserved
-        ? new KeptValues(partition.partition(), new long[partition.sources()], null)
-        : new KeptValues(partition.partition(), null, graph.createFileForNextRound());
+        ? new KeptValues(partition, new long[partition.sources()], null)
+        : new KeptValues(partition, null, graph.createFileForNextRound());
   }
 
   private synchronized long @Nullable [] takeArray(EdgePartition partition) {

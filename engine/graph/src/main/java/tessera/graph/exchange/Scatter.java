@@ -22,6 +22,7 @@ import tessera.graph.layout.Mirror;
 import tessera.graph.layout.PartitionGroup;
 import tessera.graph.layout.ReadBuffers;
 import tessera.graph.layout.Route;
+import tessera.graph.layout.SharedLists;
 import tessera.graph.layout.SourceBlock;
 import tessera.graph.layout.TargetBlock;
 
@@ -51,7 +52,7 @@ public final class Scatter {
   private record Bin(TargetBlock block, int start) {}
 
   /** A block whose values this round has computed. */
-  private record Computed(KeptValues kept, int number, int sources) {}
+  private record Computed(KeptValues kept, int number, int slots) {}
 
   /** What one thread works in. The lengths of the arrays are powers of two. */
   private record Workspace(long[] values, long[] totals, ReadBuffers buffers) {}
@@ -117,8 +118,12 @@ public final class Scatter {
       EdgePartition.Block block = partition.blocks().get(number);
       evaluation.evaluate(number, next, block.endVertex(), values);
       next = block.endVertex();
-      own.put(number, values, block.sources().sources());
-      byTile[block.sources().tile()] = new Computed(own, number, block.sources().sources());
+      SharedLists lists = block.sources().lists();
+      if (lists != null) {
+        lists.evaluate(values, merger.merger(), byThread[thread.index()].buffers);
+      }
+      own.put(number, values, block.sources().slots());
+      byTile[block.sources().tile()] = new Computed(own, number, block.sources().slots());
       scatterSkewed(block.sources(), thread);
       mergeInternal(partition.partition(), block, thread);
     }
@@ -244,7 +249,7 @@ public final class Scatter {
         int rows = each.targets().length();
         long[] totals = clearTotals(own, rows);
         each.rows().mergeInto(totals, 0, own.values, merger, own.buffers);
-        outbound.local.mergeAt(partition, own.buffers.ints(each.targets()), totals, 0, rows);
+        outbound.local.mergeAt(partition, each.targets().read(own.buffers), totals, 0, rows);
       }
     }
   }
@@ -255,7 +260,7 @@ public final class Scatter {
     if (computed == null) {
       Arrays.fill(values, merger.neutral());
     } else {
-      computed.kept.get(computed.number, values, computed.sources);
+      computed.kept.get(computed.number, values, computed.slots);
     }
     return values;
   }

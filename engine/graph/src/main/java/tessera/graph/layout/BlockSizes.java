@@ -4,7 +4,7 @@ package tessera.graph.layout;
  * The sizes that shape the layout. Users never set them; tests do, so that small graphs take the
  * paths that large ones would.
  *
- * @param blockVertices the most sources in a source block, and keys in a target block
+ * @param blockVertices the most slots in a source block, and keys in a target block
  * @param sortedEdges the most edges that are sorted at once while loading
  * @param hubBlocks how many blocks of sources a group treats as hubs
  * @param mirrorDegree the least out-degree of a source that is mirrored
@@ -17,6 +17,11 @@ public record BlockSizes(
 
   /** What a thread holds for each edge that it sorts, at most. */
   private static final int SORTED_EDGE_BYTES = 96;
+
+  /** The most sources in a source block. Its other slots are for {@link SharedLists}. */
+  public int blockSources() {
+    return blockVertices - blockVertices / 8;
+  }
 
   /** What a thread holds for sorting, at most. */
   public long sortBytes() {

@@ -2,7 +2,6 @@ package tessera.graph.layout;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tessera.core.input.LocalFile;
 import tessera.graph.Graph;
 import tessera.graph.ids.IdIndex;
 
@@ -30,11 +29,11 @@ public record EdgePartition(
    * Some of a block's edges within the partition. The rows are written before the partition knows
    * all of its vertices, so the index of each row's target is in a block of its own.
    */
-  public record InternalRows(GroupedRows rows, LocalFile.Block<int[]> targets, boolean toSinks) {}
+  public record InternalRows(GroupedRows rows, VertexBlock targets, boolean toSinks) {}
 
-  /** How many sources send values. */
+  /** How many sources and shared lists send values. */
   public int sources() {
-    return blocks.stream().mapToInt(block -> block.sources.sources()).sum();
+    return blocks.stream().mapToInt(block -> block.sources.slots()).sum();
   }
 
   public void forEachEdge(int vertex, Graph.EdgeVisitor visitor) {

@@ -9,6 +9,7 @@ import tessera.core.input.LocalFile;
  * begins with the block's elements, must not be changed, and is valid until its next call.
  */
 public final class ReadBuffers {
+  private byte[] bytes = new byte[0];
   private char[] chars = new char[0];
   private int[] ints = new int[0];
   private double[] doubles = new double[0];
@@ -23,6 +24,20 @@ public final class ReadBuffers {
     int[] read = block.read(ints);
     ints = block.isOnHeap() ? ints : read;
     return read;
+  }
+
+  /** The running sums of unsigned bytes, in the buffer of {@link #ints}. */
+  int[] runningSums(int start, LocalFile.Block<byte[]> block) {
+    byte[] read = block.read(bytes);
+    bytes = block.isOnHeap() ? bytes : read;
+    int count = block.length();
+    ints = ints.length < count ? new int[count] : ints;
+    int[] sums = ints;
+    for (int i = 0, sum = start; i < count; i++) {
+      sum += Byte.toUnsignedInt(read[i]);
+      sums[i] = sum;
+    }
+    return sums;
   }
 
   public double[] doubles(LocalFile.@Nullable Block<double[]> block) {

@@ -1,6 +1,7 @@
 package tessera.graph.layout;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive sources of one partition, as its group's external edges see them. They have the slots
@@ -10,6 +11,7 @@ import java.util.List;
  * @param hubSlots the slots of its hubs
  * @param firstHub the number in the group of the first of those, from 0
  * @param popularRows its edges to the group's popular targets, each of which is a row
+ * @param lists null if its sources share none
  */
 public record SourceBlock(
     int tile,
@@ -17,4 +19,14 @@ public record SourceBlock(
     char[] hubSlots,
     int firstHub,
     List<GroupedRows> popularRows,
-    List<Mirror> mirrors) {}
+    List<Mirror> mirrors,
+    @Nullable SharedLists lists) {
+  /** How many values it has. */
+  public int slots() {
+    return lists == null ? sources : lists.parents().length();
+  }
+
+  public SourceBlock with(@Nullable SharedLists found) {
+    return new SourceBlock(tile, sources, hubSlots, firstHub, popularRows, mirrors, found);
+  }
+}

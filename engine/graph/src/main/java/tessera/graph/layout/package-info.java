@@ -19,6 +19,9 @@
  *       RoutingTable}, so a round sends only totals, each message along a {@code Route}.
  * </ul>
  *
+ * <p>Without weights, targets that many sources of a block begin with are {@code SharedLists},
+ * whose edges are stored and summed once.
+ *
  * <p>Edges of both kinds are kept apart if they lead to sinks, so that a round can leave them out.
  *
  * <p>Skew gets three exceptions among external edges. The values of <em>hubs</em>, the sources with
