@@ -13,9 +13,11 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.parquet.ParquetReadOptions;
+import org.apache.parquet.column.Encoding;
 import org.apache.parquet.column.statistics.Statistics;
 import org.apache.parquet.conf.PlainParquetConfiguration;
 import org.apache.parquet.example.data.Group;
@@ -39,7 +41,7 @@ import tessera.internal.ByteSink;
 
 /** Parquet's own library reads what Tessera's encoders wrote. */
 class ParquetResultsTest {
-  private record RowGroup(List<List<Object>> rows, Statistics<?> bounds) {}
+  private record RowGroup(List<List<Object>> rows, Statistics<?> bounds, Set<Encoding> encodings) {}
 
   @TempDir Path directory;
   private final Random random = new Random(1);
@@ -65,6 +67,21 @@ class ParquetResultsTest {
     assertHolds(writeAndRead(type, rows, true), rows);
     List<List<Object>> empty = List.of(List.of(), List.of());
     assertThat(writeAndRead(type, empty, true).getFirst().rows).isEqualTo(empty);
+  }
+
+  @Test
+  void onlyTextThatAscendsIsFrontCoded() throws IOException {
+    List<List<Object>> rows = new ArrayList<>();
+    for (int row = 100_000; row < 200_000; row++) {
+      rows.add(
+          List.of(Binary.fromString("https://example.com/" + row + "\u00e9".repeat(row % 50))));
+    }
+    for (Encoding expected : List.of(Encoding.DELTA_BYTE_ARRAY, Encoding.PLAIN)) {
+      List<RowGroup> groups = writeAndRead(Row.Type.TEXT, rows, false);
+      assertHolds(groups, rows);
+      assertThat(groups.getFirst().encodings).contains(expected);
+      Collections.shuffle(rows, random);
+    }
   }
 
   @Test
@@ -163,7 +180,11 @@ class ParquetResultsTest {
                     row ->
                         lists ? elementsOf(row.getGroup(0, 0), type) : List.of(valueOf(row, type)))
                 .toList();
-        groups.add(new RowGroup(rows, block.getColumns().getFirst().getStatistics()));
+        groups.add(
+            new RowGroup(
+                rows,
+                block.getColumns().getFirst().getStatistics(),
+                block.getColumns().getFirst().getEncodings()));
       }
     }
     return groups;

@@ -21,6 +21,7 @@ sealed interface ColumnValues {
     return type == Row.Type.TEXT ? new Texts() : new Numbers(type);
   }
 
+  /** It is settled once a page has been written. */
   Encoding encoding();
 
   /** Takes a field as {@code ColumnFormat.Encoder} does, and returns the memory that it needs. */
@@ -122,7 +123,10 @@ sealed interface ColumnValues {
     }
   }
 
-  /** Front-coded strings. Of sorted URLs, that leaves zstd well under half. */
+  /**
+   * Strings, which are front-coded if most of the first page's ascend. Of sorted URLs, that leaves
+   * zstd well under half. In any other order it would hide whole repeats from zstd.
+   */
   final class Texts implements ColumnValues {
     /** Longer bounds would swell the footer. */
     private static final int MAX_BOUND_BYTES = 2 << 10;
@@ -135,6 +139,10 @@ sealed interface ColumnValues {
     private ByteSink value = new ByteSink(ShortStrings.PADDING);
     private ByteSink before = new ByteSink(ShortStrings.PADDING);
     private boolean isAscii;
+    private boolean settled;
+
+    /** Over the first page: the values above the one before, less five times the others. */
+    private int ascents;
 
     // What the last value shares with each bound, or -1. If the next shares more with it than that,
     // it is on the same side of the bound.
@@ -143,7 +151,7 @@ sealed interface ColumnValues {
 
     @Override
     public Encoding encoding() {
-      return Encoding.DELTA_BYTE_ARRAY;
+      return ascents > 0 ? Encoding.DELTA_BYTE_ARRAY : Encoding.PLAIN;
     }
 
     @Override
@@ -167,20 +175,25 @@ sealed interface ColumnValues {
         sharedWithGreatest = widen(greatest, sharedWithGreatest < 0, 1);
       }
       int rest = end - start - shared;
+      if (!settled) {
+        ascents += compareWith(before) > 0 ? 1 : -5;
+      }
       ShortStrings.append(text, start + shared, rest, suffixes);
       return prefixLengths.add(shared, text) + suffixLengths.add(rest, text) + rest;
     }
 
     /** Makes the value a bound if it lies on that side of it. Returns what the two then share. */
     private int widen(ByteSink bound, boolean isFirst, int side) {
-      int order =
-          Arrays.compareUnsigned(
-              value.array(), 0, value.length(), bound.array(), 0, bound.length());
-      if (isFirst || Integer.signum(order) == side) {
+      if (isFirst || Integer.signum(compareWith(bound)) == side) {
         bound.clear();
         ShortStrings.append(value.array(), 0, value.length(), bound);
       }
       return sharedWith(bound);
+    }
+
+    private int compareWith(ByteSink other) {
+      return Arrays.compareUnsigned(
+          value.array(), 0, value.length(), other.array(), 0, other.length());
     }
 
     private int sharedWith(ByteSink other) {
@@ -201,11 +214,30 @@ sealed interface ColumnValues {
 
     @Override
     public void writePage(ByteSink page) {
-      prefixLengths.writePage(page);
-      suffixLengths.writePage(page);
-      page.write(suffixes.array(), 0, suffixes.length());
+      settled = true;
+      if (encoding() == Encoding.PLAIN) {
+        spellOut(page);
+      } else {
+        prefixLengths.writePage(page);
+        suffixLengths.writePage(page);
+        page.write(suffixes.array(), 0, suffixes.length());
+      }
       suffixes.clear();
       value.clear();
+    }
+
+    private void spellOut(ByteSink page) {
+      for (int i = 0, last = 0, suffix = 0; i < prefixLengths.count; i++) {
+        int shared = (int) prefixLengths.values[i];
+        int rest = (int) suffixLengths.values[i];
+        page.writeInt(Integer.reverseBytes(shared + rest));
+        page.write(page.array(), last, shared);
+        last = page.length() - shared;
+        page.write(suffixes.array(), suffix, rest);
+        suffix += rest;
+      }
+      prefixLengths.count = 0;
+      suffixLengths.count = 0;
     }
 
     @Override
