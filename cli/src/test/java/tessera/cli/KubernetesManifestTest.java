@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class KubernetesManifestTest {
   @Test
   void startingAControllersPodLeavesItsFilesUntouched() {
-    assertThat(Path.of("../integrations/deploy/kubernetes/controllers.yaml"))
+    assertThat(Path.of("../integrations/deploy/helm/templates/_pod.tpl"))
         .content()
         .contains("fsGroupChangePolicy: OnRootMismatch")
         .containsPattern("seLinuxOptions: \\{ level: \"s0:c\\d+,c\\d+\" }");
@@ -16,7 +16,7 @@ class KubernetesManifestTest {
 
   @Test
   void controllerIsNotReadyBeforeItHasHadTimeToVote() {
-    assertThat(Path.of("../integrations/deploy/kubernetes/controllers.yaml"))
+    assertThat(Path.of("../integrations/deploy/helm/templates/controllers.yaml"))
         .content()
         .contains("initialDelaySeconds: 90");
   }

@@ -324,6 +324,11 @@ public final class ProtocolClient extends Client {
     ask(new Request.Resume(job, Optional.of(submission), true));
   }
 
+  /** Returns once a worker that is about to be stopped has handed over its work and its copies. */
+  public void giveNotice(String worker) {
+    ask(new Request.GiveNotice(worker));
+  }
+
   /** Returns once no job needs the worker, so that it can be stopped with no rollback. */
   public void drain(String worker) {
     ask(new Request.Drain(worker));

@@ -134,6 +134,12 @@ public sealed interface Request {
    */
   record Drain(String worker) implements Request {}
 
+  /**
+   * From a scheduler that will end a worker by itself: as SIGTERM to that worker. It is answered
+   * with {@link Reply.Busy} until the worker has handed everything over.
+   */
+  record GiveNotice(String worker) implements Request {}
+
   /** Answered by {@link Reply.Listed}, at a cost that does not grow with the workers. */
   record ListJobs() implements Request {}
 

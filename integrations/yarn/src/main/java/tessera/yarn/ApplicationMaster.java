@@ -1,12 +1,14 @@
 package tessera.yarn;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.PrivilegedExceptionAction;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,6 +27,7 @@ import org.apache.hadoop.security.UserGroupInformation;
 import org.apache.hadoop.yarn.api.protocolrecords.AllocateResponse;
 import org.apache.hadoop.yarn.api.records.Container;
 import org.apache.hadoop.yarn.api.records.ContainerExitStatus;
+import org.apache.hadoop.yarn.api.records.ContainerId;
 import org.apache.hadoop.yarn.api.records.ContainerLaunchContext;
 import org.apache.hadoop.yarn.api.records.ContainerState;
 import org.apache.hadoop.yarn.api.records.ContainerStatus;
@@ -39,6 +42,7 @@ import org.apache.hadoop.yarn.security.AMRMTokenIdentifier;
 import org.apache.hadoop.yarn.util.RackResolver;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.client.ProtocolClient;
 import tessera.yarn.ContainerPlacement.Request;
 
 /**
@@ -53,6 +57,10 @@ public final class ApplicationMaster {
   private static final Duration BUSY_HEARTBEAT = Duration.ofMillis(200);
   private static final Duration IDLE_HEARTBEAT = Duration.ofSeconds(1);
   private static final Duration SAVE_WAIT = Duration.ofSeconds(2);
+
+  /** YARN kills a preempted container sooner, but a decommissioned machine may have an hour. */
+  private static final Duration GRACE = Duration.ofMinutes(10);
+
   private static final int LAUNCH_THREADS = 16;
   private static final int DIAGNOSTIC_CHARACTERS = 1500;
 
@@ -63,18 +71,24 @@ public final class ApplicationMaster {
   private final ContainerPlacement placement;
   private final AMRMClient<ContainerRequest> resourceManager = AMRMClient.createAMRMClient();
   private final NMClient nodeManagers = NMClient.createNMClient();
+  private final ProtocolClient leader =
+      ProtocolClient.connect(Path.of(LaunchContexts.CLUSTER)).withTimeout(GRACE);
   private final long startNanos = System.nanoTime();
 
   // HDFS and the NodeManagers can be slow, and must not delay heartbeats to the ResourceManager.
   private final StateRecorder recorder;
   private final Executor launcher = Executors.newFixedThreadPool(LAUNCH_THREADS);
-  private final Queue<ContainerStatus> failedLaunches = new ConcurrentLinkedQueue<>();
+
+  /** Containers that could not be started, or whose workers have handed over after a warning. */
+  private final Queue<ContainerStatus> givenUp = new ConcurrentLinkedQueue<>();
+
   private volatile ClusterSpec spec;
   private volatile boolean stopRequested;
 
   private MasterState state;
   private final Map<Request, ContainerRequest> outstanding = new HashMap<>();
   private Set<String> blacklist = Set.of();
+  private final Set<String> warned = new HashSet<>();
   private long lastRequestId;
 
   private ApplicationMaster() throws IOException, InterruptedException {
@@ -169,8 +183,8 @@ public final class ApplicationMaster {
     List<Runnable> launches = new ArrayList<>();
     response.getAllocatedContainers().forEach(container -> granted(container, launches));
     response.getCompletedContainersStatuses().forEach(this::ended);
-    while (!failedLaunches.isEmpty()) {
-      ContainerStatus failure = failedLaunches.remove();
+    while (!givenUp.isEmpty()) {
+      ContainerStatus failure = givenUp.remove();
       resourceManager.releaseAssignedContainer(failure.getContainerId());
       ended(failure);
     }
@@ -178,11 +192,34 @@ public final class ApplicationMaster {
     for (Container container : response.getContainersFromPreviousAttempts()) {
       resourceManager.releaseAssignedContainer(container.getId());
     }
+    Warnings warnings = Warnings.in(response);
+    for (NodeContainer node : placement.assignments()) {
+      if (!placement.isController(node.slot())
+          && warnings.concern(node)
+          && warned.add(node.container())) {
+        Thread.startVirtualThread(() -> handOver(node));
+      }
+    }
     request(placement.demand(response.getNumClusterNodes(), now()));
     state = state.with(placement.assignments());
     if (!state.equals(before)) {
       recorder.recordAndThen(state, () -> launches.forEach(launcher::execute));
     }
+  }
+
+  private void handOver(NodeContainer worker) {
+    LOG.info("YARN is about to take {} away", worker.name());
+    try {
+      leader.giveNotice(worker.name());
+    } catch (RuntimeException e) {
+      LOG.warn("{} has not handed everything over: {}", worker.name(), e.getMessage());
+    }
+    givenUp.add(
+        ContainerStatus.newInstance(
+            ContainerId.fromString(worker.container()),
+            ContainerState.COMPLETE,
+            "given back after YARN's warning",
+            ContainerExitStatus.ABORTED));
   }
 
   private void granted(Container container, List<Runnable> launches) {
@@ -282,7 +319,7 @@ public final class ApplicationMaster {
               : contexts.worker(node, failureDomain(node.host()), megabytes, tokens());
       nodeManagers.startContainer(container, context);
     } catch (IOException | YarnException | RuntimeException e) {
-      failedLaunches.add(
+      givenUp.add(
           ContainerStatus.newInstance(
               container.getId(),
               ContainerState.COMPLETE,

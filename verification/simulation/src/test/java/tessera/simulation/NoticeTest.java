@@ -12,6 +12,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Controller;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
 import tessera.testkit.cluster.Cluster;
 import tessera.testkit.cluster.Submission;
 import tessera.testkit.world.Machine;
@@ -94,6 +96,20 @@ class NoticeTest extends CountingCluster {
     assertThat(exits).hasSize(WORKERS);
     assertThat(holders()).hasSizeGreaterThanOrEqualTo(holders.size());
     cluster.workers().forEach(cluster::start);
+    assertThat(get("job")).isEqualTo(100);
+  }
+
+  @Test
+  void schedulerIsToldWhenItMayStopTheWorkers() {
+    serveOneKey();
+    List<Machine> holders = holders();
+    List<Reply> replies = new ArrayList<>();
+    holders.forEach(each -> client.ask(new Request.GiveNotice(cluster.nameOf(each)), replies::add));
+
+    await(() -> replies.size() == holders.size());
+    holders.forEach(CountingCluster::takeAway);
+
+    assertThat(replies).containsOnly(new Reply.Accepted());
     assertThat(get("job")).isEqualTo(100);
   }
 

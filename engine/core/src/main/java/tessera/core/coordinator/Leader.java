@@ -345,6 +345,7 @@ final class Leader {
           jobRequests.withJob(name, client, job -> client.accept(job.metadata().specified()));
       case Request.Call call ->
           jobRequests.withJob(call.job(), client, job -> job.call(call, client));
+      case Request.GiveNotice(String worker) -> client.accept(notices.give(worker));
       case Request.Drain(String worker) -> drains.drain(worker, client);
       case Request.ListJobs _ ->
           client.accept(new Reply.Listed(jobs.all().stream().map(JobRun::summary).toList()));

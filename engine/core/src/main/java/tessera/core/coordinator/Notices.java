@@ -9,6 +9,7 @@ import tessera.core.coordinator.job.Jobs;
 import tessera.core.health.HealthLedger;
 import tessera.core.store.Store;
 import tessera.protocol.Member;
+import tessera.protocol.Reply;
 
 /**
  * Tells the workers that have given notice when they may exit. Jobs move off them and repair copies
@@ -47,6 +48,12 @@ final class Notices {
         released.add(worker);
       }
     }
+  }
+
+  /** For a scheduler, which asks again until this is accepted, and so tells a new leader too. */
+  Reply give(String name) {
+    boolean done = health.giveNotice(name).map(this::isReleased).orElse(false);
+    return done ? new Reply.Accepted() : new Reply.Busy();
   }
 
   boolean isReleased(Member worker) {

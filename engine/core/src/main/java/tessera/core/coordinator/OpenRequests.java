@@ -118,6 +118,7 @@ final class OpenRequests {
       case Request.Resume resume -> isLong(resume.job());
       case Request.Identify identify -> isLong(identify.job());
       case Request.Specify specify -> isLong(specify.job());
+      case Request.GiveNotice notice -> isLong(notice.worker());
       case Request.Drain drain -> isLong(drain.worker());
       case Request.Log log -> isLong(log.node(), log.job());
       case Request.PutJar put -> isLong(put.part().digest());

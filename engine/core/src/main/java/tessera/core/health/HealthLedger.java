@@ -204,6 +204,14 @@ public final class HealthLedger {
     return find(worker).filter(machine -> machine.drained || machine.hasNotice).isPresent();
   }
 
+  /** Does for the live worker of that name, if there is one, what its own notice would. */
+  public Optional<Member> giveNotice(String name) {
+    Optional<Member> worker =
+        failureDetector.workers().stream().filter(each -> each.name().equals(name)).findFirst();
+    worker.ifPresent(found -> machine(found).hasNotice = true);
+    return worker;
+  }
+
   /** The live workers that have given notice. */
   public List<Member> withNotice() {
     return machines.values().stream()
@@ -321,7 +329,7 @@ public final class HealthLedger {
   private void take(Message.Heartbeat heartbeat) {
     Machine machine = machine(heartbeat.worker());
     Optional<Sample> sample = Sample.of(heartbeat);
-    machine.hasNotice = heartbeat.leaving();
+    machine.hasNotice |= heartbeat.leaving();
     machine.diskFails = !heartbeat.diskProblem().isEmpty();
     machine.inEpoch = sample.isPresent();
     if (machine.inEpoch

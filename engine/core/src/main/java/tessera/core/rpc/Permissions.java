@@ -35,7 +35,8 @@ public final class Permissions {
       case Request.Submit _, Request.Cancel _, Request.Resume _, Request.CheckResult _ ->
           Role.SUBMIT;
       case Request.PutJar _, Request.ReadJar _ -> Role.SUBMIT;
-      case Request.Drain _, Request.Revoke _, Request.ListRevoked _ -> Role.NODE;
+      case Request.Drain _, Request.GiveNotice _, Request.Revoke _, Request.ListRevoked _ ->
+          Role.NODE;
       case Request.ListTables _,
           Request.DescribeTable _,
           Request.Lookup _,

@@ -1,4 +1,4 @@
-# Checked against the Kubernetes schemas, but never run by us. See docs/deployment.md.
+{{- $own := .Values.controllers -}}
 apiVersion: v1
 kind: Service
 metadata:
@@ -26,7 +26,7 @@ metadata:
   name: tessera-controller
 spec:
   serviceName: tessera
-  replicas: 5
+  replicas: {{ $own.replicas }}
   # At first boot, and after all were down, each waits until it has heard from all the others.
   podManagementPolicy: Parallel
   # Time for a restarted one to catch up before the next is taken down.
@@ -45,50 +45,47 @@ spec:
                 matchLabels: { app: tessera-controller }
       containers:
         - name: controller
-          image: tessera:0.2.0
-          args: [controller, --cluster=/etc/tessera, --state=/var/lib/tessera/controller, --id=$(ID)]
+          image: {{ quote .Values.image }}
+          args:
+            - controller
+            - --cluster=/etc/tessera
+            - --state=/var/lib/tessera/controller
+            - --id=$(ID)
+            - --dashboard=0.0.0.0:7480
+          ports:
+            - { name: dashboard, containerPort: 7480 }
           env:
             - name: ID
               valueFrom:
                 fieldRef:
                   fieldPath: metadata.labels['apps.kubernetes.io/pod-index']
-          # No liveness probe: killing one that waits for the others would only prolong the wait.
+            - { name: TESSERA_JAVA_OPTS, value: "-Xmx{{ div $own.memoryMi 4 }}m" }
+            {{- range .Values.env }}
+            - {{ toJson . }}
+            {{- end }}
+          # Not /health: killing one that waits for the others would only prolong the wait.
+          livenessProbe:
+            httpGet: { path: /health/live, port: dashboard }
+            timeoutSeconds: 10
+            failureThreshold: 18
           readinessProbe:
             tcpSocket: { port: 7400 }
             # The disruption budget counts a ready pod at once, but one at a new address
             # cannot vote until the others have looked its name up again.
             initialDelaySeconds: 90
           resources:
-            requests: { cpu: "1", memory: 4Gi }
-            limits: { memory: 4Gi }
+            requests: { cpu: {{ quote $own.cpu }}, memory: "{{ int $own.memoryMi }}Mi" }
+            limits: { memory: "{{ int $own.memoryMi }}Mi" }
           volumeMounts:
             - { name: cluster, mountPath: /etc/tessera, readOnly: true }
             - { name: state, mountPath: /var/lib/tessera }
-      securityContext:
-        runAsNonRoot: true
-        runAsUser: 7400
-        fsGroup: 7400
-        # Otherwise each start changes every file.
-        fsGroupChangePolicy: OnRootMismatch
-        # So would SELinux, which otherwise gives each new pod another level, and relabels its files.
-        seLinuxOptions: { level: "s0:c740,c741" }
-      # A node is safe to kill at any moment.
+      # A controller is safe to kill at any moment.
       terminationGracePeriodSeconds: 5
-      volumes:
-        - name: cluster
-          secret:
-            secretName: tessera
-            defaultMode: 288 # 0440
-            items:
-              - { key: cluster.properties, path: cluster.properties }
-              - { key: key.pem, path: credentials/key.pem }
-              - { key: certificate.pem, path: credentials/certificate.pem }
-              - { key: authority.pem, path: credentials/authority.pem }
-              - { key: secret.pem, path: credentials/secret.pem }
+      {{- include "tessera.pod" (list . $own) | nindent 6 }}
   volumeClaimTemplates:
     - metadata:
         name: state
       spec:
         accessModes: [ReadWriteOnce]
         resources:
-          requests: { storage: 5Gi }
+          requests: { storage: {{ quote $own.storage }} }
