@@ -15,7 +15,7 @@ import tessera.jobs.kmeans.DistanceBounds.Stripe;
  */
 abstract sealed class Filter permits FloatFilter, ShortFilter {
   /** How many rows are multiplied at a time. They and a stripe should fit in a core's cache. */
-  static final int SLOTS = 20 * Simd.TILE_ROWS;
+  static final int SLOTS = 10 * Simd.TILE_ROWS;
 
   /** Covers whatever is lost to underflow. */
   private static final float LEAST_MARGIN = 1e-30f;

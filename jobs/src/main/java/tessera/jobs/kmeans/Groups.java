@@ -25,10 +25,12 @@ record Groups(Centroids centres, DistanceBounds members) {
             IntStream.range(0, count)
                 .mapToObj(group -> centroids.get((int) ((long) group * centroids.count() / count)))
                 .toList());
+    double[] middle = mean(IntStream.range(0, centroids.count()).toArray(), centroids);
     List<int[]> members = List.of();
     for (int iteration = 0; iteration < ITERATIONS; iteration++) {
       members = membersOf(centres, centroids);
-      centres = new Centroids(members.stream().map(group -> mean(group, centroids)).toList());
+      centres =
+          new Centroids(members.stream().map(group -> centre(group, centroids, middle)).toList());
     }
     return new Groups(centres, new DistanceBounds(centroids, members));
   }
@@ -49,6 +51,23 @@ record Groups(Centroids centres, DistanceBounds members) {
         .map(group -> group.build().toArray())
         .filter(group -> group.length > 0)
         .toList();
+  }
+
+  /**
+   * The group's mean, moved out to its members' distance from the middle. In many dimensions the
+   * mean of a large group lies near the middle, where it would be among the nearest for every
+   * point.
+   */
+  private static double[] centre(int[] group, Centroids centroids, double[] middle) {
+    double[] centre = mean(group, centroids);
+    double total = 0;
+    for (int index : group) {
+      total += Centroids.distance(centroids.get(index), middle);
+    }
+    double own = Centroids.distance(centre, middle);
+    double stretch = own > 0 ? total / group.length / own : 1;
+    Arrays.setAll(centre, i -> middle[i] + stretch * (centre[i] - middle[i]));
+    return centre;
   }
 
   private static double[] mean(int[] group, Centroids centroids) {

@@ -33,7 +33,8 @@ final class Nearest {
     this.sink = sink;
     int groups = Groups.countFor(centroids.count());
     if (probes >= groups) {
-      batch = queries(Filter.SLOTS, 1);
+      // Many stripes come from memory, once for each batch.
+      batch = queries(Filter.SLOTS * Math.clamp(centroids.count() / Simd.COLUMNS, 1, 8), 1);
       search = new Search(centroids.bounds(), batch);
       probing = new Query[0];
       groupSearch = null;

@@ -36,8 +36,8 @@ final class ShortFilter extends Filter {
   /** By chunk, and then by row. */
   private final int[][][] rows;
 
-  private final short[][] products;
-  private final float[] totals = new float[Simd.COLUMNS];
+  private final short[][] products = new short[SLOTS][Simd.COLUMNS];
+  private final float[][] totals = new float[SLOTS][Simd.COLUMNS];
   private Measures multiplied = new Measures(0);
 
   static final class Columns extends Measures {
@@ -81,7 +81,6 @@ final class ShortFilter extends Filter {
     centred = new float[centre.length];
     points = new Measures(capacity);
     rows = newRows(capacity, centre.length);
-    products = new short[SLOTS][rows.length * Simd.COLUMNS];
   }
 
   private static int[][][] newRows(int count, int dimensions) {
@@ -124,12 +123,15 @@ final class ShortFilter extends Filter {
   int multiply(Stripe stripe, int[] chosen, int from, int count) {
     Columns columns = stripe.shorts();
     for (int chunk = 0; chunk < rows.length; chunk++) {
-      int column = chunk * Simd.COLUMNS;
+      int column = 0;
       for (short[] panel : columns.panels[chunk]) {
         for (int slot = 0; slot < count; slot += Simd.TILE_ROWS) {
           Simd.multiplyShorts(rows[chunk], chosen, from + slot, panel, products, slot, column);
         }
         column += PANEL_WIDTH;
+      }
+      for (int slot = 0; slot < count; slot++) {
+        Simd.widen(products[slot], column, totals[slot]);
       }
     }
     multiplied = columns;
@@ -138,9 +140,6 @@ final class ShortFilter extends Filter {
 
   @Override
   int floors(int slot, int row, int skipped, int[] keys) {
-    for (int chunk = 0; chunk < rows.length; chunk++) {
-      Simd.widen(products[slot], chunk * Simd.COLUMNS, multiplied.terms.length, totals);
-    }
-    return multiplied.floors(totals, points, row, skipped, keys);
+    return multiplied.floors(totals[slot], points, row, skipped, keys);
   }
 }

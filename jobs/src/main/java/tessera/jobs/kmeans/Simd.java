@@ -250,9 +250,9 @@ final class Simd {
   }
 
   /** Adds shorts to the totals: first the even lanes of each register, and then the odd ones. */
-  static void widen(short[] values, int from, int count, float[] totals) {
+  static void widen(short[] values, int count, float[] totals) {
     for (int i = 0; i < count; i += SHORT_LANES) {
-      IntVector pairs = ShortVector.fromArray(SHORTS, values, from + i).reinterpretAsInts();
+      IntVector pairs = ShortVector.fromArray(SHORTS, values, i).reinterpretAsInts();
       IntVector even =
           pairs
               .lanewise(VectorOperators.LSHL, Short.SIZE)

@@ -95,7 +95,7 @@ class ArithmeticTest {
   void noFloorIsAboveItsDistance(Data data) {
     for (int dimensions : new int[] {1, 2, 7, 128, 129, 300}) {
       float[][] points = data.points(Filter.SLOTS, dimensions, dimensions);
-      Centroids centroids = Data.firstOf(points, 70);
+      Centroids centroids = Data.firstOf(points, 50);
       DistanceBounds bounds = centroids.bounds();
       int[] rows = IntStream.range(0, points.length).toArray();
       for (Filter filter :
