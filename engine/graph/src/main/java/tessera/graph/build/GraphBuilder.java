@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
 import tessera.core.step.TaskThreads;
@@ -81,6 +83,8 @@ public final class GraphBuilder {
     List<EdgePartition> complete = graph.partitions();
     List<EdgePartition> numbered = new ArrayList<>(complete);
     drafts.forEach(draft -> numbered.addAll(draft.members()));
+    Map<Integer, Long> costs = new TreeMap<>();
+    graph.groups().forEach(group -> costs.putAll(group.costs()));
     return new Inventory(
         missing(partitions),
         drafts.stream()
@@ -95,6 +99,7 @@ public final class GraphBuilder {
         drafts.stream().mapToLong(GroupBuilder::progress).sum(),
         complete.stream().mapToLong(each -> each.vertices().count()).sum(),
         complete.stream().mapToLong(EdgePartition::edges).sum(),
+        costs,
         shortOfDisk);
   }
 

@@ -1,7 +1,9 @@
 package tessera.graph.build;
 
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import tessera.graph.ids.Bits;
 
@@ -15,6 +17,7 @@ import tessera.graph.ids.Bits;
  * @param drafts how many groups are not complete
  * @param progress how much of those is done
  * @param vertices those of the complete groups
+ * @param costs by partition of the complete groups, its work
  * @param shortOfDisk whether the results of tasks take more of some worker's disk than is free
  */
 public record Inventory(
@@ -26,8 +29,11 @@ public record Inventory(
     long progress,
     long vertices,
     long edges,
+    Map<Integer, Long> costs,
     boolean shortOfDisk) {
   public Inventory with(Inventory other) {
+    Map<Integer, Long> allCosts = new TreeMap<>(costs);
+    allCosts.putAll(other.costs);
     return new Inventory(
         both(missing, other.missing),
         both(unnumbered, other.unnumbered),
@@ -39,12 +45,18 @@ public record Inventory(
         progress + other.progress,
         vertices + other.vertices,
         edges + other.edges,
+        allCosts,
         shortOfDisk || other.shortOfDisk);
   }
 
   /** Whether rounds can run. */
   public boolean isComplete() {
     return missing.length == 0 && drafts == 0 && Arrays.stream(groups).allMatch(this::isKnown);
+  }
+
+  /** The work of each partition, once all are complete. */
+  public long[] sizes() {
+    return new TreeMap<>(costs).values().stream().mapToLong(Long::longValue).toArray();
   }
 
   /** What is left to exchange, once every draft has its keys. */

@@ -171,6 +171,7 @@ final class SourceBlockBuilder {
     private final List<PartitionDraft.Rows> internalRows = new ArrayList<>();
     private int slot = -1;
     private long source;
+    private long externalEdges;
     private @Nullable MirrorKeys mirror;
 
     /** Begins the partition's next block, and gives its sources their handles. */
@@ -201,7 +202,14 @@ final class SourceBlockBuilder {
       hubSlots = Arrays.copyOf(hubSlots, hubs);
       built =
           new SourceBlock(
-              tile, degrees.length, hubSlots, firstHub, new ArrayList<>(), new ArrayList<>(), null);
+              tile,
+              degrees.length,
+              hubSlots,
+              firstHub,
+              new ArrayList<>(),
+              new ArrayList<>(),
+              null,
+              0);
     }
 
     /** Takes rows from this one on, and returns the first that belongs to the next block. */
@@ -242,7 +250,7 @@ final class SourceBlockBuilder {
           .blocks()
           .add(
               new PartitionDraft.Block(
-                  built.with(lists.finish(group.files().edges())),
+                  built.with(lists.finish(group.files().edges()), externalEdges),
                   outWeights == null ? null : outWeights.write(group.temporary),
                   internalRows));
     }
@@ -382,6 +390,7 @@ final class SourceBlockBuilder {
       for (int edge = 0; edge < external.count; edge++) {
         batchHandles[edge] = handles[external.slots[edge]];
       }
+      externalEdges += external.count;
       toBuckets.add(batchHandles, external.targets, external.weights, external.count);
       external.count = 0;
     }

@@ -36,6 +36,10 @@ public record EdgePartition(
     return blocks.stream().mapToInt(block -> block.sources.slots()).sum();
   }
 
+  long externalEdges() {
+    return blocks.stream().mapToLong(block -> block.sources.externalEdges()).sum();
+  }
+
   public void forEachEdge(int vertex, Graph.EdgeVisitor visitor) {
     if (adjacency == null) {
       throw new IllegalStateException("following edges needs GraphInput.Use.FOLLOW or BOTH");

@@ -1,6 +1,8 @@
 package tessera.graph.layout;
 
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 
 /**
@@ -18,6 +20,36 @@ public record PartitionGroup(
     long edges,
     ExternalEdges external,
     GroupFiles files) {
+
+  /**
+   * What it costs a job, in edges, that a worker's rows mention a vertex. It is counted at the
+   * vertex and at a source that mentions it: for a far target, that is a total to be received and
+   * to be sent in each round. A near one bears both, for being visited, saved and written.
+   */
+  public static final int MENTION_COST = 8;
+
+  /**
+   * What an edge costs in addition if it leaves its partition, and so must be sorted and binned.
+   */
+  public static final int EXTERNAL_COST = 4;
+
+  /**
+   * By partition, its work in edges, from the true counts of far totals. Those that the group sends
+   * are divided among its members by their external edges.
+   */
+  public Map<Integer, Long> costs() {
+    double sent = (double) external.targetBlocks().stream().mapToLong(TargetBlock::keyCount).sum();
+    long allExternal = members.stream().mapToLong(EdgePartition::externalEdges).sum();
+    double perExternalEdge =
+        EXTERNAL_COST + MENTION_COST * sent / (double) Math.max(1, allExternal);
+    Map<Integer, Long> costs = new TreeMap<>();
+    for (EdgePartition each : members) {
+      long mentions = each.routing().totals() + 2L * each.vertices().count();
+      long leaving = Math.round(perExternalEdge * (double) each.externalEdges());
+      costs.put(each.partition(), each.edges() + leaving + MENTION_COST * mentions);
+    }
+    return costs;
+  }
 
   PartitionGroup keeping(IntPredicate partitions) {
     List<EdgePartition> kept =

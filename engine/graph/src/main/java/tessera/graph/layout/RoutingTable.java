@@ -31,6 +31,14 @@ public final class RoutingTable {
     return Objects.requireNonNull(byRoute.get(route), "values arrived on an unknown route");
   }
 
+  /** How many totals reach the partition in a round. */
+  long totals() {
+    return byRoute.values().stream()
+        .flatMap(List::stream)
+        .mapToLong(entry -> entry.vertices.length())
+        .sum();
+  }
+
   /** Replaces the routes that were sent again, and drops those of groups that are not live. */
   public void update(List<Entry> added, long[] ascendingLiveGroups) {
     added.forEach(entry -> byRoute.remove(entry.route));

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstHub the number in the group of the first of those, from 0
  * @param popularRows its edges to the group's popular targets, each of which is a row
  * @param lists null if its sources share none
+ * @param externalEdges how many of its edges leave the partition, with those of a list counted once
  */
 public record SourceBlock(
     int tile,
@@ -20,13 +21,15 @@ public record SourceBlock(
     int firstHub,
     List<GroupedRows> popularRows,
     List<Mirror> mirrors,
-    @Nullable SharedLists lists) {
+    @Nullable SharedLists lists,
+    long externalEdges) {
   /** How many values it has. */
   public int slots() {
     return lists == null ? sources : lists.parents().length();
   }
 
-  public SourceBlock with(@Nullable SharedLists found) {
-    return new SourceBlock(tile, sources, hubSlots, firstHub, popularRows, mirrors, found);
+  public SourceBlock with(@Nullable SharedLists found, long external) {
+    return new SourceBlock(
+        tile, sources, hubSlots, firstHub, popularRows, mirrors, found, external);
   }
 }

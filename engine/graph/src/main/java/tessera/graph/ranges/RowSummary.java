@@ -1,5 +1,8 @@
 package tessera.graph.ranges;
 
+import static tessera.graph.layout.PartitionGroup.EXTERNAL_COST;
+import static tessera.graph.layout.PartitionGroup.MENTION_COST;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -30,18 +33,6 @@ public record RowSummary(
     boolean hasWeights,
     int vertexShift,
     long[] vertexSample) {
-  /**
-   * What it costs a job, in edges, that a worker's rows mention a vertex. It is counted at the
-   * vertex and at a source that mentions it: for a far target, that is a total to be received and
-   * to be sent in each round. A near one bears both, for being visited, saved and written.
-   */
-  private static final int MENTION_COST = 8;
-
-  /**
-   * What an edge costs in addition if it leaves its partition, and so must be sorted and binned.
-   */
-  private static final int EXTERNAL_COST = 4;
-
   private static final int POINTS_IN_ALL = 1 << 18;
 
   /** A light job gains less from finer ranges than their summary would cost it. */

@@ -82,6 +82,23 @@ class SharedListsTest {
     assertThat(group.files().edges().bytes()).isLessThan(group.edges() / 4);
   }
 
+  @Test
+  void costsCountEachFarTotalAtBothEndsAndSharedEdgesOnce() throws IOException {
+    for (int page = 0; page < 2000; page++) {
+      for (int link = 0; link < 10; link++) {
+        source.add(page, (page - page % 10 + link + 1000) % 2000);
+      }
+    }
+
+    List<PartitionGroup> groups = load(2, 2, BlockSizes.DEFAULT, 0);
+
+    // Edges, vertices, totals sent and received, and a list and its first row for each site.
+    long expected = 20_000 + 8 * (2 * 2000 + 2 * 2000) + 4 * 4000;
+    assertThat(
+            groups.stream().flatMap(group -> group.costs().values().stream()).reduce(0L, Long::sum))
+        .isBetween(expected * 9 / 10, expected * 101 / 100);
+  }
+
   private List<PartitionGroup> load(int workers, int partitions, BlockSizes sizes, long tableBytes)
       throws IOException {
     List<GraphTable> tables =
