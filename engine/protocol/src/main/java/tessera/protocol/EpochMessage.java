@@ -114,6 +114,35 @@ public sealed interface EpochMessage {
       Map<Integer, List<ExpectedFile>> earlier)
       implements EpochMessage {}
 
+  /** Down the tree: answer with {@link Measured} once the steps so far are done. */
+  record Measure() implements EpochMessage {}
+
+  /**
+   * Up the tree: how long rounds have kept each worker busy, and kernels ran on each partition,
+   * since the last.
+   */
+  record Measured(Map<Integer, Long> busyMicros, Map<Integer, Long> kernelMicros)
+      implements EpochMessage {}
+
+  /**
+   * Down the tree: make ready for a move in the background, and answer with {@link Prepared}. The
+   * next is sent only after that.
+   *
+   * @param nextOwners each partition's, or -1 if that is not a member yet
+   * @param leaving the members that will then be gone
+   * @param loaded whether the epoch has finished loading
+   */
+  record Prepare(int[] nextOwners, int[] leaving, boolean loaded) implements EpochMessage {}
+
+  /** Up the tree: a subtree is ready for the move. */
+  record Prepared() implements EpochMessage {}
+
+  /** What a worker that makes ready for a move asks of another's input table. */
+  record HandoverRequest(long id, int input, byte[] request) implements EpochMessage {}
+
+  /** The reply to a {@link HandoverRequest}. */
+  record HandoverReply(long id, byte[] reply) implements EpochMessage {}
+
   /** A copy or stripe that a holder should have, and its length. */
   record ExpectedFile(SavedFileName name, long bytes) {}
 

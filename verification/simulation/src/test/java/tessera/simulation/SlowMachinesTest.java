@@ -137,7 +137,13 @@ public class SlowMachinesTest {
 
     assertThat(verdicts(ending))
         .containsOnly("worker-1 processor", "worker-4 link", "worker-7 disk");
-    assertThat(workersAfterChanges(ending)).contains(WORKERS - 3);
+    // Storage goes around a slow disk, so that alone is no reason for a move.
+    List<String> kinds = ending.events().stream().map(event -> event.kind()).toList();
+    boolean movedLater =
+        Math.max(kinds.lastIndexOf("moved"), kinds.lastIndexOf("recovery"))
+            > kinds.lastIndexOf("slow_machine");
+    assertThat(workersAfterChanges(ending)).contains(WORKERS - (movedLater ? 3 : 2));
+    assertThat(kinds.lastIndexOf("stall")).isLessThan(kinds.lastIndexOf("moved"));
   }
 
   @Test
@@ -173,9 +179,12 @@ public class SlowMachinesTest {
                 workers.get(worker).disk().health().setSlowness(worker == 4 ? 80 : 40);
               }
             });
-
     assertThat(verdicts(ending)).isEmpty();
-    assertThat(workersAfterChanges(ending)).isEmpty();
+    assertThat(workersAfterChanges(ending))
+        .as("worker-3 only gets a smaller share")
+        .hasSizeLessThanOrEqualTo(2)
+        .allMatch(workers -> workers == WORKERS);
+    assertThat(ending.events()).noneMatch(event -> event.kind().equals("recovery"));
   }
 
   /** As when workers share one machine, or one storage network. */
@@ -204,7 +213,10 @@ public class SlowMachinesTest {
             (stage, partition) -> compute(stage, partition.index() == 9 ? 16 * WORK_A_KERNEL : 0));
 
     assertThat(verdicts(ending)).isEmpty();
-    assertThat(workersAfterChanges(ending)).isEmpty();
+    assertThat(workersAfterChanges(ending))
+        .as("only its light partitions may move, once")
+        .isIn(List.of(), List.of(WORKERS));
+    assertThat(ending.events()).noneMatch(event -> event.kind().equals("recovery"));
     // Members are in name order, and have four partitions each.
     assertThat(ending.events())
         .filteredOn(event -> event.kind().equals("round") || event.kind().equals("pass"))

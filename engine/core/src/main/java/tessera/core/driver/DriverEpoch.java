@@ -80,8 +80,14 @@ public final class DriverEpoch {
    *
    * @param hasRows whether executors now hold rows to publish, which a checkpoint would leave out
    * @param last whether the program has run the rounds that it expects, and has an output to write
+   * @param expectedRounds in all, or 0 if the program has not said
    */
-  public record Results(List<Field> details, List<Reply> replies, boolean hasRows, boolean last) {}
+  public record Results(
+      List<Field> details,
+      List<Reply> replies,
+      boolean hasRows,
+      boolean last,
+      long expectedRounds) {}
 
   private final Environment environment;
   final LeaderProxy leader;
@@ -97,7 +103,7 @@ public final class DriverEpoch {
   private final Set<Integer> quietKernels = new HashSet<>();
 
   private final Set<String> shownAdvice = new HashSet<>();
-  private Results latest = new Results(List.of(), List.of(), false, false);
+  private Results latest = new Results(List.of(), List.of(), false, false, 0);
 
   /** On the task. Each epoch declares the job afresh, so no state leaks from an aborted run. */
   DriverEpoch(Environment environment, LeaderProxy leader, long number, EpochPlan plan) {
@@ -244,7 +250,8 @@ public final class DriverEpoch {
             EventFields.ofRound(job, command, expectedRounds, nanos, step, report),
             replies,
             latest.hasRows || wroteRows,
-            expectedRounds > 0 && command.round() == expectedRounds && output.isPresent());
+            expectedRounds > 0 && command.round() == expectedRounds && output.isPresent(),
+            expectedRounds);
     return report.outcome();
   }
 
@@ -345,6 +352,11 @@ public final class DriverEpoch {
       @Override
       public void doing(String activity) {
         place = "loading: " + activity;
+      }
+
+      @Override
+      public void onOwners() {
+        leader.tell(new DriverMessage.OnOwners());
       }
 
       @Override

@@ -193,6 +193,9 @@ public final class DriverMessage {
 
   public record AboutToPass() implements ToLeader {}
 
+  /** See {@code Steps.onOwners}. */
+  public record OnOwners() implements ToLeader {}
+
   /** A barrier. The history is given as its change since the last such message. */
   public record Reached(
       long round, boolean numbered, History.Delta history, DriverEpoch.Results results)

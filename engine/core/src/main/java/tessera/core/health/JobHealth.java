@@ -275,6 +275,16 @@ public final class JobHealth {
     abandonedSeconds += seconds;
   }
 
+  /** Whether it is gathering evidence against a member, which may soon be left out. */
+  public boolean hasOpenSuspicion(List<Member> members) {
+    return !named()
+        .containsAll(
+            Stream.concat(
+                    suspects.keySet().stream(),
+                    ledger.outliers(members).stream().map(Finding::worker))
+                .toList());
+  }
+
   /** Those of the workers that are named slow, and that a new epoch would do without. */
   public List<Member> spared(List<Member> workers, int least) {
     List<Member> kept = choose(workers, least);
@@ -415,14 +425,14 @@ public final class JobHealth {
     return ledger.eligible();
   }
 
-  /** The live workers that are drained. */
-  public List<Member> drained() {
-    return failureDetector.workers().stream().filter(this::isDrained).toList();
+  /** The live workers that are drained, or have given notice. */
+  public List<Member> leaving() {
+    return failureDetector.workers().stream().filter(this::isLeaving).toList();
   }
 
-  /** Whether a worker was drained, even if it has ended since. */
-  public boolean isDrained(Member worker) {
-    return ledger.isDrained(worker);
+  /** Whether a worker has given notice, or was drained, even if it has ended since. */
+  public boolean isLeaving(Member worker) {
+    return ledger.isLeaving(worker);
   }
 
   /** The machines that have been named slow since the last call. */

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -58,6 +59,7 @@ public final class RoundRunner {
   final PartFactory parts;
   final Optional<RowCollector> published;
   final IllegalCall illegalCall = new IllegalCall();
+  final Map<Integer, Long> kernelMicros = new ConcurrentHashMap<>();
 
   private final Map<Integer, Object> shared = new ConcurrentHashMap<>();
   private final Map<DerivedAt, Object> derived = new ConcurrentHashMap<>();
@@ -172,6 +174,13 @@ public final class RoundRunner {
    */
   public Snapshot rewrite(int table, int partition, int position) {
     return tables.all().get(table).partition(partition).renew(table, partition, position);
+  }
+
+  /** Between rounds: how long kernels have run on each partition since the last call. */
+  public Map<Integer, Long> takeKernelMicros() {
+    Map<Integer, Long> taken = new TreeMap<>(kernelMicros);
+    kernelMicros.clear();
+    return taken;
   }
 
   /** The bytes that each table holds here, roughly, by name. Callable from any thread. */

@@ -133,6 +133,7 @@ final class RoundStep implements Step {
     KernelRun run = new KernelRun(index, thread, runner.tables, context, runner.illegalCall);
     PartitionParts files = new PartitionParts(runner.parts, command, run);
     busy.setRelease(thread.index(), index + 1);
+    long startNanos = thread.nowNanos();
     try (files) {
       thread.at(command.label() + ", partition " + index);
       Optional<TypedLines> file =
@@ -156,6 +157,7 @@ final class RoundStep implements Step {
       throw failure(run, files, e);
     } finally {
       run.end();
+      runner.kernelMicros.merge(index, (thread.nowNanos() - startNanos) / 1000, Long::sum);
       busy.setRelease(thread.index(), 0);
     }
   }

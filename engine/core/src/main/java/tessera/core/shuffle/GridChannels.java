@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,9 @@ final class GridChannels {
 
   /** What the task in each of an input channel's slots writes others' messages into. */
   final List<OpenBatches> relayBatches = new ArrayList<>();
+
+  /** For how long all tasks together have waited for credit in this step. */
+  final AtomicLong blockedNanos = new AtomicLong();
 
   GridChannels(EpochContext context, Grid grid) {
     this.grid = grid;
@@ -177,7 +181,9 @@ final class GridChannels {
       }
       context.scope().post(() -> transmit(step, batch, false));
       if (wait != null) {
+        long startNanos = context.scope().nowNanos();
         context.scope().await(wait);
+        blockedNanos.addAndGet(context.scope().nowNanos() - startNanos);
       }
     }
 

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import tessera.core.shuffle.GridChannels.OpenBatches;
 import tessera.core.step.Step;
 import tessera.protocol.Activity;
@@ -39,6 +40,7 @@ public final class StepShuffle {
   private final long number;
   private final Step step;
   private final AtomicInteger batchesInProgress = new AtomicInteger();
+  private final AtomicLong receivingNanos = new AtomicLong();
   private final CompletableFuture<InputChannel.Completed> relayed = new CompletableFuture<>();
   private final CompletableFuture<InputChannel.Completed> merged = new CompletableFuture<>();
 
@@ -50,6 +52,7 @@ public final class StepShuffle {
     this.threads = threads;
     this.number = number;
     this.step = step;
+    channels.blockedNanos.set(0);
     threads.begin(number, channels.threadBatches, step::receive);
     context.scope().post(this::openInputChannels);
   }
@@ -69,6 +72,7 @@ public final class StepShuffle {
 
   /** Waits until the step has received every message, and returns the bytes of all that came in. */
   public long complete() throws IOException {
+    receivingNanos.set(0);
     long bytes = 0;
     if (channels.hasRelays()) {
       channels.finish(number, Grid.TO_RELAY);
@@ -79,7 +83,15 @@ public final class StepShuffle {
   }
 
   /**
-   * From the step's task: ends the step without batch counts. Only if every worker's sending is
+   * What the time of the step's own work lacks of a thread's busy time: the merging and relaying
+   * that followed it, less the waiting for credit.
+   */
+  public long extraWorkNanos() {
+    return (receivingNanos.get() - channels.blockedNanos.get()) / threads.count();
+  }
+
+  /**
+   * * From the step's task: ends the step without batch counts. Only if every worker's sending is
    * known to be over, and none sent any.
    */
   public void closeUnused() {
@@ -104,6 +116,7 @@ public final class StepShuffle {
   /** Hands the step the messages that are for this worker, and relays the others. */
   private void unpack(Payload batch, int slot) {
     batchesInProgress.incrementAndGet();
+    long startNanos = context.scope().nowNanos();
     int self = context.self();
     OpenBatches onward = channels.relayBatches.get(slot);
     ByteBuffer message = batch.contents();
@@ -120,6 +133,7 @@ public final class StepShuffle {
         onward.end();
       }
     }
+    receivingNanos.addAndGet(context.scope().nowNanos() - startNanos);
     batchesInProgress.decrementAndGet();
   }
 }

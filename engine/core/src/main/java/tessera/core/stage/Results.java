@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import tessera.core.input.LocalFile;
 import tessera.core.input.LocalFiles;
 import tessera.core.input.PagePool;
@@ -52,6 +53,15 @@ final class Results {
 
   synchronized void put(long stage, int task, Result result) {
     byStage.computeIfAbsent(stage, _ -> new TreeMap<>()).put(task, result);
+  }
+
+  /** Takes copies of whole results, and the file that they are in. */
+  synchronized void adopt(long stage, List<Block> blocks, LocalFile file) {
+    files.add(file);
+    Map<Integer, Result> held = byStage.computeIfAbsent(stage, _ -> new TreeMap<>());
+    blocks.stream()
+        .collect(Collectors.groupingBy(Block::task))
+        .forEach((task, its) -> held.putIfAbsent(task, Result.Writer.copy(its)));
   }
 
   synchronized List<Holding> holdings(int worker) {

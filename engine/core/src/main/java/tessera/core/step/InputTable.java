@@ -30,6 +30,18 @@ public interface InputTable {
    */
   Step step(Placement placement, int worker, byte[] common, byte[] own) throws IOException;
 
+  /**
+   * On a worker, beside whatever steps are running: fetches and builds what would otherwise hold up
+   * the next epoch's {@link #load}. It may do nothing, and may be aborted at any point. The threads
+   * send no messages, and what they ask goes to {@link #handOver}.
+   */
+  default void prepare(Handover handover, TaskThreads threads) throws IOException {}
+
+  /** Answers another worker's {@link #prepare}, on any task, beside whatever steps are running. */
+  default byte[] handOver(byte[] request) {
+    return new byte[0];
+  }
+
   /** The bytes that this worker holds, roughly. Callable from any thread. */
   long bytes();
 

@@ -28,6 +28,9 @@ public interface Steps {
   /** Says what the following steps are for, in a few words for the user. */
   default void doing(String activity) {}
 
+  /** Says that owners now begin work on their partitions which is lost if those move. */
+  default void onOwners() {}
+
   /**
    * Counts parts of the load that are done, or that workers were found to hold. An epoch whose
    * count is the highest so far has made progress.
@@ -75,6 +78,11 @@ public interface Steps {
       @Override
       public void doing(String activity) {
         all.doing(activity);
+      }
+
+      @Override
+      public void onOwners() {
+        all.onOwners();
       }
 
       @Override

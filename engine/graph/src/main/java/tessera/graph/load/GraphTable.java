@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ import tessera.core.kernel.view.KernelRun;
 import tessera.core.stage.Result;
 import tessera.core.stage.StageRunner;
 import tessera.core.stage.Stages;
+import tessera.core.step.Handover;
 import tessera.core.step.Step;
 import tessera.core.step.Steps;
 import tessera.core.step.TaskThreads;
@@ -58,6 +60,7 @@ public final class GraphTable implements KernelInput, KeyRanges {
 
   private final long tableBytesPerVertex;
   private final StageRunner runner;
+  private final Adoption adoption;
   private Supplier<Optional<Partitioning>> fixedRanges = Optional::empty;
   private volatile @Nullable GraphBuilder builder;
   private volatile Row.Type idType = Row.Type.UINT64;
@@ -82,6 +85,7 @@ public final class GraphTable implements KernelInput, KeyRanges {
     this.files = files;
     this.tableBytesPerVertex = tableBytesPerVertex;
     runner = new StageRunner(files);
+    adoption = new Adoption(runner);
     source.define(runner, this::rowOutput);
     PartitionStages.define(runner, input.weighted(), machine -> rowOutput(machine, true));
   }
@@ -154,6 +158,32 @@ public final class GraphTable implements KernelInput, KeyRanges {
         yield replies;
       }
     };
+  }
+
+  @Override
+  public void prepare(Handover handover, TaskThreads threads) throws IOException {
+    prepare(handover, _ -> false, threads);
+  }
+
+  /** The same, for a graph whose rounds also read the results of some other stages. */
+  public void prepare(Handover handover, LongPredicate usedByRounds, TaskThreads threads)
+      throws IOException {
+    adoption.fetch(handover, usedByRounds, threads);
+    // A draft may move other groups to the disk, so it must not run beside their rounds.
+    if (handover.loaded() && local().groups().isEmpty()) {
+      int[] adopted = handover.adopted();
+      Command.Draft command = adopted.length == 0 ? null : adoption.drafted.get(adopted[0]);
+      if (command != null
+          && Arrays.stream(adopted)
+              .allMatch(each -> runner.result(command.built(), each).isPresent())) {
+        new DraftStep(command, adopted).run(threads);
+      }
+    }
+  }
+
+  @Override
+  public byte[] handOver(byte[] request) {
+    return adoption.answer(request);
   }
 
   @Override
@@ -231,6 +261,7 @@ public final class GraphTable implements KernelInput, KeyRanges {
       return held;
     }
     builder = null;
+    adoption.drafted.clear();
     if (held != null) {
       held.keepOnly(_ -> false);
     }
@@ -264,6 +295,7 @@ public final class GraphTable implements KernelInput, KeyRanges {
       if (input.use() == GraphInput.Use.SAVE) {
         added.forEach(rows -> rowsToSave.put(rows.partition(), rows));
       }
+      added.forEach(rows -> adoption.drafted.put(rows.partition(), command));
       builder().draft(added, command.hasWeights(), threads);
     }
 

@@ -136,13 +136,14 @@ final class Loader {
     Layout layout = new Layout(partitioning, hasWeights, scanned.recorded(), beforeReversing);
 
     Inventory held = survey(layout, scanned.counts());
-    Map<String, Long> counts = countsOf(held.isComplete() ? held : finish(held, layout, rows));
+    Inventory complete = held.isComplete() ? held : finish(held, layout, rows);
+    Map<String, Long> counts = countsOf(complete);
     stages.dropUnused();
     if (counts.getOrDefault(VERTICES, 0L) == 0) {
       throw noLinks();
     }
     counts.putAll(scanned.counts());
-    return new InputTable.Loaded(counts, Wire.encode(Layout.class, layout), cut.sizes());
+    return new InputTable.Loaded(counts, Wire.encode(Layout.class, layout), complete.sizes());
   }
 
   /** Brings back what was lost of a recorded load. The input is listed only if rows are lacking. */
@@ -323,6 +324,7 @@ final class Loader {
     Stage built = PartitionStages.build(rows, layout.partitioning, placement.partitions());
     BitSet missing = new BitSet();
     Arrays.stream(held.missing()).forEach(missing::set);
+    steps.onOwners();
     stages.place(built, each -> missing.get(each) ? placement.ownerOf(each) : Stages.NOBODY);
     steps.doing(LAYING_OUT);
     Inventory drafted = run(new Command.Draft(built.identity(), layout.hasWeights));

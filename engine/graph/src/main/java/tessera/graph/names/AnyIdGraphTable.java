@@ -17,9 +17,11 @@ import tessera.core.kernel.view.KernelRun;
 import tessera.core.spi.FileStore;
 import tessera.core.stage.StageRunner;
 import tessera.core.stage.Stages;
+import tessera.core.step.Handover;
 import tessera.core.step.Step;
 import tessera.core.step.Steps;
 import tessera.core.step.TaskThread;
+import tessera.core.step.TaskThreads;
 import tessera.core.table.KeyRanges;
 import tessera.core.table.OwnedTables;
 import tessera.formats.Storage;
@@ -131,6 +133,16 @@ public final class AnyIdGraphTable implements KernelInput {
     namedRows.release();
     groups.release();
     return names.step(placement, worker, command);
+  }
+
+  @Override
+  public void prepare(Handover handover, TaskThreads threads) throws IOException {
+    edges.prepare(handover, names::isDictionary, threads);
+  }
+
+  @Override
+  public byte[] handOver(byte[] request) {
+    return edges.handOver(request);
   }
 
   @Override

@@ -60,6 +60,11 @@ final class WorkerNames {
     return Wire.decode(Boolean.class, steps.run(locate, Map.of()));
   }
 
+  boolean isDictionary(long stage) {
+    Located known = located;
+    return known != null && known.layout.stage() == stage;
+  }
+
   Step step(Placement placement, int worker, byte[] common) {
     Command command = Wire.decode(Command.class, common);
     return new Step() {

@@ -7,10 +7,12 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.JobMetadata.Owners;
 import tessera.core.step.InputTable;
@@ -49,30 +51,39 @@ public final class Assignment {
   /**
    * The owners for a job's next epoch.
    *
+   * @param before who would own each partition if all of them were members
    * @param members in rank order
-   * @param moving whether the last epoch ended by choice, so that newcomers may take a full share
-   * @param room how many bytes of tables each worker has room for
+   * @param even whether a first load gives all members the same share
    */
   public static Owners of(
       JobMetadata metadata,
+      Optional<Owners> before,
       List<Member> members,
-      boolean moving,
-      ToDoubleFunction<Member> pace,
-      ToDoubleFunction<Member> room) {
-    if (metadata.owners.get().isEmpty()) {
+      boolean even,
+      ToDoubleFunction<Member> pace) {
+    if (before.isEmpty()) {
       return first(members, metadata.spec().partitions());
     } else if (metadata.inputs.get().isEmpty()) {
-      return whileLoading(
-          metadata.owners.get().get(), members, moving, metadata.spec().partitions());
+      return whileLoading(before.get(), members, even, metadata.spec().partitions());
     }
-    Owners before = metadata.owners.get().get();
-    double[] sizes = sizes(metadata.inputs.get().get(), before.owners().length);
-    if (!moving || before.members().containsAll(members)) {
-      return next(before, members, false, pace, sizes);
+    return next(
+        before.get(),
+        members,
+        pace,
+        sizes(metadata.inputs.get().get(), before.get().owners().length));
+  }
+
+  /** Each partition's owner in the first of two plans if that is alive, and else in the second. */
+  public static Owners either(Owners first, Owners second, List<Member> alive) {
+    List<Member> both = Stream.concat(first.members().stream(), second.members().stream()).toList();
+    Set<Member> living = Set.copyOf(alive);
+    int[] owners = first.owners().clone();
+    for (int partition = 0; partition < owners.length; partition++) {
+      if (!living.contains(both.get(owners[partition]))) {
+        owners[partition] = first.members().size() + second.owners()[partition];
+      }
     }
-    // A worker with less memory than most gets less. Those with more do no more work.
-    double median = members.stream().mapToDouble(room).sorted().toArray()[members.size() / 2];
-    return spread(before, members, worker -> Math.min(median, room.applyAsDouble(worker)));
+    return new Owners(both, owners, Math.min(first.mostWorkers(), second.mostWorkers()));
   }
 
   /**
@@ -81,13 +92,13 @@ public final class Assignment {
    * gets no more of them than others. A job that has grown by half gets more partitions: those are
    * built anew, from the rows that have been read.
    *
-   * @param moving whether the last epoch ended by choice, so that newcomers take a full share
+   * @param even whether newcomers take a full share instead
    */
   static Owners whileLoading(
-      Owners before, List<Member> members, boolean moving, int requestedPartitions) {
+      Owners before, List<Member> members, boolean even, int requestedPartitions) {
     Owners fresh = first(members, requestedPartitions);
     int partitions = before.owners().length;
-    if (members.size() > before.members().size() && 2 * fresh.owners().length > 3 * partitions) {
+    if (members.size() > before.mostWorkers() && 2 * fresh.owners().length > 3 * partitions) {
       return fresh;
     }
     int[] owners = survivingOwners(before, members);
@@ -105,7 +116,7 @@ public final class Assignment {
         counts[owners[partition]]++;
       }
     }
-    return moving
+    return even
         ? spread(before, members, _ -> 1)
         : new Owners(members, owners, Math.max(before.mostWorkers(), members.size()));
   }
@@ -130,26 +141,18 @@ public final class Assignment {
   /**
    * Leaves survivors their partitions, and spreads the rest.
    *
-   * @param even whether survivors also give up what they have beyond an even share
    * @param pace how long a worker takes over a partition, where 1 is usual
    * @param sizes how much work each partition is; none is 0
    */
   static Owners next(
-      Owners before,
-      List<Member> members,
-      boolean even,
-      ToDoubleFunction<Member> pace,
-      double[] sizes) {
-    if (even) {
-      return spread(before, members, _ -> 1);
-    }
+      Owners before, List<Member> members, ToDoubleFunction<Member> pace, double[] sizes) {
     int[] owners = survivingOwners(before, members);
     placeOrphans(owners, sizes, members.stream().mapToDouble(pace).toArray());
     return new Owners(members, owners, Math.max(before.mostWorkers(), members.size()));
   }
 
   /** Each partition's owner among the members, or -1 if it is not one of them. */
-  private static int[] survivingOwners(Owners before, List<Member> members) {
+  public static int[] survivingOwners(Owners before, List<Member> members) {
     // After a restart of every worker, each takes the partitions that it saved on its own disk.
     Function<Member, Object> identity =
         Collections.disjoint(Set.copyOf(members), before.members())

@@ -131,6 +131,11 @@ public final class CheckpointState {
     unpinRestoring.run();
   }
 
+  /** How long the latest checkpoint took. */
+  public long lastTookNanos() {
+    return lastTookNanos;
+  }
+
   /** What the next checkpoint builds on. */
   public Manifest base() {
     return base;

@@ -56,6 +56,8 @@ final class Barrier {
   private long startedNanos;
   private int otherHolders;
   private @Nullable Consumer<Report> open;
+  private Consumer<EpochMessage.Measured> onMeasured = _ -> {};
+  private boolean preparing;
 
   Barrier(
       Scope scope,
@@ -102,6 +104,24 @@ final class Barrier {
   /** Has every worker save its frozen version. Only between steps. */
   void save(EpochMessage.Save save) {
     streams.send(CommandTree.ROOT, save);
+  }
+
+  /** Asks for how long the rounds since the last call have kept each member busy. One at a time. */
+  void measure(Consumer<EpochMessage.Measured> done) {
+    onMeasured = done;
+    streams.send(CommandTree.ROOT, new EpochMessage.Measure());
+  }
+
+  /** Has the members make ready for a move, beside the steps, if all have joined. One at a time. */
+  void prepare(EpochMessage.Prepare move) {
+    if (step > 0) {
+      preparing = true;
+      streams.send(CommandTree.ROOT, move);
+    }
+  }
+
+  boolean isPreparing() {
+    return preparing;
   }
 
   /** Tells the members, if that is news, how many workers outside the epoch could take a copy. */
@@ -187,6 +207,10 @@ final class Barrier {
     Consumer<Report> waiter = open;
     if (message instanceof EpochMessage.FilesDurable durable) {
       onFilesDurable.accept(durable);
+    } else if (message instanceof EpochMessage.Measured measured) {
+      onMeasured.accept(measured);
+    } else if (message instanceof EpochMessage.Prepared) {
+      preparing = false;
     } else if (message instanceof Report report && report.step() == step && waiter != null) {
       open = null;
       slowestMicros.merge(report.slowest(), report.computeMicros(), Long::sum);

@@ -54,7 +54,11 @@ final class Downtime {
   Optional<String> describeMove() {
     return Optional.ofNullable(interruption)
         .filter(each -> !each.fault)
-        .map(each -> "moving partitions: " + each.cause);
+        .map(each -> describeMove(each.cause));
+  }
+
+  static String describeMove(String cause) {
+    return "moving partitions: " + cause;
   }
 
   void epochBegan() {

@@ -219,6 +219,7 @@ final class Epoch {
             taken -> send(new DriverMessage.CallsTaken(taken, tables.isAnyFollowedOutdated())));
       }
       case DriverMessage.LoadProgressed(long parts) -> loadProgress += parts;
+      case DriverMessage.OnOwners _ -> rebalancing.ownersHaveBegun();
       case DriverMessage.AboutToPass _ -> nextIsPass = true;
       case DriverMessage.Step step -> requested(step);
       case DriverMessage.Reached reached -> {
@@ -385,6 +386,9 @@ final class Epoch {
     metadata.events.add(
         reached.numbered() ? "round" : "pass",
         EventFields.withSlowest(results.details(), barrier.takeSlowest()));
+    if (!metadata.job().serves()) {
+      rebalancing.balancer.reached(round, results.expectedRounds());
+    }
     checkpoints.calls.handled(results.replies());
     if (results.hasRows()) {
       checkpoints.suspend();
@@ -409,6 +413,7 @@ final class Epoch {
         .problem()
         .or(this::saveProblem)
         .or(checkpoints::sharedFilesProblem)
+        .or(rebalancing::describe)
         .orElse(busy ? "its driver has been in " + driverPlace + " for " + seconds + " s" : "");
   }
 
@@ -417,9 +422,14 @@ final class Epoch {
     return heldRound != null || awaitsCalls;
   }
 
-  /** Whether the open step restores a checkpoint from the job's {@code --checkpoints}. */
+  /** Whether the open step restores a checkpoint from shared storage. */
   boolean isReadingSharedCheckpoint() {
-    return restoring && metadata.checkpoint.get().isPresent() && !metadata.spec().savesOnWorkers();
+    return restoring
+        && metadata
+            .checkpoint
+            .get()
+            .filter(saved -> saved.files().stream().anyMatch(file -> file.holders().isEmpty()))
+            .isPresent();
   }
 
   /** Whether the job serves, and has answered every call. None of its code is running. */
@@ -471,25 +481,6 @@ final class Epoch {
         .findFirst()
         .or(checkpoints.state::topUpProblem)
         .map(problem -> "the checkpoint is delayed: " + problem);
-  }
-
-  /**
-   * How long each member's latest rounds took it for each of its partitions, where 1 is the median.
-   * Partitions that lose their owner go to the quick ones.
-   */
-  Map<Member, Double> relativeComputeTimes() {
-    Map<Member, Double> times = new HashMap<>();
-    for (Member member : plan.members()) {
-      barrier.progressOf(member).stream()
-          .flatMap(progress -> progress.timings().stream())
-          .mapToLong(Message.Timing::computeMicros)
-          .filter(micros -> micros > 0 && partitionsOf(member) > 0)
-          .average()
-          .ifPresent(micros -> times.put(member, micros / partitionsOf(member)));
-    }
-    List<Double> sorted = times.values().stream().sorted().toList();
-    times.replaceAll((_, time) -> time / sorted.get(sorted.size() / 2));
-    return times;
   }
 
   /** Up to three workers by name, for a cause. */

@@ -40,6 +40,14 @@ final class EpochMembers {
   private Map<Member, Double> computeTimes = Map.of();
   private boolean tight;
 
+  /** The owners that a move aims at. It may take two epochs, if newcomers must first join. */
+  private Optional<JobMetadata.Owners> aim = Optional.empty();
+
+  /** Whether the next epoch is to have them, if it follows a move. */
+  private boolean aimIsDue;
+
+  private boolean ownersHaveBegun;
+
   EpochMembers(
       TickClock clock,
       MemberRanks ranks,
@@ -61,7 +69,7 @@ final class EpochMembers {
       room.had(most.get().members(), most.get().mostWorkers());
     } else {
       int count = Math.max(last.mostWorkers(), metadata.spec().minWorkers());
-      room.inherit(last.members(), count, health.drained());
+      room.inherit(last.members(), count, health.leaving());
     }
   }
 
@@ -111,26 +119,74 @@ final class EpochMembers {
     noteExcluded(chosen);
     List<Member> members =
         ranks.rank(chosen, metadata.owners.get().map(JobMetadata.Owners::members));
-    JobMetadata.Owners owners =
-        Assignment.of(
-            metadata,
-            members,
-            moving,
-            worker -> computeTimes.getOrDefault(worker, 1.0),
-            this::tableRoom);
+    // After a fault, those that have fetched a lost worker's partitions should still get them.
+    boolean adopts = moving && aimIsDue;
+    JobMetadata.Owners owners = ownersAmong(members, adopts, moving && aim.isEmpty());
+    aim = aim.filter(each -> moving && !aimIsDue && members.containsAll(each.members()));
+    aimIsDue = false;
     room.had(members, members.size());
     recordRoom();
     metadata.term.write(metadata.owners.changeTo(tight ? spreadByMemory(owners) : owners));
   }
 
+  private JobMetadata.Owners ownersAmong(List<Member> members, boolean adopts, boolean even) {
+    Optional<JobMetadata.Owners> before = metadata.owners.get();
+    if (aim.isPresent()) {
+      JobMetadata.Owners last = before.orElseThrow();
+      before =
+          Optional.of(
+              adopts
+                  ? Assignment.either(aim.get(), last, members)
+                  : Assignment.either(last, aim.get(), members));
+    }
+    return Assignment.of(
+        metadata,
+        before,
+        members,
+        even || !ownersHaveBegun,
+        worker -> computeTimes.getOrDefault(worker, 1.0));
+  }
+
+  /** Who would own what, if only these workers were left. */
+  JobMetadata.Owners ownersAmong(List<Member> staying) {
+    return ownersAmong(staying, false, false);
+  }
+
+  /**
+   * Sets the owners that a move aims at, if it has any.
+   *
+   * @param due false if the next epoch only takes in the workers, so that they can make ready
+   */
+  void aimAt(Optional<JobMetadata.Owners> owners, boolean due) {
+    aim = owners;
+    aimIsDue = due;
+  }
+
+  Optional<JobMetadata.Owners> aim() {
+    return aim;
+  }
+
+  /** From now on a first load loses work if partitions move. */
+  void ownersHaveBegun() {
+    ownersHaveBegun = true;
+  }
+
+  boolean haveOwnersBegun() {
+    return ownersHaveBegun;
+  }
+
+  boolean isTight() {
+    return tight;
+  }
+
   /** Partitions that lose their owner go to the members that were quick in the last epoch. */
   void epochEnded(Epoch epoch) {
-    computeTimes = epoch.relativeComputeTimes();
+    computeTimes = epoch.rebalancing.balancer.relativeTimes();
   }
 
   /** The job has got further on these members. */
   void sufficed(List<Member> members) {
-    room.ranOn(members, health::isDrained);
+    room.ranOn(members, health::isLeaving);
     recordRoom();
   }
 
@@ -197,7 +253,7 @@ final class EpochMembers {
   /** From the owners alone, a new leader could not tell a drained worker from a dead one. */
   private void recordRoom() {
     if (metadata.mostRoom.get().isPresent()
-        || room.mostWorkers().stream().anyMatch(health::isDrained)) {
+        || room.mostWorkers().stream().anyMatch(health::isLeaving)) {
       metadata.noteMostRoom(room.mostWorkers(), room.mostCount());
     }
   }
@@ -206,7 +262,7 @@ final class EpochMembers {
     return Assignment.spread(owners, owners.members(), this::tableRoom);
   }
 
-  private double tableRoom(Member worker) {
+  double tableRoom(Member worker) {
     return Math.max(1, MemoryCheck.room(health.heapBytesOf(worker), 2));
   }
 

@@ -5,7 +5,6 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.core.checkpoint.RestorePlan;
-import tessera.core.coordinator.assignment.MemberRanks;
 import tessera.core.coordinator.catalog.Catalog;
 import tessera.core.health.Decision;
 import tessera.core.health.HealthLedger;
@@ -100,7 +99,7 @@ public final class JobRun implements Launcher.Listener {
 
   JobRun(
       TickClock clock,
-      MemberRanks ranks,
+      EpochMembers members,
       JobMetadata metadata,
       JobCompletion completion,
       CheckpointCoordinator checkpoints,
@@ -118,7 +117,7 @@ public final class JobRun implements Launcher.Listener {
     this.downtime = downtime;
     this.readiness = readiness;
     this.epochs = epochs;
-    members = new EpochMembers(clock, ranks, metadata, executors, health);
+    this.members = members;
     attempts = new Attempts(clock, metadata, health, members);
     lastEpochsRound = metadata.lastRound();
     over = metadata.ending.get().isPresent();
@@ -267,7 +266,9 @@ public final class JobRun implements Launcher.Listener {
         metadata.events.add("waiting", Field.of("message", waitReason.get()));
       }
       waitingFor = waitReason.get();
-    } else if (clock.now() >= notBeforeTick && !readiness.yieldsToServingJob()) {
+    } else if (clock.now() >= notBeforeTick
+        && !readiness.yieldsToServingJob()
+        && !dataset().isRecording()) {
       if (members.tryChoose(candidates, downtime.isRebalancing())) {
         begin();
       } else {

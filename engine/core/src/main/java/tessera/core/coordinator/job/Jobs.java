@@ -104,13 +104,14 @@ public final class Jobs {
             checkpoints.dataset,
             downtime,
             () -> all().stream().anyMatch(JobRun::servesAndIsRecovering));
+    var members = new EpochMembers(clock, ranks, metadata, executors, health);
     JobRun.EpochFactory epochs =
         (driver, onFailure) ->
-            newEpoch(metadata, checkpoints, executors, health, driver, onFailure);
+            newEpoch(metadata, checkpoints, executors, health, members, driver, onFailure);
     JobRun job =
         new JobRun(
             clock,
-            ranks,
+            members,
             metadata,
             completion,
             checkpoints,
@@ -128,6 +129,7 @@ public final class Jobs {
       CheckpointCoordinator checkpoints,
       ExecutorAllocation executors,
       JobHealth health,
+      EpochMembers members,
       Launcher.Listener driver,
       Consumer<Failure> onFailure) {
     long stamp = term.nextStamp();
@@ -143,7 +145,7 @@ public final class Jobs {
         checkpoints,
         executors,
         new BrokenPaths(ledger, plan.members(), stamp),
-        new Rebalancing(ledger, health, metadata, barrier, checkpoints, executors),
+        new Rebalancing(ledger, health, metadata, barrier, checkpoints, executors, members),
         new EpochPublishedTables(catalog, store, metadata),
         drivers.acquire(DriverMessage.demand(metadata.spec()), driver));
   }

@@ -1,30 +1,38 @@
 package tessera.core.coordinator.job;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import tessera.core.coordinator.assignment.Assignment;
 import tessera.core.health.HealthLedger;
 import tessera.core.health.JobHealth;
 import tessera.core.health.Judge;
 import tessera.core.health.Judge.Action;
 import tessera.core.metadata.JobMetadata;
+import tessera.core.metadata.JobMetadata.Owners;
 import tessera.core.store.Manifest;
-import tessera.core.store.ReplicaSet;
 import tessera.core.task.Ticks;
+import tessera.protocol.EpochMessage;
 import tessera.protocol.JobSpec;
 import tessera.protocol.Member;
+import tessera.protocol.Message;
 import tessera.protocol.Status;
 
 /**
- * Tells an {@link Epoch} when its members could be better chosen: one is slow or drained, or others
- * have joined. It measures the job's costs for the {@link Judge}. Runs on the event loop.
+ * The protocol of a move. It tells an {@link Epoch} when to end by choice: members are leaving or
+ * far too slow, others have joined, or rounds are uneven. Runs on the event loop.
  *
  * <pre>
- * stay --a reason--> move --a slow worker delays the checkpoint too long--> roll back
- *   ^--a batch job's checkpoint is stuck--'
+ * stay --a reason--> preparing --all are ready--> saving --the barrier is saved--> the next epoch
+ *   ^------------a batch job's checkpoint is stuck--'  `--a slow worker delays it--> roll back
  * </pre>
+ *
+ * <p>While it is <em>preparing</em>, the job runs on, and the next owners fetch the input that they
+ * will adopt. Only members can, so newcomers first join by a move of no partitions. Rounds are held
+ * while it is <em>saving</em>, which a load skips. In the next epoch workers keep their tables, and
+ * only the adopted partitions are restored. A partition thus has one owner in each epoch, and a
+ * fault at any point is an ordinary one.
  */
 final class Rebalancing {
   /** A move that cannot get its checkpoint gives up, so that a full disk does not stop rounds. */
@@ -35,14 +43,16 @@ final class Rebalancing {
   /** Reloading one worker's partitions takes about an eighth as long as loading them all. */
   private static final int RELOADS_PER_LOAD = 8;
 
-  /** However much newcomers would add, they first show for this many set-ups that they stay. */
-  private static final int SET_UPS_OF_PROOF = 4;
+  /** A worker with notice needs the rest of its time for the checkpoint, and for its copies. */
+  private static final int LEAVING_PREPARATION_TICKS = 10 * Ticks.PER_SECOND;
 
-  /** A load takes newcomers in once they are more than one for so many members. */
-  private static final int MEMBERS_PER_HELPER = 6;
+  private static final int PREPARATION_TICKS = 60 * Ticks.PER_SECOND;
 
   private record PendingMove(String cause, long sinceTick, List<Member> slow) {}
 
+  private record Preparation(String cause, List<Member> leaving, long untilTick) {}
+
+  final Balancer balancer;
   private final HealthLedger ledger;
   private final JobHealth health;
   private final JobMetadata metadata;
@@ -50,6 +60,8 @@ final class Rebalancing {
   private final CheckpointCoordinator checkpoints;
   private final ExecutorAllocation executors;
   private final List<Member> members;
+  private final EpochMembers next;
+  private final Newcomers newcomers;
   private final boolean mayCheckpoint;
   private final boolean loadsAll;
 
@@ -73,10 +85,7 @@ final class Rebalancing {
 
   private @Nullable PendingMove move;
   private long noMoveBeforeTick;
-  private long newcomersSinceTick;
-
-  /** How many newcomers a load could have taken in at the last tick. */
-  private int helpers;
+  private @Nullable Preparation preparation;
 
   Rebalancing(
       HealthLedger ledger,
@@ -84,7 +93,9 @@ final class Rebalancing {
       JobMetadata metadata,
       Barrier barrier,
       CheckpointCoordinator checkpoints,
-      ExecutorAllocation executors) {
+      ExecutorAllocation executors,
+      EpochMembers next) {
+    this.next = next;
     this.ledger = ledger;
     this.health = health;
     this.metadata = metadata;
@@ -92,6 +103,8 @@ final class Rebalancing {
     this.checkpoints = checkpoints;
     this.executors = executors;
     members = barrier.plan.members();
+    balancer = new Balancer(metadata, barrier);
+    newcomers = new Newcomers(ledger, metadata, next, members);
     mayCheckpoint = metadata.spec().checkpointEvery() != JobSpec.NEVER || metadata.job().serves();
     loadsAll = metadata.inputs.get().isEmpty();
   }
@@ -100,6 +113,10 @@ final class Rebalancing {
   void restored() {
     restored = true;
     savedTick = now;
+  }
+
+  void ownersHaveBegun() {
+    next.ownersHaveBegun();
   }
 
   /** A round or a pass begins. */
@@ -150,6 +167,7 @@ final class Rebalancing {
       move = reasonToMove(decision, available).orElse(null);
     } else if (move != null && saveStuck && now - move.sinceTick > MOVE_PATIENCE_TICKS) {
       move = null;
+      next.aimAt(Optional.empty(), false);
       noMoveBeforeTick = now + 3 * MOVE_PATIENCE_TICKS;
     }
     if (move == null) {
@@ -168,6 +186,14 @@ final class Rebalancing {
     return Optional.empty();
   }
 
+  /** What to tell the user, if a move is under way. */
+  Optional<String> describe() {
+    return Optional.ofNullable(move)
+        .map(PendingMove::cause)
+        .or(() -> Optional.ofNullable(preparation).map(Preparation::cause))
+        .map(Downtime::describeMove);
+  }
+
   /** Whether a move is waiting for the present barrier to be saved. */
   boolean holdsRounds() {
     return move != null && !checkpoints.isSuspended();
@@ -175,12 +201,12 @@ final class Rebalancing {
 
   /**
    * The move that was waiting for a checkpoint, if it has that now. A program that may be about to
-   * return would reload for nothing, so only a drain does not wait to see.
+   * return would reload for nothing, so only a leaving worker does not wait to see.
    */
   Optional<Epoch.Outcome> moveIfSaved(boolean goesOn) {
     return move != null
             && checkpoints.isAllSaved()
-            && (goesOn || members.stream().anyMatch(ledger::isDrained))
+            && (goesOn || members.stream().anyMatch(ledger::isLeaving))
         ? Optional.of(new Epoch.Move(move.cause))
         : Optional.empty();
   }
@@ -230,20 +256,33 @@ final class Rebalancing {
     if (free || heldUp || (decision != Action.STAY && (mayCheckpoint || !restored))) {
       List<Member> slow = slowMembers(available);
       if (!slow.isEmpty()) {
-        return Optional.of(new PendingMove(areSlow(slow), now, slow));
+        return unprepared(areSlow(slow), slow);
       }
     }
     List<Member> pausing =
         mayCheckpoint || !restored ? health.excludePausing(available, least, costs()) : List.of();
     if (pausing.stream().anyMatch(members::contains)) {
-      return Optional.of(new PendingMove(Epoch.names(pausing) + " kept pausing", now, List.of()));
+      return unprepared(Epoch.names(pausing) + " kept pausing", List.of());
     }
-    return restored
-        ? leavers()
-            .or(() -> newcomers(health.chooseAgain(available, least)))
-            .map(cause -> new PendingMove(cause, now, List.of()))
-        : helpWithLoad(health.choose(available, least))
-            .map(cause -> new PendingMove(cause, now, List.of()));
+    List<Member> leaving = members.stream().filter(ledger::isLeaving).toList();
+    List<Member> suspended =
+        members.stream().filter(each -> ledger.reason(each).isPresent()).toList();
+    if (!leaving.isEmpty()) {
+      prepareToLose(leaving, health.choose(available, least));
+    } else if (!suspended.isEmpty() && restored && mayCheckpoint) {
+      return unprepared(whyUnwanted(suspended), List.of());
+    } else if (preparation == null) {
+      return restored
+          ? betterOwners(health.chooseAgain(available, least))
+          : helpWithLoad(health.choose(available, least));
+    }
+    return moveIfPrepared();
+  }
+
+  private Optional<PendingMove> unprepared(String cause, List<Member> slow) {
+    preparation = null;
+    next.aimAt(Optional.empty(), false);
+    return Optional.of(new PendingMove(cause, now, slow));
   }
 
   /** Those that a new epoch would do without. */
@@ -257,60 +296,105 @@ final class Rebalancing {
     return Epoch.names(slow) + (slow.size() == 1 ? " is slow" : " are slow");
   }
 
-  /** A drain is obeyed even by a job that otherwise takes no checkpoints. */
-  private Optional<String> leavers() {
-    List<Member> leaving =
-        members.stream()
-            .filter(member -> ledger.reason(member).isPresent())
-            .filter(member -> mayCheckpoint || ledger.isDrained(member))
-            .toList();
-    return leaving.stream()
-        .findFirst()
-        .flatMap(ledger::reason)
-        .map(reason -> Epoch.names(leaving) + " " + reason);
-  }
-
-  private Optional<String> newcomers(List<Member> chosen) {
-    List<Member> newcomers = new ArrayList<>(chosen);
-    newcomers.removeAll(Set.copyOf(members));
-    if (newcomers.isEmpty()) {
-      newcomersSinceTick = now;
-      return Optional.empty();
-    }
-    if (mayCheckpoint && areWorthTakingIn(newcomers)) {
-      health.takeBack(newcomers);
-      return Optional.of(Epoch.names(newcomers) + " joined");
-    }
-    return Optional.empty();
-  }
-
-  /** A first load goes on in the next epoch, which costs only the tasks that are running. */
-  private Optional<String> helpWithLoad(List<Member> chosen) {
-    List<Member> newcomers = new ArrayList<>(chosen);
-    newcomers.removeAll(Set.copyOf(members));
-    boolean wanted =
-        metadata.inputs.get().isEmpty()
-            && MEMBERS_PER_HELPER * newcomers.size() > members.size()
-            && chosen.containsAll(members);
-    // Workers often come together, so it waits until no more have come for a moment.
-    newcomersSinceTick = wanted && newcomers.size() == helpers ? newcomersSinceTick : now;
-    helpers = newcomers.size();
-    return now - newcomersSinceTick >= Ticks.PER_SECOND
-        ? Optional.of(Epoch.names(newcomers) + " joined")
-        : Optional.empty();
+  private String whyUnwanted(List<Member> workers) {
+    return Epoch.names(workers) + " " + ledger.reason(workers.getFirst()).orElseThrow();
   }
 
   /**
-   * Taking newcomers in costs a reload, and nobody knows how long the job will last. So they wait
-   * until doing without them has cost as much.
+   * Even a job that otherwise takes no checkpoints lets workers leave. More may follow the first.
    */
-  private boolean areWorthTakingIn(List<Member> newcomers) {
-    double added = newcomers.size();
-    boolean shortOfCopies = members.size() < ReplicaSet.COPIES && metadata.job().serves();
-    double setUps =
-        shortOfCopies ? 0 : Math.max(SET_UPS_OF_PROOF, (members.size() + added) / added);
-    long ticks = Ticks.PER_SECOND + (long) (setUps * setUpTicks);
-    return now - newcomersSinceTick >= ticks
-        && newcomers.stream().anyMatch(worker -> ledger.ticksAlive(worker) >= ticks);
+  private void prepareToLose(List<Member> leaving, List<Member> chosen) {
+    Preparation earlier = preparation;
+    if (earlier != null && earlier.leaving.equals(leaving)) {
+      return;
+    }
+    long untilTick =
+        Math.min(
+            now + LEAVING_PREPARATION_TICKS, earlier == null ? Long.MAX_VALUE : earlier.untilTick);
+    if (barrier.isPreparing()) {
+      preparation = new Preparation(whyUnwanted(leaving), List.of(), untilTick);
+      return;
+    }
+    preparation = new Preparation(whyUnwanted(leaving), leaving, untilTick);
+    List<Member> staying = members.stream().filter(Set.copyOf(chosen)::contains).toList();
+    // If most leave, newcomers must take their partitions, or the few that stay would have too
+    // many.
+    if (hasInputToFetch() && 2 * staying.size() > chosen.size()) {
+      prepare(next.ownersAmong(staying), leaving);
+    }
+  }
+
+  private void prepare(Owners owners, List<Member> leaving) {
+    next.aimAt(Optional.of(owners), true);
+    int[] ranks = leaving.stream().mapToInt(members::indexOf).toArray();
+    barrier.prepare(
+        new EpochMessage.Prepare(Assignment.survivingOwners(owners, members), ranks, restored));
+  }
+
+  /** A serving job's input is in its checkpoints. */
+  private boolean hasInputToFetch() {
+    return !metadata.job().serves()
+        && metadata.inputs.get().filter(inputs -> inputs.loaded().isEmpty()).isEmpty();
+  }
+
+  private Optional<PendingMove> moveIfPrepared() {
+    Preparation pending = preparation;
+    if (pending == null || (barrier.isPreparing() && now < pending.untilTick)) {
+      return Optional.empty();
+    }
+    preparation = null;
+    if (!balancer.hasRoundsLeft() && members.stream().noneMatch(ledger::isLeaving)) {
+      next.aimAt(Optional.empty(), false);
+      return Optional.empty();
+    }
+    return Optional.of(new PendingMove(pending.cause, now, List.of()));
+  }
+
+  /** A first load goes on in the next epoch, which costs only the tasks that are running. */
+  private Optional<PendingMove> helpWithLoad(List<Member> chosen) {
+    return metadata.inputs.get().isEmpty()
+            && Set.copyOf(chosen).containsAll(members)
+            && newcomers.shouldHelpWithLoad(chosen)
+        ? unprepared(Epoch.names(newcomers.among(chosen)) + " joined", List.of())
+        : Optional.empty();
+  }
+
+  private Optional<PendingMove> betterOwners(List<Member> chosen) {
+    if (!mayCheckpoint
+        || !Set.copyOf(chosen).containsAll(members)
+        || barrier.isPreparing()
+        || health.hasOpenSuspicion(members)) {
+      return Optional.empty();
+    }
+    Optional<Owners> better = next.aim().or(() -> propose(chosen));
+    if (better.isEmpty()) {
+      return Optional.empty();
+    }
+    List<Member> joining = newcomers.among(better.get().members());
+    String cause =
+        joining.isEmpty() ? "its workers were unevenly loaded" : Epoch.names(joining) + " joined";
+    boolean prepares = hasInputToFetch() && !next.isTight();
+    if (prepares && joining.isEmpty()) {
+      preparation = new Preparation(cause, List.of(), now + PREPARATION_TICKS);
+      prepare(better.get(), List.of());
+      return Optional.empty();
+    }
+    health.takeBack(joining);
+    next.aimAt(better, !prepares);
+    return Optional.of(new PendingMove(cause, now, List.of()));
+  }
+
+  private Optional<Owners> propose(List<Member> chosen) {
+    long tableBytes =
+        members.stream()
+            .flatMap(each -> barrier.progressOf(each).stream())
+            .mapToLong(Message.JobProgress::mutableBytes)
+            .sum();
+    return metadata.job().serves() || next.isTight()
+        ? newcomers.byMemory(chosen, setUpTicks, tableBytes)
+        : balancer.propose(
+            chosen,
+            each -> next.tableRoom(each) / Math.max(1, tableBytes),
+            checkpoints.state.lastTookNanos() / 1e9);
   }
 }

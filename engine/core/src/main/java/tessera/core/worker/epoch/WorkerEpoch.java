@@ -89,7 +89,11 @@ public final class WorkerEpoch {
   private final Shuffle shuffle;
   private final CheckpointParticipant checkpoints;
   private final HealthSampler health;
+  private final MoveParticipant moves;
   private long lastStepNanos;
+
+  /** For how long rounds have kept this worker busy since it was last measured. */
+  private long busyMicros;
 
   // What heartbeats report. The step's task writes the first three, and the event loop the rest.
   private final Queue<Message.Timing> timings = new ConcurrentLinkedQueue<>();
@@ -128,6 +132,7 @@ public final class WorkerEpoch {
     tables = new WorkerTables();
     reads = new RemoteReads(context, tables::answer);
     shuffle = new Shuffle(context, reads);
+    moves = new MoveParticipant(context, tables::inputs);
 
     health = new HealthSampler(context, environment.scheduler(), plan.loadEpoch() == epoch);
   }
@@ -201,6 +206,18 @@ public final class WorkerEpoch {
         barrierNode.passDown(others);
         checkpoints.received(others);
       }
+      case EpochMessage.Measure _ -> {
+        barrierNode.passDown(message);
+        commands.add(_ -> reportBusyTime());
+      }
+      case EpochMessage.Prepare prepare -> {
+        barrierNode.passDown(prepare);
+        moves.prepare(prepare);
+      }
+      case EpochMessage.Measured measured -> moves.measured(measured);
+      case EpochMessage.Prepared _ -> moves.prepared();
+      case EpochMessage.HandoverRequest request -> moves.received(sender, request);
+      case EpochMessage.HandoverReply reply -> moves.received(reply);
       case EpochMessage.Probe probe -> health.received(sender, probe);
       case EpochMessage.Batch batch -> shuffle.received(sender, batch, payload);
       case EpochMessage.Credit credit -> shuffle.received(sender, credit);
@@ -263,6 +280,9 @@ public final class WorkerEpoch {
     }
     lastStepNanos = clock.nowNanos() - startNanos;
     long computeMicros = lastStepNanos / 1000 - exchangeMicros;
+    if (command.kind().isRound()) {
+      busyMicros += Math.max(0, computeMicros + stepShuffle.extraWorkNanos() / 1000);
+    }
 
     timings.add(
         new Message.Timing(stepNumber, computeMicros, exchangeMicros, bytesReceived + readBytes));
@@ -279,6 +299,16 @@ public final class WorkerEpoch {
             computeMicros,
             exchangeMicros);
     report(own, step::combine);
+  }
+
+  private void reportBusyTime() {
+    context
+        .scope()
+        .post(
+            moves::measured,
+            new EpochMessage.Measured(
+                Map.of(context.self(), busyMicros), tables.runner().takeKernelMicros()));
+    busyMicros = 0;
   }
 
   private void report(Report own, Function<List<byte[]>, byte[]> combiner) {

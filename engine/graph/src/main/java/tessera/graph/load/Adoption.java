@@ -1,0 +1,76 @@
+package tessera.graph.load;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.LongPredicate;
+import tessera.core.stage.ResultCopies;
+import tessera.core.stage.ResultCopies.Offer;
+import tessera.core.stage.StageRunner;
+import tessera.core.step.Handover;
+import tessera.core.step.TaskThread;
+import tessera.core.step.TaskThreads;
+import tessera.graph.load.Loader.Command.Draft;
+import tessera.protocol.Wire;
+
+/**
+ * Ahead of a move, brings a worker the built partitions that it is to adopt, and its share of what
+ * leaving workers hold.
+ */
+final class Adoption {
+  /** What a giver holds, and by which command each of its partitions was laid out. */
+  private record Stock(List<Offer> results, Map<Integer, Draft> drafted) {
+    boolean isPartition(Offer offer) {
+      Draft draft = drafted.get(offer.task());
+      return draft != null && draft.built() == offer.stage();
+    }
+  }
+
+  /** By partition, for those that were laid out here, or that are being adopted. */
+  final Map<Integer, Draft> drafted = new ConcurrentSkipListMap<>();
+
+  private final ResultCopies copies;
+
+  Adoption(StageRunner runner) {
+    copies = new ResultCopies(runner);
+  }
+
+  /**
+   * {@code usedByRounds} tells the stages, other than the partitions, that a loaded graph needs.
+   */
+  void fetch(Handover handover, LongPredicate usedByRounds, TaskThreads threads)
+      throws IOException {
+    int[] givers = handover.givers();
+    threads.forEach(
+        givers.length, (thread, item) -> fetch(handover, givers[item], usedByRounds, thread));
+  }
+
+  private void fetch(Handover handover, int giver, LongPredicate usedByRounds, TaskThread thread) {
+    Stock stock = Wire.decode(Stock.class, thread.await(thread.ask(giver, new byte[0])));
+    List<Offer> partitions =
+        stock.results.stream()
+            .filter(each -> stock.isPartition(each) && each.task() < handover.nextOwners().length)
+            .filter(each -> handover.nextOwners()[each.task()] == handover.worker())
+            .toList();
+    drafted.putAll(stock.drafted);
+    copies.fetch(handover, giver, partitions, thread);
+    int[] heirs = handover.heirsOf(giver);
+    List<Offer> others =
+        stock.results.stream()
+            .filter(
+                each -> heirs.length > 0 && heirs[each.task() % heirs.length] == handover.worker())
+            .filter(each -> !stock.isPartition(each))
+            .filter(each -> !handover.loaded() || usedByRounds.test(each.stage()))
+            .toList();
+    copies.fetch(handover, giver, others, thread);
+  }
+
+  /** An empty request asks for the stock. */
+  byte[] answer(byte[] request) {
+    return request.length == 0
+        ? Wire.encode(Stock.class, new Stock(copies.offers(), new TreeMap<>(drafted)))
+        : copies.answer(request);
+  }
+}

@@ -1,0 +1,316 @@
+package tessera.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.testkit.world.EventQueue.SECOND;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import tessera.api.Job;
+import tessera.api.Kernel;
+import tessera.jobs.ledger.Ledger;
+import tessera.jobs.pagerank.PageRank;
+import tessera.protocol.EpochMessage;
+import tessera.protocol.Event;
+import tessera.protocol.Frames;
+import tessera.protocol.Message;
+import tessera.simulation.workload.LedgerWorkload;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.Interception;
+import tessera.testkit.cluster.Lines;
+import tessera.testkit.cluster.SingleJobRun;
+import tessera.testkit.cluster.SingleJobRun.Ending;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.Observer;
+
+/** Partitions move to newcomers, off leaving workers and off slow ones, when that pays. */
+class MovesTest {
+  private static final int WORKERS = 4;
+
+  enum Work {
+    LEDGER,
+    NUMBERS,
+    NAMES
+  }
+
+  enum Change {
+    NONE,
+    NOTICE,
+    JOINING,
+    HALF_SPEED
+  }
+
+  private enum Fault {
+    GIVER_IS_LOST,
+    /** It wakes as the former owner of its partitions, and goes on sending. */
+    GIVER_PAUSES,
+    RECEIVER_IS_LOST,
+    LEADER_RESTARTS
+  }
+
+  private Cluster cluster;
+  private int partitions = 32;
+  private int rounds = 30;
+  private int newcomers = 12;
+  private int kernelWork = 25;
+  private long seed = 1;
+
+  /**
+   * The kinds of message that each epoch has sent since the change, in the order of their first.
+   */
+  private final Set<String> phases = new LinkedHashSet<>();
+
+  private boolean ranTasks;
+
+  @ParameterizedTest
+  @EnumSource
+  void fourWorkersGivenTwelveMoreSoonRunAtNearlyTheSpeedOfSixteen(Work work) {
+    Ending ending = run(work, Change.JOINING);
+    List<Double> seconds = figures(ending, "round", "seconds");
+    assertThat(seconds).as("no round is repeated").hasSize(rounds);
+    assertThat(figures(ending, "moved", "from_round").getLast()).isLessThan(9);
+    assertThat(mean(seconds.subList(10, rounds))).isLessThan(mean(seconds.subList(0, 3)) / 3);
+  }
+
+  @Test
+  void moveIsMadeOnlyIfTheRemainingRoundsRepayIt() {
+    newcomers = 2;
+    rounds = 8;
+    assertThat(figures(run(Work.LEDGER, Change.JOINING), "moved", "workers")).isEmpty();
+    rounds = 60;
+    assertThat(figures(run(Work.LEDGER, Change.JOINING), "moved", "workers")).containsExactly(6.0);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void workerAtHalfSpeedKeepsASmallerShareAndThenNothingMoves(Work work) {
+    rounds = 80;
+    partitions = 56;
+    Ending ending = run(work, Change.HALF_SPEED);
+    List<Double> seconds = figures(ending, "round", "seconds");
+    assertThat(figures(ending, "moved", "workers")).hasSizeBetween(1, 2).containsOnly(4.0);
+    assertThat(mean(seconds.subList(20, rounds))).isLessThan(1.35 * mean(seconds.subList(0, 2)));
+  }
+
+  @Test
+  void nothingMovesOnAnEvenCluster() {
+    rounds = 200;
+    for (seed = 1; seed <= 3; seed++) {
+      assertThat(figures(run(Work.LEDGER, Change.NONE), "moved", "workers")).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NUMBERS", "NAMES"})
+  void leavingWorkersPartitionsAndNamesAreCopiedAndNotMadeAgain(Work work) {
+    Ending ending = run(work, Change.NOTICE);
+    assertThat(figures(ending, "moved", "workers")).containsExactly(3.0);
+    assertThat(figures(ending, "round", "seconds")).hasSize(rounds);
+    assertThat(ranTasks).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"LEDGER, NOTICE", "LEDGER, JOINING", "NAMES, NOTICE", "NUMBERS, JOINING"})
+  void resultIsExactThroughAFaultInEveryPhaseOfAMove(Work work, Change change) {
+    partitions = 16;
+    newcomers = 4;
+    rounds = change == Change.NOTICE ? 6 : 24;
+    kernelWork = 40;
+    Ending unharmed = run(work, change);
+    assertThat(figures(unharmed, "moved", "workers")).isNotEmpty();
+    for (String phase : List.copyOf(phases)) {
+      for (Fault fault : Fault.values()) {
+        Ending ending = run(work, change, begun -> strikeIf(begun.equals(phase), fault));
+        assertThat(phases).contains(phase);
+        assertThat(Lines.ofParts(ending.files()))
+            .as("%s at %s", fault, phase)
+            .isEqualTo(Lines.ofParts(unharmed.files()));
+      }
+    }
+  }
+
+  private void strikeIf(boolean due, Fault fault) {
+    if (due) {
+      cluster.world().eventQueue().after(0, () -> strike(fault));
+    }
+  }
+
+  private void strike(Fault fault) {
+    switch (fault) {
+      case GIVER_IS_LOST -> CountingCluster.takeAway(giver());
+      case GIVER_PAUSES ->
+          giver()
+              .process()
+              .ifPresent(
+                  process -> {
+                    process.pause();
+                    cluster.world().eventQueue().after(6 * SECOND, () -> process.resume());
+                  });
+      case RECEIVER_IS_LOST -> CountingCluster.takeAway(cluster.workers().getLast());
+      case LEADER_RESTARTS -> {
+        cluster.controllers().getFirst().kill();
+        cluster.start(cluster.controllers().getFirst());
+      }
+    }
+  }
+
+  private Machine giver() {
+    return cluster.workers().get(1);
+  }
+
+  private void make(Change change) {
+    switch (change) {
+      case NONE -> {}
+      case NOTICE ->
+          cluster.giveNotice(
+              giver(), Duration.ofSeconds(25), _ -> CountingCluster.takeAway(giver()));
+      case JOINING -> IntStream.range(0, newcomers).forEach(_ -> cluster.addWorker());
+      case HALF_SPEED -> giver().setSlowness(2);
+    }
+  }
+
+  /** Checks the result against the ledger's reference, or a run in which nothing changes. */
+  private Ending run(Work work, Change change) {
+    List<String> expected =
+        work == Work.LEDGER
+            ? ledger().lines()
+            : Lines.ofParts(run(work, Change.NONE, _ -> {}).files());
+    Ending ending = run(work, change, _ -> {});
+    assertThat(Lines.ofParts(ending.files())).isEqualTo(expected);
+    return ending;
+  }
+
+  private Ending run(Work work, Change change, Consumer<String> onPhase) {
+    phases.clear();
+    List<String> options =
+        switch (work) {
+          case LEDGER -> ledger().options();
+          case NUMBERS -> List.of("--input=links", "--iterations=" + rounds);
+          case NAMES -> List.of("--input=links", "--iterations=" + rounds, "--ids=text");
+        };
+    return new SingleJobRun(
+            () -> slowed(work == Work.LEDGER ? new Ledger() : new PageRank()), options, links())
+        .run(
+            WORKERS,
+            partitions,
+            seed,
+            stage -> {
+              cluster = stage.cluster();
+              cluster.world().keepKernelsSteady();
+              stage
+                  .submission()
+                  .onRound(
+                      2,
+                      () -> {
+                        cluster.world().addObserver(new Phases(onPhase));
+                        make(change);
+                      });
+            })
+        .requireDone();
+  }
+
+  private LedgerWorkload.Size ledger() {
+    return new LedgerWorkload.Size(rounds, partitions, 3, 100);
+  }
+
+  private static Map<String, byte[]> links() {
+    Random random = new Random(1);
+    Map<String, byte[]> files = new TreeMap<>();
+    for (int file = 0; file < 8; file++) {
+      StringBuilder lines = new StringBuilder();
+      for (int source = file; source < 2000; source += 8) {
+        lines.append(source).append('\t').append(random.nextInt(2000)).append('\n');
+      }
+      files.put("/shared/links/" + file, lines.toString().getBytes(UTF_8));
+    }
+    return files;
+  }
+
+  private Job slowed(Job job) {
+    return Interception.of(
+        job,
+        (method, arguments) -> {
+          int last = arguments.length - 1;
+          if (method.equals("kernel") && arguments[last] instanceof Kernel.Body<?> body) {
+            arguments[last] = slowed(body);
+          }
+        });
+  }
+
+  private <A> Kernel.Body<A> slowed(Kernel.Body<A> body) {
+    return (partition, argument) -> {
+      IntStream.range(0, kernelWork).forEach(_ -> cluster.world().compute());
+      body.run(partition, argument);
+    };
+  }
+
+  private static List<Double> figures(Ending ending, String kind, String field) {
+    List<Double> figures = new ArrayList<>();
+    for (Event event : ending.events()) {
+      if (event.kind().equals(kind)) {
+        figures.add(Double.parseDouble(event.get(field).orElseThrow()));
+      }
+    }
+    return figures;
+  }
+
+  private static double mean(List<Double> figures) {
+    return figures.stream().mapToDouble(each -> each).average().orElseThrow();
+  }
+
+  private final class Phases implements Observer {
+    private static final Set<String> TRAFFIC =
+        Set.of(
+            "Credit",
+            "Probe",
+            "Greeting",
+            "Append",
+            "Appended",
+            "Measure",
+            "Measured",
+            "RemoteRead",
+            "RemoteReadReply");
+
+    private final Set<Long> epochs = new LinkedHashSet<>();
+    private final Consumer<String> onPhase;
+
+    Phases(Consumer<String> onPhase) {
+      this.onPhase = onPhase;
+    }
+
+    @Override
+    public void sent(Machine from, Machine to, ByteBuffer frame) {
+      if (Frames.decode(frame).message() instanceof Message.Envelope envelope
+          && envelope.body().isPresent()) {
+        epochs.add(envelope.epoch());
+        String kind = envelope.body().get().getClass().getSimpleName();
+        if (envelope.body().get() instanceof EpochMessage.Command command) {
+          kind = command.kind().name();
+          String text = new String(command.common(), StandardCharsets.ISO_8859_1);
+          ranTasks |=
+              text.contains("reading")
+                  || text.contains("building partitions")
+                  || text.contains("numbering");
+        }
+        String phase = kind + " in epoch " + epochs.size();
+        if (!TRAFFIC.contains(kind) && phases.add(phase)) {
+          onPhase.accept(phase);
+        }
+      }
+    }
+  }
+}
