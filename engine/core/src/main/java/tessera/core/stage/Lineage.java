@@ -31,6 +31,9 @@ final class Lineage {
     final BitSet tasks = new BitSet();
     final Map<Integer, Integer> pinnedTo = new HashMap<>();
 
+    /** Those whose results exist, but not their side results. */
+    final BitSet repeated = new BitSet();
+
     /** The stages that must run first. */
     final Set<Long> awaited = new HashSet<>();
 
@@ -55,11 +58,14 @@ final class Lineage {
       return false;
     }
     Missing own = missingOf(stage);
+    Arrays.stream(lost)
+        .filter(task -> holdings.of(own.stage, task).isPresent())
+        .forEach(own.repeated::set);
     int[] added = Arrays.stream(lost).filter(task -> !own.tasks.get(task)).toArray();
     Arrays.stream(added).forEach(own.tasks::set);
     for (Stage.Input input : added.length == 0 ? List.<Stage.Input>of() : stage.inputs) {
       if (want(input.stage(), readBy(added, input))) {
-        own.awaited.add(input.stage().identity());
+        own.awaited.add(missingOf(input.stage()).stage.identity());
       }
     }
     return true;
@@ -102,7 +108,7 @@ final class Lineage {
       Iterator<Stage.Offer> dealt = deal(stage, free).iterator();
       for (int task : each.tasks.stream().toArray()) {
         Integer worker = given.get(task);
-        entries.add(entry(parts.size(), stage, task, each.pinnedTo.containsKey(task)));
+        entries.add(entry(parts.size(), each, task));
         offers.add(worker == null ? dealt.next() : new Stage.Offer(worker, new int[0], false));
       }
       List<Command.Source> inputs =
@@ -131,9 +137,15 @@ final class Lineage {
         .toList();
   }
 
-  private Backlog.Entry entry(int part, Stage stage, int task, boolean pinned) {
+  private Backlog.Entry entry(int part, Missing wanted, int task) {
+    Stage stage = wanted.stage;
+    boolean repeated = wanted.repeated.get(task);
+    // A repeat ends with its epoch, or the next would take the old result for a sign of its
+    // success.
+    boolean pinned = repeated || wanted.pinnedTo.containsKey(task);
     long cost = Math.max(1, stage.costs.applyAsLong(task));
-    Optional<Holding> original = holdings.of(stage, task).filter(_ -> stage.canBeCopied);
+    Optional<Holding> original =
+        holdings.of(stage, task).filter(_ -> stage.canBeCopied && !repeated);
     if (original.isPresent()) {
       return new Backlog.Entry(
           part, task, cost, new byte[0], List.of(), true, false, original.get().worker());
@@ -181,7 +193,8 @@ final class Lineage {
   }
 
   private Missing missingOf(Stage stage) {
-    return missing.computeIfAbsent(stage.identity(), _ -> new Missing(stage));
+    Stage running = stage.sideOf.orElse(stage);
+    return missing.computeIfAbsent(running.identity(), _ -> new Missing(running));
   }
 
   private static IntStream readBy(int[] tasks, Stage.Input input) {

@@ -128,6 +128,11 @@ public final class Result {
       return new Result(blocks, nanos);
     }
 
+    Result finishBeside(Writer main) {
+      digest = main.digest;
+      return finish(new byte[0], 0);
+    }
+
     static Result copy(List<Block> blocks) {
       return new Result(blocks, 0);
     }

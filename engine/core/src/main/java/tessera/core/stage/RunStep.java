@@ -140,13 +140,17 @@ final class RunStep implements Step {
     private final TaskThread thread;
     private final LiveTasks.Live live;
     private final List<CompletableFuture<byte[]>> unanswered = new ArrayList<>();
+    private final long side;
     private @Nullable LocalFile temporary;
+    private @Nullable LocalFile sideFile;
+    private Result.@Nullable Writer sideOutput;
 
     Running(Backlog.Run run, TaskThread thread) {
       this.run = run;
       this.thread = thread;
       entry = run.entry;
       part = parts.get(entry.part());
+      side = Stage.identityOfSide(part.stage());
       live = new LiveTasks.Live(part.stage(), entry);
     }
 
@@ -176,6 +180,9 @@ final class RunStep implements Step {
       }
       Result result = results.get(part.stage(), entry.task());
       made.add(Holding.of(part.stage(), entry.task(), worker, result));
+      results
+          .find(side, entry.task())
+          .ifPresent(own -> made.add(Holding.of(side, entry.task(), worker, own)));
     }
 
     /** A pinned task may leave more than its result, and the next epoch may want it elsewhere. */
@@ -190,6 +197,7 @@ final class RunStep implements Step {
         results.put(part.stage(), entry.task(), result);
       } finally {
         results.giveBack(part.stage(), file);
+        Optional.ofNullable(sideFile).ifPresent(taken -> results.giveBack(side, taken));
         Optional.ofNullable(temporary).ifPresent(LocalFile::close);
       }
     }
@@ -198,6 +206,9 @@ final class RunStep implements Step {
       long startNanos = nowNanos();
       Result.Writer output = new Result.Writer(entry.task(), file, results::hasFile);
       byte[] summary = works.get(entry.part()).run(new View(output));
+      if (sideOutput != null) {
+        results.put(side, entry.task(), sideOutput.finishBeside(output));
+      }
       return output.finish(summary, nowNanos() - startNanos);
     }
 
@@ -286,6 +297,15 @@ final class RunStep implements Step {
       @Override
       public Result.Writer output() {
         return output;
+      }
+
+      @Override
+      public Result.Writer sideOutput() {
+        if (sideOutput == null) {
+          sideFile = results.takeFile(side, machine.heapBytes());
+          sideOutput = new Result.Writer(entry.task(), sideFile, results::hasFile);
+        }
+        return sideOutput;
       }
 
       @Override

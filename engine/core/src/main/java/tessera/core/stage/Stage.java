@@ -53,6 +53,9 @@ public final class Stage {
   Optional<IntToLongFunction> digests = Optional.empty();
   boolean canBeCopied = true;
 
+  /** The stage whose tasks make these results beside their own. */
+  Optional<Stage> sideOf = Optional.empty();
+
   private Stage(String kind, byte[] command, int tasks, long identity) {
     this.kind = kind;
     this.command = command;
@@ -83,6 +86,22 @@ public final class Stage {
 
   public int tasks() {
     return tasks;
+  }
+
+  /**
+   * What this stage's tasks write to their {@link Task#sideOutput}, which can be read and dropped
+   * apart from their results. If it is needed again, its whole task is repeated.
+   */
+  public Stage side() {
+    return with(
+        copy -> {
+          copy.identity = identityOfSide(identity);
+          copy.sideOf = Optional.of(this);
+        });
+  }
+
+  static long identityOfSide(long stage) {
+    return hash(stage, "side");
   }
 
   /** Adds to the identity a hash of something else that the results depend on. */
@@ -173,6 +192,7 @@ public final class Stage {
     copy.digests = digests;
     copy.canBeCopied = canBeCopied;
     copy.digested = digested;
+    copy.sideOf = sideOf;
     change.accept(copy);
     return copy;
   }

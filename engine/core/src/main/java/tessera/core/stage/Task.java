@@ -20,6 +20,9 @@ public interface Task {
 
   Result.Writer output();
 
+  /** See {@link Stage#side}. Either all of a stage's tasks call it, or none. */
+  Result.Writer sideOutput();
+
   /** As the other {@code read}, for all keys. */
   default List<Block> read(int input, int section) {
     return read(input, section, 0, -1);

@@ -108,6 +108,25 @@ class StagesTest {
   }
 
   @Test
+  void droppedSideResultsAreMadeAgainOnlyWhenTheyAreRead() {
+    List<StageRunner> workers = workers(2);
+    beforeMap = (_, task) -> task.sideOutput().add(0, bytes(task.index()), 0, Long.BYTES);
+    Stage both =
+        Stage.of("sum", new byte[0], 1).reading(MAP.side(), _ -> new int[] {3, 20}).reading(MAP);
+    Stages first = epoch(workers);
+    assertThat(number(first.summaries(both).getFirst())).isEqualTo(23);
+    assertThat(ran).hasSize(MAPS + 1);
+    int files = disk.open.get();
+    first.drop(MAP.side());
+    assertThat(disk.open).hasValueLessThan(files);
+
+    assertThat(sums(epoch(workers))).isEqualTo(SUMS);
+    assertThat(ran).hasSize(BUCKETS);
+    assertThat(number(epoch(workers).summaries(both.identifiedBy(1)).getFirst())).isEqualTo(23);
+    assertThat(ran).containsExactlyInAnyOrder("map 3", "map 20", "sum 0");
+  }
+
+  @Test
   void independentStagesRunInOneStep() {
     ThreadedWorkers steps = inTurn(workers(3));
     new Stages(steps).require(MAP, MAP.identifiedBy(1));

@@ -1,19 +1,21 @@
 package tessera.graph.names;
 
+import tessera.core.stage.Result;
 import tessera.core.stage.Stage;
 import tessera.core.stage.Task;
 import tessera.formats.edges.TextEdges;
 import tessera.graph.rows.RowBlocks;
 
 /**
- * Turns what one task reads into {@link Runs}, a {@link Chunk} at a time. A run's uses are its
- * rows, as {@link RowBlocks} whose tag is their precedence.
+ * Turns what one task reads into {@link Runs}, a {@link Chunk} at a time. A run's rows go to the
+ * side output, in the section of its uses, as {@link RowBlocks} whose tag is their precedence.
  *
  * <p>A chunk ends with the very edge that fills it, so another worker cuts the same runs.
  */
 final class ChunkWriter {
   private final Chunk chunk;
   private final Task task;
+  private final Result.Writer rowOutput;
   private final int chunkBytes;
   private final long seed;
   private final Runs.Writer runs;
@@ -23,6 +25,7 @@ final class ChunkWriter {
   ChunkWriter(Chunk chunk, Task task, RunSizes sizes, boolean numbered) {
     this.chunk = chunk;
     this.task = task;
+    rowOutput = task.sideOutput();
     chunkBytes = sizes.chunkBytes();
     runs = new Runs.Writer(task.output(), task.index(), sizes, numbered);
     // The argument has the files' times, which whoever wrote the names could not foresee.
@@ -68,7 +71,7 @@ final class ChunkWriter {
       chunk.writeRows(
           rows -> {
             int length = coding.encode(rows, false) + RowBlocks.PADDING;
-            task.output().add(section, 0, 0, precedence, coding.encoded(), 0, length);
+            rowOutput.add(section, 0, 0, precedence, coding.encoded(), 0, length);
           });
       chunk.clear(seed);
     }

@@ -160,7 +160,7 @@ final class Groups {
 
     /** Each task takes the pages of a bucket. */
     private Stage grouped(List<RowStage> rows) throws IOException {
-      Stage parts = numbering.forEachRun(MATCH);
+      Stage parts = numbering.forEachRun(MATCH, runs -> runs);
       stages.use(parts);
       groupOfPage.distribute(stages, parts, PARTS, new long[0], pageIds.keys());
       Stage merged = RowStage.merged(rows, Arrays.stream(pageIds.firstIds()).distinct().toArray());

@@ -96,6 +96,7 @@ final class NamedRows {
 
     @Override
     public Scanned scan(Stages stages) throws IOException {
+      translateOnce(stages);
       Map<String, Long> counts = Map.of("bad_records", names.recorded.badRecords());
       if (saved.blocks().isEmpty()) {
         return new Scanned(
@@ -111,13 +112,30 @@ final class NamedRows {
           saved.blocks().isEmpty() ? List.of() : renumbered(stages).again(stages, recorded));
     }
 
+    /**
+     * A run's rows are translated where they are, unless the task is stolen. So a death takes both
+     * forms or neither, and the first is not worth its room.
+     */
+    private void translateOnce(Stages stages) throws IOException {
+      Stage rows = translated().stage();
+      stages.decide(
+          "numbered rows",
+          rows.identity(),
+          Boolean.class,
+          () -> {
+            stages.require(rows);
+            stages.drop(names.stage().side());
+            return true;
+          });
+    }
+
     private List<RowStage> withTranslated(List<RowStage> others) throws IOException {
       return Stream.concat(Stream.of(translated()), others.stream()).toList();
     }
 
     /** A run's sites lie all over the order of the ids, so any run may feed any partition. */
     private RowStage translated() throws IOException {
-      return new RowStage(names.numbering.forEachRun(translate), List.of());
+      return new RowStage(names.numbering.forEachRun(translate, Stage::side), List.of());
     }
 
     private FileRows renumbered(Stages stages) throws IOException {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import tessera.core.stage.Stage;
 import tessera.core.stage.Stages;
 import tessera.graph.names.MergeBuckets.Run;
@@ -79,12 +80,16 @@ final class Numbering {
     return withoutInput().withArguments(this::argumentOf).reading(source.stage());
   }
 
-  /** A stage with a task for each run, whose inputs are the run's own result and the buckets. */
-  Stage forEachRun(String kind) throws IOException {
+  /**
+   * A stage with a task for each run, whose inputs are the run's uses and the buckets.
+   *
+   * @param withUses gives the stage that has the uses, from that of the runs
+   */
+  Stage forEachRun(String kind, UnaryOperator<Stage> withUses) throws IOException {
     return Stage.of(kind, Wire.encode(long[].class, firstIds()), cut.runs.size())
         .withArguments(run -> Wire.encode(Run.class, cut.runs.get(run)))
         .withCosts(run -> cut.runs.get(run).keys())
-        .reading(source.stage(), run -> new int[] {cut.runs.get(run).task()})
+        .reading(withUses.apply(source.stage()), run -> new int[] {cut.runs.get(run).task()})
         .reading(buckets());
   }
 

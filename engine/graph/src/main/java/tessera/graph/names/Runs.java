@@ -17,7 +17,7 @@ import tessera.protocol.Wire;
  * <pre>
  * section INDEXES    a {@link KeyIndex} for each run
  * section keysOf     its {@link Packer} blocks of {@link FrontCoder} entries, each from a whole key on
- * section usesOf     what refers to its keys by their positions, such as rows
+ * section usesOf     what refers to its keys by their positions
  * </pre>
  */
 final class Runs {
