@@ -102,7 +102,7 @@ public final class Inbound {
                   start,
                   message.remaining());
       if (held > vertices / VERTICES_PER_DEFERRED_TOTAL) {
-        finish(partition.partition());
+        mergeDeferred(partition.partition());
       }
       return;
     }
@@ -112,8 +112,7 @@ public final class Inbound {
     giveBack(buffers);
   }
 
-  /** Merges what has been deferred for a partition, and turns changes into totals. */
-  public void finish(int partition) {
+  private void mergeDeferred(int partition) {
     DeferredTotals totals = deferred.get(partition);
     if (totals != null && !totals.isEmpty()) {
       DensePartition dense = table.dense(partition);
@@ -122,6 +121,13 @@ public final class Inbound {
         totals.mergeInto(dense.pendingForAll(), vertices, merger);
       }
     }
+  }
+
+  /**
+   * Once all has arrived at a partition: merges what was deferred, and turns changes into totals.
+   */
+  public void finish(int partition) {
+    mergeDeferred(partition);
     if (takeContent(partition) == Content.CHANGES && addsChanges) {
       DensePartition dense = table.dense(partition);
       synchronized (dense) {

@@ -62,6 +62,7 @@ final class Probe {
   private final LongTable sums;
   private final DoubleTable exact;
   private final DoubleTable least;
+  private final DoubleTable changing;
   private long sentUnits;
 
   Probe(ListedEdges source, GraphInput input) {
@@ -84,6 +85,7 @@ final class Probe {
     sums = new LongTable(0, "sums", keys, Merge.sum(), Lifetime.ROUND);
     exact = new DoubleTable(1, "exact", keys, Merge.exactSum(BOUND), Lifetime.ROUND);
     least = new DoubleTable(2, "least", keys, Merge.min(), Lifetime.ROUND);
+    changing = new DoubleTable(3, "changing", keys, Merge.exactSum(BOUND), Lifetime.ROUND);
   }
 
   long vertices() {
@@ -92,7 +94,8 @@ final class Probe {
 
   /**
    * In the second round some partitions send nothing, and the values of the first must not stay.
-   * The third leaves out the sinks. Returns the bytes that each sent between workers.
+   * The third leaves out the sinks. Returns the bytes that each sent between workers. Three more
+   * then send a series of changes, as if between machines.
    */
   List<Long> check(FakeSteps steps) {
     Placement placement = steps.placement();
@@ -100,11 +103,12 @@ final class Probe {
     List<KernelInput.Views> views = new ArrayList<>();
     for (int worker = 0; worker < placement.workers(); worker++) {
       GraphTable graph = steps.workers.get(worker);
-      tables.add(new OwnedTables(List.of(sums, exact, least), placement, worker, _ -> graph));
-      views.add(graph.attach(tables.getLast(), placement, worker));
+      tables.add(
+          new OwnedTables(List.of(sums, exact, least, changing), placement, worker, _ -> graph));
+      views.add(graph.attach(tables.getLast(), onSeparateHosts(placement), worker));
     }
     List<Long> bytes = new ArrayList<>();
-    for (int round = 1; round <= 3; round++) {
+    for (int round = 1; round <= 6; round++) {
       long before = steps.remoteBytes;
       sentUnits = 0;
       int number = round;
@@ -115,6 +119,10 @@ final class Probe {
       for (int partition = 0; partition < placement.partitions(); partition++) {
         int owner = placement.ownerOf(partition);
         seen += check(steps.workers.get(owner), partition, tables.get(owner), received);
+        if (round > 3) {
+          assertThat(tables.get(owner).numbers(changing).dense(partition).frozen())
+              .isEqualTo(tables.get(owner).numbers(exact).dense(partition).frozen());
+        }
       }
       assertThat(seen).isEqualTo(vertices());
       if (input.use() != GraphInput.Use.FOLLOW && !input.weighted() && round != 2) {
@@ -125,9 +133,20 @@ final class Probe {
                         edge -> Math.abs((long) Math.rint(value(edge.source(), number) * SCALE)))
                     .sum());
       }
-      bytes.add(steps.remoteBytes - before);
+      if (round <= 3) {
+        bytes.add(steps.remoteBytes - before);
+      }
     }
     return bytes;
+  }
+
+  private static Placement onSeparateHosts(Placement placement) {
+    List<Placement.Machine> machines = new ArrayList<>();
+    for (Placement.Machine each : placement.machines()) {
+      machines.add(
+          new Placement.Machine("host" + machines.size(), each.threads(), each.heapBytes()));
+    }
+    return new Placement(placement.owners(), machines);
   }
 
   private int check(GraphTable graph, int partition, OwnedTables tables, Map<Long, Received> all) {
@@ -239,6 +258,10 @@ final class Probe {
             vertex -> value(vertex.id(), number),
             sent -> sentUnits += (long) (sent * SCALE));
         view.sendAlong(least, scopeOf(number), vertex -> value(vertex.id(), number), _ -> {});
+        if (number > 3) {
+          view.sendChanges(
+              changing, scopeOf(number), vertex -> value(vertex.id(), number), _ -> {});
+        }
       }
     }
 
