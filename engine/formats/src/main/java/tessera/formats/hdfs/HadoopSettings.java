@@ -18,6 +18,8 @@ import org.apache.hadoop.security.UserGroupInformation;
 
 /** Hadoop's settings: the site's own files, from where Hadoop looks, over a few better defaults. */
 public final class HadoopSettings {
+  private static final int PACKET_BYTES = 256 << 10;
+
   private static final Map<String, String> DEFAULTS =
       Map.ofEntries(
           // Closing a file polls the NameNode, by default after 400 ms. Poll sooner and as long.
@@ -28,10 +30,9 @@ public final class HadoopSettings {
           entry("dfs.client.block.write.replace-datanode-on-failure.policy", "ALWAYS"),
           // A cluster with no DataNode to spare may finish a block with two copies.
           entry("dfs.client.block.write.replace-datanode-on-failure.min-replication", "2"),
-          // Each packet costs every DataNode an acknowledgement. As many bytes are in flight as
-          // usual.
-          entry("dfs.client-write-packet-size", "262144"),
-          entry("dfs.client.write.max-packets-in-flight", "20"),
+          // Each packet costs every DataNode an acknowledgement.
+          entry("dfs.client-write-packet-size", Integer.toString(PACKET_BYTES)),
+          entry("dfs.client.write.max-packets-in-flight", Integer.toString(packetsInFlight())),
           // Packets are reused, or all output would pass through the heap as garbage. A stream that
           // is given up never returns its packets, so their number must not be limited.
           entry("dfs.client.write.byte-array-manager.enabled", "true"),
@@ -113,6 +114,12 @@ public final class HadoopSettings {
                   WITHOUT_OBSERVERS.getOrDefault(provider.strip(), provider));
               settings.set("dfs.client.failover.observer.auto-msync-period." + service, "0ms");
             });
+  }
+
+  /** Room for a row group of Parquet, so that the next is encoded while that one travels. */
+  private static int packetsInFlight() {
+    Runtime jvm = Runtime.getRuntime();
+    return Math.clamp(jvm.maxMemory() / 32 / jvm.availableProcessors() / PACKET_BYTES, 20, 68);
   }
 
   /** Whether the site says how many copies a file has, and does not leave that to Hadoop. */
