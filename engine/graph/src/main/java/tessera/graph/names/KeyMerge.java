@@ -76,12 +76,7 @@ final class KeyMerge {
   /** Moves to the next key, unless there is none. A key comes once for each run that has it. */
   boolean next() throws IOException {
     if (begun) {
-      int run = run();
-      long best = advance(run);
-      for (int node = (runs.length + run) >>> 1; node > 0; node >>>= 1) {
-        best = play(node, best);
-      }
-      winner = best;
+      winner = replay(advance(run()));
     }
     begun = true;
     int run = run();
@@ -145,6 +140,10 @@ final class KeyMerge {
     if (at < cursors[STRIDE * run + BLOCK_END]) {
       return entry(run, readEntry(run, at));
     }
+    return advanceToNextBlock(run);
+  }
+
+  private long advanceToNextBlock(int run) throws IOException {
     ByteBuffer block = runs[run].next();
     if (!block.hasRemaining()) {
       return exhausted(run);
@@ -168,6 +167,15 @@ final class KeyMerge {
     cursors[STRIDE * run + BASE] = at - shared;
     cursors[STRIDE * run + ENTRY_END] = at + rest;
     return shared;
+  }
+
+  /** Plays a run's new key up to the root, and returns the winner. */
+  private long replay(long entry) {
+    long best = entry;
+    for (int node = (runs.length + (int) entry) >>> 1; node > 0; node >>>= 1) {
+      best = play(node, best);
+    }
+    return best;
   }
 
   /** Leaves the greater of two keys at the node, and returns the lesser. */

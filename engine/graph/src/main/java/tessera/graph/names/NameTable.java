@@ -291,16 +291,21 @@ final class NameTable {
             text, Math.max(needed + needed / 8, (int) Math.min(4L * needed, expectedBytes)));
   }
 
+  /** In few steps too, since each hashes all names again. */
   private void growSlots() {
-    slots = new int[2 * slots.length];
+    int likelyEnough = Integer.highestOneBit(expectedBytes / OVERHEAD_BYTES);
+    slots = new int[Math.clamp(likelyEnough, 2 * slots.length, 8 * slots.length)];
     for (int start = firstStart(), end; start < next; start = nextStart(end)) {
       end = start + lengthAt(text, start);
-      long hash = hash(text, start, end);
-      int at = homeOf(hash, slots);
-      while (slots[at] != 0) {
-        at = (at + 1) & (slots.length - 1);
-      }
-      slots[at] = tagOf(hash) | start / ALIGNMENT;
+      place(start, hash(text, start, end));
     }
+  }
+
+  private void place(int start, long hash) {
+    int at = homeOf(hash, slots);
+    while (slots[at] != 0) {
+      at = (at + 1) & (slots.length - 1);
+    }
+    slots[at] = tagOf(hash) | start / ALIGNMENT;
   }
 }

@@ -23,7 +23,7 @@ record RunSizes(int chunkBytes, int threads, boolean oneMachine) {
   private static final int USUAL_CHUNK_BYTES = 128 << 20;
 
   private static final int MAX_CHUNK_BYTES = 512 << 20;
-  private static final int CHUNK_BYTES_PER_THREAD = 2 << 20;
+  private static final int CHUNK_BYTES_PER_THREAD = 4 << 20;
 
   /** About how many runs each thread writes in a large load. A merge holds a block of each. */
   private static final int RUNS_PER_THREAD = 64;
