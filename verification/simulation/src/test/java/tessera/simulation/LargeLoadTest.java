@@ -1,5 +1,6 @@
 package tessera.simulation;
 
+import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.testkit.world.EventQueue.MILLISECOND;
 import static tessera.testkit.world.EventQueue.SECOND;
@@ -9,7 +10,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import tessera.jobs.pagerank.PageRank;
 import tessera.protocol.Frames;
 import tessera.protocol.Message;
@@ -33,23 +35,39 @@ class LargeLoadTest {
   private long messages;
   private long bytes;
 
-  @Test
-  void leaderRunsFewStepsAndItsTrafficGrowsOnlyWithTheTasks() {
+  /** How the pages lie in the files, and how they are spelt. */
+  enum Input {
+    SORTED, UNSORTED, NAMED;
+
+    int pageAt(int file, int line) {
+      return this == SORTED ? LINES_EACH * file + line : (int) ((LINES_EACH * file + line) * 2_654_435_761L % (LINES_EACH * FILES));
+    }
+
+    String spell(int page) {
+      return this == NAMED ? "https://site%d.example/%d".formatted(page / 50, page) : "" + page;
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void leaderRunsFewStepsAndItsTrafficGrowsOnlyWithTheTasks(Input input) {
+    assumeThat(input.name()).matches(System.getProperty("inputs", ".*"));
     Map<String, byte[]> files = new TreeMap<>();
     for (int file = 0; file < FILES; file++) {
       StringBuilder lines = new StringBuilder();
-      for (int page = LINES_EACH * file; page < LINES_EACH * (file + 1); page++) {
-        lines.append(page).append(' ').append((page + 7) % (LINES_EACH * FILES)).append('\n');
+      for (int line = 0; line < LINES_EACH; line++) {
+ int page = input.pageAt(file, line);
+ lines.append(input.spell(page)).append(' ').append(input.spell((page + 7) % (LINES_EACH * FILES))).append('\n');
       }
       files.put(
           "/shared/links/%06d".formatted(file), lines.toString().getBytes(StandardCharsets.UTF_8));
     }
     SingleJobRun.Ending ending =
-        new SingleJobRun(PageRank::new, List.of("--input=/shared/links", "--iterations=1"), files)
+        new SingleJobRun(PageRank::new, List.of("--input=/shared/links", "--iterations=1", input == Input.NAMED ? "--ids=text" : "--ids=numeric"), files)
             .run(WORKERS, 0, 1, stage -> watch(stage.cluster()))
             .requireDone();
 
-    System.out.printf("%d steps; %d messages of %d bytes at the leader%n", steps, messages, bytes);
+    System.out.printf("%s: %d steps; %d messages of %d bytes at the leader%n", input, steps, messages, bytes);
     assertThat(ending.events()).anyMatch(event -> event.kind().equals("fault"));
     assertThat(ending.events())
         .filteredOn(event -> event.kind().equals("loaded"))
