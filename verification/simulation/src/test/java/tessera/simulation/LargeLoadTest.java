@@ -1,7 +1,7 @@
 package tessera.simulation;
 
-import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 import static tessera.testkit.world.EventQueue.MILLISECOND;
 import static tessera.testkit.world.EventQueue.SECOND;
 
@@ -37,10 +37,14 @@ class LargeLoadTest {
 
   /** How the pages lie in the files, and how they are spelt. */
   enum Input {
-    SORTED, UNSORTED, NAMED;
+    SORTED,
+    UNSORTED,
+    NAMED;
 
     int pageAt(int file, int line) {
-      return this == SORTED ? LINES_EACH * file + line : (int) ((LINES_EACH * file + line) * 2_654_435_761L % (LINES_EACH * FILES));
+      return this == SORTED
+          ? LINES_EACH * file + line
+          : (int) ((LINES_EACH * file + line) * 2_654_435_761L % (LINES_EACH * FILES));
     }
 
     String spell(int page) {
@@ -56,18 +60,29 @@ class LargeLoadTest {
     for (int file = 0; file < FILES; file++) {
       StringBuilder lines = new StringBuilder();
       for (int line = 0; line < LINES_EACH; line++) {
- int page = input.pageAt(file, line);
- lines.append(input.spell(page)).append(' ').append(input.spell((page + 7) % (LINES_EACH * FILES))).append('\n');
+        int page = input.pageAt(file, line);
+        lines
+            .append(input.spell(page))
+            .append(' ')
+            .append(input.spell((page + 7) % (LINES_EACH * FILES)))
+            .append('\n');
       }
       files.put(
           "/shared/links/%06d".formatted(file), lines.toString().getBytes(StandardCharsets.UTF_8));
     }
     SingleJobRun.Ending ending =
-        new SingleJobRun(PageRank::new, List.of("--input=/shared/links", "--iterations=1", input == Input.NAMED ? "--ids=text" : "--ids=numeric"), files)
+        new SingleJobRun(
+                PageRank::new,
+                List.of(
+                    "--input=/shared/links",
+                    "--iterations=1",
+                    input == Input.NAMED ? "--ids=text" : "--ids=numbers"),
+                files)
             .run(WORKERS, 0, 1, stage -> watch(stage.cluster()))
             .requireDone();
 
-    System.out.printf("%s: %d steps; %d messages of %d bytes at the leader%n", input, steps, messages, bytes);
+    System.out.printf(
+        "%s: %d steps; %d messages of %d bytes at the leader%n", input, steps, messages, bytes);
     assertThat(ending.events()).anyMatch(event -> event.kind().equals("fault"));
     assertThat(ending.events())
         .filteredOn(event -> event.kind().equals("loaded"))

@@ -135,6 +135,31 @@ public final class LocalFile implements AutoCloseable {
     pooledBlocks.clear();
   }
 
+  /**
+   * Readies the first blocks of a list that lie one after another on a disk, so that they take one
+   * read of it between them. Returns how many it has dealt with, which is at least one.
+   */
+  public static int readAhead(List<Block<byte[]>> blocks) {
+    Block<byte[]> first = blocks.getFirst();
+    LocalFile file = first.file();
+    int count = 1;
+    int bytes = first.length;
+    while (first.isOnDisk()
+        && count < blocks.size()
+        && blocks.get(count).file().equals(file)
+        && blocks.get(count).position == first.position + bytes) {
+      bytes += blocks.get(count++).length;
+    }
+    try {
+      if (count > 1) {
+        file.openFile().readAhead(first.position, bytes);
+      }
+    } catch (IOException e) {
+      throw file.owner.failed("read", e);
+    }
+    return count;
+  }
+
   /** See {@link LocalDisk.File#yieldCache}. */
   public void yieldCache() {
     Optional.ofNullable(file).ifPresent(LocalDisk.File::yieldCache);

@@ -65,6 +65,16 @@ public final class WatchedDisk implements LocalDisk {
       }
 
       @Override
+      public void readAhead(long position, int length) throws IOException {
+        open.incrementAndGet();
+        try {
+          file.readAhead(position, length);
+        } finally {
+          returned();
+        }
+      }
+
+      @Override
       public void yieldCache() {
         file.yieldCache();
       }

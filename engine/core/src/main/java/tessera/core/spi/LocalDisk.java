@@ -31,5 +31,8 @@ public interface LocalDisk {
      * Says that what it holds will seldom be read, so other files may have its share of the cache.
      */
     default void yieldCache() {}
+
+    /** Says that these bytes are about to be read in small pieces, in their order. */
+    default void readAhead(long position, int length) throws IOException {}
   }
 }

@@ -1,6 +1,7 @@
 package tessera.core.stage;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -127,10 +128,19 @@ final class RunStep implements Step {
 
   private void runAll(Function<TaskThread, Optional<Backlog.Run>> source, TaskThread thread)
       throws IOException {
+    CompletableFuture<?> turn = CompletableFuture.completedFuture(true);
     for (var next = source.apply(thread); next.isPresent(); next = source.apply(thread)) {
-      new Running(next.get(), thread).runUnlessCancelled();
-      backlog.ended(next.get(), thread);
+      Running task = new Running(next.get(), thread, turn);
+      if (fetchesAhead()) {
+        turn = CompletableFuture.allOf(turn, task.runUntilComputing());
+      } else {
+        task.runToEnd();
+      }
     }
+  }
+
+  private boolean fetchesAhead() {
+    return works.stream().allMatch(Work::fetchesFirst);
   }
 
   private final class Running implements TaskThread {
@@ -145,7 +155,14 @@ final class RunStep implements Step {
     private @Nullable LocalFile sideFile;
     private Result.@Nullable Writer sideOutput;
 
-    Running(Backlog.Run run, TaskThread thread) {
+    /** Completes when its thread's earlier tasks have ended. */
+    private final CompletableFuture<?> turn;
+
+    /** Completes when it has its inputs and its turn, or has ended. */
+    private final CompletableFuture<Boolean> computing = new CompletableFuture<>();
+
+    Running(Backlog.Run run, TaskThread thread, CompletableFuture<?> turn) {
+      this.turn = turn;
       this.run = run;
       this.thread = thread;
       entry = run.entry;
@@ -154,7 +171,32 @@ final class RunStep implements Step {
       live = new LiveTasks.Live(part.stage(), entry);
     }
 
-    void runUnlessCancelled() throws IOException {
+    /** Leaves the rest of the task in the background, and returns its end. */
+    CompletableFuture<?> runUntilComputing() throws IOException {
+      CompletableFuture<Boolean> ended = new CompletableFuture<>();
+      thread.inBackground(
+          () -> {
+            ended.complete(true);
+            computing.complete(true);
+          },
+          () -> {
+            try {
+              runToEnd();
+            } catch (IOException e) {
+              throw new UncheckedIOException(e.getMessage(), e);
+            }
+          });
+      thread.awaitDetached(computing);
+      thread.checkAborted();
+      return ended;
+    }
+
+    void runToEnd() throws IOException {
+      runUnlessCancelled();
+      backlog.ended(run, thread);
+    }
+
+    private void runUnlessCancelled() throws IOException {
       try {
         run();
       } catch (Aborted aborted) {
@@ -173,7 +215,7 @@ final class RunStep implements Step {
       if (!liveTasks.awaitEarlier(live, this)
           || results.find(part.stage(), entry.task()).isEmpty()) {
         if (outlivesEpoch()) {
-          liveTasks.run(live, width, thread, this::make);
+          liveTasks.run(live, fetchesAhead() ? 2 * width : width, thread, this::make);
         } else {
           make();
         }
@@ -342,6 +384,10 @@ final class RunStep implements Step {
           blocks.addAll(transfer().fetch(source.stage(), tasks, selection, temporaryFile()));
         }
         blocks.sort(Comparator.comparingInt(Block::task));
+        if (fetchesAhead() && input == part.inputs().size() - 1) {
+          thread.awaitDetached(turn);
+          computing.complete(true);
+        }
         return blocks;
       }
 

@@ -115,7 +115,12 @@ final class Transfer {
     ByteBuffer out = ByteBuffer.allocate((later.length + 2) * Integer.BYTES + bytes);
     out.putInt(later.length / 2);
     Arrays.stream(later).forEach(out::putInt);
-    for (Block block : chosen) {
+    List<LocalFile.Block<byte[]>> stored = chosen.stream().map(Block::bytes).toList();
+    for (int at = 0, ready = 0; at < chosen.size(); at++) {
+      if (at == ready) {
+        ready += LocalFile.readAhead(stored.subList(at, stored.size()));
+      }
+      Block block = chosen.get(at);
       int length = block.bytes().length();
       out.putInt(block.task()).putInt(block.section());
       out.putLong(block.first()).putLong(block.last()).putLong(block.tag()).putInt(length);

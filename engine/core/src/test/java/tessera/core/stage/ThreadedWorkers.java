@@ -1,5 +1,6 @@
 package tessera.core.stage;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -107,6 +108,22 @@ final class ThreadedWorkers implements Steps {
   }
 
   private final class OneThread implements TaskThreads, TaskThread {
+    private final List<CompletableFuture<?>> background = new ArrayList<>();
+
+    @Override
+    public void inBackground(Closeable resource, Runnable work) {
+      background.add(
+          CompletableFuture.runAsync(
+              () -> {
+                try (resource) {
+                  work.run();
+                } catch (IOException e) {
+                  throw new UncheckedIOException(e);
+                }
+              },
+              task -> new Thread(task).start()));
+    }
+
     @Override
     public int count() {
       return 1;
@@ -117,6 +134,7 @@ final class ThreadedWorkers implements Steps {
       for (int item = 0; item < items; item++) {
         work.run(this, item);
       }
+      background.forEach(CompletableFuture::join);
     }
 
     @Override

@@ -205,6 +205,27 @@ public final class UnlinkedFiles implements LocalDisk {
     }
 
     @Override
+    public void readAhead(long position, int length) throws IOException {
+      int block = (int) (position / BLOCK_BYTES);
+      synchronized (this) {
+        if (isCached(block) || partialBlocks.containsKey(block)) {
+          return;
+        }
+      }
+      returnWindow(fill(DirectWriter.takeBuffer(), position, position + length));
+    }
+
+    /** Reads directly, but not beyond the block in which the position lies. */
+    private Window fill(ByteBuffer bytes, long position, long end) throws IOException {
+      long fetched = Math.min(end, (position / BLOCK_BYTES + 1) * BLOCK_BYTES);
+      Window window = new Window(this, position & -PAGE_BYTES, bytes);
+      bytes.clear().limit((int) (Math.ceilDiv(fetched, PAGE_BYTES) * PAGE_BYTES - window.start));
+      resultOf(Objects.requireNonNull(direct).read(bytes, window.start));
+      bytes.flip();
+      return window;
+    }
+
+    @Override
     public synchronized void yieldCache() {
       cacheRoom.release(permits);
       permits = 0;
@@ -298,12 +319,8 @@ public final class UnlinkedFiles implements LocalDisk {
       if (window == null || end > window.start + window.bytes.limit()) {
         long ahead =
             window == null || into.limit() > SHORT_READ_BYTES ? 0 : 2L * window.bytes.limit();
-        long fetched = Math.min(end + ahead, Math.ceilDiv(end, BLOCK_BYTES) * BLOCK_BYTES);
         ByteBuffer bytes = window == null ? DirectWriter.takeBuffer() : window.bytes;
-        window = new Window(this, position & -PAGE_BYTES, bytes);
-        bytes.clear().limit((int) (Math.ceilDiv(fetched, PAGE_BYTES) * PAGE_BYTES - window.start));
-        resultOf(Objects.requireNonNull(direct).read(bytes, window.start));
-        bytes.flip();
+        window = fill(bytes, position, end + ahead);
       }
       int from = (int) Math.min(position - window.start, window.bytes.limit());
       into.put(window.bytes.slice(from, Math.min(into.limit(), window.bytes.limit() - from)));

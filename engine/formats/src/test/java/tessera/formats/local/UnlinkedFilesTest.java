@@ -1,5 +1,6 @@
 package tessera.formats.local;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertSame;
@@ -44,6 +45,27 @@ class UnlinkedFilesTest {
             Arrays.copyOfRange(numbers, i, 2001 * i), blocks.get(i).read(new long[0]));
       }
       assertEquals(0, directory.toFile().list().length);
+    }
+  }
+
+  @Test
+  void blocksThatWereReadAheadComeBackAsWritten() {
+    try (LocalFiles files = new LocalFiles(new UnlinkedFiles(directory, () -> 0))) {
+      byte[] all = new byte[3_500_000];
+      new Random(1).nextBytes(all);
+      LocalFile file = files.create();
+      List<LocalFile.Block<byte[]>> blocks =
+          IntStream.range(0, 500).mapToObj(i -> file.append(all, 7000 * i, 7000)).toList();
+
+      for (int from = 480; from >= 0; from -= 20) {
+        assertThat(LocalFile.readAhead(blocks.subList(from, from + 20))).isEqualTo(20);
+        for (int i = from; i < from + 20; i++) {
+          assertThat(blocks.get(i).read(new byte[0]))
+              .isEqualTo(Arrays.copyOfRange(all, 7000 * i, 7000 * (i + 1)));
+        }
+      }
+      assertThat(LocalFile.readAhead(List.of(blocks.get(0), blocks.get(1), blocks.get(3))))
+          .isEqualTo(2);
     }
   }
 

@@ -52,6 +52,9 @@ import tessera.protocol.Wire;
  * tasks leave, and gives kernels their views.
  */
 public final class GraphTable implements KernelInput, KeyRanges {
+  /** The room that rounds want, for copies of two checkpoints, beside a byte for each edge. */
+  private static final long DISK_BYTES_PER_VERTEX = 40;
+
   private final Graph handle;
   private final GraphInput input;
   private final BlockSizes sizes;
@@ -251,7 +254,15 @@ public final class GraphTable implements KernelInput, KeyRanges {
 
   private Inventory inventory(int[] owned) {
     long kept = runner.diskBytes();
-    return builder().inventory(owned, kept > 0 && kept > files.freeBytes());
+    long wanted =
+        local().partitions().stream()
+            .mapToLong(
+                each ->
+                    Math.max(DISK_BYTES_PER_VERTEX, 2 * tableBytesPerVertex)
+                            * each.vertices().count()
+                        + each.edges())
+            .sum();
+    return builder().inventory(owned, kept > 0 && Math.min(kept, wanted) > files.freeBytes());
   }
 
   /** A worker may hold edges of other files, or that were cut otherwise. */

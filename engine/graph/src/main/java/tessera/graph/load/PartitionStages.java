@@ -142,6 +142,11 @@ final class PartitionStages {
       }
 
       @Override
+      public boolean fetchesFirst() {
+        return true;
+      }
+
+      @Override
       public Optional<Block> trim(Block block, long first, long last) {
         return StoredBlock.trim(block, new Extent(first, last), weighted);
       }
