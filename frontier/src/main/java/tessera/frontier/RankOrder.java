@@ -5,12 +5,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Options;
 import tessera.api.Partition;
 import tessera.api.PublishedInput;
 import tessera.api.Row;
 import tessera.api.Tables;
+import tessera.formats.urls.NormalUrls;
 
 /**
  * With {@code --order-by TABLE}, chooses among a queue's fresh URLs by their values in the latest
@@ -120,10 +122,24 @@ final class RankOrder {
     if (table == null || candidates.isEmpty()) {
       return;
     }
+    // A table that was ranked with --normalize has only the normal spellings.
+    List<Optional<String>> normal =
+        candidates.stream()
+            .map(each -> NormalUrls.of(each.url).filter(url -> !url.equals(each.url)))
+            .toList();
+    List<String> urls =
+        Stream.concat(
+                candidates.stream().map(Candidate::url), normal.stream().flatMap(Optional::stream))
+            .toList();
     try {
-      List<Optional<Row>> rows = table.getAll(candidates.stream().map(Candidate::url).toList());
-      for (int i = 0; i < rows.size(); i++) {
-        double rank = rows.get(i).map(row -> row.getDouble(1)).orElse(Double.NEGATIVE_INFINITY);
+      List<Optional<Row>> rows = table.getAll(urls);
+      for (int i = 0, other = candidates.size(); i < candidates.size(); i++) {
+        Optional<Row> ofNormal = normal.get(i).isPresent() ? rows.get(other++) : Optional.empty();
+        double rank =
+            rows.get(i)
+                .or(() -> ofNormal)
+                .map(row -> row.getDouble(1))
+                .orElse(Double.NEGATIVE_INFINITY);
         candidates.get(i).heap.add(rank, candidates.get(i).position);
       }
     } catch (PublishedInput.Unavailable _) {

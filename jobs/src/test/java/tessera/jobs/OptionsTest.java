@@ -42,6 +42,7 @@ class OptionsTest {
     tester.file("a.jsonl", "{\"src\":1,\"dst\":2,\"flag\":0}\n{\"src\":1,\"dst\":3,\"flag\":1}\n");
     tester.file("a.mtx", "%%MatrixMarket matrix coordinate integer general\n3 3 2\n1 2 0\n1 3 1\n");
     tester.file("a.parquet", InputFormatsTest.parquet(Row.Type.INT64, 1, 2, 1, 3));
+    tester.file("moved", "3 4\n");
     JobResult saved = tester.run(Import::new, "--input=text");
     saved.fileNames().forEach(name -> tester.file("saved/" + name, saved.file(name)));
   }
@@ -58,6 +59,10 @@ class OptionsTest {
       case COMMENT -> "--comment=%";
       case ROWS -> "--rows";
       case SKIP_IF -> "--skip-if=2";
+      case WHERE -> "--where=\"1\"=2";
+      case LATEST_BY -> "--latest-by=1";
+      case NORMALIZE -> "--normalize";
+      case REDIRECTS -> "--redirects=moved";
     };
   }
 
@@ -72,7 +77,10 @@ class OptionsTest {
     "SEPARATOR,   . . R R R R R",
     "COMMENT,     . . R R R R R",
     "ROWS,        . R R R R R R",
-    "SKIP_IF,     . . . R . R R"
+    "SKIP_IF,     . . . R . R R",
+    "WHERE,       . . . R . R R",
+    "LATEST_BY,   . . . R . R R",
+    "REDIRECTS,   . . . R . R R"
   })
   void anOptionIsRefusedWhereItCannotApply(FormatOption option, String refused) {
     String found =

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
+import tessera.api.BadInputException;
 import tessera.api.Controller;
 import tessera.api.Derived;
 import tessera.api.DoubleTable;
@@ -41,6 +42,10 @@ public record Graph(int index, String name, GraphInput input, Reservation reserv
   /** The same, for a job that keeps more for the graph than tables of numbers. */
   public static Graph declare(
       Tables tables, String name, GraphInput input, Reservation reservation) {
+    if (input.edgeOptions().links().shaping().reweighs() && !input.weighted()) {
+      throw new BadInputException(
+          "--internal-weight: this job uses no weights, so it takes only 0, which leaves those links out");
+    }
     return tables.input(index -> new Graph(index, name, input, reservation));
   }
 
@@ -73,6 +78,7 @@ public record Graph(int index, String name, GraphInput input, Reservation reserv
   public List<String> locations() {
     List<String> all = new ArrayList<>(input.files().locations());
     input.vertices().ifPresent(all::add);
+    input.edgeOptions().links().reading().redirects().ifPresent(all::add);
     all.addAll(input.changes().locations());
     return List.copyOf(all);
   }

@@ -15,6 +15,7 @@ import tessera.api.Output;
 import tessera.core.spi.InputRules;
 import tessera.formats.edges.EdgeOptions;
 import tessera.formats.edges.Grouping;
+import tessera.formats.edges.LinkRules;
 
 /**
  * Where edges come from and how they will be used.
@@ -70,10 +71,17 @@ public record GraphInput(
     /** Any strings of up to 16 KiB, such as URLs. Kernels see numbers; see {@link VertexIds}. */
     TEXT;
 
-    /** Reads {@code --ids}. With {@code --by}, ids are text unless it says otherwise. */
+    /**
+     * Reads {@code --ids}. With an option that needs URLs, ids are text unless it says otherwise.
+     */
     public static Ids from(Options options) {
       options.describe("--ids", "64-bit numbers by default, or any strings, such as URLs.");
-      String usual = options.optionalText("--by").isPresent() ? "text" : "numbers";
+      String usual =
+          options.optionalText("--by").isPresent()
+                  || options.flag("--normalize")
+                  || options.number("--internal-weight", 0, 1000, 1) != 1
+              ? "text"
+              : "numbers";
       return options.choice("--ids", "numbers", "text").orElse(usual).equals("text")
           ? TEXT
           : NUMBERS;
@@ -151,6 +159,7 @@ public record GraphInput(
             Ids.from(options),
             EdgeOptions.NONE
                 .withRows(options.flag("--rows"))
+                .withLinks(LinkRules.from(options))
                 .withNumericIds(options.optionalText("--ids").equals(Optional.of("numbers"))),
             Changes.from(options));
     options.describe(
@@ -164,8 +173,61 @@ public record GraphInput(
     if (skipIf.isPresent()) {
       input = input.filter(List.of(skipIf.get()), link -> link.isNull(2) || !link.getBoolean(2));
     }
-    options.describe("--by", "Replaces each URL by its host, and leaves out edges within a host.");
-    return options.choice("--by", "host").isPresent() ? input.byHost() : input;
+    GraphInput pages = input;
+    options.describe(
+        "--by", "Replaces each URL by its host or domain, and drops edges within one.");
+    return options
+        .choice("--by", "host", "domain")
+        .map(by -> by.equals("host") ? pages.byHost() : pages.byDomain())
+        .orElse(pages);
+  }
+
+  /** The graph of registered domains, by the public suffix list. */
+  public GraphInput byDomain() {
+    return with(undirected, weighted, use, edgeOptions.withGrouping(new Grouping.ByDomain()));
+  }
+
+  /**
+   * For a job that divides a vertex's value among its edges, and reads no weights. The edges have
+   * {@linkplain #withRelativeWeights relative weights} only if {@code --internal-weight} gives them
+   * some.
+   */
+  public GraphInput withEvenWeights() {
+    LinkRules.Shaping shaping = edgeOptions.links().shaping();
+    return shaping.reweighs()
+        ? with(
+            undirected,
+            true,
+            use,
+            edgeOptions.withRelativeWeights().withShaping(shaping.withUnitWeights()))
+        : this;
+  }
+
+  /** For the engine: how to read the table of redirects. */
+  public Optional<FileInput> redirectFiles() {
+    return edgeOptions
+        .links()
+        .reading()
+        .redirects()
+        .map(
+            table ->
+                new FileInput(
+                    List.of(table),
+                    List.of(),
+                    FileInput.Header.DETECTED,
+                    false,
+                    files.backslashEscapes(),
+                    files.maxBadRecords()));
+  }
+
+  /** For the engine: without the rules for records, as for the rows of a saved graph. */
+  public GraphInput alreadyRead() {
+    return with(
+        undirected,
+        weighted,
+        use,
+        edgeOptions.withLinks(
+            new LinkRules(LinkRules.Reading.NONE, edgeOptions.links().shaping())));
   }
 
   /**

@@ -36,7 +36,9 @@ public final class PageRank implements Job {
     boolean weighted = options.flag("--weighted");
     GraphInput input =
         GraphInput.from(options, GraphInput.Use.SEND_ALONG).writtenTo(tables.output());
-    Graph links = Graph.declare(tables, "links", weighted ? input.withRelativeWeights() : input);
+    Graph links =
+        Graph.declare(
+            tables, "links", weighted ? input.withRelativeWeights() : input.withEvenWeights());
     DoubleTable received =
         tables.doubles("received", links.vertices(), Merge.exactSum(1), Lifetime.ROUND);
     DoubleAggregate passedOn = tables.doubleAggregate("passed-on", Merge.exactSum(1));
@@ -98,7 +100,8 @@ public final class PageRank implements Job {
           earlier.flatMap(each -> each.load(controller)).orElse(new Ranks(1.0 / pages, 0));
       controller.expectRounds(stop.expectedRounds());
       // Along weighted links values travel whole, so rounding them would gain nothing.
-      Rounding rounding = stop.rounding(!weighted, damping, links.edgeCount(controller));
+      Rounding rounding =
+          stop.rounding(!links.input().weighted(), damping, links.edgeCount(controller));
       Ranks before = new Ranks(0, 0);
       for (long done = 0; !stop.isMet(controller, done, rounding); done++) {
         double step = rounding.nextStep();

@@ -78,6 +78,9 @@ public final class ScanStage {
             .withArguments(this::argumentOf)
             .withCosts(task -> bytesOf(splitsOf(task)))
             .dealtBy(this::deal);
+    for (Stage.Input input : unlisted.inputs) {
+      listed = listed.reading(input.stage());
+    }
     boolean settled =
         Arrays.stream(fingerprint.checksums())
             .noneMatch(each -> each == SplitRead.UNKNOWN_CHECKSUM);
@@ -150,6 +153,21 @@ public final class ScanStage {
 
   public Stage stage() {
     return stage;
+  }
+
+  /** The same scan with one more input, all of whose results every task may read. */
+  public ScanStage reading(Stage input) {
+    return new ScanStage(stages, unlisted.reading(input), scan, fingerprint);
+  }
+
+  /** Another kind of {@link #work} on the same splits. What it reads has no checksums. */
+  public Stage alongside(String kind, byte[] command) {
+    long[] unknown = new long[scan.splits().size()];
+    Arrays.fill(unknown, SplitRead.UNKNOWN_CHECKSUM);
+    var unread =
+        new Scan.Fingerprint(
+            fingerprint.splitBytes(), fingerprint.files(), unknown, fingerprint.taskBytes());
+    return new ScanStage(stages, Stage.of(kind, command, 0), scan, unread).stage;
   }
 
   /** A task's splits, by their positions in the {@link #scan}. */

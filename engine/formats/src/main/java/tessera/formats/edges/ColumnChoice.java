@@ -120,7 +120,12 @@ record ColumnChoice(
 
   /** The position of a column that a filter reads. */
   int filtered(String column) {
-    return schema.resolve("--skip-if", column);
+    LinkRules.Reading reading = options.links().reading();
+    String option =
+        reading.latestBy().equals(Optional.of(column))
+            ? "--latest-by"
+            : reading.columns().contains(column) ? "--where" : "--skip-if";
+    return schema.resolve(option, column);
   }
 
   private List<Integer> filtered() {
@@ -136,7 +141,7 @@ record ColumnChoice(
             || !requested.isEmpty()
             || !options.filterColumns().isEmpty())) {
       throw refusal(
-          "--rows reads text whose lines are a page and its targets, with spaces or tabs between them; it cannot be CSV, or have columns for --columns or --skip-if");
+          "--rows reads text whose lines are a page and its targets, with spaces or tabs between them; it cannot be CSV, or have columns for --columns, --where, --latest-by or --skip-if");
     }
     return rows;
   }
@@ -269,13 +274,23 @@ record ColumnChoice(
   private void checkType(int column, boolean isId, boolean isIdOrNumber) {
     ValueType type = schema.field(column).element();
     boolean text = type == ValueType.TEXT;
-    boolean other = type.isNumber() || text || (!isIdOrNumber && type == ValueType.BOOLEAN);
+    boolean other =
+        type.isNumber()
+            || text
+            || (!isIdOrNumber && (type == ValueType.BOOLEAN || type == ValueType.TIME));
     if (schema.format() != Schema.Format.PARQUET
         || (isId ? type.isNumber() || (text && textIds) : other)) {
       return;
     }
     String ids = textIds ? "strings or integers" : "integers";
-    String expected = isId ? ids : isIdOrNumber ? "numbers" : "booleans";
+    String expected =
+        isId
+            ? ids
+            : isIdOrNumber
+                ? "numbers"
+                : options.links().reading().columns().isEmpty()
+                    ? "booleans"
+                    : "booleans, numbers, strings or times";
     String advice = text ? "--ids text reads strings as ids" : "--columns chooses another";
     throw refusal(
         "expected %s in the column \"%s\", found %s; %s"

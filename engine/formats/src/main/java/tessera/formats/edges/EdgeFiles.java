@@ -10,10 +10,16 @@ import tessera.api.FileInput;
 import tessera.core.input.Split;
 import tessera.formats.generate.GeneratedEdges;
 import tessera.formats.generate.Recipes;
+import tessera.formats.records.FormatOption;
+import tessera.formats.records.InputKind;
 import tessera.formats.records.RecordFiles;
 
 /** Edges from the records of files, and from generated graphs. */
-public record EdgeFiles(RecordFiles records, EdgeOptions options) implements EdgeReader {
+public record EdgeFiles(RecordFiles records, EdgeOptions options, Hindsight hindsight)
+    implements EdgeReader {
+  public EdgeFiles(RecordFiles records, EdgeOptions options) {
+    this(records, options, Hindsight.NONE);
+  }
 
   @Override
   public List<Split> split(FileInput input, long targetBytes) throws IOException {
@@ -36,27 +42,39 @@ public record EdgeFiles(RecordFiles records, EdgeOptions options) implements Edg
   public ReadSummary read(Split split, Columns columns, Sink sink) throws IOException {
     if (options.grouping().isPresent()) {
       throw new BadInputException(
-          split.location() + ": --by host needs URLs, and these ids are numbers");
+          split.location()
+              + ": --by %s needs URLs, and these ids are numbers"
+                  .formatted(
+                      options.grouping().get() instanceof Grouping.ByDomain ? "domain" : "host"));
     }
     return isGenerated(split)
         ? new GeneratedEdges(split.location()).read(split, columns, sink)
-        : read(split, new EdgeRecords.NumericIds(split, columns, options, sink));
+        : read(split, new EdgeRecords.NumericIds(split, asRead(columns), options, hindsight, sink));
   }
 
   @Override
   public ReadSummary readText(Split split, Columns columns, TextSink sink) throws IOException {
     return isGenerated(split)
         ? new GeneratedEdges(split.location()).readText(split, columns, options.group(sink))
-        : read(split, new EdgeRecords.TextIds(split, columns, options, sink));
+        : read(split, new EdgeRecords.TextIds(split, asRead(columns), options, hindsight, sink));
   }
 
   private boolean isGenerated(Split split) {
     boolean recipe = Recipes.isRecipe(split.location());
-    if (recipe && !options.filters().isEmpty()) {
+    if (recipe && (!options.filters().isEmpty() || !options.filterColumns().isEmpty())) {
       throw new BadInputException(
           split.location() + ": a generated graph has no columns by which to leave links out");
     }
+    if (recipe && hindsight.redirects().isPresent()) {
+      throw FormatOption.REDIRECTS.refusal(split.location(), InputKind.GENERATED);
+    }
     return recipe;
+  }
+
+  private Columns asRead(Columns columns) {
+    return columns == Columns.WEIGHTED_LINKS && options.links().shaping().unitWeights()
+        ? Columns.LINKS
+        : columns;
   }
 
   private ReadSummary read(Split split, EdgeRecords edges) throws IOException {
@@ -70,6 +88,9 @@ public record EdgeFiles(RecordFiles records, EdgeOptions options) implements Edg
     return generated.mapToLong(split -> split.end() - split.start()).sum()
         + records.estimateRecords(
             files,
-            split -> Optional.of(new EdgeRecords.TextIds(split, Columns.LINKS, options, _ -> {})));
+            split ->
+                Optional.of(
+                    new EdgeRecords.TextIds(
+                        split, Columns.LINKS, options, Hindsight.NONE, _ -> {})));
   }
 }

@@ -30,42 +30,76 @@ public record EdgeOptions(
     List<Filter> filters,
     Optional<Grouping> grouping,
     Output.Format outputFormat,
-    boolean numericIds) {
+    boolean numericIds,
+    LinkRules links) {
   public static final EdgeOptions NONE =
       new EdgeOptions(
-          false, false, false, List.of(), Optional.empty(), Output.Format.BINARY, false);
+          false,
+          false,
+          false,
+          List.of(),
+          Optional.empty(),
+          Output.Format.BINARY,
+          false,
+          LinkRules.NONE);
 
   /** A test of an edge's fields: its source, its target and then these columns. */
   public record Filter(List<String> columns, Predicate<Fields> keeps) {}
 
   public EdgeOptions withRows(boolean inRows) {
     return new EdgeOptions(
-        inRows, relativeWeights, savesWeights, filters, grouping, outputFormat, numericIds);
+        inRows, relativeWeights, savesWeights, filters, grouping, outputFormat, numericIds, links);
   }
 
   public EdgeOptions withNumericIds(boolean stated) {
     return new EdgeOptions(
-        rows, relativeWeights, savesWeights, filters, grouping, outputFormat, stated);
+        rows, relativeWeights, savesWeights, filters, grouping, outputFormat, stated, links);
+  }
+
+  public EdgeOptions withLinks(LinkRules rules) {
+    return new EdgeOptions(
+        rows, relativeWeights, savesWeights, filters, grouping, outputFormat, numericIds, rules);
+  }
+
+  public EdgeOptions withShaping(LinkRules.Shaping shaping) {
+    return withLinks(new LinkRules(links.reading(), shaping));
+  }
+
+  /** How the table of redirects is read. */
+  public EdgeOptions ofRedirects() {
+    var spelling =
+        new LinkRules.Reading(
+            Optional.empty(), links.reading().normalize(), Optional.empty(), Optional.empty());
+    return NONE.withOutputFormat(outputFormat)
+        .withLinks(new LinkRules(spelling, LinkRules.Shaping.NONE));
   }
 
   public EdgeOptions savingWeights() {
-    return new EdgeOptions(rows, false, true, filters, grouping, outputFormat, numericIds);
+    return new EdgeOptions(rows, false, true, filters, grouping, outputFormat, numericIds, links);
   }
 
   public EdgeOptions withRelativeWeights() {
-    return new EdgeOptions(rows, true, false, filters, grouping, outputFormat, numericIds);
+    return new EdgeOptions(rows, true, false, filters, grouping, outputFormat, numericIds, links);
   }
 
   public EdgeOptions withFilter(Filter filter) {
     List<Filter> all = Stream.concat(filters.stream(), Stream.of(filter)).toList();
     return new EdgeOptions(
-        rows, relativeWeights, savesWeights, all, grouping, outputFormat, numericIds);
+        rows, relativeWeights, savesWeights, all, grouping, outputFormat, numericIds, links);
   }
 
   /** Groups what any earlier grouping gives. */
   public EdgeOptions withGrouping(Grouping group) {
     Grouping both = grouping.isPresent() ? new Grouping.Nested(grouping.get(), group) : group;
-    return with(Optional.of(both), outputFormat);
+    LinkRules.Shaping shaping = links.shaping();
+    if (shaping.internalWeight() != 1 && group instanceof Grouping.Custom) {
+      throw new BadInputException(
+          "--internal-weight does not apply to a job's own groups of pages");
+    }
+    // No link within a host is left to weigh.
+    return with(Optional.of(both), outputFormat)
+        .withShaping(
+            new LinkRules.Shaping(shaping.unitWeights(), shaping.distinct(), 1, shaping.reverse()));
   }
 
   public EdgeOptions withOutputFormat(Output.Format format) {
@@ -86,15 +120,17 @@ public record EdgeOptions(
 
   private EdgeOptions with(Optional<Grouping> groups, Output.Format format) {
     return new EdgeOptions(
-        rows, relativeWeights, savesWeights, filters, groups, format, numericIds);
+        rows, relativeWeights, savesWeights, filters, groups, format, numericIds, links);
   }
 
   /** Groups edges on their way to a sink, for one thread. An id without a group fails the job. */
   public EdgeReader.TextSink group(EdgeReader.TextSink sink) {
-    if (grouping.isEmpty()) {
+    if (grouping.isEmpty() && !links.reading().normalize()) {
       return sink;
     }
-    TextEdgeBuilder grouped = new TextEdgeBuilder(grouping, outputFormat, sink);
+    TextEdgeBuilder grouped =
+        new TextEdgeBuilder(
+            grouping, links.reading().normalize(), Optional.empty(), outputFormat, sink);
     return edges -> {
       byte[] text = edges.bytes();
       try {
@@ -116,8 +152,12 @@ public record EdgeOptions(
     };
   }
 
-  /** The columns that the filters read, each once. */
+  /** The columns that the filters and rules read, each once. */
   List<String> filterColumns() {
-    return filters.stream().flatMap(filter -> filter.columns.stream()).distinct().toList();
+    return Stream.concat(
+            filters.stream().flatMap(filter -> filter.columns.stream()),
+            links.reading().columns().stream())
+        .distinct()
+        .toList();
   }
 }

@@ -1,5 +1,6 @@
 package tessera.formats.edges;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -7,7 +8,10 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tessera.api.BadRecordException;
+import tessera.api.ByteSlice;
 import tessera.api.FileInput;
 import tessera.api.Output;
 import tessera.api.Row;
@@ -15,8 +19,11 @@ import tessera.core.input.Split;
 import tessera.core.spi.InputRules;
 import tessera.formats.edges.EdgeOptions.Filter;
 import tessera.formats.edges.EdgeReader.Columns;
+import tessera.formats.edges.RuleCounts.Count;
 import tessera.formats.records.BadRecordLog;
 import tessera.formats.records.BatchFields;
+import tessera.formats.records.FormatOption;
+import tessera.formats.records.InputKind;
 import tessera.formats.records.LineParser;
 import tessera.formats.records.MatrixMarket;
 import tessera.formats.records.RecordBatch;
@@ -68,7 +75,16 @@ abstract sealed class EdgeRecords implements RecordSink {
   /** Whether the current row's source has been handed over, with an edge or alone. */
   private boolean listed;
 
-  private EdgeRecords(Split split, Columns kind, EdgeOptions options) {
+  private final Hindsight hindsight;
+  private @Nullable RecordRules recordRules;
+
+  /** The rule that leaves out the whole of the current row, if any does. */
+  private @Nullable Count droppedBy;
+
+  private final long[] removed = new long[Count.values().length];
+
+  private EdgeRecords(Split split, Columns kind, EdgeOptions options, Hindsight hindsight) {
+    this.hindsight = hindsight;
     this.split = split;
     this.kind = kind;
     this.options = options;
@@ -86,7 +102,18 @@ abstract sealed class EdgeRecords implements RecordSink {
 
   abstract void flush(RecordBatch batch);
 
+  /** The record's source, as {@link Hindsight} has ids. */
+  abstract ByteSlice sourceOf(RecordBatch batch, int record);
+
+  @SuppressWarnings("EnumOrdinal") // It is not stored.
+  final long count(Count rule, long links) {
+    return removed[rule.ordinal()] += links;
+  }
+
   ReadSummary summary(RecordFiles.Result read) {
+    for (Count rule : Count.values()) {
+      seen.ruleCounts = seen.ruleCounts.with(rule, count(rule, 0));
+    }
     return seen.summary(split.location(), read);
   }
 
@@ -96,7 +123,24 @@ abstract sealed class EdgeRecords implements RecordSink {
         new ColumnChoice(
             schema, kind, split.settings().columns(), this instanceof TextIds, options, rules);
     Selection selection = choice.select();
+    if (hindsight.versions().isPresent() && schema.format() == Schema.Format.PARQUET) {
+      // The first pass has no use for the links, which are most of the bytes.
+      Stream<Integer> tested =
+          options.links().reading().columns().stream()
+              .map(choice::filtered)
+              .filter(each -> schema.field(each).list().isEmpty());
+      selection =
+          new Selection(
+              Stream.concat(selection.columns().stream().limit(1), tested).distinct().toList(),
+              Math.min(1, selection.textColumns()),
+              0,
+              Integer.MAX_VALUE,
+              "");
+    }
     List<Integer> columns = selection.columns();
+    if (kind.areEdges() && !options.links().reading().columns().isEmpty()) {
+      recordRules = new RecordRules(options.links().reading(), schema, columns, hindsight);
+    }
     names = options.filters().isEmpty() ? names : columns.stream().map(schema::nameOf).toList();
     chosen.accept(choice);
     if (schema.format() == Schema.Format.PARQUET && kind.areEdges() && split.start() == 0) {
@@ -118,6 +162,7 @@ abstract sealed class EdgeRecords implements RecordSink {
     usualLayout =
         schema.format() == Schema.Format.TEXT
             && filterColumns.isEmpty()
+            && recordRules == null
             && !(weightMayBeAnything && hasNumber)
             && selection.mostFields() == columns.size()
             && columns.equals(List.of(0, 1, 2).subList(0, columns.size()));
@@ -190,13 +235,21 @@ abstract sealed class EdgeRecords implements RecordSink {
       listed &= continues;
       try {
         badSource = true;
+        if (recordRules != null && isDropped(recordRules, batch, record)) {
+          badSource = false;
+          continue;
+        }
         // A batch holds its own copy of the source of a row that began in the last.
         if (!continues || record == 0) {
           requireId(batch, record, 0);
           setSource(batch, record);
         }
         badSource = false;
-        listed |= !batch.isEmptyRow(record) && isKept(views, record) && readEdge(batch, record);
+        listed |=
+            !batch.isEmptyRow(record)
+                && passesWhere(record)
+                && isKept(views, record)
+                && readEdge(batch, record);
       } catch (BadRecordException e) {
         batch.reject(record, column, String.valueOf(e.getMessage()));
         // A bad link in a row costs only itself. So does any link to a page without a group,
@@ -213,6 +266,44 @@ abstract sealed class EdgeRecords implements RecordSink {
     flush(batch);
   }
 
+  /** Whether the record's row counts for nothing, so that not even its source is a vertex. */
+  private boolean isDropped(RecordRules tests, RecordBatch batch, int record) {
+    if (!batch.continuesRow(record)) {
+      try {
+        droppedBy = tests.keepsRecord(batch, record) ? null : Count.REMOVED_BY_WHERE;
+      } finally {
+        column = tests.lastColumn;
+      }
+      if (droppedBy == null && hindsight.versions().isPresent()) {
+        requireId(batch, record, 0);
+        hindsight
+            .versions()
+            .get()
+            .add(sourceOf(batch, record), tests.versionOf(record), batch.position(record));
+        droppedBy = Count.REMOVED_BY_LATEST;
+      } else if (droppedBy == null && tests.isSuperseded(batch.position(record))) {
+        droppedBy = Count.REMOVED_BY_LATEST;
+      }
+    }
+    if (droppedBy != null && !batch.isEmptyRow(record)) {
+      count(droppedBy, 1);
+    }
+    return droppedBy != null;
+  }
+
+  private boolean passesWhere(int record) {
+    if (recordRules == null) {
+      return true;
+    }
+    try {
+      boolean kept = recordRules.keepsLink(record);
+      count(Count.REMOVED_BY_WHERE, kept ? 0 : 1);
+      return kept;
+    } finally {
+      column = recordRules.lastColumn;
+    }
+  }
+
   /** As {@link TextEdgeBuilder#takeRejectedTarget}. */
   boolean takeRejectedTarget() {
     return false;
@@ -224,6 +315,7 @@ abstract sealed class EdgeRecords implements RecordSink {
       view.moveTo(record);
       try {
         if (!options.filters().get(i).keeps().test(view)) {
+          count(Count.REMOVED_BY_SKIP_IF, 1);
           return false;
         }
       } finally {
@@ -267,7 +359,9 @@ abstract sealed class EdgeRecords implements RecordSink {
     column = kind.areEdges() ? 2 : 1;
     RecordBatch.Column values = batch.column(column);
     if (values.missing[record]) {
-      boolean relative = options.relativeWeights() || kind == Columns.WEIGHTED_IDS;
+      boolean relative =
+          (options.relativeWeights() && !options.links().shaping().unitWeights())
+              || kind == Columns.WEIGHTED_IDS;
       if (kind == Columns.VALUES || (relative && batch.isNull(record, column))) {
         throw new BadRecordException(kind.mayHaveWeight() ? "a weight" : "a value");
       }
@@ -304,9 +398,37 @@ abstract sealed class EdgeRecords implements RecordSink {
     private boolean lastIsNegative;
     private ValueType sourceType = ValueType.TEXT;
 
-    NumericIds(Split split, Columns kind, EdgeOptions options, EdgeReader.Sink sink) {
-      super(split, kind, options);
+    private final @Nullable Redirects redirects;
+    private final byte[] idBytes = new byte[Long.BYTES];
+    private final ByteSlice slice = new ByteSlice();
+
+    NumericIds(
+        Split split, Columns kind, EdgeOptions options, Hindsight hindsight, EdgeReader.Sink sink) {
+      super(split, kind, options, hindsight);
       this.sink = sink;
+      redirects = hindsight.redirects().orElse(null);
+    }
+
+    @Override
+    ByteSlice sourceOf(RecordBatch batch, int record) {
+      return bytesOf(readId(batch, record, 0));
+    }
+
+    private ByteSlice bytesOf(long id) {
+      ByteBuffer.wrap(idBytes).putLong(id);
+      return slice.set(idBytes, 0, Long.BYTES);
+    }
+
+    /** Returns how many it replaced. */
+    private int redirect(long[] ids, int count) {
+      int replaced = 0;
+      for (int i = 0; redirects != null && i < count; i++) {
+        if (redirects.follow(bytesOf(ids[i]))) {
+          ids[i] = ByteBuffer.wrap(slice.array()).getLong(slice.offset());
+          replaced++;
+        }
+      }
+      return replaced;
     }
 
     @Override
@@ -318,6 +440,9 @@ abstract sealed class EdgeRecords implements RecordSink {
     public void beginMatrix(MatrixMarket matrix, String location) {
       if (!kind.areEdges() || options.rows()) {
         super.beginMatrix(matrix, location);
+      }
+      if (redirects != null) {
+        throw FormatOption.REDIRECTS.refusal(location, InputKind.MATRIX_MARKET);
       }
       MatrixEntries entries = new MatrixEntries(matrix, location, seen, sink);
       sink = entries;
@@ -335,7 +460,7 @@ abstract sealed class EdgeRecords implements RecordSink {
     @Override
     public Optional<LineParser> lineParser(Separators separators, int comment, BadRecordLog log) {
       fields.comment = comment;
-      return usualLayout
+      return usualLayout && redirects == null
           ? Optional.of(
               new NumericLines(
                   kind,
@@ -388,6 +513,9 @@ abstract sealed class EdgeRecords implements RecordSink {
 
     @Override
     void flush(RecordBatch batch) {
+      redirect(sources, edgeCount);
+      redirect(vertices, vertexCount);
+      count(Count.REDIRECTED, redirect(targets, edgeCount));
       if (edgeCount > 0) {
         sink.accept(sources, targets, weights, edgeCount);
       }
@@ -443,15 +571,36 @@ abstract sealed class EdgeRecords implements RecordSink {
     private final TextEdgeBuilder edges;
     private final EdgeReader.TextSink sink;
 
-    TextIds(Split split, Columns kind, EdgeOptions options, EdgeReader.TextSink sink) {
-      super(split, kind, options);
+    TextIds(
+        Split split,
+        Columns kind,
+        EdgeOptions options,
+        Hindsight hindsight,
+        EdgeReader.TextSink sink) {
+      super(split, kind, options, hindsight);
       this.sink = sink;
       boolean written = kind.areEdges() || kind == Columns.VERTICES;
       edges =
           new TextEdgeBuilder(
               kind == Columns.VALUES ? Optional.empty() : options.grouping(),
+              kind != Columns.VALUES && options.links().reading().normalize(),
+              hindsight.redirects(),
               written ? options.outputFormat() : Output.Format.BINARY,
               sink);
+    }
+
+    @Override
+    ByteSlice sourceOf(RecordBatch batch, int record) {
+      return edges.page(
+          batch.bytes(), batch.column(0).starts[record], batch.column(0).ends[record]);
+    }
+
+    @Override
+    ReadSummary summary(RecordFiles.Result read) {
+      count(Count.REMOVED_BY_NORMALIZE, edges.noUrls);
+      count(Count.REDIRECTED, edges.redirected);
+      count(Count.REMOVED_BY_GROUPING, edges.withinGroups);
+      return super.summary(read);
     }
 
     @Override
@@ -485,12 +634,17 @@ abstract sealed class EdgeRecords implements RecordSink {
     @Override
     public LineParser inFrontOf(LineParser general, Separators separators, int comment) {
       boolean plain = options.rows() || (usualLayout && !needsThirdField);
-      if (!plain || !kind.areEdges() || options.grouping().isPresent()) {
+      if (!plain || !kind.areEdges() || edges.rewrites) {
         return general;
       }
       boolean spaces = separators == Separators.BLANKS || separators == Separators.TABS_IF_ANY;
       return new PlainTextLines(
           options.rows(), spaces, comment, options.outputFormat(), general, sink);
+    }
+
+    @Override
+    public boolean mayBeHeader(List<String> words) {
+      return !kind.areEdges() || EdgeColumnNames.sourceAndTarget(words).isPresent();
     }
 
     @Override

@@ -4,6 +4,7 @@ import java.util.function.UnaryOperator;
 import tessera.api.ByteSlice;
 import tessera.api.Hosts;
 import tessera.core.spi.InputRules;
+import tessera.formats.urls.Domains;
 import tessera.formats.urls.HostNames;
 
 /**
@@ -43,6 +44,19 @@ public sealed interface Grouping extends UnaryOperator<ByteSlice> {
     @Override
     public Grouping under(InputRules rules) {
       return rules.isEarlier() ? new Custom(Hosts::of) : this;
+    }
+  }
+
+  /** By the registered domains of hosts. */
+  record ByDomain() implements Grouping {
+    @Override
+    public ByteSlice apply(ByteSlice url) {
+      return Domains.of(HostNames.inUrl(url));
+    }
+
+    @Override
+    public ByteSlice named(ByteSlice domain) {
+      return HostNames.of(domain);
     }
   }
 

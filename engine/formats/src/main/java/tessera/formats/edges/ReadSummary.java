@@ -32,7 +32,8 @@ public record ReadSummary(
     Optional<String> unusedWeightsIn,
     Optional<String> doubtfulCommentsIn,
     long missingEntries,
-    Optional<String> parquetColumns) {
+    Optional<String> parquetColumns,
+    RuleCounts ruleCounts) {
   public static final ReadSummary EMPTY = ofIds(Row.Type.UINT64, 0, "");
 
   /** For ids that were read before, in a known type. {@code idBits} is their bitwise or. */
@@ -40,8 +41,20 @@ public record ReadSummary(
     Optional<String> highBitIn = idBits < 0 ? Optional.of(location) : Optional.empty();
     Optional<String> none = Optional.empty();
     return type == Row.Type.UINT64
-        ? new ReadSummary(BadRecords.NONE, 0, 0, idBits, none, highBitIn, none, none, 0, none)
-        : new ReadSummary(BadRecords.NONE, 0, bit(type), 0, highBitIn, none, none, none, 0, none);
+        ? new ReadSummary(
+            BadRecords.NONE, 0, 0, idBits, none, highBitIn, none, none, 0, none, RuleCounts.NONE)
+        : new ReadSummary(
+            BadRecords.NONE,
+            0,
+            bit(type),
+            0,
+            highBitIn,
+            none,
+            none,
+            none,
+            0,
+            none,
+            RuleCounts.NONE);
   }
 
   public ReadSummary with(ReadSummary other) {
@@ -55,7 +68,8 @@ public record ReadSummary(
         first(unusedWeightsIn, other.unusedWeightsIn),
         first(doubtfulCommentsIn, other.doubtfulCommentsIn),
         missingEntries + other.missingEntries,
-        first(parquetColumns, other.parquetColumns));
+        first(parquetColumns, other.parquetColumns),
+        ruleCounts.with(other.ruleCounts));
   }
 
   /** For a loader that passes a split's bad records on by another way. */
@@ -70,7 +84,24 @@ public record ReadSummary(
         unusedWeightsIn,
         doubtfulCommentsIn,
         missingEntries,
-        parquetColumns);
+        parquetColumns,
+        ruleCounts);
+  }
+
+  /** For a file that has ids of the graph, but none of its edges. */
+  public ReadSummary ofIdsAlone() {
+    return new ReadSummary(
+        badRecords,
+        checksum,
+        columnTypes,
+        textBits,
+        negativeIn,
+        largeIn,
+        Optional.empty(),
+        doubtfulCommentsIn,
+        missingEntries,
+        Optional.empty(),
+        RuleCounts.NONE);
   }
 
   /** Throws if the whole input has ids that no one type can hold, or lacks entries. */
@@ -110,7 +141,7 @@ public record ReadSummary(
 
   /** What a load records and reports of the ids' type. {@link #idTypeIn} reads it back. */
   public Map<String, Long> counts() {
-    Map<String, Long> counts = new TreeMap<>();
+    Map<String, Long> counts = new TreeMap<>(ruleCounts.byName());
     Row.Type type = idType();
     if (type != Row.Type.UINT64) {
       counts.put("id_bits", type == Row.Type.INT64 ? 64L : 32L);
@@ -141,11 +172,13 @@ public record ReadSummary(
     String comments =
         "This run skips the lines of %s that start with #, as comments; if they start with an id,"
             + " put a space before it, or use CSV or Parquet";
-    return Stream.of(
-            parquetColumns,
-            unusedWeightsIn.map(weights::formatted),
-            doubtfulCommentsIn.map(comments::formatted))
-        .flatMap(Optional::stream);
+    return Stream.concat(
+        Stream.of(
+                parquetColumns,
+                unusedWeightsIn.map(weights::formatted),
+                doubtfulCommentsIn.map(comments::formatted))
+            .flatMap(Optional::stream),
+        ruleCounts.notes());
   }
 
   static int bit(Row.Type type) {

@@ -14,6 +14,7 @@ final class SeenIds {
   private boolean negative;
   private boolean large;
   boolean unusedWeights;
+  RuleCounts ruleCounts = RuleCounts.NONE;
 
   /** See {@link ReadSummary#missingEntries}. */
   long missingEntries;
@@ -53,6 +54,7 @@ final class SeenIds {
         unusedWeights ? Optional.of(location) : Optional.empty(),
         doubtfulComments ? Optional.of(location) : Optional.empty(),
         missingEntries,
-        parquetColumns);
+        parquetColumns,
+        ruleCounts);
   }
 }

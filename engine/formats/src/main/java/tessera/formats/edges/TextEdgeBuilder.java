@@ -10,10 +10,11 @@ import tessera.api.Output;
 import tessera.formats.records.OutputLimits;
 import tessera.formats.records.Printable;
 import tessera.formats.records.RecordBatch;
+import tessera.formats.urls.NormalUrls;
 
 /**
- * Fills a batch of {@link TextEdges} from ranges of one array. If ids are grouped, it holds copies
- * of the groups' ids instead. A bad id throws {@link BadRecordException}.
+ * Fills a batch of {@link TextEdges} from ranges of one array. If ids are rewritten, it holds
+ * copies of the groups' ids instead. A bad id throws {@link BadRecordException}.
  */
 final class TextEdgeBuilder {
   private final @Nullable UnaryOperator<ByteSlice> grouping;
@@ -27,6 +28,18 @@ final class TextEdgeBuilder {
   /** Whether the ids that are given are known to be printable ASCII, which any output holds. */
   boolean printable;
 
+  private final boolean normalizes;
+  private final @Nullable Redirects redirects;
+
+  /** Whether any id may be replaced by another. */
+  final boolean rewrites;
+
+  // Counts of links.
+  long noUrls;
+  long redirected;
+  long withinGroups;
+
+  private boolean followed;
   private int count;
   private int sourceStart;
   private int sourceEnd;
@@ -37,7 +50,14 @@ final class TextEdgeBuilder {
   private int idEnd;
 
   TextEdgeBuilder(
-      Optional<Grouping> grouping, Output.Format outputFormat, EdgeReader.TextSink sink) {
+      Optional<Grouping> grouping,
+      boolean normalizes,
+      Optional<Redirects> redirects,
+      Output.Format outputFormat,
+      EdgeReader.TextSink sink) {
+    this.normalizes = normalizes;
+    this.redirects = redirects.orElse(null);
+    rewrites = grouping.isPresent() || normalizes || redirects.isPresent();
     this.outputFormat = outputFormat;
     this.grouping = grouping.orElse(null);
     this.sink = sink;
@@ -45,18 +65,35 @@ final class TextEdgeBuilder {
 
   /** Needed again after each {@link #flush}. */
   void setSource(byte[] text, int start, int end) {
-    take(text, start, end);
+    if (!take(text, start, end)) {
+      throw new BadRecordException(NormalUrls.EXPECTED);
+    }
     sourceStart = idStart;
     sourceEnd = idEnd;
   }
 
-  /** Returns false, and adds nothing, if the edge lies within a group. */
+  /** A source before any redirect or grouping. It is valid until the next call. */
+  ByteSlice page(byte[] text, int start, int end) {
+    given.set(text, start, checkLength(end - start));
+    if (normalizes && !NormalUrls.normalize(given)) {
+      throw new BadRecordException(NormalUrls.EXPECTED);
+    }
+    return given;
+  }
+
+  /** Returns false, and adds nothing, if the edge lies within a group or leads to no URL. */
   boolean addEdge(byte[] text, int start, int end, double weight) {
     checkLength(end - start);
     targetHasNoGroup = true;
-    take(text, start, end);
+    boolean isPage = take(text, start, end);
     targetHasNoGroup = false;
+    if (!isPage) {
+      noUrls++;
+      return false;
+    }
+    redirected += followed ? 1 : 0;
     if (grouping != null && idStart == sourceStart && idEnd == sourceEnd) {
+      withinGroups++;
       return false;
     }
     add(idStart, idEnd, weight);
@@ -82,7 +119,7 @@ final class TextEdgeBuilder {
   }
 
   void flush(byte[] text) {
-    edges.handTo(sink, grouping == null ? text : groups, count);
+    edges.handTo(sink, rewrites ? groups : text, count);
     count = 0;
     usedBytes = 0;
     sourceStart = 0;
@@ -102,24 +139,29 @@ final class TextEdgeBuilder {
     edges.weights[count++] = weight;
   }
 
-  /** A group that equals the source's gets the source's range. */
-  private void take(byte[] text, int start, int end) {
+  /** A group that equals the source's gets the source's range. Returns false for what is no URL. */
+  private boolean take(byte[] text, int start, int end) {
     checkLength(end - start);
-    if (grouping == null) {
+    if (!rewrites) {
       if (!printable) {
         OutputLimits.require(outputFormat, text, start, end);
       }
       idStart = start;
       idEnd = end;
-      return;
+      return true;
     }
-    ByteSlice group = grouping.apply(given.set(text, start, end - start));
+    given.set(text, start, end - start);
+    if (normalizes && !NormalUrls.normalize(given)) {
+      return false;
+    }
+    followed = redirects != null && redirects.follow(given);
+    ByteSlice group = grouping == null ? given : grouping.apply(given);
     int length = checkLength(group.length());
     if (Arrays.equals(
         groups, sourceStart, sourceEnd, group.array(), group.offset(), group.offset() + length)) {
       idStart = sourceStart;
       idEnd = sourceEnd;
-      return;
+      return true;
     }
     if (!printable || group.array() != text) {
       OutputLimits.require(outputFormat, group.array(), group.offset(), group.offset() + length);
@@ -131,6 +173,7 @@ final class TextEdgeBuilder {
       groups = Arrays.copyOf(groups, 2 * usedBytes + RecordBatch.PADDING_BYTES);
     }
     System.arraycopy(group.array(), group.offset(), groups, idStart, length);
+    return true;
   }
 
   private static int checkLength(int bytes) {

@@ -4,6 +4,8 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
 import org.apache.parquet.column.ColumnDescriptor;
@@ -13,6 +15,7 @@ import org.apache.parquet.column.page.DataPage;
 import org.apache.parquet.column.page.DictionaryPage;
 import org.apache.parquet.column.page.PageReadStore;
 import org.apache.parquet.column.page.PageReader;
+import org.apache.parquet.example.data.simple.NanoTime;
 import org.apache.parquet.io.api.PrimitiveConverter;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.DecimalLogicalTypeAnnotation;
@@ -32,7 +35,10 @@ import tessera.formats.records.ValueType;
 
 /** One column of one row group, read into batches. */
 final class ColumnChunkReader {
+  private static final long JULIAN_DAY_OF_EPOCH = 2_440_588;
+
   private final ColumnReader reader;
+  private final ChronoUnit timeUnit;
   private final PrimitiveTypeName physicalType;
   private final ValueType type;
   private final int presentLevel;
@@ -91,6 +97,11 @@ final class ColumnChunkReader {
     PrimitiveType field = column.getPrimitiveType();
     physicalType = field.getPrimitiveTypeName();
     type = typeOf(field);
+    timeUnit =
+        field.getLogicalTypeAnnotation()
+                instanceof LogicalTypeAnnotation.TimestampLogicalTypeAnnotation stamp
+            ? ChronoUnit.valueOf(stamp.getUnit().name())
+            : ChronoUnit.DAYS;
     presentLevel = column.getMaxDefinitionLevel();
     exactBelow =
         1L
@@ -112,6 +123,11 @@ final class ColumnChunkReader {
     if (meaning instanceof DecimalLogicalTypeAnnotation
         || meaning instanceof Float16LogicalTypeAnnotation) {
       return ValueType.REAL;
+    }
+    if (meaning instanceof LogicalTypeAnnotation.TimestampLogicalTypeAnnotation
+        || meaning instanceof LogicalTypeAnnotation.DateLogicalTypeAnnotation
+        || column.getPrimitiveTypeName() == PrimitiveTypeName.INT96) {
+      return ValueType.TIME;
     }
     // Arrow gives a column of nothing but nulls the unknown type.
     boolean integer =
@@ -192,6 +208,7 @@ final class ColumnChunkReader {
             into.setDecimal(index, decimal());
           }
         }
+        case TIME -> into.times[index] = time();
         case BOOLEAN -> into.integers[index] = reader.getBoolean() ? 1 : 0;
         default -> into.integers[index] = integer();
       }
@@ -235,6 +252,16 @@ final class ColumnChunkReader {
               .formatted(place, value, exactBelow));
     }
     return Long.toString((long) value);
+  }
+
+  private Instant time() {
+    if (physicalType == PrimitiveTypeName.INT96) {
+      NanoTime stored = NanoTime.fromBinary(reader.getBinary());
+      return Instant.EPOCH
+          .plus(stored.getJulianDay() - JULIAN_DAY_OF_EPOCH, ChronoUnit.DAYS)
+          .plusNanos(stored.getTimeOfDayNanos());
+    }
+    return Instant.EPOCH.plus(integer(), timeUnit);
   }
 
   private long integer() {

@@ -53,7 +53,7 @@ class ParsingSink<T> implements RecordSink {
     List<Integer> columns = choose(schema);
     for (int column : columns) {
       ValueType type = schema.typeOf(column);
-      if (type == ValueType.NESTED || type == ValueType.OTHER) {
+      if (type == ValueType.NESTED || type == ValueType.OTHER || type == ValueType.TIME) {
         throw new BadInputException(
             "%s: Tessera reads text, numbers, booleans and lists of those, and column %s is none of them; the file has %s"
                 .formatted(schema.location(), schema.nameOf(column), schema));

@@ -32,7 +32,12 @@ public enum FormatOption {
   SEPARATOR("--separator", TEXT, CSV),
   COMMENT("--comment", TEXT, CSV),
   ROWS("--rows", TEXT),
-  SKIP_IF("--skip-if", TEXT, CSV, JSON, PARQUET);
+  SKIP_IF("--skip-if", TEXT, CSV, JSON, PARQUET),
+  WHERE("--where", TEXT, CSV, JSON, PARQUET),
+  LATEST_BY("--latest-by", TEXT, CSV, JSON, PARQUET),
+
+  NORMALIZE("--normalize", TEXT, CSV, JSON, PARQUET, InputKind.GENERATED),
+  REDIRECTS("--redirects", TEXT, CSV, JSON, PARQUET);
 
   /** Tells the kind of a split's file, for which it may open it. */
   public interface Kinds {
@@ -67,7 +72,7 @@ public enum FormatOption {
       case CSV_ESCAPE -> input.backslashEscapes();
       case SEPARATOR -> !input.syntax().separator().isEmpty();
       case COMMENT -> !input.syntax().comment().isEmpty();
-      case ROWS, SKIP_IF -> false;
+      case ROWS, SKIP_IF, WHERE, LATEST_BY, NORMALIZE, REDIRECTS -> false;
     };
   }
 

@@ -94,7 +94,7 @@ record HeaderLine(List<String> names, boolean tabSeparated) {
     boolean placed = split.settings().header() == FileInput.Header.AFTER_COMMENTS;
     boolean optional =
         split.settings().header() == FileInput.Header.DETECTED || (placed && sink.mayLackHeader());
-    if (!line.isWords() && optional) {
+    if (optional && !(line.isWords() && sink.mayBeHeader(line.names))) {
       return NONE;
     }
     if (!placed && !lastComment.names.isEmpty()) {

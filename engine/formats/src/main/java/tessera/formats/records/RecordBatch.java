@@ -1,14 +1,18 @@
 package tessera.formats.records;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadRecordException;
+import tessera.formats.expressions.Values;
 
 /** Some records, by column. A format fills the same batch again and again, with no allocation. */
 public final class RecordBatch {
@@ -33,6 +37,8 @@ public final class RecordBatch {
     public long[] integers = {};
 
     public double[] reals = {};
+
+    public Instant[] times = {};
 
     /** From here on the type that the reals were stored in lacks some whole numbers. */
     public long exactBelow = 1L << 53;
@@ -73,6 +79,7 @@ public final class RecordBatch {
         case REAL ->
             hasDecimals() ? decimals[index].toPlainString() : Double.toString(reals[index]);
         case UINT64 -> Long.toUnsignedString(integers[index]);
+        case TIME -> times[index].toString();
         case BOOLEAN -> Boolean.toString(integers[index] != 0);
         default -> Long.toString(integers[index]);
       };
@@ -128,6 +135,8 @@ public final class RecordBatch {
         if (hasDecimals()) {
           decimals[record] = decimals[record - 1];
         }
+      } else if (type == ValueType.TIME) {
+        times[record] = times[record - 1];
       } else {
         integers[record] = integers[record - 1];
       }
@@ -143,6 +152,7 @@ public final class RecordBatch {
         integers =
             Arrays.copyOf(integers, type.isInteger() || type == ValueType.BOOLEAN ? capacity : 0);
         reals = Arrays.copyOf(reals, type == ValueType.REAL ? capacity : 0);
+        times = Arrays.copyOf(times, type == ValueType.TIME ? capacity : 0);
       }
     }
   }
@@ -206,6 +216,24 @@ public final class RecordBatch {
   /** A column, by its place in the {@link Selection}. */
   public Column column(int index) {
     return columns[index];
+  }
+
+  /** A value that is no list, as an expression sees it. */
+  public @Nullable Object valueAt(int column, int record) {
+    Column values = columns[column];
+    if (values.missing[record]) {
+      return null;
+    }
+    return switch (values.type) {
+      case TEXT ->
+          new String(
+              bytes, values.starts[record], values.ends[record] - values.starts[record], UTF_8);
+      case TIME -> values.times[record];
+      case BOOLEAN -> values.integers[record] != 0;
+      case REAL -> values.hasDecimals() ? values.decimals[record] : values.reals[record];
+      case UINT64 -> Values.number(values.numberAsText(record));
+      default -> values.integers[record];
+    };
   }
 
   /** Holds the text of all columns. */

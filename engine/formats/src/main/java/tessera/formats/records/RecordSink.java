@@ -48,6 +48,11 @@ public interface RecordSink {
     return false;
   }
 
+  /** Whether a first line of these words is a header, in a file that need not have one. */
+  default boolean mayBeHeader(List<String> words) {
+    return true;
+  }
+
   /** Called first. */
   default void useRules(InputRules rules) {}
 

@@ -44,7 +44,10 @@ public record Schema(String location, Format format, List<Field> fields, List<Fi
     }
 
     public ValueType type() {
-      if (list.isEmpty() || element == ValueType.NESTED || element == ValueType.OTHER) {
+      if (list.isEmpty()
+          || element == ValueType.NESTED
+          || element == ValueType.OTHER
+          || element == ValueType.TIME) {
         return element;
       }
       return element.isNumber() ? ValueType.NUMBER_LIST : ValueType.LIST;

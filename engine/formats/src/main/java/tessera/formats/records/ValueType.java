@@ -19,12 +19,14 @@ public enum ValueType {
   NUMBER_LIST("list of numbers"),
   /** A struct, a map, or a list of those or of lists. */
   NESTED("nested"),
-  /** Something else that cannot be read, such as a date. */
+  /** Something else that cannot be read, such as an interval. */
   OTHER("other"),
   /** It is held as the integer 0 or 1. */
   BOOLEAN("boolean"),
   /** A list of strings or of booleans. */
-  LIST("list");
+  LIST("list"),
+  /** A date or a timestamp. */
+  TIME("time");
 
   private final String displayName;
 

@@ -144,7 +144,7 @@ public final class HostNames {
     return at == limit || KINDS[text[at] & 0xff] == ENDS_AUTHORITY;
   }
 
-  private static int endOfUsual(byte[] text, int start, int limit) {
+  static int endOfUsual(byte[] text, int start, int limit) {
     int at = start;
     while (at < limit && KINDS[text[at] & 0xff] == USUAL) {
       at++;
@@ -155,7 +155,7 @@ public final class HostNames {
   /**
    * Whether the last label starts with a letter, so that this is no address and has no final dot.
    */
-  private static boolean endsAsName(byte[] text, int start, int end) {
+  static boolean endsAsName(byte[] text, int start, int end) {
     int label = end;
     while (label > start && text[label - 1] != '.') {
       label--;

@@ -128,7 +128,8 @@ class PlainTextLinesTest {
             new Arguments(List.of("--input", file.toString(), "--max-bad-records=100000"), "/"));
     for (Split split : records.split(input, splitBytes)) {
       EdgeRecords sink =
-          new EdgeRecords.TextIds(split, kind, options, edges -> describe(edges, found));
+          new EdgeRecords.TextIds(
+              split, kind, options, Hindsight.NONE, edges -> describe(edges, found));
       BadRecords bad =
           records.read(split, generalAlone ? withoutOwnParser(sink) : sink).badRecords();
       found.add(bad.count() + " bad: " + bad.report());

@@ -13,6 +13,7 @@ import tessera.core.input.Split;
 import tessera.core.spi.FileStore;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.edges.EdgeSurvey;
+import tessera.formats.edges.LinkRules;
 import tessera.formats.records.FormatOption;
 import tessera.formats.records.InputKind;
 import tessera.formats.records.RecordFiles;
@@ -87,6 +88,9 @@ public final class OptionCheck {
     } else if (saved.isPresent() && !input.edgeOptions().filters().isEmpty()) {
       notes.accept("a saved graph has no columns, so --skip-if applies only to its --changes");
     }
+    if (saved.isPresent() && input.redirectFiles().isPresent()) {
+      notes.accept("--redirects applies only to the --changes; the saved links stay as they are");
+    }
   }
 
   private Set<FormatOption> given() {
@@ -96,6 +100,13 @@ public final class OptionCheck {
     }
     if (!input.edgeOptions().filters().isEmpty()) {
       given.add(FormatOption.SKIP_IF);
+    }
+    LinkRules.Reading rules = input.edgeOptions().links().reading();
+    rules.where().ifPresent(_ -> given.add(FormatOption.WHERE));
+    rules.latestBy().ifPresent(_ -> given.add(FormatOption.LATEST_BY));
+    rules.redirects().ifPresent(_ -> given.add(FormatOption.REDIRECTS));
+    if (rules.normalize()) {
+      given.add(FormatOption.NORMALIZE);
     }
     return given;
   }

@@ -15,6 +15,7 @@ import tessera.core.stage.StageRunner;
 import tessera.core.stage.Stages;
 import tessera.formats.edges.EdgeReader;
 import tessera.formats.edges.EdgeReader.Columns;
+import tessera.formats.edges.LinkRules;
 import tessera.formats.edges.ReadSummary;
 import tessera.graph.GraphInput;
 import tessera.graph.rows.Extent;
@@ -37,6 +38,7 @@ public final class FileRows implements RowSource {
   private final GraphInput input;
   private final GraphFiles files;
   private final long numbering;
+  private final LinkRules.Reading rules;
   private final Consumer<RowBatch> renumber;
 
   public FileRows(GraphInput input, GraphFiles files) {
@@ -58,12 +60,13 @@ public final class FileRows implements RowSource {
     this.input = input;
     this.files = files;
     this.numbering = numbering;
+    rules = input.edgeOptions().links().reading();
     this.renumber = renumber;
   }
 
   @Override
   public Scanned scan(Stages stages) throws IOException {
-    ScanStage scan = ScanStage.first(stages, kind, command(), files);
+    ScanStage scan = FirstPass.before(ScanStage.first(stages, kind, command(), files), kind, rules);
     Settled settled =
         stages.decide("rows", scan.stage().identity(), Settled.class, () -> settle(scan, stages));
     Stage stage = scan.verifiedBy(settled.recorded.fingerprint).stage();
@@ -78,17 +81,27 @@ public final class FileRows implements RowSource {
   public List<RowStage> again(Stages stages, byte[] recorded) throws IOException {
     Recorded first = Wire.decode(Recorded.class, recorded);
     Scan scan = Scan.listAgain(files, first.fingerprint, input.location());
-    Stage stage = ScanStage.again(stages, kind, command(), scan, first.fingerprint).stage();
+    Stage stage =
+        FirstPass.before(
+                ScanStage.again(stages, kind, command(), scan, first.fingerprint), kind, rules)
+            .stage();
     return List.of(new RowStage(stage, first.extents));
   }
 
   @Override
   public void define(StageRunner runner, Function<Placement.Machine, RowOutput> outputs) {
+    new FirstPass(input, files, /* textIds= */ false).define(runner, kind);
     runner.define(
         kind,
         (_, machine) -> {
           RowOutput output = outputs.apply(machine);
-          return ScanStage.work(task -> readerInto(output.writer(task)))
+          FirstPass first = new FirstPass(input, files, /* textIds= */ false);
+          return ScanStage.work(
+                  task ->
+                      readerInto(
+                          output.writer(task),
+                          first,
+                          split -> first.readerOf(task, split, machine)))
               .atMost(output.maxThreads());
         });
   }
@@ -114,12 +127,16 @@ public final class FileRows implements RowSource {
     return new Settled(new Recorded(found.fingerprint(), extents), counts);
   }
 
-  private ScanStage.Reader readerInto(RowWriter writer) {
+  private ScanStage.Reader readerInto(
+      RowWriter writer, FirstPass first, Function<SplitRead, EdgeReader> readers) {
     return new ScanStage.Reader() {
       @Override
       public SplitRead.Outcome read(SplitRead split) throws IOException {
         writer.precedence(GraphFiles.precedenceOf(split.input()));
-        ReadSummary summary = FileRows.this.read(split, writer);
+        ReadSummary summary =
+            GraphFiles.isRedirects(split.input())
+                ? first.checkRedirects(split.split())
+                : FileRows.this.read(split, readers.apply(split), writer);
         byte[] report = Wire.encode(ReadSummary.class, summary.withoutBadRecords());
         return new SplitRead.Outcome(summary.checksum(), summary.badRecords(), report);
       }
@@ -133,7 +150,9 @@ public final class FileRows implements RowSource {
 
   /** A graph is saved with every link that a job without weights would keep. */
   private void requireUsableWeights(RowBatch saved) {
-    if (!input.weighted() || input.edgeOptions().savesWeights()) {
+    if (!input.weighted()
+        || input.edgeOptions().savesWeights()
+        || input.edgeOptions().links().shaping().unitWeights()) {
       return;
     }
     for (int edge = 0; edge < saved.edges(); edge++) {
@@ -145,7 +164,7 @@ public final class FileRows implements RowSource {
     }
   }
 
-  private ReadSummary read(SplitRead task, RowWriter rows) throws IOException {
+  private ReadSummary read(SplitRead task, EdgeReader reader, RowWriter rows) throws IOException {
     if (GraphFiles.isSaved(task.input())) {
       // Its checksum is its version, which is part of the scan's fingerprint.
       Consumer<RowBatch> check = this::requireUsableWeights;
@@ -156,25 +175,22 @@ public final class FileRows implements RowSource {
           check.andThen(renumber).andThen(rows::addRows));
       return ReadSummary.EMPTY;
     } else if (GraphFiles.listsIds(task.input())) {
-      return files
-          .reader()
-          .read(task.split(), Columns.IDS, (ids, _, _, count) -> rows.addVertices(ids, count));
+      return reader.read(
+          task.split(), Columns.IDS, (ids, _, _, count) -> rows.addVertices(ids, count));
     }
-    return files
-        .reader()
-        .read(
-            task.split(),
-            input.weighted() ? Columns.WEIGHTED_LINKS : Columns.LINKS,
-            new EdgeReader.Sink() {
-              @Override
-              public void accept(long[] sources, long[] targets, double[] weights, int count) {
-                rows.addEdges(sources, targets, weights, count);
-              }
+    return reader.read(
+        task.split(),
+        input.weighted() ? Columns.WEIGHTED_LINKS : Columns.LINKS,
+        new EdgeReader.Sink() {
+          @Override
+          public void accept(long[] sources, long[] targets, double[] weights, int count) {
+            rows.addEdges(sources, targets, weights, count);
+          }
 
-              @Override
-              public void acceptVertices(long[] ids, int count) {
-                rows.addVertices(ids, count);
-              }
-            });
+          @Override
+          public void acceptVertices(long[] ids, int count) {
+            rows.addVertices(ids, count);
+          }
+        });
   }
 }

@@ -23,8 +23,8 @@ import tessera.graph.saved.SavedGraph;
 
 /**
  * Lists all the files of a graph for one scan. The scan's inputs are the saved graph, the edges,
- * the listed vertices, the removed ones, and then each batch of changes; those that are absent are
- * empty.
+ * the listed vertices, the redirects, the removed ids, and then each batch of changes; those that
+ * are absent are empty.
  *
  * @param manifest that of the saved graph. It is read once, so that names and rows cannot come from
  *     two graphs if the input is replaced during a load
@@ -36,12 +36,14 @@ public record GraphFiles(
     EdgeReader reader,
     FileStore store,
     SavedGraph.Once manifest,
-    Optional<OptionCheck> check)
+    Optional<OptionCheck> check,
+    Optional<FileInput> redirects)
     implements Scan.Source {
   private static final int SAVED = 0;
   private static final int EDGES = 1;
   private static final int VERTICES = 2;
-  private static final int REMOVED = 3;
+  private static final int REDIRECTS = 3;
+  private static final int REMOVED = 4;
 
   public GraphFiles(
       FileInput edges,
@@ -56,11 +58,20 @@ public record GraphFiles(
         reader,
         store,
         new SavedGraph.Once(edges, store),
+        Optional.empty(),
         Optional.empty());
   }
 
   public static GraphFiles of(GraphInput input, EdgeReader reader, FileStore store) {
-    return new GraphFiles(input.files(), input.vertexFiles(), input.changes(), reader, store);
+    return new GraphFiles(
+        input.files(),
+        input.vertexFiles(),
+        input.changes(),
+        reader,
+        store,
+        new SavedGraph.Once(input.files(), store),
+        Optional.empty(),
+        input.redirectFiles());
   }
 
   /** The saved graph that {@link #edges} names, if it does. */
@@ -71,7 +82,14 @@ public record GraphFiles(
   /** The same edges, or the same saved graph, with no vertices or changes. */
   public GraphFiles edgesAlone() {
     return new GraphFiles(
-        edges, Optional.empty(), GraphInput.Changes.NONE, reader, store, manifest, check);
+        edges,
+        Optional.empty(),
+        GraphInput.Changes.NONE,
+        reader,
+        store,
+        manifest,
+        check,
+        Optional.empty());
   }
 
   /** Other edges and vertices, with the same changes. */
@@ -83,7 +101,8 @@ public record GraphFiles(
         reader,
         store,
         new SavedGraph.Once(otherEdges, store),
-        check);
+        check,
+        redirects);
   }
 
   /**
@@ -92,12 +111,17 @@ public record GraphFiles(
    */
   public GraphFiles checkedAgainst(GraphInput input, Consumer<String> notes) {
     Optional<OptionCheck> first = Optional.of(new OptionCheck(input, store, notes));
-    return new GraphFiles(edges, vertices, changes, reader, store, manifest, first);
+    return new GraphFiles(edges, vertices, changes, reader, store, manifest, first, redirects);
   }
 
   /** Whether an input of the scan is read by {@link SavedGraph#read}. */
   public static boolean isSaved(int input) {
     return input == SAVED;
+  }
+
+  /** Whether it is the table of redirects, which has no edges. */
+  public static boolean isRedirects(int input) {
+    return input == REDIRECTS;
   }
 
   /** Whether it has one id a line. */
@@ -122,6 +146,7 @@ public record GraphFiles(
     inputs.add(saved.isPresent() ? saved.get().splits(store) : List.of());
     inputs.add(saved.isPresent() ? List.of() : split(edges, splitBytes));
     inputs.add(vertices.isPresent() ? split(vertices.get(), splitBytes) : List.of());
+    inputs.add(redirects.isPresent() ? splitUnlessEmpty(redirects.get(), splitBytes) : List.of());
     inputs.add(
         changes.removed().isPresent()
             ? splitUnlessEmpty(FileInput.of(changes.removed().get()), splitBytes)

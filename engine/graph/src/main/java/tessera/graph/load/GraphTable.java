@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.LongToIntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ import tessera.core.step.Steps;
 import tessera.core.step.TaskThreads;
 import tessera.core.table.KeyRanges;
 import tessera.core.table.OwnedTables;
+import tessera.formats.edges.LinkRules;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
 import tessera.graph.VertexIds;
@@ -35,9 +37,11 @@ import tessera.graph.ids.Partitioning;
 import tessera.graph.layout.BlockSizes;
 import tessera.graph.layout.LocalGraph;
 import tessera.graph.layout.Vertices;
+import tessera.graph.links.RowShaper;
 import tessera.graph.load.Loader.Command;
 import tessera.graph.rows.RowLimits;
 import tessera.graph.rows.RowOutput;
+import tessera.graph.rows.RowWriter;
 import tessera.graph.rows.StoredRows;
 import tessera.graph.view.GraphViews;
 import tessera.graph.view.NumericIds;
@@ -65,6 +69,7 @@ public final class GraphTable implements KernelInput, KeyRanges {
   private final StageRunner runner;
   private final Adoption adoption;
   private Supplier<Optional<Partitioning>> fixedRanges = Optional::empty;
+  private Supplier<LongToIntFunction> hosts = () -> _ -> -1;
   private volatile @Nullable GraphBuilder builder;
   private volatile Row.Type idType = Row.Type.UINT64;
   private final Map<Integer, StoredRows> rowsToSave = new ConcurrentHashMap<>();
@@ -90,12 +95,23 @@ public final class GraphTable implements KernelInput, KeyRanges {
     runner = new StageRunner(files);
     adoption = new Adoption(runner);
     source.define(runner, this::rowOutput);
-    PartitionStages.define(runner, input.weighted(), machine -> rowOutput(machine, true));
+    PartitionStages.define(
+        runner, input.weighted(), machine -> rowOutput(machine, input.undirected()), this::shaper);
   }
 
   /** In the driver: asks what the workers' {@link #runner}s hold, given the steps of this table. */
   public static Stages stagesOf(Steps steps) {
     return new Stages(steps.wrapping(command -> Loader.encode(new Command.OfStages(command))));
+  }
+
+  /** Says how a task gets what {@link RowSource#distributeHosts} has sent. */
+  public void findHostsWith(Supplier<LongToIntFunction> function) {
+    hosts = function;
+  }
+
+  private RowShaper shaper(RowWriter writer) {
+    LinkRules.Shaping rules = input.edgeOptions().links().shaping();
+    return new RowShaper(rules, rules.internalWeight() == 1 ? _ -> -1 : hosts.get(), writer);
   }
 
   public StageRunner runner() {
@@ -245,7 +261,7 @@ public final class GraphTable implements KernelInput, KeyRanges {
 
   /** What a work of a {@link RowSource} writes the graph's rows through. */
   public RowOutput rowOutput(Placement.Machine machine) {
-    return rowOutput(machine, input.undirected() && !Loader.reversesLast(input));
+    return rowOutput(machine, input.undirected() && !Loader.buildsTwice(input));
   }
 
   public RowOutput rowOutput(Placement.Machine machine, boolean addsReverses) {

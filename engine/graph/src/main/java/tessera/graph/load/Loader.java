@@ -18,7 +18,9 @@ import tessera.core.stage.Stage;
 import tessera.core.stage.Stages;
 import tessera.core.step.InputTable;
 import tessera.core.step.Steps;
+import tessera.formats.edges.LinkRules;
 import tessera.formats.edges.ReadSummary;
+import tessera.formats.edges.RuleCounts;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
 import tessera.graph.build.Inventory;
@@ -46,7 +48,8 @@ import tessera.protocol.Wire;
  * out each {@link Command}.
  *
  * <p>An undirected graph's reverse edges are added while reading. But if it has changes, they must
- * be the reverses of what the changes leave, so its partitions are built twice.
+ * be the reverses of what the changes leave, so its partitions are built twice. So are those of a
+ * graph whose links are shaped, as by {@code --distinct}.
  */
 final class Loader {
   /** What users are told of the steps that follow the tasks. */
@@ -121,9 +124,11 @@ final class Loader {
         Arrays.stream(scanned.speeds()).map(each -> each < USUAL_SPEED ? each : 1).toArray();
     List<RowStage> rows = scanned.rows();
     Optional<Partitioning> beforeReversing = Optional.empty();
-    if (reversesLast(input)) {
+    RuleCounts shaped = RuleCounts.NONE;
+    if (buildsTwice(input)) {
       beforeReversing = Optional.of(plan(rows, speeds, false).cut.partitioning());
-      rows = withReverses(rows, beforeReversing.get());
+      rows = shaped(rows, beforeReversing.get());
+      shaped = countShaped(rows.getFirst().stage());
     }
     Plan plan = plan(rows, speeds, true);
     RangePartitioner.Cut cut = fixedRanges.map(plan.cut::withRangesOf).orElse(plan.cut);
@@ -143,6 +148,7 @@ final class Loader {
       throw noLinks();
     }
     counts.putAll(scanned.counts());
+    counts.putAll(shaped.byName());
     return new InputTable.Loaded(counts, Wire.encode(Layout.class, layout), complete.sizes());
   }
 
@@ -156,8 +162,8 @@ final class Loader {
     List<RowStage> rows = List.of();
     if (held.missing().length > 0) {
       rows = source.again(stages, layout.source);
-      if (reversesLast(input)) {
-        rows = withReverses(rows, layout.beforeReversing.orElse(layout.partitioning));
+      if (buildsTwice(input)) {
+        rows = shaped(rows, layout.beforeReversing.orElse(layout.partitioning));
       }
     }
     if (!recorded
@@ -169,9 +175,10 @@ final class Loader {
     return recorded;
   }
 
-  /** Whether reverse edges are added in a step of their own. */
-  static boolean reversesLast(GraphInput input) {
-    return input.undirected() && !input.changes().locations().isEmpty();
+  /** Whether built partitions are shaped, or given their reverse edges, and then built again. */
+  static boolean buildsTwice(GraphInput input) {
+    return (input.undirected() && !input.changes().locations().isEmpty())
+        || !input.edgeOptions().links().shaping().equals(LinkRules.Shaping.NONE);
   }
 
   /**
@@ -296,9 +303,28 @@ final class Loader {
     return new BadInputException(input.location() + ": holds no links");
   }
 
-  private List<RowStage> withReverses(List<RowStage> rows, Partitioning partitioning) {
+  private List<RowStage> shaped(List<RowStage> rows, Partitioning partitioning) throws IOException {
+    long hosts =
+        input.edgeOptions().links().shaping().internalWeight() == 1
+            ? 0
+            : source.distributeHosts(stages);
     Stage built = PartitionStages.build(rows, partitioning, placement.partitions());
-    return List.of(PartitionStages.reverse(built.preferring(placement::ownerOf), placement));
+    return List.of(PartitionStages.shape(built.preferring(placement::ownerOf), hosts, placement));
+  }
+
+  private RuleCounts countShaped(Stage shaped) throws IOException {
+    return stages.decide(
+        "shaped links",
+        shaped.identity(),
+        RuleCounts.class,
+        () -> {
+          RuleCounts counts =
+              stages.summaries(shaped).stream()
+                  .map(each -> Wire.decode(RuleCounts.class, each))
+                  .reduce(RuleCounts.NONE, RuleCounts::with);
+          counts.notes().forEach(stages::note);
+          return counts;
+        });
   }
 
   private boolean hasWeights(Stage built) throws IOException {

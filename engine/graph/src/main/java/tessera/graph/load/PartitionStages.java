@@ -13,8 +13,10 @@ import tessera.core.stage.Stage;
 import tessera.core.stage.StageRunner;
 import tessera.core.stage.Task;
 import tessera.core.stage.Work;
+import tessera.formats.edges.RuleCounts;
 import tessera.graph.ids.Partitioning;
 import tessera.graph.ids.Ranges;
+import tessera.graph.links.RowShaper;
 import tessera.graph.ranges.RowSummary;
 import tessera.graph.rows.Extent;
 import tessera.graph.rows.RowBlocks;
@@ -36,7 +38,7 @@ import tessera.protocol.Wire;
 final class PartitionStages {
   private static final String SAMPLE = "sampling rows";
   private static final String BUILD = "building partitions";
-  private static final String REVERSE = "reversing edges";
+  private static final String SHAPE = "shaping edges";
   private static final String WEIGH = "looking for weights";
 
   private record Sample(int inputs, int workers, int partitions, RowSummary.Detail detail) {}
@@ -83,9 +85,12 @@ final class PartitionStages {
     return stage;
   }
 
-  /** The rows of built partitions, and their reverses. */
-  static RowStage reverse(Stage built, Placement placement) {
-    return new RowStage(onEach(REVERSE, built).preferring(placement::ownerOf), List.of());
+  /**
+   * The rows of built partitions after a {@link RowShaper}, given a hash of the hosts that it uses.
+   */
+  static RowStage shape(Stage built, long hosts, Placement placement) {
+    return new RowStage(
+        onEach(SHAPE, built).identifiedBy(hosts).preferring(placement::ownerOf), List.of());
   }
 
   /** Each task reports whether any edge of a built partition weighs other than 1. */
@@ -96,15 +101,18 @@ final class PartitionStages {
   /**
    * On a worker.
    *
-   * @param bothWays makes an output that adds the reverses of edges
+   * @param shaped makes the output for shaped rows
    */
   static void define(
-      StageRunner runner, boolean weighted, Function<Placement.Machine, RowOutput> bothWays) {
+      StageRunner runner,
+      boolean weighted,
+      Function<Placement.Machine, RowOutput> shaped,
+      Function<RowWriter, RowShaper> shapers) {
     PartitionStages work = new PartitionStages(weighted);
     runner.define(SAMPLE, (command, _) -> task -> sample(Wire.decode(Sample.class, command), task));
     runner.define(
         BUILD, (command, machine) -> work.building(Wire.decode(Build.class, command), machine));
-    runner.define(REVERSE, (_, machine) -> work.reversing(bothWays.apply(machine)));
+    runner.define(SHAPE, (_, machine) -> work.shaping(shaped.apply(machine), shapers));
     runner.define(WEIGH, (_, _) -> task -> Wire.encode(Boolean.class, work.hasWeights(task)));
   }
 
@@ -158,16 +166,12 @@ final class PartitionStages {
     };
   }
 
-  private Work reversing(RowOutput output) {
+  private Work shaping(RowOutput output, Function<RowWriter, RowShaper> shapers) {
     Work work =
-        task -> {
-          RowWriter writer = output.writer(task);
-          for (RowCursor rows = partitionOf(task).open(task.thread()); rows.next(); ) {
-            writer.addRows(rows.batch());
-          }
-          writer.finish();
-          return new byte[0];
-        };
+        task ->
+            Wire.encode(
+                RuleCounts.class,
+                shapers.apply(output.writer(task)).shape(partitionOf(task).open(task.thread())));
     return work.atMost(output.maxThreads());
   }
 

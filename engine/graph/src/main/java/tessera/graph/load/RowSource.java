@@ -24,6 +24,14 @@ public interface RowSource {
   List<RowStage> again(Stages stages, byte[] recorded) throws IOException;
 
   /**
+   * In the driver, if ids are URLs: tells every worker the host of each, and returns a hash of
+   * that.
+   */
+  default long distributeHosts(Stages stages) throws IOException {
+    throw new IllegalStateException("numbers have no hosts");
+  }
+
+  /**
    * On a worker, once: defines its kinds of stage.
    *
    * @param outputs makes what one {@link tessera.core.stage.Work} writes rows through

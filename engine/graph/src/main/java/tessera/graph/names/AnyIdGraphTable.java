@@ -25,6 +25,7 @@ import tessera.core.step.TaskThreads;
 import tessera.core.table.KeyRanges;
 import tessera.core.table.OwnedTables;
 import tessera.formats.Storage;
+import tessera.formats.edges.LinkRules;
 import tessera.formats.edges.NamedVertexFiles;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
@@ -32,6 +33,7 @@ import tessera.graph.load.FileRows;
 import tessera.graph.load.GraphFiles;
 import tessera.graph.load.GraphTable;
 import tessera.graph.load.RowSource;
+import tessera.graph.load.RowStage;
 import tessera.graph.saved.SavedGraph;
 import tessera.graph.values.ListedIds;
 import tessera.protocol.HotKey;
@@ -95,7 +97,12 @@ public final class AnyIdGraphTable implements KernelInput {
     runner.define(
         MergeBuckets.KIND,
         (command, _) -> new MergeBuckets(Wire.decode(MergeBuckets.Command.class, command), store));
-    NameScan.define(runner, READ_LIST, /* weighted= */ false, /* numbered= */ true, this::readList);
+    NameScan.define(
+        runner,
+        READ_LIST,
+        /* weighted= */ false,
+        /* numbered= */ true,
+        _ -> (split, writer, task) -> readList(split, writer, task.thread()));
     namedRows = new NamedRows(input, filesOf(input), localFiles, "");
     namedRows.define(runner, edges::rowOutput);
     groups = new Groups(input, filesOf(input.asSaved()), localFiles);
@@ -213,6 +220,30 @@ public final class AnyIdGraphTable implements KernelInput {
     return new SplitRead.Outcome(checksum, BadRecords.NONE, new byte[0]);
   }
 
+  /** The rows of pages whose hosts can be found. */
+  private final class WithHosts implements RowSource {
+    private final NamedRows.Numbered pages;
+
+    WithHosts(NamedRows.Numbered pages) {
+      this.pages = pages;
+    }
+
+    @Override
+    public Scanned scan(Stages stages) throws IOException {
+      return pages.scan(stages);
+    }
+
+    @Override
+    public List<RowStage> again(Stages stages, byte[] recorded) throws IOException {
+      return pages.again(stages, recorded);
+    }
+
+    @Override
+    public long distributeHosts(Stages stages) throws IOException {
+      return groups.new Numbered(stages, pages).distribute();
+    }
+  }
+
   /** The driver's work in one epoch. */
   private final class Load {
     private final Steps steps;
@@ -243,6 +274,11 @@ public final class AnyIdGraphTable implements KernelInput {
       boolean grouped = input.edgeOptions().grouping().isPresent();
       Optional<NamedVertexFiles.Layout> parts =
           hasNames ? Optional.empty() : namedVertices.detect(input.files(), input.vertexFiles());
+      if (parts.isPresent()
+          || savedNames.numbered()
+          || (!hasNames && (saved.isPresent() || input.ids() == GraphInput.Ids.NUMBERS))) {
+        input.edgeOptions().links().refuseForNumbers(input.location());
+      }
       if (parts.isPresent() || savedNames.numbered()) {
         if (grouped) {
           throw new BadInputException(
@@ -274,6 +310,7 @@ public final class AnyIdGraphTable implements KernelInput {
               READ_LIST,
               bytes ->
                   list.isPresent() ? List.of(files.reader().split(list.get(), bytes)) : List.of(),
+              LinkRules.Reading.NONE,
               new MergeBuckets.Command(location, true),
               saved,
               recordedNames(Kind.NUMBERED_NAMES));
@@ -296,7 +333,7 @@ public final class AnyIdGraphTable implements KernelInput {
       NamedRows.Numbered rows =
           new NamedRows(input, files, localFiles, "")
               .number(stages, saved, recordedNames(Kind.TEXT));
-      Loaded loaded = loadEdges(Kind.TEXT, Optional.of(rows.names), rows);
+      Loaded loaded = loadEdges(Kind.TEXT, Optional.of(rows.names), new WithHosts(rows));
       announce(rows.names.numbering, rows.names, Optional.empty());
       return loaded;
     }

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.api.BadRecordException;
@@ -17,6 +18,8 @@ import tessera.core.stage.Stages;
 import tessera.core.stage.Task;
 import tessera.core.stage.Work;
 import tessera.core.table.primitive.LongList;
+import tessera.formats.edges.Grouping;
+import tessera.formats.edges.RuleCounts;
 import tessera.formats.edges.TextEdges;
 import tessera.formats.records.Printable;
 import tessera.graph.GraphInput;
@@ -53,6 +56,20 @@ final class Groups {
   private static final int NO_GROUP = -1;
   private static final int PARTS = 0;
 
+  /** A graph of pages needs their groups only for {@code --internal-weight}. */
+  private static final Grouping BY_HOST = new Grouping.ByHost();
+
+  /** How many pages and edges had an id without a group, and how many edges lay within one. */
+  private record Skipped(long noGroup, long within) {
+    Skipped plus(Skipped more) {
+      return new Skipped(noGroup + more.noGroup, within + more.within);
+    }
+
+    RuleCounts ruleCounts() {
+      return RuleCounts.NONE.with(RuleCounts.Count.REMOVED_BY_GROUPING, within);
+    }
+  }
+
   private record Find(RunSizes sizes, long[] firstIds) {}
 
   /**
@@ -77,6 +94,7 @@ final class Groups {
     StageRunner runner = table.runner();
     pages.define(runner, machine -> table.rowOutput(machine, /* addsReverses= */ false));
     groupOfPage.define(runner);
+    table.findHostsWith(() -> groupOfPage.get()::at);
     runner.define(
         FIND,
         (bytes, machine) -> {
@@ -89,7 +107,7 @@ final class Groups {
         GROUP,
         (_, machine) -> {
           RowOutput output = table.rowOutput(machine);
-          Work work = task -> Wire.encode(Long.class, group(task, output.writer(task)));
+          Work work = task -> Wire.encode(Skipped.class, group(task, output.writer(task)));
           return work.atMost(output.maxThreads());
         });
   }
@@ -137,14 +155,15 @@ final class Groups {
     public Scanned scan(Stages stages) throws IOException {
       Scanned scanned = ofPages.scan(stages);
       Stage grouped = grouped(scanned.rows());
-      long skipped =
+      Skipped skipped =
           stages.decide(
               "ids without a group",
               grouped.identity(),
-              Long.class,
+              Skipped.class,
               () -> checkBadRecords(grouped));
-      Map<String, Long> counts =
-          Map.of("bad_records", ofPages.names.recorded.badRecords() + skipped);
+      Map<String, Long> counts = new TreeMap<>(scanned.counts());
+      counts.merge("bad_records", skipped.noGroup, Long::sum);
+      counts.putAll(skipped.ruleCounts().byName());
       return new Scanned(
           List.of(new RowStage(grouped, List.of())), scanned.recorded(), counts, new double[0]);
     }
@@ -158,21 +177,31 @@ final class Groups {
       return stages.summaries(stage()).stream().map(each -> Wire.decode(Found.class, each));
     }
 
-    /** Each task takes the pages of a bucket. */
-    private Stage grouped(List<RowStage> rows) throws IOException {
+    /** Gives every worker the group of each page, and returns a hash of that function. */
+    long distribute() throws IOException {
       Stage parts = numbering.forEachRun(MATCH, runs -> runs);
       stages.use(parts);
       groupOfPage.distribute(stages, parts, PARTS, new long[0], pageIds.keys());
+      return parts.version();
+    }
+
+    /** Each task takes the pages of a bucket. */
+    private Stage grouped(List<RowStage> rows) throws IOException {
+      long function = distribute();
       Stage merged = RowStage.merged(rows, Arrays.stream(pageIds.firstIds()).distinct().toArray());
       return Stage.of(GROUP, new byte[0], merged.tasks())
-          .identifiedBy(parts.version())
+          .identifiedBy(function)
           .reading(merged, task -> new int[] {task});
     }
 
     /** Returns how many pages and edges were skipped. */
-    private long checkBadRecords(Stage grouped) throws IOException {
-      long count =
-          stages.summaries(grouped).stream().mapToLong(each -> Wire.decode(Long.class, each)).sum();
+    private Skipped checkBadRecords(Stage grouped) throws IOException {
+      Skipped all =
+          stages.summaries(grouped).stream()
+              .map(each -> Wire.decode(Skipped.class, each))
+              .reduce(new Skipped(0, 0), Skipped::plus);
+      all.ruleCounts().notes().forEach(stages::note);
+      long count = all.noGroup;
       if (count > 0) {
         String example = found().flatMap(each -> each.rejected.stream()).findFirst().orElseThrow();
         String problem =
@@ -183,7 +212,7 @@ final class Groups {
         }
         stages.note("Skipped, since " + problem);
       }
-      return count;
+      return all;
     }
   }
 
@@ -242,7 +271,7 @@ final class Groups {
             input
                 .edgeOptions()
                 .grouping()
-                .orElseThrow()
+                .orElse(BY_HOST)
                 .apply(slice.set(name.array(), 0, name.length()));
         int end = group.offset() + group.length();
         if (group.length() > TextEdges.LONGEST_ID_BYTES) {
@@ -305,15 +334,14 @@ final class Groups {
     return new byte[0];
   }
 
-  /** Returns how many pages and edges had an id without a group. */
-  private long group(Task task, RowWriter writer) throws IOException {
+  private Skipped group(Task task, RowWriter writer) throws IOException {
     RowBatch grouped = new RowBatch(input.weighted());
-    long skipped = 0;
+    Skipped skipped = new Skipped(0, 0);
     long previous = -1;
     StoredRows merged =
         new StoredRows(task.index(), StoredBlock.readBy(task, 0, Extent.ALL), input.weighted());
     for (RowCursor rows = merged.open(task.thread()); rows.next(); ) {
-      skipped += group(rows.batch(), previous, grouped);
+      skipped = skipped.plus(group(rows.batch(), previous, grouped));
       previous = rows.batch().sources[rows.batch().rows - 1];
       writer.addRows(grouped);
     }
@@ -322,13 +350,14 @@ final class Groups {
   }
 
   /**
-   * Replaces {@code grouped}, and returns how many pages and edges had an id without a group.
+   * Replaces {@code grouped}.
    *
    * @param previous the last source of the batch before, whose row may go on in this one
    */
-  private long group(RowBatch rows, long previous, RowBatch grouped) {
+  private Skipped group(RowBatch rows, long previous, RowBatch grouped) {
     StepFunction groupOf = groupOfPage.get();
     long skipped = 0;
+    long within = 0;
     grouped.clear();
     grouped.reserve(rows.rows, rows.edges());
     for (int row = 0; row < rows.rows; row++) {
@@ -342,6 +371,7 @@ final class Groups {
       for (int edge = rows.starts[row]; edge < rows.starts[row + 1]; edge++) {
         int target = groupOf.at(rows.targets[edge]);
         skipped += target == NO_GROUP ? 1 : 0;
+        within += target == source ? 1 : 0;
         if (target != NO_GROUP && target != source) {
           int at = grouped.starts[grouped.rows]++;
           grouped.targets[at] = target;
@@ -351,6 +381,6 @@ final class Groups {
         }
       }
     }
-    return skipped;
+    return new Skipped(skipped, within);
   }
 }

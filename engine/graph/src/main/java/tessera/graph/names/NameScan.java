@@ -15,25 +15,29 @@ import tessera.core.stage.Stage;
 import tessera.core.stage.StageRunner;
 import tessera.core.stage.Stages;
 import tessera.core.stage.Task;
-import tessera.core.step.TaskThread;
+import tessera.formats.edges.LinkRules;
 import tessera.formats.edges.ReadSummary;
+import tessera.formats.edges.RuleCounts;
+import tessera.graph.load.FirstPass;
+import tessera.protocol.Placement;
 import tessera.protocol.Wire;
 
 /** The driver's side of the stage that reads names from files into {@link Runs}, in one epoch. */
 final class NameScan implements Numbering.Source {
   /** What the first read settles. The ids follow from that. */
-  record Recorded(Scan.Fingerprint splits, int savedNames, long badRecords) {}
+  record Recorded(
+      Scan.Fingerprint splits, int savedNames, long badRecords, RuleCounts ruleCounts) {}
 
   /** Reads one split on a worker. Its report is empty, or an encoded {@link ReadSummary}. */
   interface Parser {
-    SplitRead.Outcome read(SplitRead split, ChunkWriter writer, TaskThread thread)
-        throws IOException;
+    SplitRead.Outcome read(SplitRead split, ChunkWriter writer, Task task) throws IOException;
   }
 
   private final Stages stages;
   private final String kind;
   private final Scan.Source files;
   private final String location;
+  private final LinkRules.Reading rules;
   private final RunSizes sizes;
   private @Nullable ScanStage scan;
   private @Nullable List<byte[]> summaries;
@@ -50,6 +54,7 @@ final class NameScan implements Numbering.Source {
       Stages stages,
       String kind,
       Scan.Source files,
+      LinkRules.Reading rules,
       MergeBuckets.Command command,
       SavedNames saved,
       Optional<Recorded> before)
@@ -57,6 +62,7 @@ final class NameScan implements Numbering.Source {
     this.stages = stages;
     this.kind = kind;
     this.files = files;
+    this.rules = rules;
     location = command.location();
     sizes = RunSizes.decide(stages);
     recorded = before.isPresent() ? before.get() : readFirst(saved);
@@ -73,11 +79,16 @@ final class NameScan implements Numbering.Source {
    * @param numbered whether the parser gives {@link SortKeys#numbered} keys
    */
   static void define(
-      StageRunner runner, String kind, boolean weighted, boolean numbered, Parser parser) {
+      StageRunner runner,
+      String kind,
+      boolean weighted,
+      boolean numbered,
+      Function<Placement.Machine, Parser> parsers) {
     runner.define(
         kind,
         (command, machine) -> {
           RunSizes sizes = Wire.decode(RunSizes.class, command);
+          Parser parser = parsers.apply(machine);
           Queue<Chunk> idle = new ConcurrentLinkedQueue<>();
           Function<Task, ScanStage.Reader> readers =
               task -> {
@@ -88,7 +99,7 @@ final class NameScan implements Numbering.Source {
                 return new ScanStage.Reader() {
                   @Override
                   public SplitRead.Outcome read(SplitRead split) throws IOException {
-                    return parser.read(split, writer, task.thread());
+                    return parser.read(split, writer, task);
                   }
 
                   @Override
@@ -121,7 +132,9 @@ final class NameScan implements Numbering.Source {
   }
 
   private Recorded readFirst(SavedNames saved) throws IOException {
-    ScanStage first = ScanStage.first(stages, kind, Wire.encode(RunSizes.class, sizes), files);
+    ScanStage first =
+        FirstPass.before(
+            ScanStage.first(stages, kind, Wire.encode(RunSizes.class, sizes), files), kind, rules);
     long key = Stage.hash(first.stage().identity(), saved.fingerprint());
     Recorded settled =
         stages.decide(
@@ -130,14 +143,18 @@ final class NameScan implements Numbering.Source {
             Recorded.class,
             () -> {
               ScanStage.Found found = first.read();
-              found.reports().stream()
-                  .filter(report -> report.length > 0)
-                  .map(report -> Wire.decode(ReadSummary.class, report))
-                  .reduce(ReadSummary.EMPTY, ReadSummary::with)
-                  .notes()
-                  .forEach(stages::note);
+              ReadSummary summary =
+                  found.reports().stream()
+                      .filter(report -> report.length > 0)
+                      .map(report -> Wire.decode(ReadSummary.class, report))
+                      .reduce(ReadSummary.EMPTY, ReadSummary::with);
+              summary.notes().forEach(stages::note);
               summaries = found.summaries();
-              return new Recorded(found.fingerprint(), saved.fingerprint(), found.badRecords());
+              return new Recorded(
+                  found.fingerprint(),
+                  saved.fingerprint(),
+                  found.badRecords(),
+                  summary.ruleCounts());
             });
     scan = first.verifiedBy(settled.splits);
     return settled;
@@ -148,6 +165,7 @@ final class NameScan implements Numbering.Source {
       scan =
           ScanStage.again(
               stages, kind, Wire.encode(RunSizes.class, sizes), files, recorded.splits, location);
+      scan = FirstPass.before(scan, kind, rules);
     }
     return scan;
   }

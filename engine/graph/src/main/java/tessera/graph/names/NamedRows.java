@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -16,10 +17,12 @@ import tessera.core.stage.StageRunner;
 import tessera.core.stage.Stages;
 import tessera.core.stage.Work;
 import tessera.core.step.TaskThread;
+import tessera.formats.edges.EdgeReader;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.edges.ReadSummary;
 import tessera.graph.GraphInput;
 import tessera.graph.load.FileRows;
+import tessera.graph.load.FirstPass;
 import tessera.graph.load.GraphFiles;
 import tessera.graph.load.RowSource;
 import tessera.graph.load.RowStage;
@@ -65,12 +68,34 @@ final class NamedRows {
   Numbered number(Stages stages, SavedNames saved, Optional<NameScan.Recorded> before)
       throws IOException {
     var command = new MergeBuckets.Command(input.location(), false);
-    return new Numbered(new NameScan(stages, read, this::splitText, command, saved, before), saved);
+    return new Numbered(
+        new NameScan(
+            stages,
+            read,
+            this::splitText,
+            input.edgeOptions().links().reading(),
+            command,
+            saved,
+            before),
+        saved);
   }
 
   /** On a worker. */
   void define(StageRunner runner, Function<Placement.Machine, RowOutput> outputs) {
-    NameScan.define(runner, read, input.weighted(), false, this::parse);
+    new FirstPass(input, files, /* textIds= */ true).define(runner, read);
+    NameScan.define(
+        runner,
+        read,
+        input.weighted(),
+        false,
+        machine -> {
+          FirstPass first = new FirstPass(input, files, /* textIds= */ true);
+          return (split, writer, task) ->
+              outcomeOf(
+                  GraphFiles.isRedirects(split.input())
+                      ? first.checkRedirects(split.split())
+                      : parse(split, first.readerOf(task, split, machine), writer, task.thread()));
+        });
     runner.define(
         translate,
         (command, machine) ->
@@ -97,7 +122,8 @@ final class NamedRows {
     @Override
     public Scanned scan(Stages stages) throws IOException {
       translateOnce(stages);
-      Map<String, Long> counts = Map.of("bad_records", names.recorded.badRecords());
+      Map<String, Long> counts = new TreeMap<>(names.recorded.ruleCounts().byName());
+      counts.put("bad_records", names.recorded.badRecords());
       if (saved.blocks().isEmpty()) {
         return new Scanned(
             List.of(translated()), new byte[0], counts, stages.speeds(names.stage()));
@@ -148,7 +174,11 @@ final class NamedRows {
 
   private FileRows savedRows(long numbering) {
     return new FileRows(
-        renumber, input, files.edgesAlone(), numbering, rows -> shifts.get().addTo(rows));
+        renumber,
+        input.alreadyRead(),
+        files.edgesAlone(),
+        numbering,
+        rows -> shifts.get().addTo(rows));
   }
 
   /** All files but a saved graph's, whose rows are read once its names have their ids. */
@@ -159,23 +189,23 @@ final class NamedRows {
         .toList();
   }
 
-  private SplitRead.Outcome parse(SplitRead task, ChunkWriter writer, TaskThread thread)
-      throws IOException {
+  private ReadSummary parse(
+      SplitRead task, EdgeReader reader, ChunkWriter writer, TaskThread thread) throws IOException {
     Columns ofEdges = input.weighted() ? Columns.WEIGHTED_LINKS : Columns.LINKS;
     Columns columns = GraphFiles.columnsOf(task.input(), ofEdges);
     int precedence = GraphFiles.precedenceOf(task.input());
-    ReadSummary summary =
-        files
-            .reader()
-            .readText(
-                columns == Columns.IDS
-                    ? new ListedIds(input, files.store()).withSyntax(task.split())
-                    : task.split(),
-                columns,
-                edges -> {
-                  thread.checkAborted();
-                  writer.add(edges, precedence);
-                });
+    return reader.readText(
+        columns == Columns.IDS
+            ? new ListedIds(input, files.store()).withSyntax(task.split())
+            : task.split(),
+        columns,
+        edges -> {
+          thread.checkAborted();
+          writer.add(edges, precedence);
+        });
+  }
+
+  private static SplitRead.Outcome outcomeOf(ReadSummary summary) {
     return new SplitRead.Outcome(
         summary.checksum(),
         summary.badRecords(),

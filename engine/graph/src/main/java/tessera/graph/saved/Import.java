@@ -20,6 +20,7 @@ import tessera.api.Program;
 import tessera.api.Row;
 import tessera.api.Tables;
 import tessera.core.job.RoundCommand;
+import tessera.formats.edges.LinkRules;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
 import tessera.graph.rows.RowCursor;
@@ -65,6 +66,10 @@ public final class Import implements Job {
       throw new BadInputException(
           "a saved graph holds pages and their links as they are; give --undirected and --by to the"
               + " job that reads it");
+    }
+    if (!input.edgeOptions().links().shaping().equals(LinkRules.Shaping.NONE)) {
+      throw new BadInputException(
+          "a saved graph holds pages and their links as they are; give --distinct, --internal-weight and --reverse to the job that reads it");
     }
     Graph graph =
         Graph.declare(

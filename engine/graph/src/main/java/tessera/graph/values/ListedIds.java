@@ -5,6 +5,7 @@ import tessera.api.ByteSlice;
 import tessera.core.input.Split;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.InputRules;
+import tessera.formats.urls.NormalUrls;
 import tessera.graph.GraphInput;
 
 /**
@@ -21,6 +22,10 @@ public record ListedIds(GraphInput graph, FileStore store) {
   /** The name that the graph has for a vertex which a user spells so, such as a host. */
   public byte[] name(byte[] text, int start, int end) {
     ByteSlice spelt = new ByteSlice().set(text, start, end - start);
+    if (graph.edgeOptions().links().reading().normalize()
+        && graph.edgeOptions().grouping().isEmpty()) {
+      NormalUrls.normalize(spelt);
+    }
     ByteSlice name = graph.edgeOptions().grouping().map(by -> by.named(spelt)).orElse(spelt);
     return Arrays.copyOfRange(name.array(), name.offset(), name.offset() + name.length());
   }

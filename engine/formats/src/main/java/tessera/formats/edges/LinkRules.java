@@ -1,0 +1,88 @@
+package tessera.formats.edges;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import tessera.api.BadInputException;
+import tessera.api.Options;
+import tessera.formats.expressions.Expression;
+
+/**
+ * The rules that clean a crawl's links while it is loaded.
+ *
+ * @param reading those that are applied to records, and so are part of a saved graph
+ * @param shaping those that are applied to a graph, after its changes and its grouping
+ */
+public record LinkRules(Reading reading, Shaping shaping) {
+  public static final LinkRules NONE = new LinkRules(Reading.NONE, Shaping.NONE);
+
+  /** In the order in which they apply. */
+  public record Reading(
+      Optional<Expression> where,
+      boolean normalize,
+      Optional<String> latestBy,
+      Optional<String> redirects) {
+    public static final Reading NONE =
+        new Reading(Optional.empty(), false, Optional.empty(), Optional.empty());
+
+    /** The columns that they read. */
+    public List<String> columns() {
+      return Stream.concat(where.stream().flatMap(Expression::columns), latestBy.stream())
+          .distinct()
+          .toList();
+    }
+  }
+
+  /**
+   * In the order in which they apply.
+   *
+   * @param unitWeights whether each link starts with the weight 1, whatever the input says
+   */
+  public record Shaping(
+      boolean unitWeights, boolean distinct, double internalWeight, boolean reverse) {
+    public static final Shaping NONE = new Shaping(false, false, 1, false);
+
+    /** Whether links within a host are kept, with another weight. */
+    public boolean reweighs() {
+      return internalWeight != 0 && internalWeight != 1;
+    }
+
+    public Shaping withUnitWeights() {
+      return new Shaping(true, distinct, internalWeight, reverse);
+    }
+  }
+
+  /** Throws if a rule needs URLs. */
+  public void refuseForNumbers(String input) {
+    if (reading.normalize || shaping.internalWeight != 1) {
+      throw new BadInputException(
+          "%s: %s needs URLs, and these ids are numbers"
+              .formatted(input, reading.normalize ? "--normalize" : "--internal-weight"));
+    }
+  }
+
+  /** Reads their options. */
+  public static LinkRules from(Options options) {
+    options.describe("--where", "Keeps the records for which this SQL condition is true.");
+    options.describe(
+        "--normalize", "Merges the spellings of a URL, and drops links to what is none.");
+    options.describe("--latest-by", "Of a source's records, keeps those greatest in this column.");
+    options.describe(
+        "--redirects", "Pairs of ids. The first is replaced by the second everywhere.");
+    options.describe("--distinct", "Repeated links count once, with their greatest weight.");
+    options.describe(
+        "--internal-weight", "Multiplies the weight of links within a host. 0 drops them.");
+    options.describe("--reverse", "Every link leads the other way.");
+    return new LinkRules(
+        new Reading(
+            options.optionalText("--where").map(text -> Expression.condition("--where", text)),
+            options.flag("--normalize"),
+            options.optionalText("--latest-by"),
+            options.optionalLocation("--redirects")),
+        new Shaping(
+            false,
+            options.flag("--distinct"),
+            options.number("--internal-weight", 0, 1000, 1),
+            options.flag("--reverse")));
+  }
+}

@@ -1,0 +1,106 @@
+package tessera.formats.edges;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tessera.api.BadInputException;
+import tessera.formats.expressions.Expression;
+import tessera.formats.expressions.Term;
+import tessera.formats.expressions.Values;
+import tessera.formats.records.RecordBatch;
+import tessera.formats.records.Schema;
+
+/** Applies {@code --where} and {@code --latest-by} to the records of one split. */
+final class RecordRules {
+  private final Schema schema;
+  private final List<Integer> selected;
+  private final Hindsight hindsight;
+  private final List<Term> ofRecord = new ArrayList<>();
+
+  /**
+   * The conditions that name a field of the list of targets. They leave out links, and not pages.
+   */
+  private final List<Term> ofLink = new ArrayList<>();
+
+  private final Term version;
+  private @Nullable RecordBatch batch;
+  private int nextRange;
+
+  /** The batch's column that was read last, whose value an error shows. */
+  int lastColumn;
+
+  RecordRules(LinkRules.Reading rules, Schema schema, List<Integer> selected, Hindsight hindsight) {
+    this.schema = schema;
+    this.selected = selected;
+    this.hindsight = hindsight;
+    for (Expression condition : rules.where().stream().flatMap(Expression::conjuncts).toList()) {
+      try {
+        Values.Type.BOOLEAN.require(condition, this::typeOf);
+      } catch (Expression.Mistake e) {
+        throw new BadInputException(
+            "%s: --where, %s; the file has %s"
+                .formatted(schema.location(), e.getMessage(), schema));
+      }
+      (condition.columns().anyMatch(this::isInList) ? ofLink : ofRecord)
+          .add(Term.of(condition, this::column));
+    }
+    if (rules.latestBy().filter(this::isInList).isPresent()) {
+      throw new BadInputException(
+          schema.location() + ": --latest-by needs one value for each record, and not a list");
+    }
+    version = rules.latestBy().map(this::column).orElse(_ -> null);
+  }
+
+  boolean keepsRecord(RecordBatch records, int record) {
+    batch = records;
+    return allHold(ofRecord, record);
+  }
+
+  boolean keepsLink(int record) {
+    return allHold(ofLink, record);
+  }
+
+  /** Positions must ascend from call to call. */
+  boolean isSuperseded(long position) {
+    long[] ranges = hindsight.superseded();
+    while (nextRange < ranges.length && ranges[nextRange + 1] < position) {
+      nextRange += 2;
+    }
+    return nextRange < ranges.length && ranges[nextRange] <= position;
+  }
+
+  @Nullable Object versionOf(int record) {
+    return version.at(record);
+  }
+
+  private static boolean allHold(List<Term> conditions, int record) {
+    for (int i = 0; i < conditions.size(); i++) {
+      if (!Term.is(true, conditions.get(i).at(record))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean isInList(String name) {
+    return !schema.field(schema.resolve("--where", name)).list().isEmpty();
+  }
+
+  /** A column of nothing but nulls is often given an integer type, so a number may be anything. */
+  private Values.Type typeOf(String name) {
+    return switch (schema.field(schema.resolve("--where", name)).element()) {
+      case TIME -> Values.Type.TIME;
+      case BOOLEAN -> Values.Type.BOOLEAN;
+      default -> Values.Type.ANY;
+    };
+  }
+
+  private Term column(String name) {
+    int column = selected.indexOf(schema.resolve("--where", name));
+    return record -> {
+      lastColumn = column;
+      return Objects.requireNonNull(batch).valueAt(column, record);
+    };
+  }
+}

@@ -1,0 +1,53 @@
+package tessera.formats.expressions;
+
+import static tessera.formats.expressions.Values.Type.ANY;
+import static tessera.formats.expressions.Values.Type.BOOLEAN;
+import static tessera.formats.expressions.Values.Type.NUMBER;
+import static tessera.formats.expressions.Values.Type.TEXT;
+
+/** All that an expression can do. A function is called by its name here. */
+public enum Operator {
+  AND(2, BOOLEAN, BOOLEAN),
+  OR(2, BOOLEAN, BOOLEAN),
+  NOT(1, BOOLEAN, BOOLEAN),
+  IS_NULL(1, ANY, BOOLEAN),
+  EQUAL(2, ANY, BOOLEAN),
+  NOT_EQUAL(2, ANY, BOOLEAN),
+  LESS_THAN(2, ANY, BOOLEAN),
+  LESS_THAN_OR_EQUAL(2, ANY, BOOLEAN),
+  GREATER_THAN(2, ANY, BOOLEAN),
+  GREATER_THAN_OR_EQUAL(2, ANY, BOOLEAN),
+  IF(3, ANY, ANY),
+  COALESCE(2, ANY, ANY),
+  LEAST(2, ANY, ANY),
+  GREATEST(2, ANY, ANY),
+  ADD(2, NUMBER, NUMBER),
+  SUBTRACT(2, NUMBER, NUMBER),
+  MULTIPLY(2, NUMBER, NUMBER),
+  DIVIDE(2, NUMBER, NUMBER),
+  MOD(2, NUMBER, NUMBER),
+  POWER(2, NUMBER, NUMBER),
+  ABS(1, NUMBER, NUMBER),
+  SQRT(1, NUMBER, NUMBER),
+  EXP(1, NUMBER, NUMBER),
+  LN(1, NUMBER, NUMBER),
+  FLOOR(1, NUMBER, NUMBER),
+  CEIL(1, NUMBER, NUMBER),
+  LIKE(2, TEXT, BOOLEAN),
+  STARTS_WITH(2, TEXT, BOOLEAN),
+  ENDS_WITH(2, TEXT, BOOLEAN),
+  CONTAINS(2, TEXT, BOOLEAN),
+  LOWER(1, TEXT, TEXT),
+  UPPER(1, TEXT, TEXT),
+  LENGTH(1, TEXT, NUMBER);
+
+  public final int arity;
+  final Values.Type takes;
+  final Values.Type gives;
+
+  Operator(int arity, Values.Type takes, Values.Type gives) {
+    this.arity = arity;
+    this.takes = takes;
+    this.gives = gives;
+  }
+}

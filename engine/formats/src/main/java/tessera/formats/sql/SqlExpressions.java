@@ -1,0 +1,203 @@
+package tessera.formats.sql;
+
+import io.trino.sql.parser.ParsingException;
+import io.trino.sql.parser.SqlParser;
+import io.trino.sql.tree.ArithmeticBinaryExpression;
+import io.trino.sql.tree.ArithmeticUnaryExpression;
+import io.trino.sql.tree.BetweenPredicate;
+import io.trino.sql.tree.BooleanLiteral;
+import io.trino.sql.tree.CoalesceExpression;
+import io.trino.sql.tree.ComparisonPredicate;
+import io.trino.sql.tree.DecimalLiteral;
+import io.trino.sql.tree.DereferenceExpression;
+import io.trino.sql.tree.DoubleLiteral;
+import io.trino.sql.tree.FunctionCall;
+import io.trino.sql.tree.GenericLiteral;
+import io.trino.sql.tree.Identifier;
+import io.trino.sql.tree.IfExpression;
+import io.trino.sql.tree.InListExpression;
+import io.trino.sql.tree.InPredicate;
+import io.trino.sql.tree.IsNullPredicate;
+import io.trino.sql.tree.LikePredicate;
+import io.trino.sql.tree.LogicalExpression;
+import io.trino.sql.tree.LongLiteral;
+import io.trino.sql.tree.Node;
+import io.trino.sql.tree.NotExpression;
+import io.trino.sql.tree.NullLiteral;
+import io.trino.sql.tree.Predicated;
+import io.trino.sql.tree.SearchedCaseExpression;
+import io.trino.sql.tree.StringLiteral;
+import io.trino.sql.tree.WhenClause;
+import java.util.List;
+import java.util.stream.Stream;
+import tessera.formats.expressions.Expression;
+import tessera.formats.expressions.Expression.Constant;
+import tessera.formats.expressions.Expression.Mistake;
+import tessera.formats.expressions.Operator;
+import tessera.formats.expressions.Values;
+
+/** Translates Trino's syntax tree. Whatever is not listed here, such as a subquery, is refused. */
+public final class SqlExpressions implements Expression.Parser {
+  @Override
+  public Expression parse(String text) {
+    Translation translation = new Translation(text);
+    try {
+      return translation.of(new SqlParser().createExpression(text));
+    } catch (ParsingException e) {
+      throw new Mistake(
+          translation.positionOf(e.getLineNumber(), e.getColumnNumber()),
+          e.getErrorMessage().replaceFirst("\\. Expecting: .{60,}", ""));
+    }
+  }
+
+  private record Translation(String text) {
+    Expression of(Node node) {
+      int at = positionOf(node);
+      return switch (node) {
+        case Identifier name -> new Expression.Name(name.getValue(), at);
+        case DereferenceExpression field
+            when field.getField().isPresent()
+                && of(field.getBase()) instanceof Expression.Name base ->
+            new Expression.Name(base.column() + "." + field.getField().get().getValue(), at);
+        case NullLiteral _ -> new Constant(null, at);
+        case BooleanLiteral value -> new Constant(value.getValue(), at);
+        case LongLiteral value -> new Constant(value.getParsedValue(), at);
+        case DoubleLiteral value -> new Constant(value.getValue(), at);
+        case DecimalLiteral value ->
+            new Constant(Values.number(value.getValue().replace("_", "")), at);
+        case StringLiteral value -> new Constant(value.getValue(), at);
+        case GenericLiteral value when value.getType().matches("(?i)date|timestamp") -> {
+          Values.Type.TIME.require(new Constant(value.getValue(), at), _ -> Values.Type.ANY);
+          yield new Constant(Values.time(value.getValue()), at);
+        }
+        case LogicalExpression all ->
+            fold(
+                Operator.valueOf(all.getOperator().name()),
+                at,
+                all.getTerms().stream().map(this::of));
+        case CoalesceExpression all ->
+            fold(Operator.COALESCE, at, all.getOperands().stream().map(this::of));
+        case NotExpression not -> call(Operator.NOT, at, of(not.getValue()));
+        case ArithmeticUnaryExpression signed ->
+            call(
+                signed.getSign() == ArithmeticUnaryExpression.Sign.MINUS
+                    ? Operator.SUBTRACT
+                    : Operator.ADD,
+                at,
+                new Constant(0L, at),
+                of(signed.getValue()));
+        case ArithmeticBinaryExpression both ->
+            call(
+                both.getOperator() == ArithmeticBinaryExpression.Operator.MODULO
+                    ? Operator.MOD
+                    : Operator.valueOf(both.getOperator().name()),
+                at,
+                of(both.getLeft()),
+                of(both.getRight()));
+        case IfExpression choice ->
+            call(
+                Operator.IF,
+                at,
+                of(choice.getCondition()),
+                of(choice.getTrueValue()),
+                choice.getFalseValue().map(this::of).orElse(new Constant(null, at)));
+        case SearchedCaseExpression cases -> {
+          Expression rest = cases.getDefaultValue().map(this::of).orElse(new Constant(null, at));
+          for (WhenClause clause : cases.getWhenClauses().reversed()) {
+            rest = call(Operator.IF, at, of(clause.getOperand()), of(clause.getResult()), rest);
+          }
+          yield rest;
+        }
+        case Predicated tested -> test(of(tested.getValue()), tested.getPredicate());
+        case FunctionCall function
+            when !function.isDistinct()
+                && function.getChildren().size() == function.getArguments().size() ->
+            function(function, at);
+        default -> throw unsupported(at);
+      };
+    }
+
+    private Expression test(Expression value, Node test) {
+      int at = positionOf(test);
+      return switch (test) {
+        case ComparisonPredicate other ->
+            call(Operator.valueOf(other.getOperator().name()), at, value, of(other.getRight()));
+        case IsNullPredicate absent ->
+            negated(absent.isNegated(), call(Operator.IS_NULL, at, value));
+        case LikePredicate like when like.getEscape().isEmpty() ->
+            negated(like.isNegated(), call(Operator.LIKE, at, value, of(like.getPattern())));
+        case BetweenPredicate range when !range.isSymmetric() ->
+            negated(
+                range.isNegated(),
+                call(
+                    Operator.AND,
+                    at,
+                    call(Operator.GREATER_THAN_OR_EQUAL, at, value, of(range.getMin())),
+                    call(Operator.LESS_THAN_OR_EQUAL, at, value, of(range.getMax()))));
+        case InPredicate in when in.getValueList() instanceof InListExpression list ->
+            negated(
+                in.isNegated(),
+                fold(
+                    Operator.OR,
+                    at,
+                    list.getValues().stream()
+                        .map(each -> call(Operator.EQUAL, at, value, of(each)))));
+        default -> throw unsupported(at);
+      };
+    }
+
+    private Expression function(FunctionCall function, int at) {
+      String name = function.getName().toString();
+      Operator operator =
+          Stream.of(Operator.values())
+              .filter(each -> each.name().equalsIgnoreCase(name))
+              .findFirst()
+              .orElseThrow(() -> new Mistake(at, "there is no function " + name));
+      if (function.getArguments().size() != operator.arity) {
+        throw new Mistake(
+            at,
+            "%s takes %d argument%s"
+                .formatted(name, operator.arity, operator.arity == 1 ? "" : "s"));
+      }
+      return new Expression.Call(
+          operator, function.getArguments().stream().map(each -> of(each.getValue())).toList(), at);
+    }
+
+    private int positionOf(Node node) {
+      return node.getLocation().map(at -> positionOf(at.line(), at.column())).orElse(1);
+    }
+
+    int positionOf(int line, int column) {
+      return Stream.of(text.split("\n", -1))
+              .limit(line - 1L)
+              .mapToInt(each -> each.length() + 1)
+              .sum()
+          + column;
+    }
+  }
+
+  private static Mistake unsupported(int at) {
+    return new Mistake(at, "expected a column, a constant, a comparison, arithmetic or a function");
+  }
+
+  private static Expression negated(boolean negated, Expression test) {
+    return negated ? call(Operator.NOT, test.position(), test) : test;
+  }
+
+  /** The tree is balanced, so that a long list cannot overflow the stack. */
+  private static Expression fold(Operator operator, int at, Stream<Expression> operands) {
+    List<Expression> all = operands.toList();
+    int half = all.size() / 2;
+    return half == 0
+        ? all.getFirst()
+        : call(
+            operator,
+            at,
+            fold(operator, at, all.stream().limit(half)),
+            fold(operator, at, all.stream().skip(half)));
+  }
+
+  private static Expression call(Operator operator, int at, Expression... operands) {
+    return new Expression.Call(operator, List.of(operands), at);
+  }
+}

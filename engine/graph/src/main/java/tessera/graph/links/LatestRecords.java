@@ -1,0 +1,223 @@
+package tessera.graph.links;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import tessera.api.BadInputException;
+import tessera.api.BadRecordException;
+import tessera.api.ByteSlice;
+import tessera.core.stage.Block;
+import tessera.core.stage.Task;
+import tessera.formats.edges.Hindsight;
+import tessera.formats.expressions.Values;
+import tessera.formats.records.Printable;
+import tessera.internal.ByteSink;
+
+/**
+ * Finds the records that {@code --latest-by} leaves out. An instance deals one task's versions to
+ * buckets, by a hash of their sources. Adjacent records of one source and version are one entry.
+ */
+@SuppressWarnings("ByteBufferBackingArray") // Sections wraps whole arrays.
+public final class LatestRecords implements Hindsight.Versions {
+  /** A bucket is compared in parts of about this size, so that a large one needs no more memory. */
+  private static final long PART_BYTES = 8 << 20;
+
+  // How a version is encoded.
+  private static final byte NULL = 0;
+  private static final byte WHOLE = 1;
+  private static final byte REAL = 2;
+  private static final byte TIME = 3;
+  private static final byte TEXT = 4;
+
+  private final Sections output;
+  private final int buckets;
+  private final ByteSink entry = new ByteSink(64);
+  private final ByteSink source = new ByteSink(64);
+  private @Nullable Object version;
+  private int input;
+  private int split;
+  private long first = -1;
+  private long last;
+
+  /** It writes the sections from 1 to the number of buckets. */
+  public LatestRecords(Sections output, int buckets) {
+    this.output = output;
+    this.buckets = buckets;
+  }
+
+  /** Records compete only within one of the scan's inputs, since changes replace them anyway. */
+  public void begin(int ofInput, int splitNumber) {
+    input = ofInput;
+    split = splitNumber;
+  }
+
+  @Override
+  public void add(ByteSlice id, @Nullable Object value, long position) {
+    if (first < 0
+        || !Objects.equals(value, version)
+        || !Arrays.equals(
+            source.array(),
+            0,
+            source.length(),
+            id.array(),
+            id.offset(),
+            id.offset() + id.length())) {
+      end();
+      source.clear();
+      source.write(id.array(), id.offset(), id.length());
+      version = value;
+      first = position;
+    }
+    last = position;
+  }
+
+  /** Ends the open entry, as is due after each split. */
+  public void end() {
+    if (first < 0) {
+      return;
+    }
+    long hash = Hindsight.hash(new ByteSlice().set(source.array(), 0, source.length()));
+    entry.clear();
+    entry.writeInt(0);
+    entry.writeInt((int) hash);
+    entry.writeInt(Integer.BYTES + source.length());
+    entry.writeInt(input);
+    entry.write(source.array(), 0, source.length());
+    writeVersion();
+    entry.writeInt(split);
+    entry.writeLong(first);
+    entry.writeLong(last);
+    ByteBuffer.wrap(entry.array()).putInt(entry.length());
+    output.add(1 + (int) ((hash >>> Integer.SIZE) % buckets), entry);
+    first = -1;
+  }
+
+  private void writeVersion() {
+    switch (version) {
+      case null -> entry.write(NULL);
+      case Long whole -> {
+        entry.write(WHOLE);
+        entry.writeLong(whole);
+      }
+      // It is what pandas has for a missing number.
+      case Double real when real.isNaN() -> entry.write(NULL);
+      case Double real -> {
+        entry.write(REAL);
+        entry.writeDouble(real);
+      }
+      case Instant time -> {
+        entry.write(TIME);
+        entry.writeLong(time.getEpochSecond());
+        entry.writeInt(time.getNano());
+      }
+      default -> {
+        byte[] text = version.toString().getBytes(UTF_8);
+        entry.write(TEXT);
+        entry.writeInt(text.length);
+        entry.write(text);
+      }
+    }
+  }
+
+  private static @Nullable Object readVersion(ByteBuffer entry) {
+    return switch (entry.get()) {
+      case NULL -> null;
+      case WHOLE -> entry.getLong();
+      case REAL -> entry.getDouble();
+      case TIME -> Instant.ofEpochSecond(entry.getLong(), entry.getInt());
+      default -> Values.guess(readText(entry));
+    };
+  }
+
+  /** A character for each byte, which keeps the order of UTF-8. */
+  private static String readText(ByteBuffer entry) {
+    int length = entry.getInt();
+    entry.position(entry.position() + length);
+    return new String(entry.array(), entry.position() - length, length, ISO_8859_1);
+  }
+
+  /**
+   * A bucket's task. The section of each split's number gets the ranges that are superseded there.
+   */
+  public static byte[] compare(Task task) {
+    List<Block> blocks = task.read(0, 1 + task.index());
+    long parts =
+        Math.ceilDiv(blocks.stream().mapToLong(block -> block.bytes().length()).sum(), PART_BYTES);
+    Sections output = new Sections(task);
+    ByteSink range = new ByteSink(2 * Long.BYTES);
+    for (long part = 0; part < parts; part++) {
+      Map<String, Object> greatest = new HashMap<>();
+      forEachIn(
+          task,
+          blocks,
+          part,
+          parts,
+          entry -> {
+            String source = readText(entry);
+            Object version = readVersion(entry);
+            if (version != null) {
+              greatest.merge(source, version, (a, b) -> isLess(a, b) ? b : a);
+            }
+          });
+      forEachIn(
+          task,
+          blocks,
+          part,
+          parts,
+          entry -> {
+            Object latest = greatest.get(readText(entry));
+            Object version = readVersion(entry);
+            if (latest != null && (version == null || isLess(version, latest))) {
+              int split = entry.getInt();
+              range.clear();
+              range.write(entry.array(), entry.position(), 2 * Long.BYTES);
+              output.add(split, range);
+            }
+          });
+    }
+    output.flush();
+    return new byte[0];
+  }
+
+  private static void forEachIn(
+      Task task, List<Block> blocks, long part, long parts, Consumer<ByteBuffer> reader) {
+    Sections.read(
+        task,
+        blocks,
+        entry -> {
+          int end = entry.position() + entry.getInt();
+          if (Math.floorMod(entry.getInt(), parts) == part) {
+            reader.accept(entry);
+          }
+          entry.position(end);
+        });
+  }
+
+  private static boolean isLess(Object one, Object other) {
+    try {
+      return Values.compare(one, other) < 0;
+    } catch (BadRecordException _) {
+      throw new BadInputException(
+          "--latest-by: one source has the values \"%s\" and \"%s\", which cannot be compared; --where can leave out those of one kind"
+              .formatted(Printable.of(one.toString()), Printable.of(other.toString())));
+    }
+  }
+
+  /** For {@link Hindsight#superseded}, from an input that is the buckets' stage. */
+  public static long[] supersededIn(Task task, int input, int split) {
+    LongStream.Builder bounds = LongStream.builder();
+    Sections.read(task, task.read(input, split), range -> bounds.add(range.getLong()));
+    // Ranges do not overlap, so their bounds can be sorted one by one.
+    return bounds.build().sorted().toArray();
+  }
+}

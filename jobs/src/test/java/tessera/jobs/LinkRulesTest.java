@@ -1,0 +1,207 @@
+package tessera.jobs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.graph.saved.Import;
+import tessera.jobs.pagerank.PageRank;
+import tessera.testkit.JobResult;
+import tessera.testkit.JobTester;
+
+/** The rules for links, against runs on input that was cleaned beforehand. */
+class LinkRulesTest {
+  private final JobTester tester = new JobTester().crashRuns(0).workers(3);
+
+  private record Link(int from, int to, int weight, int status, int day) {}
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void allRulesTogetherGiveTheCleanGraphThroughCrashes(boolean urls) {
+    Random random = new Random(52);
+    Function<Integer, String> name =
+        id -> urls ? "https://h" + id % 7 + ".com/p" + id : id.toString();
+    Function<Integer, String> dirty =
+        id ->
+            urls && random.nextBoolean()
+                ? "HTTPS://H" + id % 7 + ".com:443/x/../%70" + id + "#top"
+                : name.apply(id);
+    List<Link> log =
+        Stream.generate(
+                () ->
+                    new Link(
+                        random.nextInt(60),
+                        random.nextInt(90),
+                        1 + random.nextInt(5),
+                        random.nextInt(4) == 0 ? 404 : 200,
+                        8 + random.nextInt(3)))
+            .limit(3000)
+            .toList();
+    for (int part = 0; part < 6; part++) {
+      tester.file(
+          "log/" + part + ".csv",
+          "src,dst,weight,status,day\n"
+              + log.subList(500 * part, 500 * part + 500).stream()
+                  .map(
+                      link ->
+                          "%s,%s,%d,%d,%d\n"
+                              .formatted(
+                                  dirty.apply(link.from),
+                                  dirty.apply(link.to),
+                                  link.weight,
+                                  link.status,
+                                  link.day))
+                  .collect(Collectors.joining()));
+    }
+    // A chain from 1 to 3, and a loop.
+    tester.file(
+        "moved",
+        Stream.of(List.of(1, 2), List.of(2, 3), List.of(4, 5), List.of(5, 4))
+            .map(pair -> dirty.apply(pair.get(0)) + " " + dirty.apply(pair.get(1)) + "\n")
+            .collect(Collectors.joining()));
+    List<Link> fetched = log.stream().filter(link -> link.status == 200).toList();
+    Map<Integer, Integer> lastDay =
+        fetched.stream().collect(Collectors.toMap(Link::from, Link::day, Math::max));
+    List<Link> latest =
+        fetched.stream().filter(link -> link.day == lastDay.getOrDefault(link.from, 0)).toList();
+    Map<List<Integer>, Integer> clean =
+        latest.stream()
+            .collect(
+                Collectors.toMap(
+                    link ->
+                        Stream.of(link.to, link.from)
+                            .map(id -> id == 1 || id == 2 ? 3 : id)
+                            .toList(),
+                    Link::weight,
+                    Math::max));
+    StringBuilder text = new StringBuilder();
+    clean.forEach(
+        (ends, weight) ->
+            text.append(
+                "%s %s %s\n"
+                    .formatted(
+                        name.apply(ends.get(0)),
+                        name.apply(ends.get(1)),
+                        weight * (urls && ends.get(0) % 7 == ends.get(1) % 7 ? 0.25 : 1))));
+    String ids = urls ? "--ids=text" : "--ids=numbers";
+    tester.file("clean", text.toString());
+    JobResult expected = rank("--input=clean --weighted " + ids);
+
+    tester.crashRuns(12);
+    JobResult found =
+        rank(
+            "--input=log --header --weighted --where=status=200 --latest-by=day --redirects=moved --distinct --reverse "
+                + ids
+                + (urls ? " --normalize --internal-weight=0.25" : ""));
+
+    assertSame(found, expected);
+    assertThat(found.notes())
+        .contains(
+            "--where removed %,d links".formatted(log.size() - fetched.size()),
+            "--latest-by removed %,d links".formatted(fetched.size() - latest.size()),
+            "--distinct removed %,d links".formatted(latest.size() - clean.size()));
+  }
+
+  @Test
+  void aLatestFetchWithoutLinksReplacesEarlierOnes() {
+    tester
+        .file(
+            "log.jsonl",
+            """
+        {"url":"http://a.com","at":"2027-01-02T01:00:00+05:00","links":[{"to":"http://old.com/"}]}
+        {"url":"http://A.com/","at":"2027-01-01T23:00:00Z","links":[{"to":"http://ad.com/","rel":"nofollow"}]}
+        {"url":"http://b.com/","at":null,"links":[{"to":"javascript:void(0)"},{"to":""},{"to":"http://a.com#x"}]}
+        """)
+        .file("clean", "http://b.com/ http://a.com/\n");
+
+    JobResult found =
+        rank(
+            "--input=log.jsonl --columns=url,links.to --normalize --latest-by=at --where=coalesce(links.rel,'')<>'nofollow'");
+
+    assertSame(found, rank("--input=clean --ids=text"));
+    assertThat(found.notes()).contains("--normalize removed 2 links that are no URLs");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      --internal-weight=0 | --rows | http://x.a.co.uk/1 http://y.a.co.uk/ http://b.co.uk/ http://b.co.uk/;http://x.a.co.uk/2
+      --internal-weight=0.5 | --weighted | http://x.a.co.uk/1 http://x.a.co.uk/2 0.5;http://x.a.co.uk/1 http://y.a.co.uk/;http://x.a.co.uk/1 http://b.co.uk/ 2
+      --by=domain --distinct --internal-weight=0.1 --reverse | --rows | b.co.uk a.co.uk
+      --by=host --distinct --undirected | --undirected | x.a.co.uk y.a.co.uk;x.a.co.uk b.co.uk
+      """)
+  void shapingAppliesToFilesAndToSavedGraphs(String rules, String format, String clean) {
+    tester.file(
+        "links",
+        Stream.of("x.a.co.uk/2 9", "y.a.co.uk/ 3", "b.co.uk/ 1", "b.co.uk/ 7")
+            .map(rest -> "http://x.a.co.uk/1 http://" + rest + "\n")
+            .collect(Collectors.joining()));
+    save("--input=links", "--ids=text");
+    tester.file("clean", clean.replace(';', '\n'));
+    JobResult expected = rank("--input=clean --ids=text " + format);
+    tester.crashRuns(3);
+
+    assertSame(rank("--input=links --ids=text " + rules), expected);
+    assertSame(rank("--input=graph " + rules), expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      --input=graph --where=a=1 | --where does not apply
+      --input=graph --latest-by=a | --latest-by does not apply
+      --input=graph --redirects=pairs | --redirects does not apply
+      --input=graph --internal-weight=0 | --internal-weight needs URLs
+      --input=pairs --ids=numbers --normalize | --normalize needs URLs
+      --input=pairs --normalize | expected an http, https or ftp URL
+      --input=pairs --where=status=1 | --where names "status"
+      --input=pairs --redirects=pairs | 1 leads to both 2 and 3
+      --input=pairs --ids=text --redirects=words | a leads to both b and c
+      --input=pairs.jsonl --latest-by=fetchd | no file of the input has the column "fetchd"
+      --input=generated:web?links=1000&seed=1 --latest-by=a | --latest-by does not apply
+      """)
+  void aRuleThatCannotApplyIsRefused(String options, String message) {
+    tester
+        .file("pairs", "1 2\n1 3\n")
+        .file("words", "a b\na c\n")
+        .file("pairs.jsonl", "{\"src\":1,\"dst\":2}\n");
+    save("--input=pairs");
+
+    assertThatThrownBy(() -> rank(options)).hasMessageContaining(message);
+  }
+
+  private void save(String... options) {
+    JobResult saved = tester.run(Import::new, options);
+    saved.fileNames().forEach(file -> tester.file("graph/" + file, saved.file(file)));
+  }
+
+  private JobResult rank(String options) {
+    return tester.run(PageRank::new, (options + " --iterations=3").split(" "));
+  }
+
+  private static void assertSame(JobResult found, JobResult expected) {
+    Map<String, String> ranks = found.byKey();
+    assertThat(ranks.keySet()).isEqualTo(expected.byKey().keySet());
+    expected
+        .byKey()
+        .forEach(
+            (page, rank) ->
+                assertThat(Double.parseDouble(ranks.getOrDefault(page, "NaN")))
+                    .as(page)
+                    .isCloseTo(Double.parseDouble(rank), within(1e-12)));
+  }
+}
