@@ -29,6 +29,11 @@
       <artifactId>picocli</artifactId>
       <version>${picocli.version}</version>
     </dependency>
+    <dependency>
+      <groupId>tools.profiler</groupId>
+      <artifactId>jfr-converter</artifactId>
+      <version>4.5</version>
+    </dependency>
     <!-- Late, so that no search of the class path opens the jars of gRPC on its way. -->
     <dependency>
       <groupId>dev.tessera</groupId>

@@ -17,6 +17,7 @@ import tessera.cli.operate.BackupCommand;
 import tessera.cli.operate.CancelCommand;
 import tessera.cli.operate.DrainCommand;
 import tessera.cli.operate.LogsCommand;
+import tessera.cli.operate.ProfileCommand;
 import tessera.cli.operate.RestoreCommand;
 import tessera.cli.operate.StatusCommand;
 import tessera.cli.operate.TableCommand;
@@ -70,6 +71,7 @@ final class TesseraCommand {
     commands.put("worker", WorkerCommand::new);
     commands.put("status", StatusCommand::new);
     commands.put("logs", LogsCommand::new);
+    commands.put("profile", ProfileCommand::new);
     commands.put("cancel", CancelCommand::new);
     commands.put("resume", ResumeCommand::new);
     commands.put("drain", DrainCommand::new);

@@ -72,6 +72,23 @@ class WatchingIT {
   }
 
   @Test
+  void profileShowsTheJobsOwnCode() throws Exception {
+    Path flames = work.resolve("flames.html");
+    String ledger =
+        "run ledger --rounds 1000000 --senders 8 --updates 1000000 --keys 5000 --name busy --detach";
+    cluster.start((ledger + " --output " + work.resolve("busy")).split(" ")).succeeds();
+    try {
+      eventually().until(() -> cluster.client().status().job("busy").orElseThrow().round() > 0);
+      cluster.start("profile", "busy", "--seconds", "2", "--output", flames.toString()).succeeds();
+    } finally {
+      cluster.start("cancel", "busy").succeeds();
+    }
+    // The page keeps only what each name adds to the one before.
+    assertThat(Files.readString(flames)).contains("<canvas", "jobs.ledger.");
+    cluster.start("profile", "busy", "--output", flames.toString()).exitsWith(2);
+  }
+
+  @Test
   void aStandbyShowsAWorkersDeathAndStillDoesUnderANewLeader() throws Exception {
     try (Browser browser = new Browser()) {
       Path bait = Files.createFile(work.resolve("nightly.bait"));

@@ -76,6 +76,9 @@ public sealed interface Reply {
   /** Entries of a log, oldest first. Each begins with its time, and may have several lines. */
   record Logged(List<String> entries) implements Reply {}
 
+  /** How often each stack was seen. Semicolons join its frames, the outermost first. */
+  record Profiled(Map<String, Long> samples) implements Reply {}
+
   /** The serials of all revoked certificates. */
   record Revoked(List<Long> serials) implements Reply {}
 

@@ -151,6 +151,16 @@ public sealed interface Request {
   record Log(String node, String job, int entries) implements Request {}
 
   /**
+   * Samples a job's executor on one worker. Answered by {@link Reply.Busy} meanwhile, and then by
+   * {@link Reply.Profiled}.
+   *
+   * @param id is random, and tells a repeat of this request from a later one
+   */
+  record Profile(String worker, long job, long id, int seconds) implements Request {
+    public static final int MOST_SECONDS = 600;
+  }
+
+  /**
    * Revokes a certificate for good. Answered by {@link Reply.Accepted} once that is recorded.
    *
    * @param force even if a node still uses it

@@ -276,6 +276,8 @@ public final class ControllerNode {
       client.accept(refusal.get());
     } else if (request instanceof Request.Log own && own.node().equals(settings.name())) {
       open.admit(from, asker, request, client, admitted -> log.answer(own, admitted));
+    } else if (request instanceof Request.Profile own && own.worker().equals(settings.name())) {
+      client.accept(Reply.badInput(own.worker() + " is not a worker"));
     } else if (request instanceof Request.ReadRange read && isWorkerAt(read.onward())) {
       reads.serve(from, id, read);
     } else if (request instanceof Request.ReadJar read && asker.isNode()) {

@@ -353,19 +353,19 @@ final class Leader {
       case Request.OfBackups ofBackups -> backups.answer(ofBackups, client);
       case Request.OfWitness _, Request.SaveMark _ ->
           client.accept(Reply.error("only a worker answers that"));
-      case Request.Log log -> fetch(log, client);
+      case Request.Log log -> forward(log.node(), log, client);
+      case Request.Profile profile -> forward(profile.worker(), profile, client);
       case Request.Revoke revoke -> revocations.revoke(revoke, reporter.status(), client);
       case Request.ListRevoked _ -> client.accept(new Reply.Revoked(revocations.serials()));
     }
   }
 
-  private void fetch(Request.Log log, Consumer<Reply> client) {
-    Optional<String> address = reporter.addressOf(log.node());
+  private void forward(String name, Request request, Consumer<Reply> client) {
+    Optional<String> address = reporter.addressOf(name);
     if (address.isPresent()) {
-      node.peers.requests.ask(address.get(), log, client);
+      node.peers.requests.ask(address.get(), request, client);
     } else {
-      client.accept(
-          Reply.badInput("no node named " + log.node() + " is answering; status lists them"));
+      client.accept(Reply.badInput("no node named " + name + " is answering; status lists them"));
     }
   }
 

@@ -90,7 +90,7 @@ final class OpenRequests {
               scans;
           case Request.Submit _, Request.Restore _ -> submissions;
           case Request.Watch _ -> watchers;
-          case Request.Log _ -> logs;
+          case Request.Log _, Request.Profile _ -> logs;
           default -> others;
         };
     if (!quota.tryAcquire(owner, amount)) {
@@ -121,6 +121,7 @@ final class OpenRequests {
       case Request.GiveNotice notice -> isLong(notice.worker());
       case Request.Drain drain -> isLong(drain.worker());
       case Request.Log log -> isLong(log.node(), log.job());
+      case Request.Profile profile -> isLong(profile.worker());
       case Request.PutJar put -> isLong(put.part().digest());
       case Request.ReadJar read -> isLong(read.digest());
       case Request.DescribeTable table -> isLong(table.name());

@@ -1,5 +1,8 @@
 package tessera.core.spi;
 
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
 import tessera.protocol.ProcessExit;
 
 /** Starts a node's child processes. They end with the node, however it ends. */
@@ -15,6 +18,11 @@ public interface Launcher {
   /** Whether children run under a debugger, and so may be silent for any length of time. */
   default boolean isDebugging() {
     return false;
+  }
+
+  /** Samples the stacks of a child's running threads, and counts each. Blocks for that long. */
+  default Map<String, Long> profile(long pid, Duration duration) throws IOException {
+    throw new IOException("these processes cannot be profiled");
   }
 
   /** What a child process does. */

@@ -101,6 +101,12 @@ final class Executors {
     pool = new ProcessPool(launcher, Optional.of(options(worker.heapBytes(), false)), 1);
   }
 
+  /** Of the job's executor, or 0 if it has none. */
+  long pidOf(long job) {
+    Slot slot = byJob.get(job);
+    return slot == null || slot.lease == null ? 0 : slot.lease.pid();
+  }
+
   void startSpare() {
     pool.startSpare();
   }

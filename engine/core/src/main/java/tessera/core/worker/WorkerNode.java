@@ -40,6 +40,7 @@ public final class WorkerNode {
   private final HighWaterMark highWaterMark;
   private final WitnessFiles formerCopies;
   private final LogFile log;
+  private final Profiles profiles;
   private final Executors executors;
   private final HeartbeatSender heartbeats;
   private final HeartbeatRelay heartbeatRelay;
@@ -62,6 +63,7 @@ public final class WorkerNode {
     heartbeats = new HeartbeatSender(peers, side, settings.member(), settings.controllers());
     heartbeatRelay = new HeartbeatRelay(environment, heartbeats::sendDirectly);
     executors = new Executors(environment.scheduler(), launcher, settings, this::heartbeat);
+    profiles = new Profiles(environment.scheduler(), launcher, executors::pidOf);
   }
 
   public void start() {
@@ -145,6 +147,10 @@ public final class WorkerNode {
         case Message.ClientRequest(long id, Request.Log request) -> {
           heartbeats.keepConnections();
           log.answer(request, reply -> Peers.reply(from, new Message.ClientReply(id, reply)));
+        }
+        case Message.ClientRequest(long id, Request.Profile request) -> {
+          heartbeats.keepConnections();
+          Peers.reply(from, new Message.ClientReply(id, profiles.answer(request)));
         }
         case Message.ClientRequest(long id, Request.OfWitness request) -> {
           heartbeats.keepConnections();

@@ -86,6 +86,11 @@ public final class JvmLauncher implements Launcher {
   }
 
   @Override
+  public Map<String, Long> profile(long pid, Duration duration) throws IOException {
+    return FlightRecording.sample(pid, duration);
+  }
+
+  @Override
   public boolean isDebugging() {
     return !debugFolder.isEmpty();
   }
