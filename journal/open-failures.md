@@ -30,7 +30,6 @@ The bugs that have a test are in [the known issues](../docs/known-issues.md). Th
 
 - **Starved cores.** `nights_under_load` [misses its time limits on three cores](../verification/faults/results/705956eb-nights.md), even of its own, where idle timers and cold JVMs take most of the time. Slower timers [help, but not enough](../verification/faults/results/33b22c0c.md).
   The limits that [79020be4](../verification/faults/results/79020be4.md) and [13fc7636](../verification/faults/results/13fc7636.md) missed look the same, as does one that [f0d84057](../verification/faults/results/f0d84057.md) missed. On real machines, under bursts of faults, a serving job of [e0dbc5b0](../verification/faults/results/e0dbc5b0.md) saved nothing for 169 s; that has not been run again.
-- Python starts a long `top` again after 15, 30, 60 s and so on, so it needs [a long `timeout`](../docs/reference/saved-data.md#published-tables).
 
 ## The simulator
 

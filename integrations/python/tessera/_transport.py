@@ -2,14 +2,17 @@
 
 from __future__ import annotations
 
+import contextlib
 import http.client
 import json
 import math
 import os
 import select
+import socket
 import ssl
 import threading
 import time
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 from urllib.parse import quote, urlencode
@@ -18,7 +21,7 @@ from . import errors
 
 _CONNECT_SECONDS = 3
 # A controller answers within 10 seconds, even if only to say that it found no leader.
-# Only a scan for the top rows takes longer, so each unanswered attempt doubles this.
+# Only a scan for the top rows takes longer, and is awaited while the controller is alive.
 _RESPONSE_SECONDS = 15
 _FIRST_PAUSE_SECONDS = 0.02
 _LONGEST_PAUSE_SECONDS = 0.5
@@ -84,16 +87,13 @@ class Transport:
         pause = _FIRST_PAUSE_SECONDS
         may_have_counted = False
         rejections = 0
-        patience = _RESPONSE_SECONDS
+        patience = math.inf if _is_scan(path) else _RESPONSE_SECONDS
         while True:
             controller = self._current
-            began = time.monotonic()
-            until = min(deadline, began + patience)
+            until = min(deadline, time.monotonic() + patience)
             status, answer = self._attempt(controller, method, path, content, until)
             if status == 200:
                 return answer
-            if time.monotonic() >= began + patience:
-                patience *= 2
             problem = answer["message"]
             # One rejection may be of a connection that was opened with since replaced credentials.
             rejections += status == _UNAUTHORIZED
@@ -121,12 +121,16 @@ class Transport:
         connection = None
         status_if_broken = _UNAVAILABLE
         try:
-            connection = self._take_idle() or self._connect(controller, deadline)
+            # Nothing would end the wait on an idle connection that a firewall has dropped.
+            idle = None if _is_scan(path) else self._take_idle()
+            connection = idle or self._connect(controller, deadline)
             connection.sock.settimeout(_seconds_until(deadline, math.inf))
             status_if_broken = 504
             connection.request(method, path, content, {"Content-Type": "application/json"})
-            response = connection.getresponse()
-            answer = json.loads(response.read())
+            watch = self._while_alive(controller, connection.sock)
+            with watch if _is_scan(path) else contextlib.nullcontext():
+                response = connection.getresponse()
+                answer = json.loads(response.read())
             self._keep(controller, connection)
             connection = None
             return response.status, answer
@@ -138,9 +142,31 @@ class Transport:
             if connection is not None:
                 connection.close()
 
-    def _connect(self, controller: int, deadline: float) -> http.client.HTTPSConnection:
+    @contextlib.contextmanager
+    def _while_alive(self, controller: int, waiting: socket.socket) -> Iterator[None]:
+        """Ends a wait on the socket once the controller no longer completes a handshake."""
+        over = threading.Event()
+
+        def watch() -> None:
+            try:
+                while not over.wait(_RESPONSE_SECONDS):
+                    self._connect(controller, math.inf, _RESPONSE_SECONDS).close()
+            except OSError:
+                with contextlib.suppress(OSError):
+                    if not over.is_set():
+                        socket.socket.shutdown(waiting, socket.SHUT_RDWR)
+
+        threading.Thread(target=watch, daemon=True).start()
+        try:
+            yield
+        finally:
+            over.set()
+
+    def _connect(
+        self, controller: int, deadline: float, most_seconds: float = _CONNECT_SECONDS
+    ) -> http.client.HTTPSConnection:
         host, port = self._addresses[controller]
-        timeout = _seconds_until(deadline, _CONNECT_SECONDS)
+        timeout = _seconds_until(deadline, most_seconds)
         connection = http.client.HTTPSConnection(host, port, timeout=timeout, context=self._tls())
         try:
             connection.connect()
@@ -190,6 +216,10 @@ class Transport:
             idle, self._idle = self._idle, []
         for connection in idle:
             connection.close()
+
+
+def _is_scan(path: str) -> bool:
+    return "/top?count=" in path
 
 
 def _seconds_until(deadline: float, most: float) -> float:

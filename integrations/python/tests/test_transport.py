@@ -1,5 +1,6 @@
 """What the client concludes from each sequence of answers. These need no cluster."""
 
+import socket
 import tempfile
 import unittest
 from pathlib import Path
@@ -51,18 +52,23 @@ class TransportTest(unittest.TestCase):
         self.assertIsNone(request["memory"])
         self.assertEqual(request["checkpoint_every"], 0)
 
-    def test_answer_that_takes_long_is_waited_for_by_a_later_attempt(self):
-        transport, now = ScriptedTransport(timeout=200), [0]
+    def test_long_scan_is_not_begun_again(self):
+        transport, allowed = ScriptedTransport(timeout=200), []
+        transport._attempt = lambda *request: (200, allowed.append(request[-1]))
+        with mock.patch("time.monotonic", lambda: 0):
+            transport.read("/v1/tables/ranks/top?count=5")
+            transport.read("/v1/tables/top")
+        self.assertEqual(allowed, [200, 15])
 
-        def attempt(controller, method, path, content, deadline):
-            allowed = deadline - now[0]
-            now[0] += min(40, allowed)
-            self.assertLessEqual(allowed, max(15, now[0]))
-            return (200, "rows") if allowed >= 40 else (504, {"message": "timed out"})
-
-        transport._attempt = attempt
-        with mock.patch("time.monotonic", lambda: now[0]):
-            self.assertEqual(transport.read("/"), "rows")
+    @mock.patch("tessera._transport._RESPONSE_SECONDS", 0)
+    def test_wait_for_a_scan_ends_when_its_controller_falls_silent(self):
+        transport = ScriptedTransport()
+        transport._connect = mock.Mock(side_effect=[mock.Mock(), mock.Mock(), TimeoutError()])
+        waiting, controller = socket.socketpair()
+        with waiting, controller, transport._while_alive(0, waiting):
+            waiting.settimeout(60)
+            self.assertEqual(waiting.recv(1), b"")
+        self.assertEqual(transport._connect.call_count, 3)
 
     def test_update_by_name_goes_to_one_job_and_to_a_later_one_only_if_refused(self):
         transport = mock.MagicMock()

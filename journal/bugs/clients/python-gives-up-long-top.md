@@ -6,6 +6,6 @@ Date: 2027-01-06. Status: fixed.
 
 **Cause.** The client assumed that a controller answers within 10 s, but `top` may read a whole table.
 
-**Fix.** Each unanswered attempt doubles the patience. HTTP's documented limit of 60 s for a response still applies; the command line and Java have none.
+**Fix.** A `top` is awaited for the whole timeout, as long as its controller completes a handshake every 15 s. The first fix doubled the patience at each attempt. That needed a timeout of four times the scan, and the case failed again with a scan of 24 s.
 
-**Test.** `test_answer_that_takes_long_is_waited_for_by_a_later_attempt`. **Cost:** a second silent controller is waited for 30 s. **Affected:** no results.
+**Test.** `test_long_scan_is_not_begun_again`. **Cost:** a `top` waits up to 30 s for a silent controller. **Affected:** no results.
