@@ -230,7 +230,9 @@ final class NamedRows {
             writer.precedence((int) block.tag());
             writer.addRows(rows);
           }
-          writer.finish();
+          // Ranges then go to the workers in order, as the buckets did, so most names are spelt
+          // locally.
+          writer.finishScattered();
           return new byte[0];
         };
     return work.atMost(output.maxThreads());

@@ -104,6 +104,13 @@ public final class RowWriter {
     return extent;
   }
 
+  /** The same, but the ranges will not be dealt so that these rows stay where they are. */
+  public void finishScattered() {
+    flush();
+    ofEdges = Extent.EMPTY;
+    finish();
+  }
+
   private void add(RowBatch rows, RunWriter run, Consumer<RowBatch> output) {
     task.thread().checkAborted();
     if (rows.rows > 0) {
