@@ -18,7 +18,7 @@ import tessera.graph.ids.Bits;
  * @param progress how much of those is done
  * @param vertices those of the complete groups
  * @param costs by partition of the complete groups, its work
- * @param shortOfDisk whether the results of tasks take more of some worker's disk than is free
+ * @param shortOfDisk whether the results of tasks take room that some worker's rounds need
  */
 public record Inventory(
     int[] missing,

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.api.Row;
 import tessera.core.input.MemoryCheck;
@@ -141,7 +140,7 @@ final class Loader {
     Layout layout = new Layout(partitioning, hasWeights, scanned.recorded(), beforeReversing);
 
     Inventory held = survey(layout, scanned.counts());
-    Inventory complete = held.isComplete() ? held : finish(held, layout, rows);
+    Inventory complete = held.isComplete() ? held : finish(held, layout, rows, scanned.counts());
     Map<String, Long> counts = countsOf(complete);
     stages.dropUnused();
     if (counts.getOrDefault(VERTICES, 0L) == 0) {
@@ -169,7 +168,7 @@ final class Loader {
     if (!recorded
         .counts()
         .entrySet()
-        .containsAll(countsOf(finish(held, layout, rows)).entrySet())) {
+        .containsAll(countsOf(finish(held, layout, rows, recorded.counts())).entrySet())) {
       throw Scan.changed(input.location());
     }
     return recorded;
@@ -339,14 +338,19 @@ final class Loader {
         });
   }
 
+  private static Command surveyOf(Layout layout, Map<String, Long> counts) {
+    return new Command.Survey(layout.partitioning, ReadSummary.idTypeIn(counts));
+  }
+
   private Inventory survey(Layout layout, Map<String, Long> counts) {
-    Inventory held = run(new Command.Survey(layout.partitioning, ReadSummary.idTypeIn(counts)));
+    Inventory held = run(surveyOf(layout, counts));
     steps.progressed(held.progress());
     return held;
   }
 
   /** Builds all that the owners lack. The rows are needed only if a partition is missing. */
-  private Inventory finish(Inventory held, Layout layout, List<RowStage> rows) {
+  private Inventory finish(
+      Inventory held, Layout layout, List<RowStage> rows, Map<String, Long> counts) {
     Stage built = PartitionStages.build(rows, layout.partitioning, placement.partitions());
     BitSet missing = new BitSet();
     Arrays.stream(held.missing()).forEach(missing::set);
@@ -356,10 +360,15 @@ final class Loader {
     Inventory drafted = run(new Command.Draft(built.identity(), layout.hasWeights));
     steps.run(encode(new Command.ExchangeKeys(drafted.exchange())), Map.of());
     Inventory complete = run(new Command.ReplyToKeys());
-    // The rows are kept only to spare a recovery the parsing, unless they are to be saved.
+    // Built partitions go first. Without the rows, a death may have all of the input read again.
+    if (complete.shortOfDisk() && input.use() != GraphInput.Use.SAVE) {
+      stages.drop(built);
+      complete = run(surveyOf(layout, counts));
+    }
     if (complete.shortOfDisk()) {
-      Stream<Stage> spare = input.use() == GraphInput.Use.SAVE ? Stream.of() : Stream.of(built);
-      stages.drop(Stream.concat(rows.stream().map(RowStage::stage), spare).toArray(Stage[]::new));
+      steps.note(
+          "a worker is short of disk, so the parsed input is not kept; a recovery may read all of it again");
+      stages.drop(rows.stream().map(RowStage::stage).toArray(Stage[]::new));
     }
     return complete;
   }

@@ -176,30 +176,48 @@ class GraphTableTest {
   }
 
   @Test
+  void rowsThatTakeMoreThanIsFreeStayIfTheRoundsHaveRoom() throws IOException {
+    files = filesWithFree((256 << 20) + 130_000);
+    for (int i = 0; i < 200_000; i++) {
+      source.add(random.nextInt(300), random.nextInt(300));
+    }
+    List<GraphTable> workers = workers(2);
+    Loaded loaded = table().load(new FakeSteps(workers, evenly(4, 2), random), Optional.empty());
+    assertThat(workers).allMatch(each -> each.runner().diskBytes() > 130_000);
+
+    source.edgesRead = 0;
+    table().load(new FakeSteps(workers.reversed(), evenly(4, 2), random), Optional.of(loaded));
+    assertThat(source.edgesRead).isZero();
+  }
+
+  private LocalFiles filesWithFree(long bytes) {
+    return new LocalFiles(
+        new LocalDisk() {
+          @Override
+          public File create() throws IOException {
+            return disk.create();
+          }
+
+          @Override
+          public long freeBytes() {
+            return bytes;
+          }
+
+          @Override
+          public long maxHeapBytes() {
+            return 0;
+          }
+
+          @Override
+          public String location() {
+            return disk.location();
+          }
+        });
+  }
+
+  @Test
   void rowsAreDeletedFromADiskThatIsShortAndAreReadAgainAfterADeath() throws IOException {
-    files =
-        new LocalFiles(
-            new LocalDisk() {
-              @Override
-              public File create() throws IOException {
-                return disk.create();
-              }
-
-              @Override
-              public long freeBytes() {
-                return 0;
-              }
-
-              @Override
-              public long maxHeapBytes() {
-                return 0;
-              }
-
-              @Override
-              public String location() {
-                return disk.location();
-              }
-            });
+    files = filesWithFree(0);
     for (int i = 0; i < 60_000; i++) {
       source.add(random.nextInt(6_000), random.nextInt(6_000));
     }
