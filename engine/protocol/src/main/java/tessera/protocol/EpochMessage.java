@@ -131,11 +131,16 @@ public sealed interface EpochMessage {
    * @param nextOwners each partition's, or -1 if that is not a member yet
    * @param leaving the members that will then be gone
    * @param loaded whether the epoch has finished loading
+   * @param spare whether no move is planned, and the next owners only keep copies against a death
    */
-  record Prepare(int[] nextOwners, int[] leaving, boolean loaded) implements EpochMessage {}
+  record Prepare(int[] nextOwners, int[] leaving, boolean loaded, boolean spare)
+      implements EpochMessage {}
 
-  /** Up the tree: a subtree is ready for the move. */
-  record Prepared() implements EpochMessage {}
+  /**
+   * Up the tree: a subtree has done what it can for the move, and whether it got all that it asked
+   * for.
+   */
+  record Prepared(boolean whole) implements EpochMessage {}
 
   /** What a worker that makes ready for a move asks of another's input table. */
   record HandoverRequest(long id, int input, byte[] request) implements EpochMessage {}

@@ -51,7 +51,8 @@ class MovesTest {
     NONE,
     NOTICE,
     JOINING,
-    HALF_SPEED
+    HALF_SPEED,
+    DEATHS
   }
 
   private enum Fault {
@@ -124,6 +125,14 @@ class MovesTest {
   }
 
   @ParameterizedTest
+  @EnumSource(names = {"NUMBERS", "NAMES"})
+  void jobThatKeepsLosingWorkersRecoversFromSecondCopies(Work work) {
+    assertThat(figures(run(work, Change.DEATHS), "recovery", "workers"))
+        .containsExactly(3.0, 2.0, 1.0);
+    assertThat(ranTasks).as("after the third death").isFalse();
+  }
+
+  @ParameterizedTest
   @CsvSource({"LEDGER, NOTICE", "LEDGER, JOINING", "NAMES, NOTICE", "NUMBERS, JOINING"})
   void resultIsExactThroughAFaultInEveryPhaseOfAMove(Work work, Change change) {
     partitions = 16;
@@ -180,6 +189,19 @@ class MovesTest {
               giver(), Duration.ofSeconds(25), _ -> CountingCluster.takeAway(giver()));
       case JOINING -> IntStream.range(0, newcomers).forEach(_ -> cluster.addWorker());
       case HALF_SPEED -> giver().setSlowness(2);
+      case DEATHS ->
+          IntStream.range(0, 3)
+              .forEach(
+                  worker ->
+                      cluster
+                          .world()
+                          .eventQueue()
+                          .after(
+                              5L * worker * SECOND,
+                              () -> {
+                                ranTasks = false;
+                                cluster.workers().get(worker).kill();
+                              }));
     }
   }
 

@@ -1,7 +1,12 @@
 package tessera.core.step;
 
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import tessera.api.Partitioner;
 import tessera.protocol.Placement;
 
 /**
@@ -11,9 +16,16 @@ import tessera.protocol.Placement;
  * @param nextOwners for each partition, a member of this epoch, or -1 for one that is yet to join
  * @param leaving the members that will be gone afterwards
  * @param loaded whether this epoch has finished loading
+ * @param spare whether no move is planned, and the next owners only keep copies in case any worker
+ *     dies
  */
 public record Handover(
-    Placement placement, int worker, int[] nextOwners, int[] leaving, boolean loaded) {
+    Placement placement,
+    int worker,
+    int[] nextOwners,
+    int[] leaving,
+    boolean loaded,
+    boolean spare) {
   /**
    * What waiting for a giver's answer throws if that is empty: it no longer has what it offered.
    */
@@ -38,11 +50,25 @@ public record Handover(
   }
 
   /**
-   * The workers that share what a leaving one holds apart from its partitions, ascending. They are
-   * those that get its partitions, so that it needs no more connections.
+   * Which of a giver's items, other than partitions, come here. Few go elsewhere if the heirs
+   * change.
    */
-  public int[] heirsOf(int giver) {
-    if (!isLeaving(giver)) {
+  public IntPredicate shareOf(int giver) {
+    List<Integer> heirs = Arrays.stream(heirsOf(giver)).boxed().toList();
+    return item ->
+        heirs.stream()
+            .max(
+                Comparator.comparingLong(
+                    heir -> Partitioner.mix(Partitioner.mix(item + 1L) + heir)))
+            .equals(Optional.of(worker));
+  }
+
+  /**
+   * * The workers that share what a leaving one holds apart from its partitions, ascending. They
+   * are those that get its partitions, so that it needs no more connections.
+   */
+  private int[] heirsOf(int giver) {
+    if (!spare && !isLeaving(giver)) {
       return new int[0];
     }
     int[] heirs =

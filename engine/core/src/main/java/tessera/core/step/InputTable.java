@@ -34,8 +34,12 @@ public interface InputTable {
    * On a worker, beside whatever steps are running: fetches and builds what would otherwise hold up
    * the next epoch's {@link #load}. It may do nothing, and may be aborted at any point. The threads
    * send no messages, and what they ask goes to {@link #handOver}.
+   *
+   * @return false if adopting the partitions would now cost more than their share of the load
    */
-  default void prepare(Handover handover, TaskThreads threads) throws IOException {}
+  default boolean prepare(Handover handover, TaskThreads threads) throws IOException {
+    return true;
+  }
 
   /** Answers another worker's {@link #prepare}, on any task, beside whatever steps are running. */
   default byte[] handOver(byte[] request) {

@@ -5,7 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.LongPredicate;
+import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
 import tessera.core.stage.ResultCopies;
 import tessera.core.stage.ResultCopies.Offer;
 import tessera.core.stage.StageRunner;
@@ -38,16 +39,17 @@ final class Adoption {
   }
 
   /**
-   * {@code usedByRounds} tells the stages, other than the partitions, that a loaded graph needs.
+   * {@code usedByRounds} says whether rounds read a result, other than a partition, from a worker.
    */
-  void fetch(Handover handover, LongPredicate usedByRounds, TaskThreads threads)
+  void fetch(Handover handover, BiPredicate<Offer, Integer> usedByRounds, TaskThreads threads)
       throws IOException {
     int[] givers = handover.givers();
     threads.forEach(
         givers.length, (thread, item) -> fetch(handover, givers[item], usedByRounds, thread));
   }
 
-  private void fetch(Handover handover, int giver, LongPredicate usedByRounds, TaskThread thread) {
+  private void fetch(
+      Handover handover, int giver, BiPredicate<Offer, Integer> usedByRounds, TaskThread thread) {
     Stock stock = Wire.decode(Stock.class, thread.await(thread.ask(giver, new byte[0])));
     List<Offer> partitions =
         stock.results.stream()
@@ -56,13 +58,12 @@ final class Adoption {
             .toList();
     drafted.putAll(stock.drafted);
     copies.fetch(handover, giver, partitions, thread);
-    int[] heirs = handover.heirsOf(giver);
+    IntPredicate share = handover.shareOf(giver);
     List<Offer> others =
         stock.results.stream()
-            .filter(
-                each -> heirs.length > 0 && heirs[each.task() % heirs.length] == handover.worker())
+            .filter(each -> share.test(each.task()))
             .filter(each -> !stock.isPartition(each))
-            .filter(each -> !handover.loaded() || usedByRounds.test(each.stage()))
+            .filter(each -> !handover.loaded() || usedByRounds.test(each, giver))
             .toList();
     copies.fetch(handover, giver, others, thread);
   }

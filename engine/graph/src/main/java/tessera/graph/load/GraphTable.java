@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
-import java.util.function.LongPredicate;
 import java.util.function.LongToIntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -18,6 +18,7 @@ import tessera.core.input.LocalFiles;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.view.KernelRun;
 import tessera.core.stage.Result;
+import tessera.core.stage.ResultCopies;
 import tessera.core.stage.StageRunner;
 import tessera.core.stage.Stages;
 import tessera.core.step.Handover;
@@ -180,24 +181,30 @@ public final class GraphTable implements KernelInput, KeyRanges {
   }
 
   @Override
-  public void prepare(Handover handover, TaskThreads threads) throws IOException {
-    prepare(handover, _ -> false, threads);
+  public boolean prepare(Handover handover, TaskThreads threads) throws IOException {
+    return prepare(handover, (_, _) -> false, threads);
   }
 
   /** The same, for a graph whose rounds also read the results of some other stages. */
-  public void prepare(Handover handover, LongPredicate usedByRounds, TaskThreads threads)
+  public boolean prepare(
+      Handover handover, BiPredicate<ResultCopies.Offer, Integer> usedByRounds, TaskThreads threads)
       throws IOException {
     adoption.fetch(handover, usedByRounds, threads);
-    // A draft may move other groups to the disk, so it must not run beside their rounds.
-    if (handover.loaded() && local().groups().isEmpty()) {
-      int[] adopted = handover.adopted();
-      Command.Draft command = adopted.length == 0 ? null : adoption.drafted.get(adopted[0]);
-      if (command != null
-          && Arrays.stream(adopted)
-              .allMatch(each -> runner.result(command.built(), each).isPresent())) {
-        new DraftStep(command, adopted).run(threads);
+    int[] adopted = handover.adopted();
+    for (int partition : adopted) {
+      Command.Draft command = adoption.drafted.get(partition);
+      if (command == null || runner.result(command.built(), partition).isEmpty()) {
+        return false;
       }
     }
+    // A draft may move other groups to the disk, so it must not run beside their rounds.
+    if (adopted.length > 0
+        && handover.loaded()
+        && !handover.spare()
+        && local().groups().isEmpty()) {
+      new DraftStep(Objects.requireNonNull(adoption.drafted.get(adopted[0])), adopted).run(threads);
+    }
+    return true;
   }
 
   @Override

@@ -143,8 +143,8 @@ public final class AnyIdGraphTable implements KernelInput {
   }
 
   @Override
-  public void prepare(Handover handover, TaskThreads threads) throws IOException {
-    edges.prepare(handover, names::isDictionary, threads);
+  public boolean prepare(Handover handover, TaskThreads threads) throws IOException {
+    return edges.prepare(handover, names::isServedBy, threads);
   }
 
   @Override

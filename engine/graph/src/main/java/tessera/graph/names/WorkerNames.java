@@ -11,6 +11,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
 import tessera.core.input.LocalFiles;
+import tessera.core.stage.ResultCopies;
 import tessera.core.step.Step;
 import tessera.core.step.Steps;
 import tessera.core.step.TaskThread;
@@ -60,9 +61,12 @@ final class WorkerNames {
     return Wire.decode(Boolean.class, steps.run(locate, Map.of()));
   }
 
-  boolean isDictionary(long stage) {
+  /** Whether a result is a bucket of the dictionary, and this epoch asks that worker for it. */
+  boolean isServedBy(ResultCopies.Offer result, int worker) {
     Located known = located;
-    return known != null && known.layout.stage() == stage;
+    return known != null
+        && known.layout.stage() == result.stage()
+        && known.layout.holders()[result.task()] == worker;
   }
 
   Step step(Placement placement, int worker, byte[] common) {

@@ -115,6 +115,7 @@ final class Attempts {
   }
 
   Setback deaths(List<Member> workers) {
+    members.experience.workersDied();
     String cause = Epoch.names(workers) + " stopped answering";
     Map<Member, String> reasons = new LinkedHashMap<>();
     workers.forEach(each -> reasons.put(each, "it keeps dying or pausing"));

@@ -43,7 +43,7 @@ final class Balancer {
   /** What any new epoch costs. */
   private static final double EPOCH_SECONDS = 0.3;
 
-  /** Adopting a partition takes about as long as so many rounds over it. */
+  /** Adopting a partition takes at least as long as so many rounds over it. */
   private static final double ADOPTION_ROUNDS = 6;
 
   /** However fast a worker is, it gets at most so many even shares, for its disk's sake. */
@@ -81,6 +81,7 @@ final class Balancer {
 
   private final JobMetadata metadata;
   private final Barrier barrier;
+  private final Experience experience;
   private final Deque<Window> windows = new ArrayDeque<>();
   private double[] sizes = {};
   private long windowNanos;
@@ -93,7 +94,8 @@ final class Balancer {
   /** For how many rounds a move would have gained something. */
   private long gainingRounds;
 
-  Balancer(JobMetadata metadata, Barrier barrier) {
+  Balancer(JobMetadata metadata, Barrier barrier, Experience experience) {
+    this.experience = experience;
     this.metadata = metadata;
     this.barrier = barrier;
   }
@@ -259,8 +261,7 @@ final class Balancer {
         roundsLeft == Long.MAX_VALUE
             ? (double) gainingRounds
             : Math.min((double) roundsLeft - 1, TRUST * gainingRounds);
-    double cost =
-        EPOCH_SECONDS + checkpointSeconds + adoptionSeconds(before, after, medianPaces(workers));
+    double cost = EPOCH_SECONDS + checkpointSeconds + adoptionSeconds(before, after, workers);
     if (gain * horizon <= cost) {
       return Optional.empty();
     }
@@ -272,10 +273,28 @@ final class Balancer {
     return Optional.of(new Owners(workers, after, present.mostWorkers()));
   }
 
-  private double adoptionSeconds(int[] before, int[] after, double[] paces) {
+  /**
+   * A thread builds one partition at a time. A worker that owned none does about half of it ahead.
+   */
+  private double adoptionSeconds(int[] before, int[] after, List<Member> workers) {
     double[] moved = sizes.clone();
     Arrays.setAll(moved, partition -> before[partition] == after[partition] ? 0 : sizes[partition]);
-    return ADOPTION_ROUNDS * Balance.roundTime(after, moved, paces);
+    double all = Arrays.stream(sizes).sum();
+    double[] had = Balance.loads(before, sizes, workers.size());
+    double[] adopted = Balance.loads(after, moved, workers.size());
+    double most =
+        IntStream.range(0, adopted.length)
+            .filter(each -> adopted[each] > 0)
+            .mapToDouble(
+                each ->
+                    Math.max(adopted[each], workers.get(each).threads() * all / sizes.length)
+                        / (had[each] == 0 ? 2 : 1))
+            .max()
+            .orElse(0);
+    double shares = most * (double) Arrays.stream(before).distinct().count() / all;
+    return Math.max(
+        shares * experience.ownersSeconds(),
+        ADOPTION_ROUNDS * Balance.roundTime(after, moved, medianPaces(workers)));
   }
 
   private double[] medianPaces(List<Member> workers) {

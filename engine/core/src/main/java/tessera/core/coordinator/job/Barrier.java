@@ -58,6 +58,7 @@ final class Barrier {
   private @Nullable Consumer<Report> open;
   private Consumer<EpochMessage.Measured> onMeasured = _ -> {};
   private boolean preparing;
+  private boolean wholly;
 
   Barrier(
       Scope scope,
@@ -118,6 +119,11 @@ final class Barrier {
       preparing = true;
       streams.send(CommandTree.ROOT, move);
     }
+  }
+
+  /** Whether the members have fetched all that the latest move needs. */
+  boolean isPrepared() {
+    return !preparing && wholly;
   }
 
   boolean isPreparing() {
@@ -209,7 +215,8 @@ final class Barrier {
       onFilesDurable.accept(durable);
     } else if (message instanceof EpochMessage.Measured measured) {
       onMeasured.accept(measured);
-    } else if (message instanceof EpochMessage.Prepared) {
+    } else if (message instanceof EpochMessage.Prepared(boolean whole)) {
+      wholly = whole;
       preparing = false;
     } else if (message instanceof Report report && report.step() == step && waiter != null) {
       open = null;

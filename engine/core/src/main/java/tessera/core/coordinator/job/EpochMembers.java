@@ -46,7 +46,7 @@ final class EpochMembers {
   /** Whether the next epoch is to have them, if it follows a move. */
   private boolean aimIsDue;
 
-  private boolean ownersHaveBegun;
+  final Experience experience;
 
   EpochMembers(
       TickClock clock,
@@ -55,6 +55,7 @@ final class EpochMembers {
       ExecutorAllocation executors,
       JobHealth health) {
     this.clock = clock;
+    experience = new Experience(clock);
     this.ranks = ranks;
     this.metadata = metadata;
     this.executors = executors;
@@ -143,7 +144,7 @@ final class EpochMembers {
         metadata,
         before,
         members,
-        even || !ownersHaveBegun,
+        even || !experience.haveOwnersBegun(),
         worker -> computeTimes.getOrDefault(worker, 1.0));
   }
 
@@ -164,15 +165,6 @@ final class EpochMembers {
 
   Optional<JobMetadata.Owners> aim() {
     return aim;
-  }
-
-  /** From now on a first load loses work if partitions move. */
-  void ownersHaveBegun() {
-    ownersHaveBegun = true;
-  }
-
-  boolean haveOwnersBegun() {
-    return ownersHaveBegun;
   }
 
   boolean isTight() {

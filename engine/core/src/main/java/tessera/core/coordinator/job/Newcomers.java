@@ -57,7 +57,7 @@ final class Newcomers {
     waiting = added;
     return waitedTicks >= Ticks.PER_SECOND
         && (MEMBERS_PER_HELPER * added > members.size()
-            || (!next.haveOwnersBegun()
+            || (!next.experience.haveOwnersBegun()
                 && waitedTicks * added > INTERRUPTION_TICKS * members.size()));
   }
 

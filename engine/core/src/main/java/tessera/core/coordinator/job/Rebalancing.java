@@ -46,8 +46,6 @@ final class Rebalancing {
   /** A worker with notice needs the rest of its time for the checkpoint, and for its copies. */
   private static final int LEAVING_PREPARATION_TICKS = 10 * Ticks.PER_SECOND;
 
-  private static final int PREPARATION_TICKS = 60 * Ticks.PER_SECOND;
-
   private record PendingMove(String cause, long sinceTick, List<Member> slow) {}
 
   private record Preparation(String cause, List<Member> leaving, long untilTick) {}
@@ -85,6 +83,10 @@ final class Rebalancing {
 
   private @Nullable PendingMove move;
   private long noMoveBeforeTick;
+
+  /** Whether a move turned out not to pay. This epoch then proposes no other. */
+  private boolean calledOff;
+
   private @Nullable Preparation preparation;
 
   Rebalancing(
@@ -103,7 +105,7 @@ final class Rebalancing {
     this.checkpoints = checkpoints;
     this.executors = executors;
     members = barrier.plan.members();
-    balancer = new Balancer(metadata, barrier);
+    balancer = new Balancer(metadata, barrier, next.experience);
     newcomers = new Newcomers(ledger, metadata, next, members);
     mayCheckpoint = metadata.spec().checkpointEvery() != JobSpec.NEVER || metadata.job().serves();
     loadsAll = metadata.inputs.get().isEmpty();
@@ -113,10 +115,20 @@ final class Rebalancing {
   void restored() {
     restored = true;
     savedTick = now;
+    if (!loadsAll) {
+      next.experience.reloaded(setUpTicks);
+    }
+    // With a second copy of the loaded input, a recovery need not make the lost part again.
+    if (hasInputToFetch() && next.experience.areFaultsFrequent() && !barrier.isPreparing()) {
+      int[] understudies = Assignment.understudies(metadata.owners.get().orElseThrow());
+      barrier.prepare(
+          new EpochMessage.Prepare(
+              understudies, new int[0], /* loaded= */ true, /* spare= */ true));
+    }
   }
 
   void ownersHaveBegun() {
-    next.ownersHaveBegun();
+    next.experience.ownersHaveBegun();
   }
 
   /** A round or a pass begins. */
@@ -138,6 +150,9 @@ final class Rebalancing {
    */
   Optional<Epoch.Outcome> tick(boolean saveStuck, boolean goesOn) {
     now++;
+    if (metadata.inputs.get().isEmpty()) {
+      next.experience.tickOfFirstLoad();
+    }
 
     idleTicks = barrier.isOpen() ? 0 : idleTicks + 1;
     long recorded = checkpoints.dataset.recorded().map(Manifest::id).orElse(0L);
@@ -328,7 +343,8 @@ final class Rebalancing {
     next.aimAt(Optional.of(owners), true);
     int[] ranks = leaving.stream().mapToInt(members::indexOf).toArray();
     barrier.prepare(
-        new EpochMessage.Prepare(Assignment.survivingOwners(owners, members), ranks, restored));
+        new EpochMessage.Prepare(
+            Assignment.survivingOwners(owners, members), ranks, restored, /* spare= */ false));
   }
 
   /** A serving job's input is in its checkpoints. */
@@ -343,7 +359,9 @@ final class Rebalancing {
       return Optional.empty();
     }
     preparation = null;
-    if (!balancer.hasRoundsLeft() && members.stream().noneMatch(ledger::isLeaving)) {
+    if (!(balancer.hasRoundsLeft() && barrier.isPrepared())
+        && members.stream().noneMatch(ledger::isLeaving)) {
+      calledOff = true;
       next.aimAt(Optional.empty(), false);
       return Optional.empty();
     }
@@ -361,6 +379,7 @@ final class Rebalancing {
 
   private Optional<PendingMove> betterOwners(List<Member> chosen) {
     if (!mayCheckpoint
+        || calledOff
         || !Set.copyOf(chosen).containsAll(members)
         || barrier.isPreparing()
         || health.hasOpenSuspicion(members)) {
@@ -375,7 +394,7 @@ final class Rebalancing {
         joining.isEmpty() ? "its workers were unevenly loaded" : Epoch.names(joining) + " joined";
     boolean prepares = hasInputToFetch() && !next.isTight();
     if (prepares && joining.isEmpty()) {
-      preparation = new Preparation(cause, List.of(), now + PREPARATION_TICKS);
+      preparation = new Preparation(cause, List.of(), Long.MAX_VALUE);
       prepare(better.get(), List.of());
       return Optional.empty();
     }

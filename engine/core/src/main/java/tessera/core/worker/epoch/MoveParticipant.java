@@ -35,6 +35,7 @@ final class MoveParticipant {
   private long nextId;
   private int measured;
   private int prepared;
+  private boolean allWhole = true;
 
   MoveParticipant(EpochContext context, Supplier<List<KernelInput>> inputs) {
     this.context = context;
@@ -66,22 +67,26 @@ final class MoveParticipant {
             context.self(),
             move.nextOwners(),
             move.leaving(),
-            move.loaded());
+            move.loaded(),
+            move.spare());
     scope.start(
         "prepare",
         () -> {
+          boolean whole = true;
           for (int input = 0; input < inputs.get().size(); input++) {
-            inputs.get().get(input).prepare(handover, new Threads(input));
+            whole &= inputs.get().get(input).prepare(handover, new Threads(input));
           }
-          scope.post(this::prepared);
+          scope.post(this::prepared, whole);
         });
   }
 
   /** A child's subtree is ready, or this worker itself. */
-  void prepared() {
+  void prepared(boolean whole) {
+    allWhole &= whole;
     if (++prepared > context.children().length) {
-      context.streams().send(context.parent(), new EpochMessage.Prepared());
+      context.streams().send(context.parent(), new EpochMessage.Prepared(allWhole));
       prepared = 0;
+      allWhole = true;
     }
   }
 
