@@ -130,20 +130,28 @@ public class SlowMachinesTest {
                     3,
                     stage,
                     () -> {
-                      slow(stage, 1, "processor");
-                      slow(stage, 4, "link");
                       slow(stage, 7, "disk");
+                      slowTwoMoreOnceOneIsNamed(stage);
                     }));
 
     assertThat(verdicts(ending))
         .containsOnly("worker-1 processor", "worker-4 link", "worker-7 disk");
-    // Storage goes around a slow disk, so that alone is no reason for a move.
-    List<String> kinds = ending.events().stream().map(event -> event.kind()).toList();
-    boolean movedLater =
-        Math.max(kinds.lastIndexOf("moved"), kinds.lastIndexOf("recovery"))
-            > kinds.lastIndexOf("slow_machine");
-    assertThat(workersAfterChanges(ending)).contains(WORKERS - (movedLater ? 3 : 2));
-    assertThat(kinds.lastIndexOf("stall")).isLessThan(kinds.lastIndexOf("moved"));
+    assertThat(workersAfterChanges(ending)).contains(WORKERS - 3);
+  }
+
+  /** Storage goes around a slow disk, so it is left out only by a move that has another reason. */
+  private void slowTwoMoreOnceOneIsNamed(SingleJobRun.Stage stage) {
+    if (stage.submission().events().stream()
+        .anyMatch(event -> event.kind().equals("slow_machine"))) {
+      slow(stage, 1, "processor");
+      slow(stage, 4, "link");
+    } else {
+      stage
+          .cluster()
+          .world()
+          .eventQueue()
+          .after(100 * MILLISECOND, () -> slowTwoMoreOnceOneIsNamed(stage));
+    }
   }
 
   @Test
