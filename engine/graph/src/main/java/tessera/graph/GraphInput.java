@@ -44,8 +44,20 @@ public record GraphInput(
    * @param paths edges in the same format. Each source there loses its earlier edges, and later
    *     paths win
    * @param removed a file of ids that then lose their edges, and stay vertices only as targets
+   * @param since a snapshot of the table that is the one path. Only rows that came after it count
    */
-  public record Changes(List<String> paths, Optional<String> removed) {
+  public record Changes(List<String> paths, Optional<String> removed, Optional<Long> since) {
+    public Changes {
+      if (since.isPresent() && paths.size() != 1) {
+        throw new BadInputException("--changes-since needs one --changes, which is the table");
+      }
+    }
+
+    /** With all the rows of each path. */
+    public Changes(List<String> paths, Optional<String> removed) {
+      this(paths, removed, Optional.empty());
+    }
+
     public static final Changes NONE = new Changes(List.of(), Optional.empty());
 
     /** Reads {@code --changes}, which may be repeated, and {@code --removed}. */
@@ -54,8 +66,15 @@ public record GraphInput(
           "--changes",
           "Like --input, but each source there loses its earlier edges. It may be repeated.");
       options.describe("--removed", "Ids, one a line, that lose their edges after all changes.");
+      options.describe(
+          "--changes-since",
+          "Takes only the rows that the table of --changes gained after this snapshot.");
       return new Changes(
-          options.optionalLocations("--changes"), options.optionalLocation("--removed"));
+          options.optionalLocations("--changes"),
+          options.optionalLocation("--removed"),
+          options
+              .optionalText("--changes-since")
+              .map(_ -> options.integer("--changes-since", 0, Long.MAX_VALUE, 0)));
     }
 
     /** The paths and the file. */

@@ -130,6 +130,7 @@ public final class Scan {
       // A split of a saved graph has a version of its own.
       if (split.start() == 0 || !split.version().equals(version)) {
         version = split.version();
+        hash += split.part().map(part -> Codec.STRING.hash(part.snapshot())).orElse(0L);
         hash = Partitioner.mix(hash + Codec.STRING.hash(split.location() + '\n' + split.version()));
       }
       hash += split.end() - split.start();

@@ -1,6 +1,7 @@
 package tessera.core.input;
 
 import java.util.List;
+import java.util.Optional;
 import tessera.api.FileInput;
 
 /**
@@ -19,7 +20,20 @@ public record Split(
     long bytes,
     String version,
     List<String> hosts,
-    FileInput settings) {
+    FileInput settings,
+    Optional<TablePart> part) {
+
+  /** Of a file that is no part of a table. */
+  public Split(
+      String location,
+      long start,
+      long end,
+      long bytes,
+      String version,
+      List<String> hosts,
+      FileInput settings) {
+    this(location, start, end, bytes, version, hosts, settings, Optional.empty());
+  }
 
   public boolean isCompressed() {
     return bytes > end - start;
@@ -27,13 +41,13 @@ public record Split(
 
   /** As it is sent to a worker. */
   Split forReader() {
-    return new Split(location, start, end, bytes, version, List.of(), settings);
+    return new Split(location, start, end, bytes, version, List.of(), settings, part);
   }
 
   /** The same, to be read as CSV when and how another input is. */
   public Split withCsvOptionsOf(FileInput other) {
     FileInput its = settings.withSyntaxOf(other);
-    return new Split(location, start, end, bytes, version, hosts, its);
+    return new Split(location, start, end, bytes, version, hosts, its, part);
   }
 
   /** With the default settings. */

@@ -92,7 +92,7 @@ public final class Lister extends ReadOnlyFiles {
     } else if (depth <= DEEPEST_DIRECTORY) {
       entry.requireReadable();
       List<Entry> visible =
-          list(entry.location()).stream().filter(child -> !Glob.isHidden(child.name())).toList();
+          list(entry.location()).stream().filter(child -> isRead(child.name())).toList();
       if (depth < DEEPEST_DIRECTORY) {
         listAhead(visible);
       }
@@ -102,6 +102,14 @@ public final class Lister extends ReadOnlyFiles {
     } else if (!flat) {
       throw new BadInputException(entry.location() + ": directories nest too deeply");
     }
+  }
+
+  /**
+   * A table's log is listed, which fixes its snapshot. Its hint of the latest version is never
+   * read.
+   */
+  private static boolean isRead(String name) {
+    return name.equals("_delta_log") || !(Glob.isHidden(name) || name.equals("version-hint.text"));
   }
 
   private void listAhead(List<Entry> entries) throws IOException {

@@ -13,6 +13,7 @@ import tessera.formats.generate.Recipes;
 import tessera.formats.records.FormatOption;
 import tessera.formats.records.InputKind;
 import tessera.formats.records.RecordFiles;
+import tessera.formats.records.TableLog;
 
 /** Edges from the records of files, and from generated graphs. */
 public record EdgeFiles(RecordFiles records, EdgeOptions options, Hindsight hindsight)
@@ -33,9 +34,23 @@ public record EdgeFiles(RecordFiles records, EdgeOptions options, Hindsight hind
       }
     }
     if (!files.isEmpty()) {
-      splits.addAll(records.split(input.withLocations(files), targetBytes));
+      splits.addAll(
+          records.split(
+              input.withLocations(files),
+              query(Optional.empty()),
+              targetBytes,
+              /* mayBeEmpty= */ false));
     }
     return splits;
+  }
+
+  @Override
+  public List<Split> splitAdded(FileInput table, long since, long targetBytes) throws IOException {
+    return records.split(table, query(Optional.of(since)), targetBytes, /* mayBeEmpty= */ true);
+  }
+
+  private TableLog.Query query(Optional<Long> since) {
+    return new TableLog.Query(options.links().reading().where(), since);
   }
 
   @Override

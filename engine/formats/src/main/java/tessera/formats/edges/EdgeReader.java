@@ -14,6 +14,11 @@ public interface EdgeReader {
   /** Cuts files, directories, globs and generated graphs into splits, in order. Never empty. */
   List<Split> split(FileInput input, long targetBytes) throws IOException;
 
+  /** Cuts the rows that a table has gained since a snapshot. There may be none. */
+  default List<Split> splitAdded(FileInput table, long since, long targetBytes) throws IOException {
+    throw new UnsupportedOperationException("this reader knows no tables");
+  }
+
   /** Cuts one location, to be read with the default settings. */
   default List<Split> split(String location, long targetBytes) throws IOException {
     return split(FileInput.of(location), targetBytes);

@@ -27,7 +27,7 @@ public final class OptionalLibraries {
   public static final String CLASS_PATH_VARIABLE = "TESSERA_HADOOP_CLASSPATH";
 
   private static final String OWN_PACKAGES =
-      "tessera\\.formats\\.(codecs|domains|hdfs|json|s3|sql|parquet)\\..*";
+      "tessera\\.formats\\.(codecs|domains|hdfs|json|lake|orc|wat|s3|sql|parquet)\\..*";
   private static final URL OWN_CODE =
       OptionalLibraries.class.getProtectionDomain().getCodeSource().getLocation();
   private static final Map<String, Object> INSTANCES = new ConcurrentHashMap<>();

@@ -1,7 +1,12 @@
 package tessera.formats.parquet;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.schema.GroupType;
@@ -10,6 +15,7 @@ import org.apache.parquet.schema.LogicalTypeAnnotation.ListLogicalTypeAnnotation
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.Type;
 import tessera.api.BadInputException;
+import tessera.core.input.TablePart;
 import tessera.formats.records.Schema;
 import tessera.formats.records.ValueType;
 
@@ -25,22 +31,64 @@ final class ParquetColumns {
    *
    * @param path its place in the file's own schema
    * @param elementLevel within a list, the least definition level of an element; otherwise 0
+   * @param id the number by which a table knows it, or -1
    */
-  record Column(Schema.Field field, List<String> path, int elementLevel) {}
+  record Column(Schema.Field field, List<String> path, int elementLevel, int id) {}
 
   private final MessageType all;
   private final List<Column> top = new ArrayList<>();
   private final List<Column> nested = new ArrayList<>();
   private final Schema schema;
 
-  ParquetColumns(String location, MessageType all) {
+  ParquetColumns(String location, MessageType all, Optional<TablePart> part) {
     this.all = all;
     if (all.getFields().isEmpty()) {
       throw new BadInputException(location + ": damaged Parquet file: it has no columns");
     }
-    Column root = new Column(new Schema.Field("", ValueType.NESTED, ""), List.of(), 0);
+    Column root = new Column(new Schema.Field("", ValueType.NESTED, ""), List.of(), 0, -1);
     all.getFields().forEach(field -> top.add(describe(field, field.getName(), root)));
+    part.ifPresent(this::takeColumnsOf);
     schema = new Schema(location, Schema.Format.PARQUET, fieldsOf(top), fieldsOf(nested));
+  }
+
+  /** Gives the file the table's columns, under the names and in the order that they have now. */
+  private void takeColumnsOf(TablePart table) {
+    Map<Integer, Column> byId = new HashMap<>();
+    Map<String, Column> byName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    for (Column own : Stream.concat(top.stream(), nested.stream()).toList()) {
+      byId.put(own.id, own);
+      byName.put(own.field.name(), own);
+    }
+    byId.remove(-1);
+    top.clear();
+    nested.clear();
+    for (TablePart.Column wanted : table.columns()) {
+      Column own =
+          wanted.id() >= 0 && !byId.isEmpty()
+              ? byId.get(wanted.id())
+              : wanted.storedNames().stream()
+                  .map(byName::get)
+                  .filter(Objects::nonNull)
+                  .findFirst()
+                  .orElse(null);
+      (wanted.nested() ? nested : top)
+          .add(
+              own == null
+                  ? new Column(
+                      new Schema.Field(
+                          wanted.name(),
+                          ValueType.valueOf(wanted.type()),
+                          wanted.list(),
+                          Schema.Origin.TABLE),
+                      List.of(),
+                      0,
+                      -1)
+                  : new Column(
+                      new Schema.Field(wanted.name(), own.field.element(), wanted.list()),
+                      own.path,
+                      own.elementLevel,
+                      own.id));
+    }
   }
 
   Schema schema() {
@@ -49,7 +97,7 @@ final class ParquetColumns {
 
   /** Whether a column of the file's table is one of the file's own. */
   boolean stores(int column) {
-    return column < top.size() + nested.size();
+    return column < top.size() + nested.size() && !get(column).path.isEmpty();
   }
 
   /** By its number in the schema. */
@@ -83,7 +131,12 @@ final class ParquetColumns {
         readable && value.isPrimitive()
             ? ColumnChunkReader.typeOf(value.asPrimitiveType())
             : ValueType.NESTED;
-    Column column = new Column(new Schema.Field(name, type, list), path, level);
+    Column column =
+        new Column(
+            new Schema.Field(name, type, list),
+            path,
+            level,
+            field.getId() == null ? -1 : field.getId().intValue());
     if (readable
         && value instanceof GroupType struct
         && (struct.getLogicalTypeAnnotation() == null || isMap(field))) {

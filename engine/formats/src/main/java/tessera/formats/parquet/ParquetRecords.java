@@ -1,7 +1,7 @@
 package tessera.formats.parquet;
 
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -20,6 +20,7 @@ import tessera.api.BadInputException;
 import tessera.core.spi.InputRules;
 import tessera.formats.codecs.Codecs;
 import tessera.formats.records.BadRecordLog;
+import tessera.formats.records.DeletedRows;
 import tessera.formats.records.Footer;
 import tessera.formats.records.OpenSplit;
 import tessera.formats.records.RecordBatch;
@@ -28,7 +29,6 @@ import tessera.formats.records.RecordSink;
 import tessera.formats.records.Schema;
 import tessera.formats.records.Selection;
 import tessera.formats.records.TableColumns;
-import tessera.formats.records.ValueType;
 
 /** Reads Parquet. A row group belongs to the split that holds its middle. */
 public final class ParquetRecords implements RecordFormat {
@@ -48,13 +48,13 @@ public final class ParquetRecords implements RecordFormat {
         input.verify(input.split.start(), input.split.end());
         return;
       }
-      TableColumns table = new TableColumns(columns.schema(), input.rules, sink);
+      TableColumns table = new TableColumns(columns.schema(), input, sink);
       Selection selection = sink.select(table.schema());
       List<ParquetColumns.Column> wanted =
           selection.columns().stream().filter(columns::stores).map(columns::get).toList();
       List<ColumnDescriptor> leaves = wanted.stream().map(columns::leafOf).toList();
       prepareCodecs(location, reader.getRowGroups(), wanted);
-      RecordBatch batch = new RecordBatch(batchTypes(table.schema(), selection, sink), log, sink);
+      RecordBatch batch = new RecordBatch(selection.typesIn(table.schema(), sink), log, sink);
       batch.exploded =
           sink.explodesLists() && wanted.stream().anyMatch(column -> column.elementLevel() > 0);
       RecordBatch.Column[] stored =
@@ -67,6 +67,13 @@ public final class ParquetRecords implements RecordFormat {
               ? reader.getFileMetaData().getSchema().getColumns().subList(0, 1)
               : leaves);
       RecordSink.RowRange range = sink.rows();
+      BitSet deleted = DeletedRows.of(input);
+      // A list that the table gained after this file was written is null.
+      boolean listsAreNull =
+          sink.explodesLists()
+              && !batch.exploded
+              && selection.columns().stream()
+                  .anyMatch(column -> table.schema().typeOf(column).isList());
       for (BlockMetaData block : reader.getRowGroups()) {
         long first = Math.max(0, block.getRowIndexOffset());
         if (block.getRowCount() == 0
@@ -76,7 +83,10 @@ public final class ParquetRecords implements RecordFormat {
           continue;
         }
         try (PageReadStore group = decode(input, reader::readNextRowGroup)) {
-          RowGroup rows = decode(input, () -> new RowGroup(group, leaves, wanted, range, input));
+          RowGroup rows =
+              decode(
+                  input,
+                  () -> new RowGroup(group, leaves, wanted, range, deleted, listsAreNull, input));
           // Flushed apart from the decoding, so that what the sink throws is not taken for damage.
           while (decode(input, () -> rows.fill(batch, stored))) {
             for (int at = 0; at < selection.columns().size(); at++) {
@@ -141,13 +151,20 @@ public final class ParquetRecords implements RecordFormat {
     private long row;
 
     private final long lastRow;
+    private final BitSet deleted;
+    private final boolean listsAreNull;
+    private long nextDeleted = -1;
 
     RowGroup(
         PageReadStore group,
         List<ColumnDescriptor> leaves,
         List<ParquetColumns.Column> wanted,
         RecordSink.RowRange range,
+        BitSet deleted,
+        boolean listsAreNull,
         OpenSplit input) {
+      this.deleted = deleted;
+      this.listsAreNull = listsAreNull;
       long first = group.getRowIndexOffset().orElse(0L);
       row = Math.max(first, range.first());
       lastRow = Math.min(first + group.getRowCount(), range.end());
@@ -165,16 +182,31 @@ public final class ParquetRecords implements RecordFormat {
         fillWithElements(batch, into);
         return batch.count() > 0;
       }
-      int rows = (int) Math.min(RecordBatch.CAPACITY, lastRow - row);
+      int rows = (int) Math.min(RecordBatch.CAPACITY, skipDeleted());
       for (int i = 0; i < columns.length; i++) {
         for (int record = 0; record < rows; record++) {
           columns[i].readRow(batch, into[i], record);
         }
       }
       while (batch.count() < rows) {
+        batch.markElement(false, listsAreNull);
         batch.addRow(++row);
       }
       return rows > 0;
+    }
+
+    /** Between rows: passes over deleted ones, and returns how many follow that are not. */
+    private long skipDeleted() {
+      while (row < lastRow && nextDeleted <= row) {
+        if (nextDeleted == row) {
+          for (ColumnChunkReader column : columns) {
+            column.skip(1);
+          }
+          row++;
+        }
+        nextDeleted = row < deleted.length() ? deleted.nextSetBit((int) row) : lastRow;
+      }
+      return Math.max(0, Math.min(lastRow, nextDeleted) - row);
     }
 
     /** A column outside the list stays at its row's value until the row ends. */
@@ -182,7 +214,7 @@ public final class ParquetRecords implements RecordFormat {
       ColumnChunkReader list =
           Stream.of(columns).filter(ColumnChunkReader::isInList).findFirst().orElseThrow();
       for (int record = 0;
-          record < RecordBatch.CAPACITY && (row < lastRow || list.continuesRow());
+          record < RecordBatch.CAPACITY && (list.continuesRow() || skipDeleted() > 0);
           record++) {
         boolean continues = list.continuesRow();
         batch.markElement(continues, list.atEmptyList());
@@ -201,16 +233,6 @@ public final class ParquetRecords implements RecordFormat {
         batch.addRow(continues ? row : ++row);
       }
     }
-  }
-
-  private static List<ValueType> batchTypes(Schema schema, Selection selection, RecordSink sink) {
-    List<ValueType> types = new ArrayList<>();
-    for (int column : selection.columns()) {
-      ValueType stored =
-          sink.explodesLists() ? schema.field(column).element() : schema.typeOf(column);
-      types.add(types.size() < selection.textColumns() ? ValueType.TEXT : stored);
-    }
-    return types;
   }
 
   private static void prepareCodecs(
@@ -240,7 +262,7 @@ public final class ParquetRecords implements RecordFormat {
       if (sink.isEmpty() || records == 0) {
         return records / (double) input.fileBytes;
       }
-      Schema schema = new TableColumns(columns.schema(), input.rules, sink.get()).schema();
+      Schema schema = new TableColumns(columns.schema(), input, sink.get()).schema();
       for (int column :
           sink.get().select(schema).columns().stream().filter(columns::stores).toList()) {
         List<String> path = columns.get(column).path();
@@ -256,7 +278,8 @@ public final class ParquetRecords implements RecordFormat {
   }
 
   private static ParquetColumns columnsOf(OpenSplit input, ParquetFileReader reader) {
-    return new ParquetColumns(input.split.location(), reader.getFileMetaData().getSchema());
+    return new ParquetColumns(
+        input.split.location(), reader.getFileMetaData().getSchema(), input.split.part());
   }
 
   private static ParquetReadOptions.Builder options() {

@@ -23,6 +23,8 @@ final class FormatDetection {
 
   private static final Pattern PARQUET = Pattern.compile("PAR1" + CONTROL);
 
+  private static final Pattern ORC = Pattern.compile("ORC" + CONTROL);
+  private static final Pattern NAMED_WAT = Pattern.compile("(?s).*\\.wat(\\.(gz|zst))?");
   private static final Pattern NOT_TEXT = Pattern.compile(CONTROL + "|\\xff{4}");
   private static final Pattern NAMED_VECTORS =
       Pattern.compile("(?s).*\\.([fib]vecs|(f|f16|u8|i8|i)bin)");
@@ -72,9 +74,12 @@ final class FormatDetection {
     String magic =
         new String(
             input.peekFrom(0).readNBytes(Compression.MAGIC_BYTES), StandardCharsets.ISO_8859_1);
-    return !PARQUET.matcher(magic).lookingAt() && of(input) instanceof TextFormat text
+    if (PARQUET.matcher(magic).lookingAt()) {
+      return InputKind.PARQUET;
+    }
+    return of(input) instanceof TextFormat text
         ? TextDialect.of(input, text, sink).kind()
-        : InputKind.PARQUET;
+        : magic.startsWith("ORC") ? InputKind.ORC : InputKind.WAT;
   }
 
   static RecordFormat of(OpenSplit input) throws IOException {
@@ -86,6 +91,14 @@ final class FormatDetection {
           RecordFormat.class, "tessera.formats.parquet.ParquetRecords");
     }
     String name = usualSpelling(location, input.rules);
+    if (ORC.matcher(magic).lookingAt()
+        || (magic.startsWith("ORC") && (name.endsWith(".orc") || !startsAsText(input)))) {
+      return OptionalLibraries.instance(RecordFormat.class, "tessera.formats.orc.OrcRecords");
+    } else if (name.endsWith(".orc")) {
+      throw new BadInputException(location + ": damaged ORC file: it does not begin as one");
+    } else if (NAMED_WAT.matcher(name).matches() && !input.rules.isEarlier()) {
+      return OptionalLibraries.instance(RecordFormat.class, "tessera.formats.wat.WatRecords");
+    }
     if (input.rules != InputRules.FORMAT_5 && isParquetCutToItsMagic(name, magic)) {
       throw new BadInputException(location + ": damaged Parquet file: it is cut short");
     }
@@ -193,7 +206,7 @@ final class FormatDetection {
 
   private static BadInputException unsupported(String location, String description) {
     return new BadInputException(
-        ("%s: this is %s, which Tessera cannot read. It reads Parquet, and UTF-8 text, CSV or JSON lines that"
+        ("%s: this is %s, which Tessera cannot read. It reads Parquet, ORC, WAT, and UTF-8 text, CSV or JSON lines that"
                 + " are plain, gzip, zstd, bzip2 or lz4; a glob in --input can leave other files out")
             .formatted(location, description));
   }

@@ -86,7 +86,8 @@ public enum FormatOption {
     for (int at = 0; at < splits.size() && !left.isEmpty(); at++) {
       if (splits.get(at).start() == 0) {
         InputKind kind = kinds.of(splits.get(at));
-        left.removeIf(option -> option.kinds.contains(kind));
+        InputKind like = kind == InputKind.ORC || kind == InputKind.WAT ? PARQUET : kind;
+        left.removeIf(option -> option.kinds.contains(like));
       }
     }
     return left;

@@ -9,6 +9,8 @@ public enum InputKind {
   JSON("JSON lines"),
   MATRIX_MARKET("Matrix Market"),
   PARQUET("Parquet"),
+  ORC("ORC"),
+  WAT("WAT"),
   BINARY_VECTORS("binary vectors"),
   GENERATED("generated"),
   SAVED_GRAPH("a saved graph");

@@ -42,7 +42,7 @@ public interface JsonLines {
     JsonLines json =
         OptionalLibraries.instance(JsonLines.class, "tessera.formats.json.JsonRecords");
     TableColumns table =
-        new TableColumns(json.schemaOf(input.split.location(), lines), input.rules, sink);
+        new TableColumns(json.schemaOf(input.split.location(), lines), input, sink);
     return json.parser(table, sink.select(table.schema()), sink, log);
   }
 }

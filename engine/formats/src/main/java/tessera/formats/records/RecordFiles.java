@@ -34,12 +34,12 @@ public record RecordFiles(FileStore files) {
 
   /** Cuts the input into splits, in the order of its locations and then of names. Never empty. */
   public List<Split> split(FileInput input, long targetBytes) throws IOException {
-    return split(input, targetBytes, /* mayBeEmpty= */ false);
+    return split(input, TableLog.Query.ALL, targetBytes, /* mayBeEmpty= */ false);
   }
 
   /** Refuses all that {@link #split} would, except an input for being empty. */
   public void checkFiles(FileInput input) throws IOException {
-    split(input, Long.MAX_VALUE, /* mayBeEmpty= */ true);
+    split(input, TableLog.Query.ALL, Long.MAX_VALUE, /* mayBeEmpty= */ true);
   }
 
   /**
@@ -49,10 +49,13 @@ public record RecordFiles(FileStore files) {
     new TableFormats(files).refuseIfUncommitted(directory, children);
   }
 
-  private List<Split> split(FileInput input, long targetBytes, boolean mayBeEmpty)
+  /** The same, with only some files of any table. */
+  public List<Split> split(
+      FileInput input, TableLog.Query query, long targetBytes, boolean mayBeEmpty)
       throws IOException {
     try {
-      List<Split> splits = new Splitter(files, input, Math.max(1, targetBytes)).split(mayBeEmpty);
+      List<Split> splits =
+          new Splitter(files, input, query, Math.max(1, targetBytes)).split(mayBeEmpty);
       return files.rules().isEarlier() ? splits : HeaderFiles.apply(files, splits);
     } catch (AccessDeniedException e) {
       throw forbidden(Objects.requireNonNullElse(e.getFile(), input.name()));

@@ -28,6 +28,8 @@ public record Schema(String location, Format format, List<Field> fields, List<Fi
     FILE,
     /** A directory above the file, named {@code column=value}. */
     DIRECTORY,
+    /** The log of the file's table, which gives all its rows one value or null. */
+    TABLE,
     /** Nowhere: they are null. In JSON they may still turn up, after the first lines. */
     ABSENT
   }
@@ -69,7 +71,9 @@ public record Schema(String location, Format format, List<Field> fields, List<Fi
 
   /** Whether the file itself has such a column. */
   public boolean stores(String name) {
-    return find(name).stream().anyMatch(column -> field(column).origin == Origin.FILE);
+    return find(name).stream()
+        .anyMatch(
+            column -> field(column).origin == Origin.FILE || field(column).origin == Origin.TABLE);
   }
 
   public boolean isAbsent(int column) {

@@ -1,5 +1,6 @@
 package tessera.formats.records;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -13,6 +14,17 @@ import java.util.List;
  */
 public record Selection(
     List<Integer> columns, int textColumns, int fewestFields, int mostFields, String layout) {
+  /** The types of a batch's columns, for a file that has types. */
+  public List<ValueType> typesIn(Schema schema, RecordSink sink) {
+    List<ValueType> types = new ArrayList<>();
+    for (int column : columns) {
+      ValueType stored =
+          sink.explodesLists() ? schema.field(column).element() : schema.typeOf(column);
+      types.add(types.size() < textColumns ? ValueType.TEXT : stored);
+    }
+    return types;
+  }
+
   boolean accepts(int fields) {
     return fields >= fewestFields && fields <= mostFields;
   }

@@ -2,12 +2,15 @@ package tessera.formats.records;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
 import tessera.core.input.Split;
+import tessera.core.input.TablePart;
 import tessera.core.job.Glob;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.FileStore.Block;
@@ -34,7 +37,13 @@ final class Splitter {
   private final DistinctFiles added;
   private final ParquetStubs stubs = new ParquetStubs();
 
-  Splitter(FileStore files, FileInput input, long targetBytes) {
+  private final TableLog.Query query;
+
+  /** That of the file which is being added. */
+  private Optional<TablePart> part = Optional.empty();
+
+  Splitter(FileStore files, FileInput input, TableLog.Query query, long targetBytes) {
+    this.query = query;
     this.files = files;
     this.input = input;
     this.targetBytes = targetBytes;
@@ -56,6 +65,15 @@ final class Splitter {
         if (isSkipped(match)) {
           continue;
         }
+        Optional<TableLog> log = tables.logOf(match);
+        if (log.isPresent()) {
+          addTable(log.get().plan(files, match.location(), query));
+          continue;
+        } else if (query.since().isPresent()) {
+          throw new BadInputException(
+              "--changes-since does not apply to %s, which is no Iceberg or Delta table"
+                  .formatted(match.location()));
+        }
         String place =
             match.directory() || matches.size() == 1
                 ? match.location()
@@ -76,13 +94,42 @@ final class Splitter {
       }
     }
     if (splits.isEmpty() && !mayBeEmpty) {
-      String hint = hasDirectory ? " (names that start with _ or . are skipped)" : "";
+      String hint =
+          hasDirectory
+              ? " (names that start with _ or . are skipped)"
+              : query.where().isPresent() ? ", or --where is true of none of it" : "";
       throw new BadInputException(input.name() + ": the input is empty" + hint);
     }
     if (!files.rules().isEarlier()) {
       stubs.refuseBesideParquet(files);
     }
     return List.copyOf(splits);
+  }
+
+  private void addTable(List<TableLog.File> planned) throws IOException {
+    List<TableLog.File> sorted =
+        planned.stream().sorted(Comparator.comparing(TableLog.File::location)).toList();
+    List<Optional<Entry>> found = files.askEach(sorted, file -> files.describe(file.location()));
+    Map<String, Map<String, List<Block>>> blocksByPlace = new HashMap<>();
+    for (int at = 0; at < sorted.size(); at++) {
+      TableLog.File file = sorted.get(at);
+      Entry entry =
+          found
+              .get(at)
+              .filter(stored -> stored.bytes() == file.bytes())
+              .orElseThrow(
+                  () ->
+                      new BadInputException(
+                          "%s is missing or damaged: in %s it has %d bytes"
+                              .formatted(file.location(), file.part().snapshot(), file.bytes())));
+      String place = TableFormats.parentOf(file.location()).orElseThrow();
+      if (!blocksByPlace.containsKey(place)) {
+        blocksByPlace.put(place, files.blocks(place));
+      }
+      part = Optional.of(file.part());
+      addFile(entry, blocksByPlace.getOrDefault(place, Map.of()));
+    }
+    part = Optional.empty();
   }
 
   private void addDirectory(String directory, int depth) throws IOException {
@@ -123,11 +170,11 @@ final class Splitter {
     String resolved = files.resolveLinks(file.location());
     added.add(file, resolved);
     stubs.add(file);
-    if (!resolved.equals(file.location())) {
+    if (part.isEmpty() && !resolved.equals(file.location())) {
       tables.refuseIfInside(resolved);
     }
     List<Block> blocks = closedBlocks(file, blocksByFile.getOrDefault(file.location(), List.of()));
-    boolean parquet = file.name().endsWith(".parquet");
+    boolean columnar = file.name().endsWith(".parquet") || file.name().endsWith(".orc");
     boolean compressed = Compression.ofName(file.name()) != Compression.NONE;
     if (file.bytes() == 0
         && FormatDetection.binaryFormatNamedBy(
@@ -142,7 +189,7 @@ final class Splitter {
       add(file, 0, file.bytes(), EXPANSION, hosts);
       return;
     }
-    int expansion = parquet ? EXPANSION : 1;
+    int expansion = columnar ? EXPANSION : 1;
     long start = 0;
     for (Block block : blocks) {
       long end = Math.clamp(block.end(), start, file.bytes());
@@ -182,7 +229,8 @@ final class Splitter {
   private void add(Entry file, long start, long end, int expansion, List<String> hosts) {
     if (end > start) {
       long bytes = (end - start) * expansion;
-      splits.add(new Split(file.location(), start, end, bytes, file.version(), hosts, settings));
+      splits.add(
+          new Split(file.location(), start, end, bytes, file.version(), hosts, settings, part));
     }
   }
 }

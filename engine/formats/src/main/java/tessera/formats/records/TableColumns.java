@@ -6,12 +6,15 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import tessera.core.spi.InputRules;
+import tessera.core.input.TablePart;
+import tessera.formats.expressions.Values;
 
 /**
  * The columns that a file has as a part of a table, besides its own, as Hive and Spark have it. A
@@ -27,14 +30,20 @@ public final class TableColumns {
   /** By the numbers of the columns that directories supply, unless they are null. */
   private final Map<Integer, String> values = new HashMap<>();
 
-  public TableColumns(Schema stored, InputRules rules, RecordSink sink) {
+  public TableColumns(Schema stored, OpenSplit input, RecordSink sink) {
     Schema all = stored;
+    Optional<TablePart> part = input.split.part();
+    for (TablePart.Column column : part.map(TablePart::columns).orElse(List.of())) {
+      column
+          .constant()
+          .ifPresent(value -> values.put(stored.find(column.name()).orElseThrow(), value));
+    }
     // The innermost directory wins.
     for (MatchResult directory :
         PARTITION.matcher("/" + stored.location()).results().toList().reversed()) {
       String name = unescape(directory.group(1));
       String value = unescape(directory.group(2));
-      if (all.find(name).isEmpty() && !rules.isEarlier()) {
+      if (all.find(name).isEmpty() && !input.rules.isEarlier() && part.isEmpty()) {
         all = with(all, new Schema.Field(name, typeOf(value), "", Schema.Origin.DIRECTORY));
         if (!value.equals(NULL)) {
           values.put(all.find(name).orElseThrow(), value);
@@ -70,6 +79,10 @@ public final class TableColumns {
       into.repeat(record);
     } else if (into.type == ValueType.TEXT) {
       batch.setText(into, record, ByteBuffer.wrap(value.getBytes(UTF_8)));
+    } else if (into.type == ValueType.TIME) {
+      into.times[record] = Values.time(value);
+    } else if (into.type == ValueType.REAL) {
+      into.reals[record] = Double.parseDouble(value);
     } else {
       into.integers[record] =
           into.type == ValueType.BOOLEAN

@@ -14,9 +14,10 @@ import tessera.core.spi.FileStore.Entry;
 import tessera.formats.remote.StoreUri;
 
 /**
- * Refuses the directories of table formats. Only such a table's log says which of its files and
- * rows are current, so reading all its files would bring back deleted rows and repeat others. Also
- * refuses output that its job has not committed, of which only some files may be there.
+ * Finds tables, and refuses to read their files without their logs. Only such a table's log says
+ * which of its files and rows are current, so reading all its files would bring back deleted rows
+ * and repeat others. Also refuses output that its job has not committed, of which only some files
+ * may be there.
  */
 final class TableFormats {
   /**
@@ -27,12 +28,15 @@ final class TableFormats {
    */
   private record Format(String marker, String description, String proof) {}
 
+  private static final Format DELTA = new Format("_delta_log", "a Delta Lake table", "");
+  private static final Format ICEBERG =
+      new Format("metadata", "an Iceberg table", ".*\\.metadata\\.json(\\.gz)?|snap-.*\\.avro");
   private static final List<Format> FORMATS =
       List.of(
           new Format(".hoodie", "a Hudi table", ""),
-          new Format("_delta_log", "a Delta Lake table", ""),
+          DELTA,
           new Format("_spark_metadata", "the output of a Spark streaming query", ""),
-          new Format("metadata", "an Iceberg table", ".*\\.metadata\\.json(\\.gz)?|snap-.*\\.avro"),
+          ICEBERG,
           new Format("snapshot", "a Paimon table", "snapshot-\\d+"));
 
   /** Hive has no marker, but keeps each transaction in a directory named after its number. */
@@ -56,6 +60,33 @@ final class TableFormats {
       return Optional.empty();
     }
     return Optional.of(parent.replaceFirst("(?<=[^:/])/+$", ""));
+  }
+
+  /**
+   * The reader of the table that an input names: by its directory, or by a file of Iceberg's
+   * metadata.
+   */
+  Optional<TableLog> logOf(Entry input) throws IOException {
+    if (!input.directory()) {
+      return input.location().matches("(?s).*/metadata/[^/]*\\.metadata\\.json(\\.gz)?")
+          ? Optional.of(TableLog.iceberg())
+          : Optional.empty();
+    }
+    List<Entry> children = files.list(input.location());
+    for (Format format : List.of(DELTA, ICEBERG)) {
+      for (Entry child : children) {
+        if (marks(child, format)) {
+          return Optional.of(format.equals(DELTA) ? TableLog.delta() : TableLog.iceberg());
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private boolean marks(Entry child, Format format) throws IOException {
+    return child.directory()
+        && child.name().equals(format.marker)
+        && (format.proof.isEmpty() || holds(child, format.proof));
   }
 
   void refuseIfRoot(String directory, List<Entry> children) throws IOException {
@@ -118,8 +149,12 @@ final class TableFormats {
       throw refusal(directory, "a transactional Hive table");
     }
     for (Format format : FORMATS) {
-      boolean marked = child.directory() && child.name().equals(format.marker);
-      if (marked && (format.proof.isEmpty() || holds(child, format.proof))) {
+      if (marks(child, format)) {
+        if (format.equals(DELTA) || format.equals(ICEBERG)) {
+          throw new BadInputException(
+              "%s is %s, whose files may hold deleted or repeated rows; give that directory itself as the input, and choose rows with --where"
+                  .formatted(directory, format.description));
+        }
         throw refusal(directory, format.description);
       }
     }

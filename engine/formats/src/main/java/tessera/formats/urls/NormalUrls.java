@@ -29,6 +29,7 @@ public final class NormalUrls {
       Pattern.compile(
           "(?s)(?<scheme>[a-zA-Z]+):[/\\\\]{2}(?<user>[^/\\\\?#]*@)?(?<host>\\[[^\\]/\\\\?#]*]|[^:/\\\\?#@]+)"
               + "(?::0*(?<port>[0-9]{1,5})|:)?(?<path>[/\\\\][^?#]*)?(?<query>\\?[^#]*)?(?:#.*)?");
+  private static final Pattern SCHEME = Pattern.compile("[a-zA-Z][-+.a-zA-Z0-9]*:");
   private static final Pattern LINE_BREAKS = Pattern.compile("[\\t\\r\\n]");
   private static final HexFormat HEX = HexFormat.of().withUpperCase();
   private static final String UNRESERVED =
@@ -58,6 +59,30 @@ public final class NormalUrls {
     byte[] bytes = url.getBytes(UTF_8);
     ByteSlice slice = new ByteSlice().set(bytes, 0, bytes.length);
     return normalize(slice) ? Optional.of(slice.toString()) : Optional.empty();
+  }
+
+  /**
+   * The URL that a reference in a page means (RFC 3986, section 5.2). An absolute one stays as it
+   * is.
+   */
+  public static String resolve(String base, String reference) {
+    String given = reference.trim();
+    String page = SCHEME.matcher(given).lookingAt() ? "" : of(base).orElse("");
+    if (page.isEmpty()) {
+      return given;
+    }
+    int authority = page.indexOf("//");
+    int query = (page + "?").indexOf('?');
+    int kept =
+        given.isEmpty()
+            ? page.length()
+            : switch (given.charAt(0)) {
+              case '#' -> page.length();
+              case '?' -> query;
+              case '/' -> given.startsWith("//") ? authority : page.indexOf('/', authority + 2);
+              default -> page.lastIndexOf('/', query) + 1;
+            };
+    return of(page.substring(0, kept) + given).orElse(given);
   }
 
   /** Where the fragment or the end is, if all before it is surely normal; otherwise -1. */

@@ -41,9 +41,16 @@ public record PointFiles(int dimensions, Optional<ValueType> idType, List<PointF
 
   /** The input's files in name order, each cut where the store's blocks end. */
   static List<Split> blocks(FileStore store, Points points) throws IOException {
-    return Recipes.isRecipe(points.location())
-        ? store.describe(points.location()).stream().map(PointFile::wholeOf).toList()
-        : new RecordFiles(store).split(points.files(), Long.MAX_VALUE);
+    List<Split> blocks =
+        Recipes.isRecipe(points.location())
+            ? store.describe(points.location()).stream().map(PointFile::wholeOf).toList()
+            : new RecordFiles(store).split(points.files(), Long.MAX_VALUE);
+    if (blocks.stream().anyMatch(block -> block.part().isPresent())) {
+      throw new BadInputException(
+          points.location()
+              + ": vectors are not read from Iceberg or Delta tables; export them to plain Parquet");
+    }
+    return blocks;
   }
 
   /** Throws if a file with vectors has changed, come or gone. Opens only those that it lacks. */

@@ -82,6 +82,11 @@ public final class OptionCheck {
           : option.refusal(links.getFirst().location(), survey.kindOf(links.getFirst()));
     }
 
+    links.stream()
+        .flatMap(split -> split.part().stream())
+        .map(part -> "Reading " + part.snapshot())
+        .distinct()
+        .forEach(notes);
     survey.run(links, notes);
     if (saved.isEmpty() && input.edgeOptions().rows()) {
       survey.requireTarget(links, input.location());

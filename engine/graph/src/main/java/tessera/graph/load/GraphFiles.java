@@ -152,8 +152,16 @@ public record GraphFiles(
             ? splitUnlessEmpty(FileInput.of(changes.removed().get()), splitBytes)
             : List.of());
     for (String path : changes.paths()) {
-      List<Split> changed = splitUnlessEmpty(edges.withLocations(List.of(path)), splitBytes);
-      inputs.addAll(store.rules().isEarlier() ? List.of(changed) : ChangeBatches.of(path, changed));
+      List<Split> changed =
+          changes.since().isPresent()
+              ? reader.splitAdded(
+                  edges.withLocations(List.of(path)), changes.since().get(), splitBytes)
+              : splitUnlessEmpty(edges.withLocations(List.of(path)), splitBytes);
+      boolean isTable = changed.stream().anyMatch(split -> split.part().isPresent());
+      inputs.addAll(
+          isTable || store.rules().isEarlier()
+              ? List.of(changed)
+              : ChangeBatches.of(path, changed));
     }
     if (check.isPresent()) {
       List<Split> changed = inputs.stream().skip(REMOVED + 1).flatMap(List::stream).toList();

@@ -1,0 +1,56 @@
+package tessera.core.input;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What the log of an Iceberg or Delta table says about one of its files.
+ *
+ * @param snapshot names the table and its version, for users
+ * @param columns the table's, as they are in that version
+ */
+public record TablePart(String snapshot, List<Column> columns, List<Deletes> deletes) {
+  /**
+   * A column, or a field of one.
+   *
+   * @param id what a file calls it, if its columns have ids; -1 if those do not count
+   * @param storedNames what a file may call it otherwise
+   * @param list the list that it is or lies in; empty if there is none
+   * @param constant its value, unless that is null, if the file does not store it
+   */
+  public record Column(
+      String name,
+      boolean nested,
+      String type,
+      String list,
+      int id,
+      List<String> storedNames,
+      Optional<String> constant) {
+    public Column with(Optional<String> value) {
+      return new Column(name, nested, type, list, id, storedNames, value);
+    }
+  }
+
+  /** Some rows of the file that are no longer the table's. */
+  public sealed interface Deletes {}
+
+  /** A Parquet file of positions, in which this file has the given name. */
+  public record Positions(String location, String ofFile) implements Deletes {}
+
+  /** A Parquet file of values. A row that equals one of its rows in these columns is deleted. */
+  public record Equalities(String location, List<String> columns) implements Deletes {}
+
+  /** A bitmap in one of Iceberg's Puffin files. */
+  public record IcebergVector(String location, long offset, int bytes, long rows)
+      implements Deletes {}
+
+  /** A bitmap, as Delta's log describes it. */
+  public record DeltaVector(
+      String table,
+      String storage,
+      String pathOrBits,
+      Optional<Integer> offset,
+      int bytes,
+      long rows)
+      implements Deletes {}
+}

@@ -1,0 +1,84 @@
+package tessera.formats.lake;
+
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import tessera.api.BadRecordException;
+import tessera.formats.expressions.Expression;
+import tessera.formats.expressions.Operator;
+import tessera.formats.expressions.Values;
+
+/**
+ * Translates what it can of a condition into a library's filter, which is true wherever the
+ * condition is. The condition is still applied to every row that is read.
+ */
+abstract class Pruning<T> {
+  private static final Set<Operator> COMPARISONS =
+      Set.of(
+          Operator.EQUAL,
+          Operator.LESS_THAN,
+          Operator.LESS_THAN_OR_EQUAL,
+          Operator.GREATER_THAN,
+          Operator.GREATER_THAN_OR_EQUAL);
+
+  abstract T join(Operator andOr, T left, T right);
+
+  /**
+   * It may throw {@link BadRecordException} or {@link ArithmeticException} if the column cannot
+   * hold the value.
+   */
+  abstract Optional<T> compare(String column, Operator operator, Object value);
+
+  final Optional<T> of(Expression condition) {
+    if (!(condition
+        instanceof Expression.Call(Operator operator, List<Expression> operands, int _))) {
+      return Optional.empty();
+    } else if (operator == Operator.AND || operator == Operator.OR) {
+      List<T> known = operands.stream().flatMap(each -> of(each).stream()).toList();
+      return known.stream()
+          .reduce((a, b) -> join(operator, a, b))
+          .filter(_ -> operator == Operator.AND || known.size() == 2);
+    }
+    try {
+      // Beyond ASCII, the libraries order text otherwise than Java does.
+      return COMPARISONS.contains(operator)
+              && operands.getFirst() instanceof Expression.Name name
+              && operands.getLast() instanceof Expression.Constant(Object value, int _)
+              && value != null
+              && value.toString().chars().allMatch(each -> each < 0x80)
+          ? compare(name.column(), operator, value)
+          : Optional.empty();
+    } catch (BadRecordException | ArithmeticException _) {
+      return Optional.empty();
+    }
+  }
+
+  static long whole(Object value) {
+    if (Values.number(value) instanceof Long whole) {
+      return whole;
+    }
+    throw new ArithmeticException();
+  }
+
+  static int days(Object value) {
+    return BigDecimal.valueOf(micros(value))
+        .divide(BigDecimal.valueOf(86_400_000_000L))
+        .intValueExact();
+  }
+
+  static long micros(Object value) {
+    Instant time = Values.time(value);
+    return BigDecimal.valueOf(time.getEpochSecond(), -6)
+        .add(BigDecimal.valueOf(time.getNano(), 3))
+        .longValueExact();
+  }
+
+  static String text(Object value) {
+    if (value instanceof String text) {
+      return text;
+    }
+    throw new BadRecordException("text");
+  }
+}

@@ -1,0 +1,299 @@
+package tessera.formats.orc;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FSDataInputStream;
+import org.apache.hadoop.fs.FSInputStream;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.RawLocalFileSystem;
+import org.apache.hadoop.hive.ql.exec.vector.BytesColumnVector;
+import org.apache.hadoop.hive.ql.exec.vector.ColumnVector;
+import org.apache.hadoop.hive.ql.exec.vector.DecimalColumnVector;
+import org.apache.hadoop.hive.ql.exec.vector.DoubleColumnVector;
+import org.apache.hadoop.hive.ql.exec.vector.ListColumnVector;
+import org.apache.hadoop.hive.ql.exec.vector.LongColumnVector;
+import org.apache.hadoop.hive.ql.exec.vector.StructColumnVector;
+import org.apache.hadoop.hive.ql.exec.vector.TimestampColumnVector;
+import org.apache.hadoop.hive.ql.exec.vector.VectorizedRowBatch;
+import org.apache.orc.CompressionKind;
+import org.apache.orc.OrcFile;
+import org.apache.orc.Reader;
+import org.apache.orc.RecordReader;
+import org.apache.orc.TypeDescription;
+import org.jspecify.annotations.Nullable;
+import tessera.api.BadInputException;
+import tessera.formats.records.BadRecordLog;
+import tessera.formats.records.Footer;
+import tessera.formats.records.OpenSplit;
+import tessera.formats.records.RecordBatch;
+import tessera.formats.records.RecordFormat;
+import tessera.formats.records.RecordSink;
+import tessera.formats.records.RowFeeder;
+import tessera.formats.records.Schema;
+import tessera.formats.records.ValueType;
+
+/**
+ * Reads ORC, with columns named as in Parquet. A stripe belongs to the split that holds its start.
+ */
+public final class OrcRecords implements RecordFormat {
+  /** A field, with the child that leads to it at each level. */
+  private record Column(Schema.Field field, TypeDescription type, List<Integer> path) {}
+
+  @Override
+  public void read(OpenSplit input, RecordSink sink, BadRecordLog log) throws IOException {
+    try (Reader reader = open(input)) {
+      if (reader.getNumberOfRows() > 0) {
+        new Stripes(input, reader).read(sink, log);
+      }
+      input.verify(input.split.start(), input.split.end());
+    } catch (BadRecordLog.LimitExceeded e) {
+      throw e.at(
+          input.split.location() + ": row " + e.position, List.of(), sink.takesHeaderOption());
+    }
+  }
+
+  /** Only vectors are planned from a footer, and they need ranges of rows. */
+  @Override
+  public Optional<Footer> footer(OpenSplit input) {
+    throw new BadInputException(
+        input.split.location() + ": vectors are not read from ORC; export them to Parquet");
+  }
+
+  @Override
+  public double recordsPerByte(OpenSplit input, Optional<RecordSink> sink) throws IOException {
+    try (Reader reader = open(input)) {
+      long values =
+          Stream.of(reader.getStatistics())
+              .filter(_ -> sink.isPresent())
+              .mapToLong(column -> column.getNumberOfValues())
+              .max()
+              .orElse(0);
+      return Math.max(values, reader.getNumberOfRows()) / (double) input.fileBytes;
+    }
+  }
+
+  private static final class Stripes {
+    private final OpenSplit input;
+    private final Reader reader;
+    private final VectorizedRowBatch rows;
+    private final List<Column> top = new ArrayList<>();
+    private final List<Column> nested = new ArrayList<>();
+    private final boolean[] included;
+    private int row;
+
+    Stripes(OpenSplit input, Reader reader) {
+      this.input = input;
+      this.reader = reader;
+      if (reader.getSchema().getCategory() != TypeDescription.Category.STRUCT
+          || reader.getCompressionKind() == CompressionKind.BROTLI) {
+        throw new BadInputException(
+            input.split.location()
+                + ": Tessera reads only ORC that has named columns, and is not compressed with Brotli");
+      }
+      rows = reader.getSchema().createRowBatch();
+      included = new boolean[reader.getSchema().getMaximumId() + 1];
+      describe(reader.getSchema(), "", "", List.of());
+    }
+
+    void read(RecordSink sink, BadRecordLog log) throws IOException {
+      Schema schema =
+          new Schema(
+              input.split.location(),
+              Schema.Format.PARQUET,
+              top.stream().map(Column::field).toList(),
+              nested.stream().map(Column::field).toList());
+      RowFeeder feeder =
+          new RowFeeder(
+              schema,
+              input,
+              sink,
+              log,
+              column ->
+                  new Vector(
+                      column < top.size() ? top.get(column) : nested.get(column - top.size())));
+      Reader.Options wanted =
+          reader
+              .options()
+              .include(included)
+              .range(input.split.start(), input.split.end() - input.split.start());
+      try (RecordReader stripes = decode(input, () -> reader.rows(wanted))) {
+        for (long number = stripes.getRowNumber(); decode(input, () -> stripes.nextBatch(rows)); ) {
+          for (row = 0; row < rows.size; row++) {
+            feeder.add(++number);
+          }
+        }
+      }
+      feeder.finish();
+    }
+
+    private void describe(TypeDescription struct, String prefix, String list, List<Integer> above) {
+      for (int child = 0; child < struct.getChildren().size(); child++) {
+        String name = prefix + struct.getFieldNames().get(child);
+        TypeDescription type = struct.getChildren().get(child);
+        boolean isList = type.getCategory() == TypeDescription.Category.LIST && list.isEmpty();
+        type = isList ? type.getChildren().getFirst() : type;
+        ValueType element =
+            switch (type.getCategory()) {
+              case BOOLEAN -> ValueType.BOOLEAN;
+              case BYTE, SHORT, INT -> ValueType.INT32;
+              case LONG -> ValueType.INT64;
+              case FLOAT, DOUBLE, DECIMAL -> ValueType.REAL;
+              case STRING, VARCHAR, CHAR, BINARY -> ValueType.TEXT;
+              case DATE, TIMESTAMP, TIMESTAMP_INSTANT -> ValueType.TIME;
+              default -> ValueType.NESTED;
+            };
+        var column =
+            new Column(
+                new Schema.Field(name, element, isList ? name : list),
+                type,
+                Stream.concat(above.stream(), Stream.of(child)).toList());
+        (above.isEmpty() ? top : nested).add(column);
+        if (type.getCategory() == TypeDescription.Category.STRUCT) {
+          describe(type, name + ".", column.field.list(), column.path);
+        }
+      }
+    }
+
+    /** Within a struct that is null, the library marks every field as null. */
+    private final class Vector implements RowFeeder.Cell {
+      private final ColumnVector values;
+      private final boolean floats;
+      private @Nullable ListColumnVector list;
+
+      Vector(Column column) {
+        ColumnVector at = new StructColumnVector(0, rows.cols);
+        for (int child : column.path) {
+          at = ((StructColumnVector) at).fields[child];
+          if (at instanceof ListColumnVector outer) {
+            list = outer;
+            at = outer.child;
+          }
+        }
+        values = at;
+        floats = column.type.getCategory() == TypeDescription.Category.FLOAT;
+        for (TypeDescription type = column.type; type != null; type = type.getParent()) {
+          included[type.getId()] = true;
+        }
+      }
+
+      @Override
+      public int length() {
+        return list == null || isNull(list, row)
+            ? -1
+            : (int) list.lengths[list.isRepeating ? 0 : row];
+      }
+
+      @Override
+      public void put(int element, RecordBatch batch, RecordBatch.Column into, int index) {
+        int at =
+            values.isRepeating
+                ? 0
+                : list == null ? row : (int) list.offsets[list.isRepeating ? 0 : row] + element;
+        into.missing[index] = isNull(values, at);
+        if (into.missing[index]) {
+          return;
+        }
+        switch (values) {
+          case BytesColumnVector text ->
+              batch.setText(
+                  into,
+                  index,
+                  text.length[at] == 0
+                      ? ByteBuffer.allocate(0)
+                      : ByteBuffer.wrap(text.vector[at], text.start[at], text.length[at]));
+          case LongColumnVector whole when into.type == ValueType.TEXT ->
+              batch.setText(into, index, UTF_8.encode(Long.toString(whole.vector[at])));
+          case LongColumnVector days when into.type == ValueType.TIME ->
+              into.times[index] = Instant.ofEpochSecond(days.vector[at] * 86_400);
+          case LongColumnVector whole -> into.integers[index] = whole.vector[at];
+          case TimestampColumnVector time when into.type == ValueType.TIME ->
+              into.times[index] = time.asScratchTimestamp(at).toInstant();
+          case DecimalColumnVector exact when into.type == ValueType.REAL ->
+              into.setDecimal(index, exact.vector[at].getHiveDecimal().bigDecimalValue());
+          case DoubleColumnVector real when into.type == ValueType.REAL -> {
+            into.reals[index] = real.vector[at];
+            into.exactBelow = 1L << (floats ? 24 : 53);
+          }
+          default ->
+              throw new BadInputException(
+                  input.split.location() + ": only strings and integers are read from ORC as text");
+        }
+      }
+    }
+  }
+
+  private static boolean isNull(ColumnVector values, int at) {
+    return !values.noNulls && values.isNull[values.isRepeating ? 0 : at];
+  }
+
+  private static Reader open(OpenSplit input) throws IOException {
+    var oneFile =
+        new RawLocalFileSystem() {
+          @Override
+          public FSDataInputStream open(Path path) {
+            return new FSDataInputStream(new Bytes(input.bytesFrom(0)));
+          }
+        };
+    return decode(
+        input,
+        () ->
+            OrcFile.createReader(
+                new Path("/file"),
+                OrcFile.readerOptions(new Configuration(false))
+                    .filesystem(oneFile)
+                    .maxLength(input.fileBytes)
+                    .useUTCTimestamp(true)
+                    .convertToProlepticGregorian(true)));
+  }
+
+  /** What the sink throws must not pass through here. */
+  private static <T> T decode(OpenSplit input, Callable<T> step) throws IOException {
+    try {
+      return step.call();
+    } catch (Exception e) {
+      throw input.damaged("ORC", e);
+    }
+  }
+
+  private static final class Bytes extends FSInputStream {
+    private final OpenSplit.Bytes file;
+
+    Bytes(OpenSplit.Bytes file) {
+      this.file = file;
+    }
+
+    @Override
+    public void seek(long position) {
+      file.seek(position);
+    }
+
+    @Override
+    public long getPos() {
+      return file.position();
+    }
+
+    @Override
+    public boolean seekToNewSource(long position) {
+      return false;
+    }
+
+    @Override
+    public int read() throws IOException {
+      return file.read();
+    }
+
+    @Override
+    public int read(byte[] into, int offset, int length) throws IOException {
+      return file.read(into, offset, length);
+    }
+  }
+}

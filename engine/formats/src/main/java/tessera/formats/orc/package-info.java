@@ -1,0 +1,2 @@
+/** Reads ORC. It is among the optional libraries. */
+package tessera.formats.orc;

@@ -1,0 +1,183 @@
+package tessera.jobs;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.zip.ZipFile;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.jobs.pagerank.PageRank;
+import tessera.testkit.JobTester;
+
+/**
+ * Tables that Spark wrote, against the links that Spark's SQL finds in them. See {@code
+ * MakeTables}.
+ */
+class LakeTablesTest {
+  private static final String LINKS = "--columns=url,outlinks.target";
+
+  private final Map<String, byte[]> files = new TreeMap<>();
+  private int crashRuns;
+
+  @BeforeEach
+  void unpack() throws IOException {
+    try (ZipFile zip = new ZipFile("../engine/formats/src/test/tables/tables.zip")) {
+      for (var entry : zip.stream().filter(each -> !each.isDirectory()).toList()) {
+        files.put(entry.getName(), zip.getInputStream(entry).readAllBytes());
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"iceberg2", "iceberg3", "delta"})
+  void aTableHasItsCurrentRowsAndColumns(String table) {
+    assertThat(rank(table, LINKS)).isEqualTo(rank(table + ".all", "--rows"));
+  }
+
+  @Test
+  void orcGivesTheGraphThatParquetDoes() {
+    String[] options = {
+      "--columns=url,outlinks.url",
+      "--where=code = 200 AND day < '2027-01-30' AND fetched < '2027-01-29 10:00:00'",
+      "--latest-by=fetched",
+      "--skip-if=outlinks.nofollow"
+    };
+
+    assertThat(rank("orc", options[0])).isEqualTo(rank("parquet", options[0]));
+    assertThat(rank("orc", options)).isEqualTo(rank("parquet", options));
+  }
+
+  @Test
+  void watGivesTheAnchorsOfResponses() {
+    String response =
+        """
+    {"Envelope":{"WARC-Header-Metadata":{"WARC-Type":"response","WARC-Target-URI":"http://a.com/d/p?q"},
+    "Payload-Metadata":{"HTTP-Response-Metadata":{"Response-Message":{"Status":"200"},"HTML-Metadata":{"Links":[
+    {"path":"A@/href","url":"../x"},{"path":"A@/href","url":"?r"},{"path":"A@/href","url":"//b.com"},
+    {"path":"IMG@/src","url":"i.png"},{"path":"A@/href","url":"/ad","rel":"noopener nofollow"}]}}}}}""";
+    String wat =
+        Stream.of(
+                response,
+                response.replace("\"response", "\"request").replace("a.com", "c.com"),
+                response.replace("200", "404").replace("a.com", "d.com"))
+            .map(
+                json ->
+                    "WARC/1.0\r\nWARC-Type: metadata\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s\r\n\r\n"
+                        .formatted(json.length(), json))
+            .collect(Collectors.joining());
+    files.put("a.warc.wat", wat.getBytes(UTF_8));
+    files.put(
+        "rows",
+        "http://a.com/d/p?q http://a.com/x http://a.com/d/p?r http://b.com/".getBytes(UTF_8));
+
+    assertThat(
+            rank(
+                "a.warc.wat",
+                "--columns=url,outlinks",
+                "--where=status = 200",
+                "--skip-if=outlinks.nofollow"))
+        .isEqualTo(rank("rows", "--rows"));
+  }
+
+  @Test
+  void aDeltaTableWithoutMappedColumnsIsReadByNames() {
+    assertThat(rank("delta-plain", "--columns=url,outlinks.url"))
+        .isEqualTo(rank("delta-plain.all", "--rows"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"iceberg2", "iceberg3", "delta"})
+  void oneCommandCleansALogAsSqlDoesThroughCrashes(String table) {
+    Map<String, String> expected = rank(table + ".clean", "--rows");
+    crashRuns = 4;
+
+    assertThat(
+            rank(
+                table,
+                LINKS,
+                "--where=status = 200",
+                "--normalize",
+                "--latest-by=fetched",
+                "--skip-if=outlinks.nofollow",
+                "--distinct"))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"iceberg2", "iceberg3", "delta"})
+  void filesThatTheConditionRulesOutAreNotOpened(String table) {
+    List<String> firstDay =
+        files.keySet().stream()
+            .filter(name -> name.startsWith(table + "/") && isOfFirstDay(name))
+            .toList();
+    firstDay.forEach(files::remove);
+
+    assertThat(rank(table, LINKS, "--where=status = 200 AND day >= '2027-01-03' AND code IS NULL"))
+        .isEqualTo(rank(table + ".some", "--rows"));
+    assertThat(
+            rank(
+                table,
+                LINKS,
+                "--where=status = 200 AND fetched >= DATE '2027-01-03' AND code IS NULL"))
+        .isEqualTo(rank(table + ".some", "--rows"));
+    assertThatThrownBy(() -> rank(table, LINKS)).hasMessageContaining("is missing or damaged");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"iceberg2", "iceberg3", "delta"})
+  void changesAreTheRowsAddedSinceASnapshotUnlessSomeWereDeleted(String table) {
+    files.put("old.jsonl", "{\"url\":\"a\",\"outlinks\":[{\"target\":\"b\"}]}\n".getBytes(UTF_8));
+    files.put("old", "a b\n".getBytes(UTF_8));
+    String[] changes = {LINKS, "--changes=" + table, "--changes-since=" + text(table + ".first")};
+    assertThatThrownBy(() -> rank("old.jsonl", changes))
+        .hasMessageContaining("has deleted or changed rows");
+
+    // The last commit is the one that deletes.
+    files.keySet().removeIf(name -> name.matches(table + "/(metadata/v8\\.|_delta_log/0+7\\.).*"));
+
+    assertThat(rank("old.jsonl", changes))
+        .isEqualTo(rank("old", "--changes=" + table + ".added", "--rows"));
+    assertThat(rank("old.jsonl", LINKS, changes[1], "--changes-since=" + text(table + ".appended")))
+        .isEqualTo(rank("old"));
+    assertThatThrownBy(() -> rank("old.jsonl", LINKS, changes[1], "--changes-since=99"))
+        .hasMessageContaining("not in the table's history");
+  }
+
+  private boolean isOfFirstDay(String name) {
+    return name.contains("day=2027-01-01")
+        || files.keySet().stream()
+            .filter(log -> log.matches("delta/_delta_log/.*json"))
+            .flatMap(log -> text(log).lines())
+            .anyMatch(
+                action ->
+                    action.contains(name.substring("delta/".length()))
+                        && action.contains(":\"2027-01-01\""));
+  }
+
+  private String text(String name) {
+    return new String(Objects.requireNonNull(files.get(name)), UTF_8);
+  }
+
+  private Map<String, String> rank(String input, String... options) {
+    JobTester tester = new JobTester().crashRuns(crashRuns).workers(3);
+    files.forEach(tester::file);
+    return tester
+        .run(
+            PageRank::new,
+            Stream.concat(
+                    Stream.of("--input=" + input, "--ids=text", "--iterations=3"),
+                    Stream.of(options))
+                .toArray(String[]::new))
+        .byKey();
+  }
+}
