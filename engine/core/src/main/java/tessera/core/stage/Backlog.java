@@ -137,7 +137,8 @@ final class Backlog {
   /** By part. */
   private final List<Pace> paces;
 
-  private LongSupplier clock = () -> 0;
+  private final boolean warm;
+private LongSupplier clock = () -> 0;
   private int stolen;
   private volatile boolean victimsAreEmpty;
 
@@ -147,6 +148,7 @@ final class Backlog {
     this.share = Wire.decode(Share.class, share);
     unclaimed = new ArrayDeque<>(this.share.tasks);
     this.paces = paces;
+warm = paces.stream().anyMatch(each -> each.cost > 0);
   }
 
   /** In the driver: what to tell each worker, given an offer for each entry. */
@@ -191,12 +193,12 @@ final class Backlog {
         share.backsUp && paces.stream().anyMatch(pace -> pace > 0) ? near(WATCHED) : new int[0];
     long sinceNanos = thread.nowNanos();
     while (true) {
-      List<Reply> replies = askAll(watched, new Request.BackUp(worker, false, paces), thread);
+      List<Reply> replies = askAll(watched, new Request.BackUp(worker, false, paces, warm), thread);
       IntStream.Builder busy = IntStream.builder();
       for (int i = 0; i < watched.length; i++) {
         Optional<Entry> taken =
             replies.get(i).offers
-                ? ask(watched[i], new Request.BackUp(worker, true, paces), thread).taken
+                ? ask(watched[i], new Request.BackUp(worker, true, paces, warm), thread).taken
                 : Optional.empty();
         if (taken.isPresent()) {
           return Optional.of(start(taken.get(), watched[i], thread));
@@ -219,7 +221,7 @@ final class Backlog {
     synchronized (this) {
       running.remove(run);
       twin = run.cancelled ? Stages.NOBODY : run.twin;
-      if (!run.cancelled) {
+      if (!run.cancelled && !run.entry.begun) {
         paces.get(run.entry.part).nanos += thread.nowNanos() - run.startNanos;
         paces.get(run.entry.part).cost += run.entry.cost;
       }
@@ -259,7 +261,7 @@ final class Backlog {
             .toList();
     Optional<Run> overdue =
         alone.stream()
-            .filter(run -> isOverdue(run, request.paces().get(run.entry.part)))
+            .filter(run -> isOverdue(run, request))
             .findFirst();
     Optional<Run> taken = overdue.filter(_ -> request.take());
     taken.ifPresent(run -> run.twin = request.helper());
@@ -272,9 +274,11 @@ final class Backlog {
     return encode(Reply.NOTHING);
   }
 
-  private boolean isOverdue(Run run, double pace) {
-    return clock.getAsLong() - run.startNanos
-        > MIN_OVERDUE_NANOS + OVERDUE_FACTOR * pace * run.entry.cost;
+  /** In a recovery, a newcomer's first task takes several times as long as a survivor would. */
+  private boolean isOverdue(Run run, Request.BackUp request) {
+    double pace = request.paces().get(run.entry.part);
+    boolean cold = paces.get(run.entry.part).cost == 0 && !run.entry.begun;
+    return (cold && request.warm()) || clock.getAsLong() - run.startNanos > MIN_OVERDUE_NANOS + OVERDUE_FACTOR * pace * run.entry.cost;
   }
 
   private boolean isCancelled(Entry entry) {

@@ -34,8 +34,9 @@ sealed interface Request {
    * Let the helper run a task that is overdue here, or only say whether there is one.
    *
    * @param paces for each stage of the step, the helper's nanoseconds for a unit of cost, or 0
+   * @param warm whether the helper had run such tasks before this step
    */
-  record BackUp(int helper, boolean take, List<Double> paces) implements Request {}
+ record BackUp(int helper, boolean take, List<Double> paces, boolean warm) implements Request {}
 
   /** The task has been finished elsewhere. */
   record Cancel(int part, int task) implements Request {}

@@ -377,6 +377,28 @@ class StagesTest {
     assertThat(epoch(workers).summaries(ahead)).map(StagesTest::number).containsExactly(0L, 0L);
   }
 
+  @Test
+  void idleSurvivorBacksUpANewcomersFirstTaskAtOnce() {
+    List<StageRunner> workers = workers(MAPS);
+    epoch(workers).require(MAP);
+    StageRunner newcomer = worker();
+    List<StageRunner> next = Stream.concat(Stream.of(newcomer), workers.stream().skip(1)).toList();
+    ThreadedWorkers steps = new ThreadedWorkers(next);
+    steps.onSleep = _ -> Thread.onSpinWait();
+    CompletableFuture<Boolean> begun = new CompletableFuture<>();
+    steps.beforeAsking = begun::join;
+    beforeMap = (runner, task) -> {
+      begun.complete(true);
+      while (runner.equals(newcomer)) { task.thread().checkAborted(); }
+    };
+    Stages stages = new Stages(steps);
+
+    stages.require(MAP.preferring(_ -> 0));
+
+    assertThat(stages.holders(MAP)[0]).isPositive();
+    assertThat(steps.clock).hasValue(0);
+  }
+
   /** The task waits until it is interrupted, or is given a permit. */
   private Semaphore endEpochInFirstTask(StageRunner worker) {
     Semaphore gate = new Semaphore(0);

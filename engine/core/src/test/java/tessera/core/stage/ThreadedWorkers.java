@@ -40,7 +40,8 @@ final class ThreadedWorkers implements Steps {
 
   long heapBytes = 1 << 30;
   Consumer<Duration> onSleep = pause -> clock.addAndGet(pause.toNanos());
-  int steps;
+  Runnable beforeAsking = () -> {};
+int steps;
   int longestMessage;
 
   private final List<StageRunner> runners;
@@ -154,7 +155,8 @@ final class ThreadedWorkers implements Steps {
 
     @Override
     public CompletableFuture<byte[]> ask(int worker, byte[] request) {
-      boolean fetches = Wire.decode(Request.class, request) instanceof Request.Fetch;
+      beforeAsking.run();
+boolean fetches = Wire.decode(Request.class, request) instanceof Request.Fetch;
       byte[] answer = fetches || sharing ? open.get(worker).answer(request) : new byte[0];
       answeredBytes.addAndGet(fetches ? answer.length : 0);
       return CompletableFuture.completedFuture(answer);
