@@ -138,7 +138,7 @@ final class Backlog {
   private final List<Pace> paces;
 
   private final boolean warm;
-private LongSupplier clock = () -> 0;
+  private LongSupplier clock = () -> 0;
   private int stolen;
   private volatile boolean victimsAreEmpty;
 
@@ -148,7 +148,7 @@ private LongSupplier clock = () -> 0;
     this.share = Wire.decode(Share.class, share);
     unclaimed = new ArrayDeque<>(this.share.tasks);
     this.paces = paces;
-warm = paces.stream().anyMatch(each -> each.cost > 0);
+    warm = paces.stream().anyMatch(each -> each.cost > 0);
   }
 
   /** In the driver: what to tell each worker, given an offer for each entry. */
@@ -259,10 +259,7 @@ warm = paces.stream().anyMatch(each -> each.cost > 0);
             .filter(run -> run.twin == Stages.NOBODY && !run.entry.pinned)
             .filter(run -> request.paces().get(run.entry.part) > 0)
             .toList();
-    Optional<Run> overdue =
-        alone.stream()
-            .filter(run -> isOverdue(run, request))
-            .findFirst();
+    Optional<Run> overdue = alone.stream().filter(run -> isOverdue(run, request)).findFirst();
     Optional<Run> taken = overdue.filter(_ -> request.take());
     taken.ifPresent(run -> run.twin = request.helper());
     return encode(new Reply(alone.size(), overdue.isPresent(), taken.map(run -> run.entry)));
@@ -278,7 +275,9 @@ warm = paces.stream().anyMatch(each -> each.cost > 0);
   private boolean isOverdue(Run run, Request.BackUp request) {
     double pace = request.paces().get(run.entry.part);
     boolean cold = paces.get(run.entry.part).cost == 0 && !run.entry.begun;
-    return (cold && request.warm()) || clock.getAsLong() - run.startNanos > MIN_OVERDUE_NANOS + OVERDUE_FACTOR * pace * run.entry.cost;
+    return (cold && request.warm())
+        || clock.getAsLong() - run.startNanos
+            > MIN_OVERDUE_NANOS + OVERDUE_FACTOR * pace * run.entry.cost;
   }
 
   private boolean isCancelled(Entry entry) {

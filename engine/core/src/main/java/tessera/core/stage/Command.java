@@ -42,11 +42,13 @@ sealed interface Command {
       List<Holding> holdings,
       List<Decision> decisions,
       List<Summary> summaries,
-      List<Begun> begun) {
+      List<Begun> begun,
+      boolean roomForCopies,
+      int recoveries) {
     static final Report EMPTY = of(List.of());
 
     static Report of(List<Holding> holdings) {
-      return new Report(holdings, List.of(), List.of(), List.of());
+      return new Report(holdings, List.of(), List.of(), List.of(), true, 0);
     }
 
     Report with(Report other) {
@@ -61,7 +63,9 @@ sealed interface Command {
           both(holdings, other.holdings),
           List.copyOf(distinct.values()),
           both(summaries, other.summaries),
-          both(begun, other.begun));
+          both(begun, other.begun),
+          roomForCopies && other.roomForCopies,
+          Math.max(recoveries, other.recoveries));
     }
 
     private static <T> List<T> both(List<T> one, List<T> other) {

@@ -49,6 +49,11 @@ final class Holdings {
     return valid(stage, task).findFirst();
   }
 
+  /** The worker that holds a result, if exactly one does. */
+  Optional<Integer> soleHolder(Stage stage, int task) {
+    return of(stage, task).filter(_ -> valid(stage, task).count() == 1).map(Holding::worker);
+  }
+
   /** Makes a worker's result the one that counts, if it has one. */
   boolean prefer(Stage stage, int task, int worker) {
     Optional<Holding> found =

@@ -36,7 +36,7 @@ sealed interface Request {
    * @param paces for each stage of the step, the helper's nanoseconds for a unit of cost, or 0
    * @param warm whether the helper had run such tasks before this step
    */
- record BackUp(int helper, boolean take, List<Double> paces, boolean warm) implements Request {}
+  record BackUp(int helper, boolean take, List<Double> paces, boolean warm) implements Request {}
 
   /** The task has been finished elsewhere. */
   record Cancel(int part, int task) implements Request {}

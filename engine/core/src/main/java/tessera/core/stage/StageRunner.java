@@ -27,6 +27,14 @@ public final class StageRunner {
   private final Map<String, BiFunction<byte[], Placement.Machine, Work>> kinds = new HashMap<>();
   private final Map<Long, byte[]> decisions = new TreeMap<>();
 
+  private boolean hasRun;
+
+  /** Whether an earlier epoch ran tasks here, and this one has yet to. */
+  private boolean resumed;
+
+  /** How many epochs have run tasks here, after the first. */
+  private int recoveries;
+
   public StageRunner(LocalFiles files) {
     this.files = files;
     results = new Results(files);
@@ -47,7 +55,10 @@ public final class StageRunner {
         List<Command.Decision> kept = new ArrayList<>();
         decisions.forEach((key, value) -> kept.add(new Command.Decision(key, value, 1)));
         List<Command.Begun> begun = live.survey(worker);
-        yield reporting(new Command.Report(results.holdings(worker), kept, List.of(), begun));
+        resumed = hasRun;
+        boolean room = files.freeBytes() / 2 > diskBytes() + heapBytes();
+        yield reporting(
+            new Command.Report(results.holdings(worker), kept, List.of(), begun, room, recoveries));
       }
       case Command.Keep(long key, byte[] value) -> {
         decisions.put(key, value);
@@ -63,6 +74,9 @@ public final class StageRunner {
             parts.stream()
                 .map(part -> paces.computeIfAbsent(part.stage(), _ -> new Backlog.Pace()))
                 .toList();
+        recoveries += resumed ? 1 : 0;
+        resumed = false;
+        hasRun = true;
         Backlog backlog = new Backlog(worker, placement.workers(), known, own);
         yield new RunStep(parts, works, backlog, live, results, files, machine, worker);
       }
@@ -70,7 +84,7 @@ public final class StageRunner {
         int[] tasks = own.length == 0 ? new int[0] : Wire.decode(int[].class, own);
         List<Command.Summary> summaries =
             Arrays.stream(tasks).mapToObj(task -> summaryOf(stage, task)).toList();
-        yield reporting(new Command.Report(List.of(), List.of(), summaries, List.of()));
+        yield reporting(new Command.Report(List.of(), List.of(), summaries, List.of(), true, 0));
       }
       case Command.Drop(long[] stages) -> {
         live.stopAll();

@@ -43,6 +43,13 @@ public final class Stages {
   private final Steps steps;
   private final Holdings holdings = new Holdings();
   private final boolean resumed;
+  private final boolean roomForCopies;
+
+  /** Whether this epoch has had to make up for a fault. */
+  private boolean recovering;
+
+  private final int earlierRecoveries;
+
   private final Map<Long, Command.Decision> decisions = new HashMap<>();
 
   /** The stages that this epoch has asked for, and all that they read. */
@@ -55,6 +62,8 @@ public final class Stages {
     holdings.addAll(held.holdings());
     held.begun().forEach(holdings::addBegun);
     resumed = !held.holdings().isEmpty();
+    roomForCopies = held.roomForCopies();
+    earlierRecoveries = held.recoveries();
     // A decision that reached only some workers may have been made again without them.
     Comparator<Command.Decision> byKeepers =
         Comparator.comparingInt(Command.Decision::keepers)
@@ -117,6 +126,26 @@ public final class Stages {
     run(lineage);
     for (int task = 0; task < stage.tasks(); task++) {
       holdings.prefer(stage, task, workerOfTask.applyAsInt(task));
+    }
+  }
+
+  /**
+   * From the job's second recovery on, and if the disks have ample room, has a second worker hold
+   * each result that exists. The next death then costs a copy, and not the result's whole lineage.
+   * Copying costs less than one such recovery, but a job with a single fault would gain nothing.
+   */
+  public void replicateUnderChurn(Stage stage) {
+    int workers = placement().workers();
+    if (earlierRecoveries + (recovering ? 1 : 0) >= 2 && roomForCopies && workers > 1) {
+      Lineage lineage = lineage();
+      lineage.wantAt(
+          stage,
+          task ->
+              holdings
+                  .soleHolder(stage, task)
+                  .map(holder -> (holder + 1 + task % (workers - 1)) % workers)
+                  .orElse(NOBODY));
+      run(lineage);
     }
   }
 
@@ -220,6 +249,7 @@ public final class Stages {
 
   private void run(Lineage lineage) {
     for (var wave = lineage.next(); wave.isPresent(); wave = lineage.next()) {
+      recovering = resumed;
       steps.doing(wave.get().command().parts().getFirst().kind());
       List<Holding> made = run(wave.get().command(), wave.get().shares()).holdings();
       holdings.addAll(made);

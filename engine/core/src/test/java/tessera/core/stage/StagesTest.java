@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
@@ -387,16 +388,33 @@ class StagesTest {
     steps.onSleep = _ -> Thread.onSpinWait();
     CompletableFuture<Boolean> begun = new CompletableFuture<>();
     steps.beforeAsking = begun::join;
-    beforeMap = (runner, task) -> {
-      begun.complete(true);
-      while (runner.equals(newcomer)) { task.thread().checkAborted(); }
-    };
+    beforeMap =
+        (runner, task) -> {
+          begun.complete(true);
+          while (runner.equals(newcomer)) {
+            task.thread().checkAborted();
+          }
+        };
     Stages stages = new Stages(steps);
 
     stages.require(MAP.preferring(_ -> 0));
 
     assertThat(stages.holders(MAP)[0]).isPositive();
     assertThat(steps.clock).hasValue(0);
+  }
+
+  @Test
+  void fromTheThirdDeathOnReplicatedResultsAreNotComputedAgain() {
+    List<StageRunner> workers = workers(6);
+    List<Boolean> computed = new ArrayList<>();
+    for (int deaths = 0; deaths < 5; deaths++) {
+      Stages stages = epoch(workers.subList(deaths, 6));
+      assertThat(sums(stages)).isEqualTo(SUMS);
+      stages.replicateUnderChurn(SUM);
+      computed.add(!ran.isEmpty());
+    }
+
+    assertThat(computed).containsExactly(true, true, true, false, false);
   }
 
   /** The task waits until it is interrupted, or is given a permit. */

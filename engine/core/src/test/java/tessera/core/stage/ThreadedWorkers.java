@@ -41,7 +41,7 @@ final class ThreadedWorkers implements Steps {
   long heapBytes = 1 << 30;
   Consumer<Duration> onSleep = pause -> clock.addAndGet(pause.toNanos());
   Runnable beforeAsking = () -> {};
-int steps;
+  int steps;
   int longestMessage;
 
   private final List<StageRunner> runners;
@@ -156,7 +156,7 @@ int steps;
     @Override
     public CompletableFuture<byte[]> ask(int worker, byte[] request) {
       beforeAsking.run();
-boolean fetches = Wire.decode(Request.class, request) instanceof Request.Fetch;
+      boolean fetches = Wire.decode(Request.class, request) instanceof Request.Fetch;
       byte[] answer = fetches || sharing ? open.get(worker).answer(request) : new byte[0];
       answeredBytes.addAndGet(fetches ? answer.length : 0);
       return CompletableFuture.completedFuture(answer);

@@ -276,16 +276,22 @@ public final class GraphTable implements KernelInput, KeyRanges {
   }
 
   private Inventory inventory(int[] owned) {
+    return builder().inventory(owned, isShortOfDisk());
+  }
+
+  /** Whether the results of tasks take room on this worker's disk that the rounds need. */
+  public boolean isShortOfDisk() {
     long kept = runner.diskBytes();
     long wanted =
-        local().partitions().stream()
+        Stream.ofNullable(builder)
+            .flatMap(held -> held.graph().partitions().stream())
             .mapToLong(
                 each ->
                     Math.max(DISK_BYTES_PER_VERTEX, 2 * tableBytesPerVertex)
                             * each.vertices().count()
                         + each.edges())
             .sum();
-    return builder().inventory(owned, kept > 0 && Math.min(kept, wanted) > files.freeBytes());
+    return kept > 0 && Math.min(kept, wanted) > files.freeBytes();
   }
 
   /** A worker may hold edges of other files, or that were cut otherwise. */

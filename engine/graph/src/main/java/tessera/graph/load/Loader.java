@@ -356,6 +356,7 @@ final class Loader {
     Arrays.stream(held.missing()).forEach(missing::set);
     steps.onOwners();
     stages.place(built, each -> missing.get(each) ? placement.ownerOf(each) : Stages.NOBODY);
+    stages.replicateUnderChurn(built);
     steps.doing(LAYING_OUT);
     Inventory drafted = run(new Command.Draft(built.identity(), layout.hasWeights));
     steps.run(encode(new Command.ExchangeKeys(drafted.exchange())), Map.of());

@@ -32,7 +32,7 @@ final class WorkerNames {
 
     /**
      * Workers learn where the dictionary is, and fetch the names of their hot vertices. They report
-     * whether any has less room on its disk than its results take.
+     * whether any is short of disk.
      *
      * @param checked if present, the list in which each of their vertices must have a name
      */
@@ -101,8 +101,7 @@ final class WorkerNames {
 
       @Override
       public byte[] finish(TaskThreads threads) {
-        return Wire.encode(
-            Boolean.class, edges.runner().diskBytes() > Math.max(0, files.freeBytes()));
+        return Wire.encode(Boolean.class, edges.isShortOfDisk());
       }
 
       @Override
