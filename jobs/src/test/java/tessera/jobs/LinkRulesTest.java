@@ -113,6 +113,13 @@ class LinkRulesTest {
   }
 
   @Test
+  void aLatestRecordMayLeaveOutItsWeight() {
+    tester.file("log", "src dst day weight\n1 2 5 3\n1 3 6\n").file("clean", "1 3\n");
+
+    assertSame(rank("--input=log --header --weighted --latest-by=day"), rank("--input=clean"));
+  }
+
+  @Test
   void aLatestFetchWithoutLinksReplacesEarlierOnes() {
     tester
         .file(
@@ -169,7 +176,8 @@ class LinkRulesTest {
       --input=pairs --ids=numbers --normalize | --normalize needs URLs
       --input=pairs --normalize | expected an http, https or ftp URL
       --input=pairs --where=status=1 | --where names "status"
-      --input=pairs --redirects=pairs | 1 leads to both 2 and 3
+      --input=pairs --weighted --where="2">0 | may be the weight too
+          --input=pairs --redirects=pairs | 1 leads to both 2 and 3
       --input=pairs --ids=text --redirects=words | a leads to both b and c
       --input=pairs.jsonl --latest-by=fetchd | no file of the input has the column "fetchd"
       --input=generated:web?links=1000&seed=1 --latest-by=a | --latest-by does not apply

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.zip.ZipFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -118,6 +119,28 @@ class RecordedListingTest {
     assertThat(new ListedFiles(store, listing, Volumes.NONE, true).list(top + "/days/2"))
         .map(Entry::name)
         .containsExactly("b.txt");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "iceberg3/metadata/v8.metadata.json",
+        "delta/_delta_log/00000000000000000007.json"
+      })
+  void aCommitAfterTheListingIsNoPartOfTheInput(String commit) throws IOException {
+    try (ZipFile zip = new ZipFile("src/test/tables/tables.zip")) {
+      for (var entry : zip.stream().filter(each -> !each.isDirectory()).toList()) {
+        Files.write(write(entry.getName()), zip.getInputStream(entry).readAllBytes());
+      }
+    }
+    String table = top + "/" + commit.substring(0, commit.indexOf('/'));
+    Files.move(top.resolve(commit), top.resolve("later"));
+    List<Split> before = split(store, table);
+    FileStore listed = listed(table, Volumes.NONE);
+
+    Files.move(top.resolve("later"), top.resolve(commit));
+
+    assertThat(split(listed, table)).isEqualTo(before).isNotEqualTo(split(store, table));
   }
 
   private record Days(int index, String name, List<String> locations) implements Input<Void> {}

@@ -45,6 +45,7 @@ record ColumnChoice(
     }
     List<Integer> chosen = choose();
     int ids = kind.areEdges() ? 2 : 1;
+    refuseDoubtfulWeight(chosen);
     List<Integer> columns = Stream.concat(chosen.stream(), filtered().stream()).distinct().toList();
     for (int i = 0; i < columns.size(); i++) {
       checkType(columns.get(i), i < ids, i < chosen.size());
@@ -132,6 +133,24 @@ record ColumnChoice(
     return kind.areEdges()
         ? options.filterColumns().stream().map(this::filtered).toList()
         : List.of();
+  }
+
+  /**
+   * A column that a rule reads is not taken for the weight, unless it is called so. It may be one.
+   */
+  private void refuseDoubtfulWeight(List<Integer> chosen) {
+    if (kind != Columns.WEIGHTED_LINKS || !requested.isEmpty() || chosen.size() > 2) {
+      return;
+    }
+    for (String name : options.links().reading().columns()) {
+      int column = filtered(name);
+      boolean third = !schema.isTyped() && schema.fields().size() <= 3 && column == 2;
+      if (!chosen.contains(column) && (third || EdgeColumnNames.isWeight(schema.nameOf(column)))) {
+        throw refusal(
+            "\"%s\" may be the weight too; say which columns to read with --columns"
+                .formatted(name));
+      }
+    }
   }
 
   private boolean isTextRows() {

@@ -306,9 +306,10 @@ public final class DeltaLog implements TableLog {
     @Override
     public CloseableIterator<FileStatus> listFrom(String first) throws IOException {
       String directory = first.substring(0, first.lastIndexOf('/'));
+      // A listing is not atomic, and may show the optional checksum of a commit without the commit.
       return Utils.toCloseableIterator(
           files.ask(() -> store.list(locate(directory))).stream()
-              .filter(entry -> !entry.directory())
+              .filter(entry -> !entry.directory() && !entry.name().endsWith(".crc"))
               .map(entry -> FileStatus.of(directory + "/" + entry.name(), entry.bytes(), 0))
               .filter(file -> file.getPath().compareTo(first) >= 0)
               .sorted(Comparator.comparing(FileStatus::getPath))

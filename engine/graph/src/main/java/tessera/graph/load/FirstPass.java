@@ -51,6 +51,10 @@ public final class FirstPass {
   private final LinkRules.Reading rules;
   private final GraphFiles files;
   private final boolean textIds;
+
+  /** The same as in the scan, so that both take the same records for bad. */
+  private final EdgeReader.Columns columns;
+
   private volatile @Nullable Redirects redirects;
 
   public FirstPass(GraphInput input, GraphFiles files, boolean textIds) {
@@ -58,6 +62,7 @@ public final class FirstPass {
     rules = options.links().reading();
     this.files = files;
     this.textIds = textIds;
+    columns = input.weighted() ? EdgeReader.Columns.WEIGHTED_LINKS : EdgeReader.Columns.LINKS;
   }
 
   /** In the driver: has the scan of this kind read the stages that the rules need. */
@@ -144,8 +149,8 @@ public final class FirstPass {
           versions.begin(split.input(), split.index());
           var _ =
               textIds
-                  ? reader.readText(split.split(), EdgeReader.Columns.LINKS, _ -> {})
-                  : reader.read(split.split(), EdgeReader.Columns.LINKS, (_, _, _, _) -> {});
+                  ? reader.readText(split.split(), columns, _ -> {})
+                  : reader.read(split.split(), columns, (_, _, _, _) -> {});
           versions.end();
         }
         return new SplitRead.Outcome(0, BadRecords.NONE, new byte[0]);
