@@ -2,16 +2,19 @@ package tessera.cli.run;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.stream.Stream;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import tessera.cli.cluster.ThrowawayCluster;
 import tessera.cli.command.Action;
-import tessera.formats.Storage;
-import tessera.formats.generate.GraphRecipe;
-import tessera.formats.generate.GraphWriter;
+import tessera.cli.generate.GenerateCommand;
+import tessera.client.ProtocolClient;
+import tessera.protocol.JobSpec;
 
 /**
- * {@code tessera train}: a small job from files to files, during which each kind of process records
- * the classes that it needs. The launcher turns those records into the JVM's start-up caches.
+ * {@code tessera train}: two small jobs from files to files, on numbers and on URLs, during which
+ * each kind of process records the classes that it needs. The launcher turns those records into the
+ * JVM's start-up caches.
  */
 @Command(
     name = "train",
@@ -22,24 +25,42 @@ public final class TrainCommand implements Action {
   @Override
   public void perform() throws IOException {
     ThrowawayCluster cluster = new ThrowawayCluster(WORKERS, 2, WORKERS);
-    Path home = cluster.directory().path();
-    String links = home.resolve("links").toString();
-    new GraphWriter(Storage.files(), GraphRecipe.of("web", 2_000_000, 1), false)
-        .write(links, GraphWriter.Layout.WHOLE, false);
+    Path numbers = cluster.directory().path().resolve("numbers");
+    Path urls = cluster.directory().path().resolve("urls");
+    generate(numbers, "--shape=crawl", "--links=4M");
+    generate(urls, "--shape=sites", "--links=2M", "--ids=urls", "--rows");
+    RunCommand first = pageRank(numbers, "--events=" + numbers + ".events");
+    JobSpec second =
+        pageRank(urls, "--ids=text", "--rows", "--output-format=parquet").job.spec("urls", WORKERS);
+    Progress progress = Progress.onStandardError();
+    first.events.open();
+    new LocalRun(cluster, first.job.spec("numbers", WORKERS), progress)
+        .run(
+            first.events::append,
+            () -> {
+              try (ProtocolClient client = ProtocolClient.connect(cluster.directory())) {
+                client.submit(second);
+                new JobFollower(client, second.name(), progress, cluster::collapse).follow(_ -> {});
+              }
+              cluster.retire();
+            });
+  }
+
+  private static void generate(Path output, String... options) throws IOException {
+    CommandLine generate = new CommandLine(new GenerateCommand());
+    generate.parseArgs(join(options, "graph", "--compression=zstd", "--output=" + output));
+    generate.getSubcommands().get("graph").<Action>getCommand().perform();
+  }
+
+  private static RunCommand pageRank(Path input, String... options) {
     RunCommand run = new RunCommand();
-    String[] words = {
-      "pagerank",
-      "--input",
-      links,
-      "--output",
-      home + "/ranks",
-      "--checkpoint-every=5",
-      "--events",
-      home + "/events"
-    };
-    RunCommand.parser(run).parseArgs(words);
-    run.events.open();
-    new LocalRun(cluster, run.job.spec("training", WORKERS), Progress.onStandardError())
-        .run(run.events::append, cluster::retire);
+    String output = "--output=" + input + ".ranks";
+    RunCommand.parser(run)
+        .parseArgs(join(options, "pagerank", "--input=" + input, output, "--checkpoint-every=5"));
+    return run;
+  }
+
+  private static String[] join(String[] last, String... first) {
+    return Stream.concat(Stream.of(first), Stream.of(last)).toArray(String[]::new);
   }
 }
