@@ -4,9 +4,7 @@ import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.Future;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -194,10 +192,8 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
 
   @Override
   public long idleProcessorNanos() {
-    try (BufferedReader stat = Files.newBufferedReader(Path.of("/proc/stat"))) {
-      // "cpu user nice system idle iowait ...", in hundredths of a second.
-      String[] fields = stat.readLine().split(" +", -1);
-      return (Long.parseLong(fields[4]) + Long.parseLong(fields[5])) * 10_000_000;
+    try {
+      return IdleCores.nanos(Path.of("/proc"));
     } catch (IOException e) {
       return Scheduler.super.idleProcessorNanos();
     }

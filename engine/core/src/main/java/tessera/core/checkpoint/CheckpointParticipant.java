@@ -39,6 +39,9 @@ public final class CheckpointParticipant {
   /** Linux counts idle time in units of 10 ms. */
   private static final Duration MIN_POLL = Duration.ofMillis(30);
 
+  /** After a shorter step, one needless poll would cost too large a part of the next. */
+  private static final Duration MIN_YIELDING_STEP = Duration.ofMillis(150);
+
   /** Separate from the epoch's scope, so that a recovery need not wait for a slow disk. */
   private final Scope scope;
 
@@ -125,11 +128,11 @@ public final class CheckpointParticipant {
   public void yieldToCheckpoint(long stepNanos) {
     CompletableFuture<Boolean> written = unawaited;
     unawaited = NOTHING;
-    long pollNanos = stepNanos / POLLS_PER_STEP;
-    if (pollNanos < MIN_POLL.toNanos()) {
+    if (stepNanos < MIN_YIELDING_STEP.toNanos()) {
       return;
     }
-    for (int poll = 0; poll < 2 * POLLS_PER_STEP && !written.isDone(); poll++) {
+    long pollNanos = Math.max(stepNanos / POLLS_PER_STEP, MIN_POLL.toNanos());
+    for (long poll = 0; poll < 2 * stepNanos / pollNanos && !written.isDone(); poll++) {
       long idleBefore = scheduler.idleProcessorNanos();
       CompletableFuture<Boolean> woken = written.copy();
       scheduler.schedule(Duration.ofNanos(pollNanos), () -> woken.complete(true));
