@@ -1,5 +1,6 @@
 package tessera.core.table;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -22,12 +23,16 @@ import tessera.protocol.Placement;
 public final class OwnedTables {
   private static final int READS_HEAP_FRACTION = 16;
 
+  /** Dense tables within this part of the heap may take a quarter more, for smaller checkpoints. */
+  private static final int ROOMY_HEAP_FRACTION = 5;
+
   private final Placement placement;
   private final int worker;
   private final Function<Input<?>, KeyRanges> ranges;
   private final List<OwnedTable<?>> tables;
   private final SharedReads sharedReads;
   private final KeptTables kept;
+  private final List<DensePartition> dense = new ArrayList<>();
 
   /** Empty tables. */
   public OwnedTables(
@@ -47,8 +52,10 @@ public final class OwnedTables {
     this.worker = worker;
     this.ranges = ranges;
     tables = declared.stream().<OwnedTable<?>>map(this::hold).toList();
-    sharedReads =
-        new SharedReads(placement.machines().get(worker).heapBytes() / READS_HEAP_FRACTION);
+    long heapBytes = placement.machines().get(worker).heapBytes();
+    sharedReads = new SharedReads(heapBytes / READS_HEAP_FRACTION);
+    long denseBytes = dense.stream().mapToLong(DensePartition::bytes).sum();
+    dense.forEach(each -> each.allowDifferences(denseBytes <= heapBytes / ROOMY_HEAP_FRACTION));
   }
 
   public SharedReads sharedReads() {
@@ -86,11 +93,13 @@ public final class OwnedTables {
         partition -> {
           if (table.keys() instanceof Keys.Dense(Input<?> input)) {
             DenseKeys keys = ranges.apply(input).keysOf(partition);
-            return kept.<DensePartition>take(
-                table.index(),
-                partition,
-                held -> held.hasKeys(keys),
-                () -> new DensePartition(table.name(), keys, merger, width, table.lifetime()));
+            dense.add(
+                kept.<DensePartition>take(
+                    table.index(),
+                    partition,
+                    held -> held.hasKeys(keys),
+                    () -> new DensePartition(table.name(), keys, merger, width, table.lifetime())));
+            return dense.getLast();
           }
           return kept.take(
               table.index(),

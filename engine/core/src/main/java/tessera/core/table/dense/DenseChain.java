@@ -5,12 +5,14 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import tessera.core.step.Snapshot;
 import tessera.core.table.partition.Segment;
 import tessera.protocol.WireException;
 
 /**
  * The saved form of a {@link DensePartition}: one whole segment, then deltas until they add up to
- * half of it or grow too many.
+ * half of it or grow too many. In a table of one round every segment names all values, and those
+ * after the first hold them as differences from a {@link Baseline}.
  *
  * <p>A segment is the number of elements, a list of blocks with values, and a list of blocks that
  * only name what the last round changed. A block is a bitmap word's place, the word, and a {@link
@@ -19,10 +21,20 @@ import tessera.protocol.WireException;
 final class DenseChain {
   private static final int MAX_SEGMENTS = 128;
 
+  /** Each is nearly a pass over the partition for a restore, and stays on the disks till then. */
+  private static final int MAX_ROUND_SEGMENTS = 6;
+
+  /** Added to a segment's number of elements if it holds differences. */
+  private static final long DIFFERENCES = 1L << Integer.SIZE;
+
   private final long identity;
   private final long[] unsaved;
   private int segments;
   private long deltaElements;
+  private boolean baselineAllowed;
+
+  /** Belongs to the latest segment until that is packed. */
+  private volatile @Nullable Baseline baseline;
 
   /** Whether the newest segment names changes, which a quiet round must then take back. */
   private boolean savedChanges;
@@ -51,6 +63,13 @@ final class DenseChain {
     }
   }
 
+  void allowBaseline(boolean allowed) {
+    baselineAllowed = allowed;
+    if (!allowed) {
+      baseline = null;
+    }
+  }
+
   /** Makes the next segment a whole one. */
   void restart() {
     segments = 0;
@@ -74,33 +93,57 @@ final class DenseChain {
     }
     Arrays.fill(unsaved, 0);
     segments = whole ? 1 : segments + 1;
-    return segmentOf(values, whole, pinnedChanges);
+    return segmentOf(whole, out -> write(values, whole, null, pinnedChanges, out));
   }
 
   /**
-   * The only segment of a table of one round. The exceptions take the place of the changes, and
+   * The next segment of a table of one round. The exceptions take the place of the changes, and
    * must not change.
    */
   Segment replaceWith(long[] values, long[] elements, long[] exceptions) {
+    // An ended epoch's writer may still be packing the last one.
+    detach();
     System.arraycopy(elements, 0, pinnedElements, 0, elements.length);
-    return segmentOf(values, true, exceptions);
+    Baseline last = baseline;
+    Baseline from =
+        last != null && segments % MAX_ROUND_SEGMENTS != 0 && last.isCloseTo(values, identity)
+            ? last
+            : null;
+    // A quiet round must not cost a pass over all values.
+    boolean keeps =
+        baselineAllowed && 2 * Arrays.stream(elements).map(Long::bitCount).sum() > values.length;
+    Baseline next = !keeps ? null : last == null ? new Baseline(values.length) : last;
+    baseline = next;
+    segments = from == null ? 1 : segments + 1;
+    return segmentOf(
+        from == null,
+        out -> {
+          write(values, true, from, exceptions, out);
+          if (next != null) {
+            next.remember(values);
+          }
+        });
   }
 
-  private Segment segmentOf(long[] values, boolean whole, long[] changes) {
-    PackedSegment segment = new PackedSegment(out -> write(values, whole, changes, out));
+  private Segment segmentOf(boolean whole, Snapshot.Content content) {
+    PackedSegment segment = new PackedSegment(content);
     latest = segment;
     return new Segment(whole ? Integer.MAX_VALUE : 0, 0, segment, segment::release);
   }
 
   long bytes() {
     PackedSegment segment = latest;
-    return 5L * Long.BYTES * unsaved.length + (segment == null ? 0 : segment.bytes());
+    Baseline kept = baseline;
+    return 5L * Long.BYTES * unsaved.length
+        + (kept == null ? 0 : kept.bytes())
+        + (segment == null ? 0 : segment.bytes());
   }
 
-  private void write(long[] values, boolean whole, long[] changes, OutputStream stream)
+  private void write(
+      long[] values, boolean whole, @Nullable Baseline from, long[] changes, OutputStream stream)
       throws IOException {
     BitOutput out = new BitOutput(stream, whole ? values.length : 256);
-    out.writeSized(values.length);
+    out.writeSized(values.length + (from == null ? 0 : DIFFERENCES));
     long[] block = new long[Long.SIZE];
     for (int word = 0, previous = -1; word < pinnedElements.length; word++) {
       if (pinnedElements[word] == 0) {
@@ -109,7 +152,11 @@ final class DenseChain {
       long elements = whole ? gatherPresent(values, word, block) : gather(values, word, block);
       if (elements != 0) {
         writeWord(word - previous - 1, elements, out);
-        PackedBlock.write(block, Long.bitCount(elements), out);
+        if (from == null) {
+          PackedBlock.write(block, Long.bitCount(elements), out);
+        } else {
+          from.write(block, word, elements, out);
+        }
         previous = word;
       }
     }
@@ -157,12 +204,12 @@ final class DenseChain {
   }
 
   /** Applies a segment to a partition's values and sets a bitmap from each of its two lists. */
-  static void read(InputStream segment, long[] values, long[] saved, long[] changed)
-      throws IOException {
+  void read(InputStream segment, long[] values, long[] saved, long[] changed) throws IOException {
     BitInput in = new BitInput(segment);
     in.refill();
     long length = in.readSized();
-    if (length != values.length) {
+    boolean differences = length == values.length + DIFFERENCES;
+    if (length != values.length && !differences) {
       throw new WireException("a segment holds " + length + " values, not " + values.length);
     }
     Arrays.fill(saved, 0);
@@ -172,13 +219,20 @@ final class DenseChain {
         in,
         values.length,
         (word, elements) -> {
+          saved[word] = elements;
+          if (differences) {
+            Baseline.read(in, block, word, elements, values);
+            return;
+          }
           PackedBlock.read(in, block, Long.bitCount(elements));
           int next = 0;
           for (long rest = elements; rest != 0; rest &= rest - 1) {
             values[word * Long.SIZE + Long.numberOfTrailingZeros(rest)] = block[next++];
           }
-          saved[word] = elements;
         });
+    for (int at = 0; differences && at < values.length; at++) {
+      values[at] = (saved[at >>> 6] & (1L << at)) == 0 ? identity : values[at];
+    }
     readBlocks(in, values.length, (word, elements) -> changed[word] = elements);
     in.refill();
   }

@@ -20,6 +20,9 @@ public final class DensePartition implements NumberPartition {
   private static final long[] NONE = {};
   private static final int MAX_ELEMENTS = Integer.MAX_VALUE - Long.SIZE;
 
+  /** Fewer take less time to save than a sync does, and are not worth a chain of files. */
+  private static final int MIN_ELEMENTS_FOR_DIFFERENCES = 1 << 15;
+
   private final String name;
   private final DenseKeys ownKeys;
   private final Merger merger;
@@ -414,10 +417,10 @@ public final class DensePartition implements NumberPartition {
   @Override
   public synchronized void restore(InputStream segment) throws IOException {
     if (lifetime == Lifetime.JOB) {
-      DenseChain.read(segment, frozen, new long[changed.length], changed);
+      chain.read(segment, frozen, new long[changed.length], changed);
     } else {
       exceptions = new long[changed.length];
-      DenseChain.read(segment, frozen, changed, exceptions);
+      chain.read(segment, frozen, changed, exceptions);
     }
   }
 
@@ -439,6 +442,14 @@ public final class DensePartition implements NumberPartition {
     keeping = false;
     chain.restart();
     return true;
+  }
+
+  /**
+   * Says whether the heap has room for another four bytes an element, with which a table of one
+   * round saves differences from its last checkpoint.
+   */
+  public synchronized void allowDifferences(boolean room) {
+    chain.allowBaseline(room && frozen.length >= MIN_ELEMENTS_FOR_DIFFERENCES);
   }
 
   public boolean hasKeys(DenseKeys keys) {
