@@ -335,14 +335,15 @@ final class CheckpointCoordinator implements Dataset.Owner {
 
   /**
    * A serving job acknowledges nothing on top of a file that is already gone, so it has them all
-   * looked for. One of which no member has a copy to look for is written again.
+   * looked for. So does any job on the workers' disks, whose event says how many may be lost. One
+   * of which no member has a copy to look for is written again.
    */
   private void save(long id, Participants epoch, Manifest base) {
     Predicate<Manifest.SavedFile> isSafe = dataset.safeFiles();
     Map<Integer, List<EpochMessage.ExpectedFile>> earlier = Map.of();
     if (metadata.job().serves() && shared.isPresent()) {
       shared.get().lookFor(base.files(), this::advance);
-    } else if (metadata.job().serves()) {
+    } else if (epoch.barrier.plan.spec().savesOnWorkers()) {
       earlier = base.expectedOn(epoch.barrier.plan.members());
       Set<String> members = epoch.compaction.members();
       isSafe = isSafe.and(file -> file.copiesAmong(members) > 0);
