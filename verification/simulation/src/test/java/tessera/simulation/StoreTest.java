@@ -175,6 +175,27 @@ class StoreTest extends CountingCluster {
   }
 
   @Test
+  void disksThatArePutBackLoseNothingToAnOlderCopy() {
+    serveOneKey();
+    add(10, "copied");
+    world.eventQueue().runFor(4 * SECOND);
+    add(1, "not copied");
+    List<Runnable> disks = cluster.workers().stream().map(each -> each.disk().backUp()).toList();
+    cluster.workers().forEach(CountingCluster::takeAway);
+    cluster.workers().forEach(cluster::start);
+    assertThat(failureOf("job")).contains("updates of the last", "--from-store");
+    world.eventQueue().runFor(40 * SECOND);
+
+    cluster.workers().forEach(Machine::kill);
+    disks.forEach(Runnable::run);
+    cluster.workers().forEach(cluster::start);
+    world.eventQueue().runFor(20 * SECOND);
+    ask(new Request.Resume("job"));
+
+    assertThat(get("job")).isEqualTo(111);
+  }
+
+  @Test
   void filesThatTheStoreHasLostAreCopiedAgain() {
     serveOneKey();
     world.shared().filesUnder(STORE).forEach(world.shared()::lose);

@@ -42,8 +42,8 @@ import tessera.protocol.SavedFileName;
  * <p>A file is copied without its dead segments. The old file is deleted only once the recorded
  * manifest no longer names it. {@code verification/faults/model/repair.pml} checks this.
  *
- * <p>A file that has no copy left is made again from the dataset's {@link StoreCopy}, if that has
- * the very same segments.
+ * <p>A file that has no copy left is made again from the dataset's {@link StoreCopy}, if that is
+ * current.
  *
  * <p>A worker that restarts may have an empty, old or corrupt disk, so each process is asked to
  * verify its copies, and again every day. A copy that a reader or its holder has missed is verified
@@ -312,6 +312,9 @@ final class Repair implements CopyCount.Findings {
      */
     private Optional<List<Source>> inStore(SavedFile file) {
       if (dataset.storeCopy.isEmpty() || owner.isRecomputable() || census.readable(file) > 0) {
+        return Optional.empty();
+      } else if (!file.isShared() && !dataset.storeCopy.get().isCurrent()) {
+        // The rest can come only from disks that are put back, and those would delete this file.
         return Optional.empty();
       }
       List<Source> sources = new ArrayList<>();

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 import tessera.core.store.Manifest;
+import tessera.core.store.StoreLayout;
 import tessera.protocol.JobSpec;
 import tessera.simulation.fault.Damage;
 import tessera.testkit.cluster.Cluster;
@@ -35,7 +36,10 @@ final class DurableCopies implements Observer {
 
   static List<Place> placesOf(long job, JobSpec spec, Manifest.SavedFile checkpointFile) {
     String file = "/" + checkpointFile.name().fileName();
-    if (spec.checkpoints().isEmpty()) {
+    Optional<String> inStore = StoreLayout.checkpointOf(spec);
+    if (inStore.isPresent() && checkpointFile.isShared()) {
+      return List.of(new Place(STORE, inStore.get() + file));
+    } else if (spec.checkpoints().isEmpty()) {
       String location = Cluster.STATE + "/checkpoint-files/" + Long.toHexString(job) + file;
       return checkpointFile.holders().stream().map(holder -> new Place(holder, location)).toList();
     }

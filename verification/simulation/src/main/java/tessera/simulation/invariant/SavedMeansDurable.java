@@ -3,6 +3,7 @@ package tessera.simulation.invariant;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -75,7 +76,7 @@ public final class SavedMeansDurable extends Invariant implements Observer {
 
   /** Whether faults destroyed more copies than the job's checkpoint could lose. */
   public boolean isUnrecoverable(String job) {
-    noteUnrecoverable();
+    noteUnrecoverable(byJob.values());
     Saved saved = byJob.get(job);
     return saved != null && isUnrecoverable(saved);
   }
@@ -136,7 +137,7 @@ public final class SavedMeansDurable extends Invariant implements Observer {
   public void recorded(Machine leader, Map<String, byte[]> puts, Set<String> deletes) {
     if (puts.keySet().stream()
         .anyMatch(key -> key.startsWith("owners-") || key.startsWith("ending-"))) {
-      noteUnrecoverable();
+      noteUnrecoverable(byJob.values());
     }
     for (Saved saved : List.copyOf(byJob.values())) {
       if (deletes.contains(CHECKPOINT + saved.job)) {
@@ -177,7 +178,16 @@ public final class SavedMeansDurable extends Invariant implements Observer {
                 checkpointFiles));
     int due = Math.min(COPIES, workers);
     List<SavedCheckpointFile> untouched = List.of();
-    if (before != null && before.manifest.id() == manifest.id()) {
+    List<SavedCheckpointFile> inStore =
+        manifest.files().stream()
+            .filter(file -> file.isShared() && spec.savesOnWorkers() && !spec.store().isEmpty())
+            .map(file -> locate(job, spec, file))
+            .toList();
+    boolean turnsToStore = before != null && !before.checkpointFiles.containsAll(inStore);
+    if (before != null && turnsToStore) {
+      untouched = before.checkpointFiles;
+      checkTurningToStore(before, manifest);
+    } else if (before != null && before.manifest.id() == manifest.id()) {
       // A repair answers for the files that it makes. The others were checked when they were
       // recorded.
       untouched = before.checkpointFiles;
@@ -200,6 +210,7 @@ public final class SavedMeansDurable extends Invariant implements Observer {
       List<Place> places = checkpointFile.places();
       if (spec.checkpoints().isEmpty()
           && !untouched.contains(checkpointFile)
+          && !inStore.contains(checkpointFile)
           && (Set.copyOf(places).size() < places.size()
               || checkpointFile.lossesThatDestroyIt(_ -> true) < due)) {
         broken(
@@ -212,7 +223,7 @@ public final class SavedMeansDurable extends Invariant implements Observer {
         checkStripes(job, checkpointFile);
       }
     }
-    if (before != null && before.round() > manifest.round()) {
+    if (before != null && before.round() > manifest.round() && !turnsToStore) {
       broken("%s recorded round %d over round %d", spec.name(), manifest.round(), before.round());
     }
     roundsRecorded.computeIfAbsent(spec.name(), _ -> new HashSet<>()).add(manifest.round());
@@ -222,6 +233,20 @@ public final class SavedMeansDurable extends Invariant implements Observer {
                 .anyMatch(checkpointFile -> checkpointFile.name().checkpoint() != manifest.id())
             ? 1
             : 0);
+  }
+
+  /** Only a batch job may, and only where one without a store could give its checkpoint up. */
+  private void checkTurningToStore(Saved before, Manifest after) {
+    world.reach("a job turned to the copy in its store");
+    if (before.serves) {
+      broken("%s went back to its store by itself", before.spec.name());
+    }
+    noteUnrecoverable(List.of(before));
+    checkGivingUp(before);
+    if (before.manifest.id() == after.id()) {
+      checkRelocation(before, after);
+    }
+    roundsAnnounced.put(before.spec.name(), after.round());
   }
 
   /** Re-replication must leave the same chains of the same bytes. */
@@ -319,8 +344,8 @@ public final class SavedMeansDurable extends Invariant implements Observer {
     }
   }
 
-  private void noteUnrecoverable() {
-    byJob.values().stream()
+  private void noteUnrecoverable(Collection<Saved> checkpoints) {
+    checkpoints.stream()
         .flatMap(saved -> saved.checkpointFiles.stream())
         .filter(checkpointFile -> checkpointFile.lossesThatDestroyIt(copies::isIntact) == 0)
         .forEach(unrecoverable::add);

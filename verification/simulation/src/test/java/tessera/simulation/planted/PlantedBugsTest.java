@@ -342,7 +342,7 @@ scheduler.schedule(LENGTH, () -> {
         new PlantedBug(
             "no copies on a worker that replaces a lost one",
             "core/store/Repair",
-            "census.isLost(file) || lacksCopies(file) || isCrowded(file)",
+            "census.isLost(file) || lacksCopies(file) || census.awaitsHandOver(file) || isCrowded(file)",
             "census.isLost(file) || isOnDrainedWorker(file) || census.sound(file) < file.holders().size()",
             "in time"),
         CopiesTest.class,

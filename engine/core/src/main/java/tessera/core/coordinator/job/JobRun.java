@@ -332,7 +332,7 @@ public final class JobRun implements Launcher.Listener {
       String message =
           "the checkpoint cannot be restored, because %s. It holds acknowledged updates, so the job stops; put a copy back and resume it, or cancel it"
               .formatted(why);
-      fail(new Failure(Failure.Kind.ERROR, message, ""), List.of());
+      fail(new Failure(Failure.Kind.ERROR, message + readiness.fallback.offer(), ""), List.of());
     } else {
       endEpoch();
       readiness.discardCheckpoint(why);

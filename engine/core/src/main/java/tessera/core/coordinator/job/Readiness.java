@@ -39,7 +39,7 @@ final class Readiness {
   private final JobMetadata metadata;
   private final Dataset dataset;
   private final Downtime downtime;
-  private final StoreFallback fallback;
+  final StoreFallback fallback;
   private final BooleanSupplier servingJobRecovers;
   private final boolean inheritedCheckpoint;
   private long missedSinceTick = -1;
@@ -105,8 +105,8 @@ final class Readiness {
   /** Jobs that recover together share the same cores, and a serving job's clients are waiting. */
   boolean yieldsToServingJob() {
     return !metadata.job().serves()
-        && (dataset.isRecording()
-            || (downtime.isYoungerThan(YIELDING) && servingJobRecovers.getAsBoolean()));
+        && downtime.isYoungerThan(YIELDING)
+        && servingJobRecovers.getAsBoolean();
   }
 
   private Optional<String> awaitHoldersOrDiscard() {
@@ -123,7 +123,7 @@ final class Readiness {
     List<String> absent =
         missing.get().holders().stream().filter(holder -> !alive.contains(holder)).toList();
     String why = "none of " + absent + " is answering";
-    if (!metadata.job().serves() && fallback.doWithout(alive, why)) {
+    if (!metadata.job().serves() && !mayBeDialling() && fallback.doWithout(alive, why)) {
       return Optional.empty();
     }
     return keepWaitingOrDiscard(why)
@@ -132,11 +132,16 @@ final class Readiness {
         : Optional.empty();
   }
 
+  private boolean mayBeDialling() {
+    return inheritedCheckpoint && clock.now() < Membership.REDIALLED_TICKS;
+  }
+
   /** Returns whether to go on waiting for a file. If not, it has discarded the checkpoint. */
   boolean keepWaitingOrDiscard(String why) {
     missedSinceTick = missedSinceTick < 0 ? clock.now() : missedSinceTick;
-    boolean mayBeDialling = inheritedCheckpoint && clock.now() < Membership.REDIALLED_TICKS;
-    if (metadata.job().serves() || mayBeDialling || clock.now() - missedSinceTick < TIMEOUT_TICKS) {
+    if (metadata.job().serves()
+        || mayBeDialling()
+        || clock.now() - missedSinceTick < TIMEOUT_TICKS) {
       return true;
     }
     discardCheckpoint(why);

@@ -19,15 +19,14 @@ import tessera.protocol.Reply;
  * that it has acknowledged, so only an operator decides that.
  */
 public record StoreFallback(JobMetadata metadata, Dataset dataset) {
-  /** For a batch job: returns whether its checkpoint now needs none but these workers. */
+  /** For a batch job: returns whether the same checkpoint now needs none but these workers. */
   boolean doWithout(Set<String> alive, String why) {
     return dataset
         .storeCopy()
+        .filter(storeCopy -> storeCopy.problem().isEmpty())
         .flatMap(
             storeCopy ->
-                storeCopy
-                    .inPlaceOf(file -> !file.isShared() && file.copiesAmong(alive) == 0)
-                    .or(storeCopy::manifest))
+                storeCopy.inPlaceOf(file -> !file.isShared() && file.copiesAmong(alive) == 0))
         .map(copy -> turnTo(copy, why, () -> {}))
         .isPresent();
   }
@@ -49,11 +48,11 @@ public record StoreFallback(JobMetadata metadata, Dataset dataset) {
   String offer() {
     return dataset
         .storeCopy()
-        .filter(storeCopy -> storeCopy.manifest().isPresent())
+        .filter(storeCopy -> metadata.job().serves() && storeCopy.manifest().isPresent())
         .map(
             storeCopy ->
                 storeCopy.isCurrent()
-                    ? ". If they stay away, it goes on from the store, which has all of it"
+                    ? ". The store has all of it, and what is lost is copied back from there"
                     : ". The copy in the store %s; \"tessera resume %s --from-store\" goes back to it"
                         .formatted(lag(storeCopy), metadata.spec().name()))
         .orElse("");
