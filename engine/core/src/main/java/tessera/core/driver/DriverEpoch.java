@@ -39,6 +39,7 @@ import tessera.core.step.InputTable;
 import tessera.core.step.SavedInput;
 import tessera.core.step.Steps;
 import tessera.core.store.DatasetDirectory;
+import tessera.core.store.StoreLayout;
 import tessera.protocol.EpochMessage.Report;
 import tessera.protocol.EpochMessage.StepKind;
 import tessera.protocol.EpochPlan;
@@ -102,6 +103,7 @@ public final class DriverEpoch {
   /** The kernels that sent no message when they last ran. */
   private final Set<Integer> quietKernels = new HashSet<>();
 
+  private boolean resumesLoad;
   private final Set<String> shownAdvice = new HashSet<>();
   private Results latest = new Results(List.of(), List.of(), false, false, 0);
 
@@ -186,6 +188,7 @@ public final class DriverEpoch {
 
   /** Has workers read the input that they lack, and returns what is to be recorded. */
   private DriverMessage.Loaded load(Start start) throws IOException {
+    resumesLoad = !start.listing.isEmpty() || start.inputs.isPresent();
     FileStore files = asListed(environment.files(), start);
     InputSaving saving = new InputSaving(job, plan, environment);
     Steps savingSteps = stepsOf(StepKind.SAVE_INPUT, 0);
@@ -357,6 +360,14 @@ public final class DriverEpoch {
       @Override
       public void onOwners() {
         leader.tell(new DriverMessage.OnOwners());
+      }
+
+      @Override
+      public Optional<StorePlace> store() {
+        // A serving job's input is in its checkpoint.
+        return StoreLayout.of(plan.spec())
+            .filter(_ -> !plan.savesInput())
+            .map(layout -> new StorePlace(layout.results() + "/" + input, resumesLoad));
       }
 
       @Override

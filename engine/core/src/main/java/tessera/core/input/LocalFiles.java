@@ -10,6 +10,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tessera.core.spi.Environment;
 import tessera.core.spi.LocalDisk;
 
 /**
@@ -33,8 +34,22 @@ public final class LocalFiles implements AutoCloseable {
   final Set<LocalFile> open = Collections.synchronizedSet(new LinkedHashSet<>());
   private volatile LocalFile.@Nullable DiskException failure;
 
+  private final Optional<Environment> environment;
+
   public LocalFiles(LocalDisk disk) {
     this.disk = disk;
+    environment = Optional.empty();
+  }
+
+  /** For files that may be copied to a store. */
+  public LocalFiles(Environment environment) {
+    disk = environment.disk();
+    this.environment = Optional.of(environment);
+  }
+
+  /** What such copies are made with. */
+  public Optional<Environment> environment() {
+    return environment;
   }
 
   /** An empty file, all of whose blocks go to the disk. */

@@ -23,6 +23,9 @@ sealed interface Command {
   /** Delete all results of these stages. */
   record Drop(long[] stages) implements Command {}
 
+  /** Do the {@link StoreCommand} that you alone are told, if any, on the files with this prefix. */
+  record OfStore(String prefix) implements Command {}
+
   /** One of the stages that run in a step. */
   record Part(long stage, String kind, byte[] command, List<Source> inputs) {}
 

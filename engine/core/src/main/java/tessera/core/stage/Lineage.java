@@ -46,14 +46,24 @@ final class Lineage {
   private final Placement placement;
   private final Map<Long, Missing> missing = new LinkedHashMap<>();
 
-  Lineage(Holdings holdings, Placement placement) {
+  private final StoredResults stored;
+
+  /** The files in the store that stand in for missing results, and who is to read each. */
+  private final Map<StoreCommand.Name, Integer> downloads = new LinkedHashMap<>();
+
+  Lineage(Holdings holdings, StoredResults stored, Placement placement) {
+    this.stored = stored;
     this.holdings = holdings;
     this.placement = placement;
   }
 
   /** Asks for results on any worker, and says whether some are missing. */
   boolean want(Stage stage, IntStream tasks) {
-    int[] lost = tasks.filter(task -> holdings.of(stage, task).isEmpty()).toArray();
+    int[] lost =
+        tasks
+            .filter(task -> holdings.of(stage, task).isEmpty())
+            .filter(task -> !download(stage, task, downloads.size() % placement.workers()))
+            .toArray();
     if (lost.length == 0) {
       return false;
     }
@@ -76,7 +86,9 @@ final class Lineage {
     Map<Integer, Integer> wanted = new TreeMap<>();
     for (int task = 0; task < stage.tasks(); task++) {
       int worker = workerOfTask.applyAsInt(task);
-      if (worker != Stages.NOBODY && !holdings.prefer(stage, task, worker)) {
+      if (worker != Stages.NOBODY
+          && !holdings.prefer(stage, task, worker)
+          && (holdings.of(stage, task).isPresent() || !download(stage, task, worker))) {
         wanted.put(task, worker);
       }
     }
@@ -85,6 +97,22 @@ final class Lineage {
       wanted.keySet().forEach(missingOf(stage).tasks::set);
       missingOf(stage).pinnedTo.putAll(wanted);
     }
+  }
+
+  private boolean download(Stage stage, int task, int worker) {
+    Optional<StoreCommand.Name> file = stored.find(stage, task);
+    file.ifPresent(found -> downloads.putIfAbsent(found, worker));
+    return file.isPresent();
+  }
+
+  /**
+   * By worker. Some may fail, so if there are any, the waves must be worked out anew after them.
+   */
+  Map<Integer, List<StoreCommand.Name>> downloads() {
+    Map<Integer, List<StoreCommand.Name>> byWorker = new TreeMap<>();
+    downloads.forEach(
+        (file, worker) -> byWorker.computeIfAbsent(worker, _ -> new ArrayList<>()).add(file));
+    return byWorker;
   }
 
   /** The next wave, once the holdings have the results of the last. */

@@ -77,6 +77,7 @@ public final class ScanStage {
             .identifiedBy(Scan.hashOfFiles(scan.splits()))
             .withArguments(this::argumentOf)
             .withCosts(task -> bytesOf(splitsOf(task)))
+            .storedIfSlow()
             .dealtBy(this::deal);
     for (Stage.Input input : unlisted.inputs) {
       listed = listed.reading(input.stage());

@@ -37,6 +37,13 @@ public final class Stage {
   /** A stage whose results are read: by each task, those listed or else all. */
   record Input(Stage stage, Optional<IntFunction<int[]>> listed) {}
 
+  /** Whether results are copied to the job's store, if it has one. */
+  enum Storing {
+    NEVER,
+    IF_SLOW,
+    ALWAYS
+  }
+
   final String kind;
   final byte[] command;
   private final int tasks;
@@ -52,6 +59,7 @@ public final class Stage {
   Optional<Dealer> dealer = Optional.empty();
   Optional<IntToLongFunction> digests = Optional.empty();
   boolean canBeCopied = true;
+  Storing storing = Storing.NEVER;
 
   /** The stage whose tasks make these results beside their own. */
   Optional<Stage> sideOf = Optional.empty();
@@ -141,6 +149,19 @@ public final class Stage {
                 .toList());
   }
 
+  /**
+   * Has its results copied to the job's store. That pays if each draws on all of an earlier stage,
+   * so that making one again would need all that was lost of that stage too.
+   */
+  public Stage stored() {
+    return with(copy -> copy.storing = Storing.ALWAYS);
+  }
+
+  /** The same only for results whose own task took far longer than copying them will. */
+  Stage storedIfSlow() {
+    return with(copy -> copy.storing = Storing.IF_SLOW);
+  }
+
   Stage dealtBy(Dealer chosen) {
     return with(copy -> copy.dealer = Optional.of(chosen));
   }
@@ -191,6 +212,7 @@ public final class Stage {
     copy.dealer = dealer;
     copy.digests = digests;
     copy.canBeCopied = canBeCopied;
+    copy.storing = storing;
     copy.digested = digested;
     copy.sideOf = sideOf;
     change.accept(copy);

@@ -22,6 +22,7 @@ import tessera.protocol.Wire;
 public final class StageRunner {
   final LocalFiles files;
   final Results results;
+  private final Optional<ResultStore> store;
   private final LiveTasks live = new LiveTasks();
   private final Map<Long, Backlog.Pace> paces = new HashMap<>();
   private final Map<String, BiFunction<byte[], Placement.Machine, Work>> kinds = new HashMap<>();
@@ -38,6 +39,7 @@ public final class StageRunner {
   public StageRunner(LocalFiles files) {
     this.files = files;
     results = new Results(files);
+    store = files.environment().map(each -> new ResultStore(each, files, results));
     files.beforeClosing(live::stopAll);
   }
 
@@ -86,6 +88,10 @@ public final class StageRunner {
             Arrays.stream(tasks).mapToObj(task -> summaryOf(stage, task)).toList();
         yield reporting(new Command.Report(List.of(), List.of(), summaries, List.of(), true, 0));
       }
+      case Command.OfStore(String prefix) ->
+          store
+              .orElseThrow()
+              .step(prefix, worker, placement.machines().get(worker).heapBytes(), own);
       case Command.Drop(long[] stages) -> {
         live.stopAll();
         results.drop(stages);

@@ -5,12 +5,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongPredicate;
 import java.util.function.ObjIntConsumer;
@@ -42,6 +42,7 @@ public final class Stages {
 
   private final Steps steps;
   private final Holdings holdings = new Holdings();
+  private final StoredResults stored;
   private final boolean resumed;
   private final boolean roomForCopies;
 
@@ -53,11 +54,12 @@ public final class Stages {
   private final Map<Long, Command.Decision> decisions = new HashMap<>();
 
   /** The stages that this epoch has asked for, and all that they read. */
-  private final Set<Long> used = new HashSet<>();
+  private final Map<Long, Stage> used = new TreeMap<>();
 
   /** The steps' commands must reach each worker's {@link StageRunner#step}. */
   public Stages(Steps steps) {
     this.steps = steps;
+    stored = new StoredResults(steps, holdings);
     Command.Report held = run(new Command.Survey(), Map.of());
     holdings.addAll(held.holdings());
     held.begun().forEach(holdings::addBegun);
@@ -89,29 +91,35 @@ public final class Stages {
 
   /**
    * Returns a part of the load's plan. It is computed once, and every worker keeps it, so later
-   * epochs get the same value without computing it, as long as any worker survives. It must not
-   * hold a worker's number, and takes a few megabytes at most.
+   * epochs get the same value without computing it, as long as any worker or the job's store has
+   * it. It must not hold a worker's number, and takes a few megabytes at most.
    *
    * @param key a hash of all that would make an earlier value wrong, such as a stage's identity
    */
   public <T> T decide(String name, long key, Class<T> type, Decider<T> decider) throws IOException {
     long id = Stage.hash(key, name);
+    if (!decisions.containsKey(id)) {
+      stored.recallPlan(decisions);
+    }
     Command.Decision known = decisions.get(id);
     byte[] value = known == null ? Wire.encode(type, decider.decide()) : known.value();
     if (known == null || known.keepers() < placement().workers()) {
       run(new Command.Keep(id, value), Map.of());
       decisions.put(id, new Command.Decision(id, value, placement().workers()));
     }
+    if (known == null) {
+      stored.uploadPlan(decisions.values());
+    }
     return Wire.decode(type, value);
   }
 
   /** Makes all results of the stages exist. Those that do not depend on each other run together. */
   public void require(Stage... stages) {
-    Lineage lineage = lineage(stages);
-    for (Stage stage : stages) {
-      lineage.want(stage, IntStream.range(0, stage.tasks()));
-    }
-    run(lineage);
+    run(
+        lineage ->
+            Arrays.stream(stages)
+                .forEach(each -> lineage.want(each, IntStream.range(0, each.tasks()))),
+        stages);
   }
 
   /**
@@ -121,9 +129,7 @@ public final class Stages {
    * @param workerOfTask gives {@link #NOBODY} for a result that is not wanted
    */
   public void place(Stage stage, IntUnaryOperator workerOfTask) {
-    Lineage lineage = lineage(stage);
-    lineage.wantAt(stage, workerOfTask);
-    run(lineage);
+    run(lineage -> lineage.wantAt(stage, workerOfTask), stage);
     for (int task = 0; task < stage.tasks(); task++) {
       holdings.prefer(stage, task, workerOfTask.applyAsInt(task));
     }
@@ -224,12 +230,12 @@ public final class Stages {
    * Deletes the results of plans that were given up: those of stages that this epoch never used.
    */
   public void dropUnused() {
-    drop(stage -> !used.contains(stage));
+    drop(stage -> !used.containsKey(stage));
   }
 
   /** Counts a stage, and all that it reads, as used by this epoch. */
   public void use(Stage stage) {
-    if (used.add(stage.identity())) {
+    if (used.put(stage.identity(), stage) == null) {
       stage.inputs.forEach(input -> use(input.stage()));
     }
   }
@@ -244,16 +250,24 @@ public final class Stages {
 
   private Lineage lineage(Stage... stages) {
     Arrays.stream(stages).forEach(this::use);
-    return new Lineage(holdings, placement());
+    return new Lineage(holdings, stored, placement());
   }
 
-  private void run(Lineage lineage) {
+  private void run(Consumer<Lineage> wanting, Stage... stages) {
+    Lineage lineage = lineage(stages);
+    wanting.accept(lineage);
+    if (!lineage.downloads().isEmpty()) {
+      stored.download(lineage.downloads());
+      run(wanting, stages);
+      return;
+    }
     for (var wave = lineage.next(); wave.isPresent(); wave = lineage.next()) {
       recovering = resumed;
       steps.doing(wave.get().command().parts().getFirst().kind());
       List<Holding> made = run(wave.get().command(), wave.get().shares()).holdings();
       holdings.addAll(made);
       steps.progressed(made.size());
+      stored.upload(used.values());
     }
   }
 

@@ -12,7 +12,19 @@ public interface Steps {
   /** A published table, if there is one, and the version that the job sees; or else 0. */
   record OpenedTable(Optional<TableInfo> table, long version) {}
 
+  /**
+   * Where a table's files go in the job's {@code --store}.
+   *
+   * @param prefix the start of their locations, which no other table's have
+   * @param mayHoldAny false if no earlier epoch can have written one
+   */
+  record StorePlace(String prefix, boolean mayHoldAny) {}
+
   Placement placement();
+
+  default Optional<StorePlace> store() {
+    return Optional.empty();
+  }
 
   /**
    * Runs one step on every worker and returns their combined report.
@@ -68,6 +80,11 @@ public interface Steps {
       @Override
       public OpenedTable openTable(String name, boolean latest) {
         return all.openTable(name, latest);
+      }
+
+      @Override
+      public Optional<StorePlace> store() {
+        return all.store();
       }
 
       @Override

@@ -78,7 +78,8 @@ final class PartitionStages {
   /** A task for each partition, whose result is its {@link StoredRows}. */
   static Stage build(List<RowStage> rows, Partitioning partitioning, int partitions) {
     Stage stage =
-        Stage.of(BUILD, Wire.encode(Build.class, new Build(rows.size(), partitioning)), partitions);
+        Stage.of(BUILD, Wire.encode(Build.class, new Build(rows.size(), partitioning)), partitions)
+            .stored();
     for (RowStage each : rows) {
       stage = each.feed(stage, partitioning.ranges());
     }

@@ -77,7 +77,7 @@ final class Numbering {
 
   /** That of {@link MergeBuckets}. */
   Stage buckets() throws IOException {
-    return withoutInput().withArguments(this::argumentOf).reading(source.stage());
+    return withoutInput().withArguments(this::argumentOf).reading(source.stage()).stored();
   }
 
   /**

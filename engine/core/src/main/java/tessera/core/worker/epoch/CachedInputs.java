@@ -60,7 +60,7 @@ public record CachedInputs(
         earlier.isPresent() ? earlier.get().job : Declarations.of(plan, environment.jobs());
     checkSameDirectories(job, plan, environment);
     job.allOutputs().forEach(output -> environment.output().prepare(output.format()));
-    LocalFiles localFiles = new LocalFiles(environment.disk());
+    LocalFiles localFiles = new LocalFiles(environment);
     InputSaving saving = new InputSaving(job, plan, environment);
     List<KernelInput> inputs =
         new CopyOnWriteArrayList<>(saving.tables(environment.files(), localFiles));

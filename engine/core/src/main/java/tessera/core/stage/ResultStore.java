@@ -1,0 +1,327 @@
+package tessera.core.stage;
+
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.core.input.LocalFile;
+import tessera.core.input.LocalFiles;
+import tessera.core.spi.Environment;
+import tessera.core.spi.FileStore;
+import tessera.core.stage.StoreCommand.Name;
+import tessera.core.stage.StoreCommand.Report;
+import tessera.core.step.Step;
+import tessera.core.step.TaskThread;
+import tessera.core.step.TaskThreads;
+import tessera.protocol.Wire;
+
+/**
+ * A worker's side of {@link StoredResults}. Its uploads outlast steps and epochs. All that it
+ * copies can be computed again, so a store that fails or hangs fails no step.
+ */
+final class ResultStore {
+  private static final Logger LOG = LoggerFactory.getLogger(ResultStore.class);
+  private static final int UPLOADS_AT_ONCE = 2;
+  private static final int ATTEMPTS = 5;
+  private static final int BUFFER_BYTES = 384 << 10;
+  private static final int PLAN = -1;
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  /** Ten times what a byte costs a core to send, so that copies add at most a tenth to a stage. */
+  private static final int LEAST_NANOS_PER_BYTE = 250;
+
+  /** The same for the requests that a file takes, however short it is. */
+  private static final long LEAST_NANOS = 100_000_000;
+
+  /** {@code blocks} gives none once the result has been dropped. */
+  private record Upload(Name name, String prefix, Supplier<List<Block>> blocks, int attempt) {}
+
+  private final Environment environment;
+  private final LocalFiles localFiles;
+  private final Results results;
+  private final Deque<Upload> waiting = new ArrayDeque<>();
+
+  /** Those that are waiting or running. The driver asks again for all that it does not find. */
+  private final Set<Name> unfinished = new HashSet<>();
+
+  private int running;
+  private volatile boolean closed;
+
+  ResultStore(Environment environment, LocalFiles localFiles, Results results) {
+    this.environment = environment;
+    this.localFiles = localFiles;
+    this.results = results;
+    localFiles.beforeClosing(() -> closed = true);
+  }
+
+  Step step(String prefix, int worker, long heapBytes, byte[] own) {
+    return new StoreStep(prefix, worker, heapBytes, own);
+  }
+
+  private void upload(String prefix, long stage, int task, Supplier<List<Block>> blocks) {
+    List<Block> now = blocks.get();
+    Name name = new Name(stage, task, now.getFirst().tag(), ResultFile.bytesOf(now), 0);
+    synchronized (this) {
+      if (!unfinished.add(name)) {
+        return;
+      }
+    }
+    enqueue(new Upload(name, prefix, blocks, 1));
+  }
+
+  private void enqueue(Upload upload) {
+    synchronized (this) {
+      if (upload.name.task() == PLAN) {
+        waiting.addFirst(upload);
+      } else {
+        waiting.addLast(upload);
+      }
+      if (running == UPLOADS_AT_ONCE) {
+        return;
+      }
+      running++;
+    }
+    environment.scheduler().start("store", this::uploadAll);
+  }
+
+  private synchronized Optional<Upload> next() {
+    running -= waiting.isEmpty() ? 1 : 0;
+    return Optional.ofNullable(waiting.poll());
+  }
+
+  private void uploadAll() {
+    for (Optional<Upload> each = next(); each.isPresent(); each = next()) {
+      Upload upload = each.get();
+      if (tryToWrite(upload) || upload.attempt == ATTEMPTS) {
+        synchronized (this) {
+          unfinished.remove(upload.name);
+        }
+      } else {
+        Upload again = new Upload(upload.name, upload.prefix, upload.blocks, upload.attempt + 1);
+        environment.scheduler().schedule(RETRY_DELAY, () -> enqueue(again));
+      }
+    }
+  }
+
+  /** Returns whether there is nothing more to do. */
+  private boolean tryToWrite(Upload upload) {
+    Supplier<List<Block>> blocks = () -> closed ? List.of() : upload.blocks.get();
+    List<Block> content = blocks.get();
+    if (content.isEmpty()) {
+      return true;
+    }
+    long writer = Stage.hash(environment.scheduler().nowNanos(), environment.network().address());
+    Name of = upload.name;
+    String location =
+        new Name(of.stage(), of.task(), of.digest(), of.bytes(), writer)
+            .locationAfter(upload.prefix);
+    try (FileStore.Writer file = environment.files().createUncached(location)) {
+      ResultFile.write(content, new BufferedOutputStream(file, BUFFER_BYTES));
+      file.commit();
+      return true;
+    } catch (IOException | RuntimeException e) {
+      if (!blocks.get().isEmpty()) {
+        LOG.warn("cannot write {}: {}", location, e.toString());
+      }
+      return blocks.get().isEmpty();
+    }
+  }
+
+  private final class StoreStep implements Step {
+    private final String prefix;
+    private final int worker;
+    private final long heapBytes;
+    private final byte[] command;
+    private final Queue<Report> reports = new ConcurrentLinkedQueue<>();
+    private volatile boolean hangs;
+
+    StoreStep(String prefix, int worker, long heapBytes, byte[] command) {
+      this.heapBytes = heapBytes;
+      this.prefix = prefix;
+      this.worker = worker;
+      this.command = command;
+    }
+
+    @Override
+    public void run(TaskThreads threads) throws IOException {
+      if (command.length == 0) {
+        return;
+      }
+      switch (Wire.decode(StoreCommand.class, command)) {
+        case StoreCommand.Upload(var wanted) -> wanted.forEach(this::uploadIfWorthIt);
+        case StoreCommand.UploadPlan(byte[] decisions) -> {
+          try (LocalFile none = localFiles.create()) {
+            List<Block> blocks = List.of(new Block(PLAN, 0, 0, 0, 0, none.wrap(decisions)));
+            upload(prefix, 0, PLAN, () -> blocks);
+          }
+        }
+        case StoreCommand.Look(boolean forPlan) ->
+            threads.forEach(1, (thread, _) -> reports.add(look(forPlan, thread)));
+        case StoreCommand.Download(List<Name> files) ->
+            threads.forEach(files.size(), (thread, item) -> download(files.get(item), thread));
+      }
+    }
+
+    @Override
+    public byte[] finish(TaskThreads threads) {
+      return Wire.encode(Report.class, reports.stream().reduce(Report.EMPTY, Report::with));
+    }
+
+    @Override
+    public byte[] combine(byte[] report, byte[] other) {
+      return Wire.combine(Report.class, report, other, Report::with);
+    }
+
+    private void uploadIfWorthIt(StoreCommand.Wanted wanted) {
+      Result result = results.get(wanted.stage(), wanted.task());
+      if (wanted.always()
+          || result.nanos
+              > LEAST_NANOS_PER_BYTE * ResultFile.bytesOf(result.blocks()) + LEAST_NANOS) {
+        upload(
+            prefix,
+            wanted.stage(),
+            wanted.task(),
+            () ->
+                results
+                    .find(wanted.stage(), wanted.task())
+                    .filter(result::equals)
+                    .map(Result::blocks)
+                    .orElse(List.of()));
+      }
+    }
+
+    /** Plans only grow, so the longest that can be read is the best. */
+    private Report look(boolean forPlan, TaskThread thread) {
+      int slash = prefix.lastIndexOf('/');
+      List<Name> files =
+          ask(thread, () -> environment.files().list(prefix.substring(0, slash)))
+              .orElse(List.of())
+              .stream()
+              .flatMap(file -> Name.ofWhole(file, prefix.substring(slash + 1)).stream())
+              .sorted(Comparator.comparingLong(Name::bytes).reversed())
+              .toList();
+      for (Name plan : files.stream().filter(it -> forPlan && it.task() == PLAN).toList()) {
+        try (LocalFile into = localFiles.create(plan.bytes())) {
+          for (Block block : read(plan, into, thread)) {
+            return new Report(files, block.bytes().read(new byte[0]), List.of());
+          }
+        }
+      }
+      return new Report(files, new byte[0], List.of());
+    }
+
+    private void download(Name name, TaskThread thread) {
+      LocalFile file = results.takeFile(name.stage(), heapBytes);
+      try {
+        List<Block> blocks = read(name, file, thread);
+        if (!blocks.isEmpty()) {
+          Result result = Result.Writer.copy(blocks);
+          results.put(name.stage(), name.task(), result);
+          Holding held = Holding.of(name.stage(), name.task(), worker, result);
+          reports.add(new Report(List.of(), new byte[0], List.of(held)));
+        }
+      } finally {
+        results.giveBack(name.stage(), file);
+      }
+    }
+
+    /** None if the file cannot be read whole. */
+    private List<Block> read(Name name, LocalFile into, TaskThread thread) {
+      String location = name.locationAfter(prefix);
+      Optional<FileStore.Reader> file = ask(thread, () -> environment.files().open(location));
+      if (file.isEmpty()) {
+        return List.of();
+      }
+      try (var in = new BufferedInputStream(new Download(file.get(), thread), BUFFER_BYTES)) {
+        return ResultFile.read(in, name.task(), into);
+      } catch (IOException e) {
+        LOG.warn("cannot read {}: {}", location, e.toString());
+        return List.of();
+      }
+    }
+
+    /**
+     * Calls the store on a task that no epoch waits for. Empty if that fails, or takes too long.
+     */
+    private <T> Optional<T> ask(TaskThread thread, Callable<T> call) {
+      if (hangs) {
+        return Optional.empty();
+      }
+      CompletableFuture<Optional<T>> answer = new CompletableFuture<>();
+      environment
+          .scheduler()
+          .schedule(
+              PATIENCE,
+              () -> {
+                if (!answer.isDone()) {
+                  hangs = true;
+                  LOG.warn("{} does not answer", prefix);
+                  answer.complete(Optional.empty());
+                }
+              });
+      environment.scheduler().start("store", () -> answer.complete(outcomeOf(call)));
+      return thread.await(answer);
+    }
+
+    private <T> Optional<T> outcomeOf(Callable<T> call) {
+      try {
+        return Optional.of(call.call());
+      } catch (Exception e) {
+        LOG.warn("cannot use {}: {}", prefix, e.toString());
+        return Optional.empty();
+      }
+    }
+
+    private final class Download extends InputStream {
+      private final FileStore.Reader file;
+      private final TaskThread thread;
+      private long position;
+
+      Download(FileStore.Reader file, TaskThread thread) {
+        this.file = file;
+        this.thread = thread;
+      }
+
+      @Override
+      public int read() throws IOException {
+        byte[] one = new byte[1];
+        return read(one, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(one[0]);
+      }
+
+      @Override
+      public int read(byte[] into, int offset, int length) throws IOException {
+        int found =
+            ask(thread, () -> file.read(position, into, offset, length))
+                .orElseThrow(() -> new IOException("the store failed"));
+        position += found;
+        return found == 0 ? -1 : found;
+      }
+
+      @Override
+      public void close() {
+        Callable<Boolean> closing =
+            () -> {
+              file.close();
+              return true;
+            };
+        environment.scheduler().start("store", () -> outcomeOf(closing));
+      }
+    }
+  }
+}

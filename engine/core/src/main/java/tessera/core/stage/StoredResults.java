@@ -1,0 +1,132 @@
+package tessera.core.stage;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import tessera.core.stage.StoreCommand.Name;
+import tessera.core.step.Steps;
+import tessera.protocol.Wire;
+
+/**
+ * One table's results and decisions in the job's {@code --store}, as the driver knows them in one
+ * epoch. Nothing records them: the names of the files say what they are, and the store is listed
+ * only once something is missing. A job without a store has none.
+ */
+final class StoredResults {
+  private record Key(long stage, int task) {}
+
+  /** All decisions in one file, since some of one plan with some of another could be wrong. */
+  private record Plan(List<Command.Decision> decisions) {}
+
+  private final Steps steps;
+  private final Holdings holdings;
+  private final Map<Key, List<Name>> files = new HashMap<>();
+  private final Set<Key> uploaded = new HashSet<>();
+  private boolean listed;
+  private boolean recalled;
+
+  StoredResults(Steps steps, Holdings holdings) {
+    this.steps = steps;
+    this.holdings = holdings;
+    listed = steps.store().filter(Steps.StorePlace::mayHoldAny).isEmpty();
+    recalled = listed;
+  }
+
+  /** Adds the decisions that no worker keeps, unless those that they keep are of another plan. */
+  void recallPlan(Map<Long, Command.Decision> known) {
+    byte[] plan = recalled ? new byte[0] : list(true);
+    recalled = true;
+    Map<Long, byte[]> values = new TreeMap<>();
+    if (plan.length > 0) {
+      Wire.decode(Plan.class, plan).decisions.forEach(each -> values.put(each.key(), each.value()));
+    }
+    if (known.values().stream()
+        .allMatch(each -> Arrays.equals(each.value(), values.get(each.key())))) {
+      values.forEach((key, value) -> known.putIfAbsent(key, new Command.Decision(key, value, 0)));
+    }
+  }
+
+  void uploadPlan(Collection<Command.Decision> decisions) {
+    if (steps.store().isPresent()) {
+      byte[] plan = Wire.encode(Plan.class, new Plan(List.copyOf(decisions)));
+      run(Map.of(0, plan), StoreCommand.UploadPlan::new);
+    }
+  }
+
+  /** The file of a result, unless reading that has been tried. */
+  Optional<Name> find(Stage stage, int task) {
+    if (!isStored(stage)) {
+      return Optional.empty();
+    }
+    if (!listed) {
+      list(false);
+    }
+    return files.getOrDefault(new Key(stage.identity(), task), List.of()).stream()
+        .filter(file -> stage.digests.map(it -> it.applyAsLong(task) == file.digest()).orElse(true))
+        .findFirst();
+  }
+
+  /** Adds to the holdings those that could be read. */
+  void download(Map<Integer, List<Name>> byWorker) {
+    steps.doing("reading from the store");
+    List<Holding> read = run(byWorker, StoreCommand.Download::new).holdings();
+    byWorker.values().forEach(names -> names.forEach(it -> files.remove(keyOf(it))));
+    read.forEach(each -> uploaded.add(new Key(each.stage(), each.task())));
+    holdings.addAll(read);
+    steps.progressed(read.size());
+  }
+
+  /** Has workers begin to copy those of the stages' results that the store lacks. */
+  void upload(Collection<Stage> stages) {
+    Map<Integer, List<StoreCommand.Wanted>> byWorker = new TreeMap<>();
+    for (Stage stage : stages.stream().filter(this::isStored).toList()) {
+      for (int task = 0; task < stage.tasks(); task++) {
+        Optional<Holding> held = holdings.of(stage, task);
+        if (held.isPresent()
+            && uploaded.add(new Key(stage.identity(), task))
+            && find(stage, task).isEmpty()) {
+          byWorker
+              .computeIfAbsent(held.get().worker(), _ -> new ArrayList<>())
+              .add(
+                  new StoreCommand.Wanted(
+                      stage.identity(), task, stage.storing == Stage.Storing.ALWAYS));
+        }
+      }
+    }
+    if (!byWorker.isEmpty()) {
+      run(byWorker, StoreCommand.Upload::new);
+    }
+  }
+
+  private boolean isStored(Stage stage) {
+    return stage.storing != Stage.Storing.NEVER && stage.canBeCopied && steps.store().isPresent();
+  }
+
+  private byte[] list(boolean forPlan) {
+    listed = true;
+    StoreCommand.Report report = run(Map.of(0, forPlan), StoreCommand.Look::new);
+    report.files().forEach(it -> files.computeIfAbsent(keyOf(it), _ -> new ArrayList<>()).add(it));
+    return report.plan();
+  }
+
+  private static Key keyOf(Name file) {
+    return new Key(file.stage(), file.task());
+  }
+
+  private <T> StoreCommand.Report run(Map<Integer, T> byWorker, Function<T, StoreCommand> command) {
+    Map<Integer, byte[]> own = new TreeMap<>();
+    byWorker.forEach(
+        (worker, its) -> own.put(worker, Wire.encode(StoreCommand.class, command.apply(its))));
+    Command common = new Command.OfStore(steps.store().orElseThrow().prefix());
+    return Wire.decode(
+        StoreCommand.Report.class, steps.run(Wire.encode(Command.class, common), own));
+  }
+}

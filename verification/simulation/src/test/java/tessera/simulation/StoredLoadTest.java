@@ -1,0 +1,128 @@
+package tessera.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.jobs.pagerank.PageRank;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.SingleJobRun;
+import tessera.testkit.cluster.Submission;
+import tessera.testkit.world.Disk;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.SeededRandom;
+import tessera.testkit.world.World;
+
+/** What a load has built, with {@code --store}, when many workers are lost at once. */
+class StoredLoadTest {
+  private static final int WORKERS = 6;
+  private static final String STORE = World.SHARED + "/store";
+  private static final String LINKS = World.SHARED + "/links";
+
+  @ParameterizedTest
+  @CsvSource({"numbers, 3", "numbers, 6", "text, 1", "text, 6", "text --by=host, 6"})
+  void lossInTheRoundsReadsNoInputAgain(String ids, int lost) {
+    SingleJobRun.Ending ending =
+        run(
+            ids,
+            (cluster, job) ->
+                job.onRound(
+                    8,
+                    () -> {
+                      // A task that read any of it would now fail the job.
+                      corrupt(cluster, LINKS);
+                      replace(cluster, lost);
+                    }));
+
+    assertThat(ending.events()).anyMatch(event -> event.kind().equals("recovery"));
+    assertThat(linesOf(ending)).isEqualTo(linesOf(run(ids, (_, _) -> {})));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"numbers", "text"})
+  void damagedResultsInTheStoreAreMadeAgain(String ids) {
+    SingleJobRun.Ending ending =
+        run(
+            ids,
+            (cluster, job) ->
+                job.onRound(
+                    8,
+                    () -> {
+                      corrupt(cluster, STORE);
+                      replace(cluster, WORKERS);
+                    }));
+
+    assertThat(linesOf(ending)).isEqualTo(linesOf(run(ids, (_, _) -> {})));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"numbers, 6", "text, 4", "text, 6"})
+  void lossAtAnyMomentGivesTheSameRanks(String ids, int lost) {
+    SingleJobRun.Ending undisturbed = run(ids, (_, _) -> {});
+    double seconds = Double.parseDouble(undisturbed.events().getLast().get("at").orElseThrow());
+
+    for (int percent = 2; percent < 100; percent += 4) {
+      long nanos = (long) (seconds * 1e7 * percent);
+      SingleJobRun.Ending ending =
+          run(
+              ids,
+              (cluster, _) ->
+                  cluster.world().eventQueue().after(nanos, () -> replace(cluster, lost)));
+      assertThat(linesOf(ending)).as("at %d%%", percent).isEqualTo(linesOf(undisturbed));
+    }
+  }
+
+  private static SingleJobRun.Ending run(String ids, BiConsumer<Cluster, Submission> prepare) {
+    List<String> options = List.of(("--input=links --iterations=12 --ids=" + ids).split(" "));
+    return new SingleJobRun(PageRank::new, options, files(!ids.equals("numbers")))
+        .run(
+            WORKERS,
+            0,
+            1,
+            stage -> {
+              stage.submission().replace(stage.submission().spec().withStore(STORE));
+              prepare.accept(stage.cluster(), stage.submission());
+            })
+        .requireDone();
+  }
+
+  private static Map<String, byte[]> files(boolean text) {
+    SeededRandom random = new SeededRandom(1);
+    Map<String, byte[]> files = new TreeMap<>();
+    for (int file = 0; file < 24; file++) {
+      StringBuilder lines = new StringBuilder();
+      for (int end = 0; end < 100; end++) {
+        int page = random.below(300);
+        lines.append(text ? "https://site%d.org/".formatted(page % 40) : "").append(page);
+        lines.append(end % 2 == 0 ? ' ' : '\n');
+      }
+      files.put(LINKS + "/part-" + file, lines.toString().getBytes(UTF_8));
+    }
+    return files;
+  }
+
+  private static void corrupt(Cluster cluster, String directory) {
+    Disk shared = cluster.world().shared();
+    shared.filesUnder(directory).forEach(shared::corrupt);
+  }
+
+  private static void replace(Cluster cluster, int count) {
+    cluster.workers().subList(0, count).forEach(Machine::cutPower);
+    IntStream.range(0, count).forEach(_ -> cluster.addWorker());
+  }
+
+  private static List<String> linesOf(SingleJobRun.Ending ending) {
+    return ending.files().entrySet().stream()
+        .filter(file -> file.getKey().startsWith("part-"))
+        .flatMap(file -> new String(file.getValue(), UTF_8).lines())
+        .sorted()
+        .toList();
+  }
+}
