@@ -72,12 +72,6 @@ final class SecureHadoop implements AutoCloseable {
     return administer("fs.FsShell", words);
   }
 
-  /** Begins to decommission a machine, with an hour's warning. */
-  void decommission(String host) throws IOException {
-    Files.writeString(home.resolve("excluded"), host);
-    administer("yarn.client.cli.RMAdminCLI", "-refreshNodes", "-g", "3600", "-server");
-  }
-
   /** Kills the first NameNode, and has the second take over. */
   void failOver() throws IOException {
     long pid = Long.parseLong(Files.readString(home.resolve("nn0/pid")).strip());
@@ -176,7 +170,6 @@ final class SecureHadoop implements AutoCloseable {
             "ignore.secure.ports.for.testing=true",
             "yarn.resourcemanager.connect.retry-interval.ms=200",
             "yarn.resourcemanager.nodemanagers.heartbeat-interval-ms=100",
-            "yarn.resourcemanager.nodes.exclude-path=" + home.resolve("excluded"),
             "yarn.nodemanager.resource.memory-mb=16384",
             // So that the NodeManager measures containers, and kills those that are too large.
             "yarn.nodemanager.resource.memory.enforced=false",

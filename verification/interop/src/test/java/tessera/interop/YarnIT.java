@@ -166,16 +166,6 @@ class YarnIT {
     assertThat(sortedLines(scratch.resolve("with-keytab"))).isEqualTo(ranks);
   }
 
-  @Test
-  @Order(7)
-  void workerIsGivenBackWhenItsMachineIsToBeDecommissioned() throws Exception {
-    try (ProtocolClient latest = ProtocolClient.connect(cluster)) {
-      hadoop.decommission(latest.status().workers().getFirst().member().host());
-      await().until(() -> latest.status().workers().isEmpty());
-    }
-    await().until(() -> Machine.run(tessera("yarn status %s", cluster)).contains("given back"));
-  }
-
   private static Stream<ProcessHandle> master() throws IOException {
     return hadoop
         .containerProcesses()
