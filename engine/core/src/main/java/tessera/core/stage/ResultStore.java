@@ -61,6 +61,7 @@ final class ResultStore {
   private final Set<Name> unfinished = new HashSet<>();
 
   private int running;
+  private CompletableFuture<Boolean> uploadEnded = new CompletableFuture<>();
   private volatile boolean closed;
 
   ResultStore(Environment environment, LocalFiles localFiles, Results results) {
@@ -101,8 +102,19 @@ final class ResultStore {
   }
 
   private synchronized Optional<Upload> next() {
+    uploadEnded.complete(true);
     running -= waiting.isEmpty() ? 1 : 0;
     return Optional.ofNullable(waiting.poll());
+  }
+
+  /** Becomes true when an upload ends, and false if none runs, or none ends in time. */
+  private synchronized CompletableFuture<Boolean> nextEnd() {
+    CompletableFuture<Boolean> next = new CompletableFuture<>();
+    uploadEnded = next;
+    environment
+        .scheduler()
+        .schedule(running == 0 ? Duration.ZERO : PATIENCE, () -> next.complete(false));
+    return next;
   }
 
   private void uploadAll() {
@@ -171,6 +183,14 @@ final class ResultStore {
             upload(prefix, 0, PLAN, () -> blocks);
           }
         }
+        case StoreCommand.Finish _ ->
+            threads.forEach(
+                1,
+                (thread, _) -> {
+                  while (thread.await(nextEnd())) {
+                    thread.checkAborted();
+                  }
+                });
         case StoreCommand.Look(boolean forPlan) ->
             threads.forEach(1, (thread, _) -> reports.add(look(forPlan, thread)));
         case StoreCommand.Download(List<Name> files) ->

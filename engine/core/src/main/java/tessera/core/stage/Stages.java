@@ -143,15 +143,15 @@ public final class Stages {
   public void replicateUnderChurn(Stage stage) {
     int workers = placement().workers();
     if (earlierRecoveries + (recovering ? 1 : 0) >= 2 && roomForCopies && workers > 1) {
-      Lineage lineage = lineage();
-      lineage.wantAt(
-          stage,
-          task ->
-              holdings
-                  .soleHolder(stage, task)
-                  .map(holder -> (holder + 1 + task % (workers - 1)) % workers)
-                  .orElse(NOBODY));
-      run(lineage);
+      run(
+          lineage ->
+              lineage.wantAt(
+                  stage,
+                  task ->
+                      holdings
+                          .soleHolder(stage, task)
+                          .map(holder -> (holder + 1 + task % (workers - 1)) % workers)
+                          .orElse(NOBODY)));
     }
   }
 
@@ -222,6 +222,7 @@ public final class Stages {
 
   /** Deletes the stages' results. They are computed again if they are ever needed. */
   public void drop(Stage... stages) {
+    stored.awaitUploads(stages);
     Set<Long> dropped = Arrays.stream(stages).map(Stage::identity).collect(Collectors.toSet());
     drop(dropped::contains);
   }
@@ -261,6 +262,8 @@ public final class Stages {
       run(wanting, stages);
       return;
     }
+    // An epoch may have ended between a task and its upload.
+    stored.upload(used.values());
     for (var wave = lineage.next(); wave.isPresent(); wave = lineage.next()) {
       recovering = resumed;
       steps.doing(wave.get().command().parts().getFirst().kind());

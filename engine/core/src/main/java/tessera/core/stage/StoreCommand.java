@@ -16,6 +16,9 @@ sealed interface StoreCommand {
   /** Copy all of the load's decisions, so encoded, in the background. */
   record UploadPlan(byte[] decisions) implements StoreCommand {}
 
+  /** Wait for your uploads, for as long as they keep ending. */
+  record Finish() implements StoreCommand {}
+
   /** Report the files that are whole, and perhaps the fullest plan among them. */
   record Look(boolean forPlan) implements StoreCommand {}
 

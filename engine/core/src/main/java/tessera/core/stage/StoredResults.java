@@ -106,6 +106,18 @@ final class StoredResults {
     }
   }
 
+  /** Before stages are dropped: a result that had not reached the store would then be gone. */
+  void awaitUploads(Stage... stages) {
+    if (Arrays.stream(stages).anyMatch(it -> isStored(it) && it.storing == Stage.Storing.ALWAYS)) {
+      Map<Integer, StoreCommand> all = new TreeMap<>();
+      for (int worker = 0; worker < steps.placement().workers(); worker++) {
+        all.put(worker, new StoreCommand.Finish());
+      }
+      steps.doing("copying to the store");
+      run(all, command -> command);
+    }
+  }
+
   private boolean isStored(Stage stage) {
     return stage.storing != Stage.Storing.NEVER && stage.canBeCopied && steps.store().isPresent();
   }
