@@ -6,6 +6,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import tessera.core.input.Split;
 import tessera.core.shuffle.Grid;
+import tessera.core.shuffle.HopPolicy;
 import tessera.core.shuffle.ShuffleSettings;
 import tessera.formats.edges.EdgeReader;
 import tessera.formats.generate.GeneratedEdges;
@@ -34,6 +35,7 @@ public final class FarBytes {
   private record Message(int[] keys, boolean toSinks, int hops) {}
 
   private final long allLinks;
+  private final Grid grid;
   private final int pages;
   private final int[] sources;
 
@@ -77,6 +79,7 @@ public final class FarBytes {
     sources = LongStream.of(from).mapToInt(id -> (int) (id - first)).toArray();
     targets =
         LongStream.of(to)
+            .parallel()
             .mapToInt(
                 id -> isOwn(id - first) ? (int) (id - first) : pages + Arrays.binarySearch(far, id))
             .toArray();
@@ -84,7 +87,7 @@ public final class FarBytes {
     IntStream.of(sources).forEach(source -> degrees[source]++);
     int span = pages - pages % PERIOD;
     standIns = LongStream.of(far).mapToInt(id -> Math.floorMod(id - first, span)).toArray();
-    Grid grid = new Grid(machines, ShuffleSettings.DEFAULT.columns(machines, machines));
+    grid = new Grid(machines, ShuffleSettings.DEFAULT.columns(machines, machines));
     long pagesEach = far[far.length - 1] / machines + 1;
     for (int owner = 0, start = 0, end = 0; owner < machines; owner++, start = end) {
       while (end < far.length && far[end] / pagesEach == owner) {
@@ -117,7 +120,7 @@ public final class FarBytes {
     Count now = count(tolerance, maxRounds, true);
     System.out.printf(
         "tolerance %s: 0.1.0 %d MB in %d rounds; changes in %d rounds: relayed %d MB (%+.1f%%),"
-            + " direct %d MB (%+.1f%%)%n",
+            + " with shortcuts %d MB (%+.1f%%)%n",
         tolerance,
         before.relayed / 1_000_000,
         before.rounds,
@@ -137,6 +140,7 @@ public final class FarBytes {
     double[] ranks = new double[pages];
     Arrays.fill(ranks, part / pages);
     long[] last = new long[standIns.length];
+    HopPolicy policy = new HopPolicy(grid, ShuffleSettings.DEFAULT.costs());
     Count count = new Count(0, 0, 0);
     for (double change = 1; ; ) {
       Rounding.Rounder rounder = new Rounding.Rounder(rounding.nextStep());
@@ -153,15 +157,20 @@ public final class FarBytes {
         // Another scope begins another series.
         Arrays.fill(last, 0);
       }
+      // They are taken to be open from the third round, and quicker than relays.
+      boolean takesShortcuts = policy.columns() == 1 && count.rounds >= 2;
+      long sent = 0;
       long relayed = count.relayed;
       long direct = count.direct;
       for (Message message : messages) {
         if (!message.toSinks || tolerance > 0 || isLast) {
           int bytes = HEADER_BYTES + bytesOf(message.keys, totals, last, asChanges);
-          direct += bytes;
+          direct += (long) bytes * (takesShortcuts ? 1 : message.hops);
+          sent += bytes;
           relayed += (long) bytes * message.hops;
         }
       }
+      policy.measured(sent * grid.workers(), takesShortcuts ? 3 : 4);
       count = new Count(count.rounds + 1, relayed, direct);
       Rounding.Errors own = rounder.errors();
       rounding.measured(

@@ -42,13 +42,13 @@ That is a proof, and it costs most of the gain where the tolerance is close to t
 
 `bench/graph/far-bytes`, for machine 234 of 600, with 11.0M far targets. It uses the real links and codes, but folds far pages onto the machine's own.
 
-| MB that the machine sends in all rounds | Through relays | Direct |
-|---|--:|--:|
-| 30 rounds: release 0.1.0 | 1,300 | |
-| Exact changes | 1,006 (-23%) | 523 (-60%) |
-| `--tolerance 1e-6`, 32 rounds: release 0.1.0 | 1,578 | |
-| Rounding in proportion to the change, not kept | 743 (-53%) | 387 (-75%) |
-| **Rounding with a bound** | 1,039 (-34%) | 540 (-66%) |
+| MB that the machine sends in all rounds | Through relays | All direct | [With shortcuts](shortcuts.md), as the leader would choose |
+|---|--:|--:|--:|
+| 30 rounds: release 0.1.0 | 1,300 | | |
+| Exact changes | 1,006 (-23%) | 523 (-60%) | 613 (-53%) |
+| `--tolerance 1e-6`, 32 rounds: release 0.1.0 | 1,578 | | |
+| Rounding in proportion to the change, not kept | 743 (-53%) | 387 (-75%) | |
+| **Rounding with a bound** | 1,039 (-34%) | 540 (-66%) | 638 (-59.6%) |
 
 ## What is left
 

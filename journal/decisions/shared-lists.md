@@ -23,7 +23,18 @@ That alone left more than half of the bytes, so the targets of internal rows now
 | Of that, the edges that every round reads | 230 | 76 |
 | `crawl`, which gains only from the shorter targets | 370 | 353 |
 
+The median round, in ms, on 16 cores of a noisy machine, in turn with 05501d78 and with its bits. The aim was 1.5 times as fast on `sites`; it is 1.16 to 1.29.
+
+| | 05501d78 | After |
+|---|--:|--:|
+| `sites`, 500M links | 178, 147, 143 | 138, 127, 116 |
+| `crawl`, 500M | 330, 306, 282 | 318, 301, 292 |
+| `web`, 250M | 159, 140, 133 | 145, 141, 136 |
+| `rmat`, 250M | 177, 159, 153 | 168, 154, 114 |
+
+That build has other changes too. By itself, in single runs on four busy cores, this one took a round of `sites` from 65 to 50 ms and its load from 11.4 to 9.7 s; for `crawl` they went from 114 to 107 ms and from 9.6 to 10.7 s.
+
 ## What is left
 
 - Footers. Only prefixes are shared; a second trie from the rows' ends would find them. `sites` has none, and no real crawl was measured.
-- On `sites` four vertices in five are sinks, and lie between the sources in every table. Reading, clearing and merging into those arrays is now half of a round. Storing sources first would remove most of that, but changes the order of dense tables.
+- On `sites` four vertices in five are sinks, and lie between the sources in every table. Reading, clearing and merging into those arrays is now about half of what a round computes. Storing sources first would remove most of that, but changes the order of dense tables.

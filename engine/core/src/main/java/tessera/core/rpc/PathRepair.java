@@ -52,6 +52,9 @@ final class PathRepair {
 
   private static final int NEXT_DETOUR_TICKS = 15;
 
+  /** A spare path stays with its relay until it has stalled for so long: that may be only busy. */
+  private static final int RELAY_TICKS = 12 * Ticks.PER_SECOND;
+
   /** Reconnecting sends everything again, so the interval doubles up to the longest. */
   private static final int FIRST_RECONNECT_TICKS = 2 * Ticks.PER_SECOND;
 
@@ -107,6 +110,7 @@ final class PathRepair {
     for (String address : peers.addresses()) {
       if (peers.isOpen(address)
           || controllers.contains(address)
+          || peers.spare.isDialling(address)
           || dialledForOthers.containsKey(address)) {
         continue;
       }
@@ -150,7 +154,9 @@ final class PathRepair {
       return;
     }
     boolean shutOut = ticks - closedSinceTicks.computeIfAbsent(address, _ -> ticks) >= DETOUR_TICKS;
-    if (shutOut && (!vias.containsKey(address) || stalledTicks % NEXT_DETOUR_TICKS == 0)) {
+    boolean trustsRelay = stalledTicks < RELAY_TICKS && peers.spare.relayTo(address).isPresent();
+    boolean isTimeForNext = stalledTicks % NEXT_DETOUR_TICKS == 0 && !trustsRelay;
+    if (shutOut && (!vias.containsKey(address) || isTimeForNext)) {
       // A controller's neighbours are few, and seldom connected to the worker that it wants.
       takeNextDetour(
           address,
@@ -200,28 +206,40 @@ final class PathRepair {
             || stalledTicks % LONGEST_RECONNECT_TICKS == 0);
   }
 
+  private boolean carriesDetours(String address) {
+    return peers.isOpen(address) && !peers.spare.includes(address);
+  }
+
   private List<String> neighbours() {
     return peers.addresses().stream()
-        .filter(address -> peers.isOpen(address) && !controllers.contains(address))
+        .filter(address -> carriesDetours(address) && !controllers.contains(address))
         .toList();
   }
 
   /**
-   * An offer is best, since both its halves are in use already; but each gets one try, as it may
-   * have gone stale.
+   * The relay that a spare path bypassed is tried first, as spare paths may fail together. Next
+   * comes an offer, since both its halves are in use already; but each gets one try, as it may have
+   * gone stale.
    *
    * @param otherwise who is to try, should no offer be left
    */
   private void takeNextDetour(String address, List<String> otherwise) {
     List<String> offered = offers.getOrDefault(address, List.of());
-    if (offered.isEmpty() && otherwise.isEmpty()) {
+    Optional<String> relay =
+        peers
+            .spare
+            .relayTo(address)
+            .filter(each -> !vias.containsKey(address) && peers.isOpen(each));
+    if (relay.isEmpty() && offered.isEmpty() && otherwise.isEmpty()) {
       return;
     }
     turn++;
     String via =
-        offered.isEmpty()
-            ? otherwise.get(Math.floorMod(turn, otherwise.size()))
-            : offered.remove(Math.floorMod(turn, offered.size()));
+        relay.orElseGet(
+            () ->
+                offered.isEmpty()
+                    ? otherwise.get(Math.floorMod(turn, otherwise.size()))
+                    : offered.remove(Math.floorMod(turn, offered.size())));
     LOG.debug("reaching {} through {}", address, via);
     vias.put(address, via);
     unproven.add(address);
@@ -238,7 +256,7 @@ final class PathRepair {
   }
 
   void received(Connection from, Message.DetourRequest request) {
-    List<String> open = request.addresses().stream().filter(peers::isOpen).toList();
+    List<String> open = request.addresses().stream().filter(this::carriesDetours).toList();
     if (!open.isEmpty()) {
       Peers.reply(from, new Message.DetourOffer(self, open));
     }

@@ -56,6 +56,8 @@ public final class Peers {
   /** This node's own requests. Their replies never reach the listener. */
   public final RequestClient requests;
 
+  final SparePaths spare = new SparePaths(this);
+
   private final Scheduler scheduler;
   private final Network network;
   private final Listener listener;
@@ -95,6 +97,7 @@ public final class Peers {
 
   /** Sends a message, which may be lost. The caller keeps the payload. */
   public void send(String address, Message message, Payload payload) {
+    spare.needed(address);
     reply(repair.routeTo(address), message, payload);
   }
 
@@ -116,6 +119,7 @@ public final class Peers {
         greet(to(address));
       }
     }
+    spare.tick();
     repair.tick(controllers);
   }
 
@@ -136,6 +140,7 @@ public final class Peers {
     String address = addresses.get(connection);
     if (address != null && fallbacks.remove(address) != null) {
       close(byAddress.put(address, connection));
+      spare.wasOnlySlow(address);
       repair.redialWasNeedless(address);
     }
   }
@@ -194,6 +199,7 @@ public final class Peers {
 
   /** Dials the address anew. The oldest silent connection or dial is kept as the fallback. */
   void redial(String address) {
+    spare.wentSilent(address);
     Connection silent = byAddress.remove(address);
     if (silent != null && fallbacks.putIfAbsent(address, silent) != null) {
       close(silent);

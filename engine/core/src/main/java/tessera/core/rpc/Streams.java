@@ -28,6 +28,9 @@ public final class Streams {
   /** Longer than the silence that evicts a worker, so that a death is not taken for a bad path. */
   private static final int UNREACHABLE_TICKS = 6 * Ticks.PER_SECOND;
 
+  /** Many spare paths may fail at once, and their relays then have much to catch up on. */
+  private static final int SPARE_UNREACHABLE_TICKS = 20 * Ticks.PER_SECOND;
+
   /** Takes each message once. It then owns the payload. */
   @FunctionalInterface
   public interface Receiver {
@@ -72,6 +75,11 @@ public final class Streams {
     send(member, new EpochMessage.Greeting());
   }
 
+  /** Those of this node, which outlive the epoch. */
+  public SparePaths sparePaths() {
+    return peers.spare;
+  }
+
   /** Takes an envelope of this job. One from another epoch is dropped. */
   public void received(Connection from, Envelope envelope, Payload payload) {
     int sender = envelope.sender();
@@ -112,7 +120,12 @@ public final class Streams {
   /** The names of the members that have acknowledged nothing for too long. */
   public List<String> unreachable() {
     return streams.values().stream()
-        .filter(stream -> stream.stalledTicks >= UNREACHABLE_TICKS)
+        .filter(
+            stream ->
+                stream.stalledTicks
+                    >= (peers.spare.includes(stream.address)
+                        ? SPARE_UNREACHABLE_TICKS
+                        : UNREACHABLE_TICKS))
         .map(stream -> plan.nameOf(stream.member))
         .toList();
   }

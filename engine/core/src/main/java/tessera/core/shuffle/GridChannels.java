@@ -2,6 +2,7 @@ package tessera.core.shuffle;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -22,10 +23,10 @@ final class GridChannels {
 
   private final int[][] targets = new int[Grid.HOPS][];
 
-  /** By hop. */
-  final InputChannel[] inputs = new InputChannel[Grid.HOPS];
+  /** By hop, and last for shortcuts. */
+  final InputChannel[] inputs = new InputChannel[Grid.SHORTCUT + 1];
 
-  /** By the rank of the neighbour. */
+  /** By the rank of the neighbour, or of the end of a shortcut that has been taken. */
   final OutputChannel[] outputs;
 
   /** What each thread writes its own messages into. */
@@ -37,6 +38,9 @@ final class GridChannels {
   /** For how long all tasks together have waited for credit in this step. */
   final AtomicLong blockedNanos = new AtomicLong();
 
+  /** Where this step takes shortcuts. Set before its tasks start. */
+  private BitSet shortcuts = new BitSet();
+
   GridChannels(EpochContext context, Grid grid) {
     this.grid = grid;
     this.context = context;
@@ -47,13 +51,33 @@ final class GridChannels {
       inputs[hop] = new InputChannel(context, grid, hop);
       targets[hop] = grid.targets(self, hop);
       for (int target : targets[hop]) {
-        outputs[target] = new OutputChannel(target);
+        outputs[target] = new OutputChannel(target, hop);
       }
     }
+    inputs[Grid.SHORTCUT] = new InputChannel(context, grid, Grid.SHORTCUT);
     for (int thread = 0; thread < context.member().threads(); thread++) {
       threadBatches.add(new OpenBatches());
       relayBatches.add(new OpenBatches());
     }
+  }
+
+  /** From the step's task, before anything is sent. */
+  void takeShortcuts(BitSet ends) {
+    shortcuts = ends;
+    ends.stream()
+        .filter(end -> outputs[end] == null)
+        .forEach(end -> outputs[end] = new OutputChannel(end, Grid.SHORTCUT));
+  }
+
+  /** From the step's task: sends what is left for shortcuts, and waits until all is merged. */
+  void drainShortcuts(long step) {
+    for (int distance = 1; distance < outputs.length && !shortcuts.isEmpty(); distance++) {
+      int end = (self + distance) % outputs.length;
+      if (shortcuts.get(end)) {
+        takeJoined(threadBatches, end).forEach(batch -> outputs[end].post(step, batch));
+      }
+    }
+    shortcuts.stream().forEach(end -> outputs[end].awaitHandled());
   }
 
   boolean hasRelays() {
@@ -124,7 +148,7 @@ final class GridChannels {
 
     /** Begins a message for another worker. May wait for credit. */
     ByteBuffer begin(long step, int destination, int maxBytes) {
-      int neighbour = grid.next(self, destination);
+      int neighbour = shortcuts.get(destination) ? destination : grid.next(self, destination);
       Payload batch = batches[neighbour];
       if (batch != null && batch.length() + HEADER_BYTES + maxBytes > Payload.CAPACITY) {
         batches[neighbour] = null;
@@ -161,6 +185,8 @@ final class GridChannels {
    */
   final class OutputChannel {
     private final int neighbour;
+    private final int hop;
+    private final long windowBytes;
 
     private long inFlightBytes;
     private CompletableFuture<Boolean> room = new CompletableFuture<>();
@@ -168,8 +194,11 @@ final class GridChannels {
     /** On the event loop. */
     private int batches;
 
-    OutputChannel(int neighbour) {
+    OutputChannel(int neighbour, int hop) {
       this.neighbour = neighbour;
+      this.hop = hop;
+      int planned = context.plan().windowBytes();
+      windowBytes = hop == Grid.SHORTCUT ? Math.min(planned, Payload.CAPACITY) : planned;
     }
 
     /** From a task: sends a batch, then waits until there is room for more. */
@@ -177,13 +206,35 @@ final class GridChannels {
       CompletableFuture<Boolean> wait;
       synchronized (this) {
         inFlightBytes += batch.length();
-        wait = inFlightBytes > context.plan().windowBytes() ? room : null;
+        wait = inFlightBytes > windowBytes ? room : null;
       }
       context.scope().post(() -> transmit(step, batch, false));
       if (wait != null) {
         long startNanos = context.scope().nowNanos();
         context.scope().await(wait);
         blockedNanos.addAndGet(context.scope().nowNanos() - startNanos);
+      }
+    }
+
+    /** From a task: sends a batch without waiting. */
+    private void post(long step, Payload batch) {
+      synchronized (this) {
+        inFlightBytes += batch.length();
+      }
+      context.scope().post(() -> transmit(step, batch, false));
+    }
+
+    /** From a task: waits until the receiver has handled everything. */
+    private void awaitHandled() {
+      while (true) {
+        CompletableFuture<Boolean> wait;
+        synchronized (this) {
+          if (inFlightBytes == 0) {
+            return;
+          }
+          wait = room;
+        }
+        context.scope().await(wait);
       }
     }
 
@@ -204,7 +255,7 @@ final class GridChannels {
       CompletableFuture<Boolean> opened;
       synchronized (this) {
         inFlightBytes -= bytes;
-        if (inFlightBytes > context.plan().windowBytes()) {
+        if (inFlightBytes > windowBytes) {
           return;
         }
         opened = room;
@@ -216,7 +267,6 @@ final class GridChannels {
     private void transmit(long step, Payload batch, boolean last) {
       batches++;
       int total = last ? batches : EpochMessage.Batch.NOT_LAST;
-      int hop = grid.hop(self, neighbour);
       var header = new EpochMessage.Batch(step, grid.columns(), hop, total, batch.checksum());
       context.streams().send(neighbour, header, batch);
     }

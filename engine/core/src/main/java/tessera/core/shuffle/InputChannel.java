@@ -65,7 +65,8 @@ final class InputChannel {
     columns = grid.columns();
     String name = hop == Grid.TO_RELAY ? "relay" : "merge";
     tasks = new TaskQueue(context.scope(), name, context.member().threads());
-    sources = grid.sources(context.self(), hop).length;
+    // Shortcuts have no known sources, so they stay open until they are closed.
+    sources = hop == Grid.SHORTCUT ? 1 : grid.sources(context.self(), hop).length;
 
     arrived = new int[grid.workers()];
     owedBytes = new int[grid.workers()];
@@ -88,8 +89,8 @@ final class InputChannel {
     closeIfComplete();
   }
 
-  /** Closes a step in which nobody sent anything, and so nobody gives a count. */
-  void closeUnused() {
+  /** Closes a step in which nobody gives a count, once nothing more can come. */
+  void closeUncounted() {
     if (handler != null) {
       finishedSources = sources;
       closeIfComplete();
@@ -157,7 +158,8 @@ final class InputChannel {
 
   private void credit(int source, int length) {
     owedBytes[source] += length;
-    if (owedBytes[source] >= context.plan().windowBytes() / CREDITS_PER_WINDOW) {
+    if (hop == Grid.SHORTCUT
+        || owedBytes[source] >= context.plan().windowBytes() / CREDITS_PER_WINDOW) {
       context.streams().send(source, new EpochMessage.Credit(columns, hop, owedBytes[source]));
       owedBytes[source] = 0;
     }

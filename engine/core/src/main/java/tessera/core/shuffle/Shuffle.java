@@ -1,5 +1,9 @@
 package tessera.core.shuffle;
 
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import tessera.core.step.Step;
 import tessera.protocol.EpochMessage;
 import tessera.protocol.Payload;
@@ -7,12 +11,14 @@ import tessera.protocol.Payload;
 /**
  * Carries one worker's messages through the steps of one epoch. Each step's messages take the grid
  * that its command names: the plan's, or where that is direct, perhaps a square one over the same
- * connections.
+ * connections. Where it is not, a command for direct exchange means that grid with {@link
+ * Shortcuts}.
  */
 public final class Shuffle {
   private final EpochContext context;
   private final GridChannels planned;
   private final GridChannels square;
+  private final Shortcuts shortcuts;
   private final StepThreads threads;
 
   public Shuffle(EpochContext context, RemoteReads remoteReads) {
@@ -20,18 +26,34 @@ public final class Shuffle {
     Grid grid = Grid.of(context.plan());
     planned = new GridChannels(context, grid);
     square = grid.isDirect() ? new GridChannels(context, Grid.square(grid.workers())) : planned;
+    shortcuts = new Shortcuts(context, grid);
     threads = new StepThreads(context, remoteReads);
   }
 
   /** On the event loop: connects to the neighbours. Of each pair, only the lower dials. */
   public void warm() {
+    // An earlier epoch's spare paths may now be needed, and their relays gone.
+    context.streams().sparePaths().want(List.of(), Map.of());
     planned.neighbours().filter(other -> other > context.self()).forEach(context.streams()::warm);
   }
 
   /** From a task: makes ready for a step to send, and starts handing it what arrives. */
   public StepShuffle begin(EpochMessage.Command command, Step step) {
+    boolean mayTakeShortcuts = command.columns() < context.plan().columns();
+    planned.takeShortcuts(mayTakeShortcuts ? openShortcuts() : new BitSet());
     return new StepShuffle(
-        context, channelsOfWidth(command.columns()), threads, command.step(), step);
+        context,
+        channelsOfWidth(command.columns()),
+        threads,
+        command.step(),
+        step,
+        mayTakeShortcuts);
+  }
+
+  private BitSet openShortcuts() {
+    CompletableFuture<BitSet> open = new CompletableFuture<>();
+    context.scope().post(() -> open.complete(shortcuts.open()));
+    return context.scope().await(open);
   }
 
   public void received(int source, EpochMessage.Batch header, Payload batch) {

@@ -15,7 +15,7 @@ import tessera.protocol.Payload;
  * The shuffle protocol: how one worker sends, relays and receives the messages of one step.
  *
  * <pre>
- * sending --its tasks have ended; it sends its batch counts to its relays--> relaying
+ * sending --its tasks have ended, and its shortcuts are merged; it sends counts to relays--> relaying
  * relaying --all is relayed; it sends its batch counts to the owners--> receiving
  * receiving --every source's count has come, and that many batches are merged--> complete
  * sending --a vote shows that no worker sent anything--> complete
@@ -29,6 +29,10 @@ import tessera.protocol.Payload;
  * counts go hop by hop, a complete worker has every message, and knows that every worker has
  * finished sending.
  *
+ * <p>Batches that take {@link Shortcuts} are not counted, since a receiver does not know who will
+ * send any. Instead each is acknowledged once it is merged, and its sender waits for that before it
+ * sends any count.
+ *
  * <p>Flow control cannot deadlock: a sender may wait for a relay and a relay for an owner, but an
  * owner only merges.
  */
@@ -39,14 +43,26 @@ public final class StepShuffle {
 
   private final long number;
   private final Step step;
+
+  /** The same on all workers. */
+  private final boolean mayTakeShortcuts;
+
   private final AtomicInteger batchesInProgress = new AtomicInteger();
   private final AtomicLong receivingNanos = new AtomicLong();
   private final CompletableFuture<InputChannel.Completed> relayed = new CompletableFuture<>();
   private final CompletableFuture<InputChannel.Completed> merged = new CompletableFuture<>();
 
+  private final CompletableFuture<InputChannel.Completed> byShortcuts = new CompletableFuture<>();
+
   /** Starts handing the step what arrives. */
   StepShuffle(
-      EpochContext context, GridChannels channels, StepThreads threads, long number, Step step) {
+      EpochContext context,
+      GridChannels channels,
+      StepThreads threads,
+      long number,
+      Step step,
+      boolean mayTakeShortcuts) {
+    this.mayTakeShortcuts = mayTakeShortcuts;
     this.context = context;
     this.channels = channels;
     this.threads = threads;
@@ -74,12 +90,18 @@ public final class StepShuffle {
   public long complete() throws IOException {
     receivingNanos.set(0);
     long bytes = 0;
+    channels.drainShortcuts(number);
     if (channels.hasRelays()) {
       channels.finish(number, Grid.TO_RELAY);
       bytes += awaitHop(relayed);
     }
     channels.finish(number, Grid.TO_OWNER);
-    return bytes + awaitHop(merged);
+    bytes += awaitHop(merged);
+    if (mayTakeShortcuts) {
+      context.scope().post(channels.inputs[Grid.SHORTCUT]::closeUncounted);
+      bytes += awaitHop(byShortcuts);
+    }
+    return bytes;
   }
 
   /**
@@ -95,7 +117,7 @@ public final class StepShuffle {
    * known to be over, and none sent any.
    */
   public void closeUnused() {
-    context.scope().post(() -> List.of(channels.inputs).forEach(InputChannel::closeUnused));
+    context.scope().post(() -> List.of(channels.inputs).forEach(InputChannel::closeUncounted));
   }
 
   /** Once a hop is complete none of its input channel's tasks is running, so any slot is free. */
@@ -111,6 +133,9 @@ public final class StepShuffle {
   private void openInputChannels() {
     channels.inputs[Grid.TO_RELAY].open(number, this::unpack, relayed);
     channels.inputs[Grid.TO_OWNER].open(number, this::unpack, merged);
+    if (mayTakeShortcuts) {
+      channels.inputs[Grid.SHORTCUT].open(number, this::unpack, byShortcuts);
+    }
   }
 
   /** Hands the step the messages that are for this worker, and relays the others. */

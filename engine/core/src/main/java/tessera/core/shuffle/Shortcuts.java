@@ -1,0 +1,63 @@
+package tessera.core.shuffle;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.IntStream;
+import tessera.core.rpc.SparePaths;
+import tessera.protocol.EpochPlan;
+import tessera.protocol.Payload;
+
+/**
+ * The workers that one may send to directly, although the grid would relay its messages. Each pair
+ * decides for itself, by whether its connection has opened, so no job depends on any. Runs on the
+ * event loop. See journal/decisions/shortcuts.md.
+ */
+final class Shortcuts {
+  /** The batches that are being filled or merged, one for each worker, may take this fraction. */
+  private static final int HEAP_FRACTION = 12;
+
+  private final EpochContext context;
+  private final Grid grid;
+  private boolean dialling;
+
+  Shortcuts(EpochContext context, Grid grid) {
+    this.context = context;
+    this.grid = grid;
+  }
+
+  /** Those that are open now. The first call begins to open the others. */
+  BitSet open() {
+    SparePaths paths = context.streams().sparePaths();
+    if (!dialling) {
+      dialling = true;
+      EpochPlan plan = context.plan();
+      Map<String, String> relays = new HashMap<>();
+      following(grid.workers() - 1)
+          .forEach(
+              other ->
+                  relays.put(
+                      plan.addressOf(other), plan.addressOf(grid.next(context.self(), other))));
+      // Each dials the half of the ring that follows it.
+      paths.want(following(grid.workers() / 2).mapToObj(plan::addressOf).toList(), relays);
+    }
+    BitSet open = new BitSet();
+    following(grid.workers() - 1)
+        .filter(other -> paths.isUsable(context.plan().addressOf(other)))
+        .forEach(open::set);
+    return open;
+  }
+
+  private IntStream following(int count) {
+    int self = context.self();
+    return IntStream.rangeClosed(1, hasRoom(self) ? count : 0)
+        .map(distance -> (self + distance) % grid.workers())
+        .filter(other -> grid.next(self, other) != other && hasRoom(other));
+  }
+
+  private boolean hasRoom(int worker) {
+    EpochPlan plan = context.plan();
+    long batches = grid.workers() * (plan.members().get(worker).threads() + 1L);
+    return batches * Payload.CAPACITY <= plan.executors().get(worker).heapBytes() / HEAP_FRACTION;
+  }
+}

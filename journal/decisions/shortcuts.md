@@ -1,0 +1,25 @@
+# Bypassing relays
+
+Date: 2027-01-08. Status: standing.
+
+**The problem.** Above 128 workers, 92% of the bytes travel twice. On 600 one-core machines a round spent longer in the network and the kernel than in the executor. But a full mesh [never opened on 400 such machines](relays.md), so no job may depend on one.
+
+| Option | Bytes saved on 600 | Verdict |
+|---|--:|---|
+| Relays that combine totals | 17%, counted over 40B `crawl` links | Not built again. It serves only graphs, needs keys at the relays, and was [removed once](../measurements/optimisations-on-and-off.md) |
+| Open the whole mesh, and go direct if all of it opened | 48% | Not built. One bad pair of 180,000 would lose everything |
+| **Each pair goes direct if its own connection has opened** | Up to 48% | Kept |
+
+Only rounds that send about 16 KiB a pair or more ask for shortcuts. Workers dial in the background, with a window that shrinks to nothing if dials go unanswered. The leader times one relayed round after 4, 16, 64 and so on, and at once after a round
+that took twice as long, and keeps the quicker way. Those trials, the first two rounds and the light ones are relayed, so [the count](changes-in-place-of-totals.md#bytes) for 30 rounds falls by 39%, not 48%.
+
+A receiver cannot know who will send to it, so shortcuts have no counts. Each batch is acknowledged once merged, and its sender holds back its counts until then. That costs a round trip at the end of each round.
+
+**Wrong guess: that ordinary detours would cover lost shortcuts.** When all of them went silent together, neighbours offered detours over connections that were just as dead, and healthy workers were left out as unreachable.
+A silent shortcut now goes through the relay that it bypassed, stays there, and gets 20 s in place of 6. It is not used again, and no shortcut carries a detour.
+
+## What is left
+
+- No real network has run this. The simulator shows that it is safe, and bytes were counted, but whether 600 connections a machine are quicker there is unknown.
+- Connections stay open, with a greeting every 10 s, even after relays have won.
+- On a saturated network of equal links, the simulator leaves out some workers as slow, with or without shortcuts.

@@ -1,0 +1,152 @@
+package tessera.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.core.shuffle.Grid;
+import tessera.core.shuffle.ShuffleSettings;
+import tessera.jobs.ledger.Ledger;
+import tessera.protocol.EpochMessage;
+import tessera.protocol.Frames;
+import tessera.protocol.Message;
+import tessera.simulation.workload.LedgerWorkload;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.ClusterShape;
+import tessera.testkit.cluster.Lines;
+import tessera.testkit.cluster.SingleJobRun;
+import tessera.testkit.world.EventQueue;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.Observer;
+
+/** Heavy rounds on a grid bypass their relays where the network lets them, and never need to. */
+class ShortcutsTest {
+  private static final int WORKERS = 25;
+
+  /** Every round is heavy. */
+  private static final ShuffleSettings GRID =
+      new ShuffleSettings(12, 8, 64, 48 << 20, new ShuffleSettings.Costs(1, 0));
+
+  private final LedgerWorkload.Size size = new LedgerWorkload.Size(16, WORKERS, 2000, 50_000);
+  private final Map<List<Long>, long[]> bytesByStep = new HashMap<>();
+  private final long[] bytesByHop = new long[Grid.SHORTCUT + 1];
+
+  /** The pairs of workers that a job connects in any case. */
+  private final Set<Set<Machine>> needed = new HashSet<>();
+
+  private boolean isSaturated = true;
+
+  @Test
+  void onceShortcutsAreOpenBytesTravelOnce() {
+    assertThat(run(1, _ -> {})).isEmpty();
+    // Of the 24 others, 8 are in a worker's own row or column.
+    assertThat(bytesByStep.values())
+        .anyMatch(
+            bytes -> bytes[Grid.SHORTCUT] > 1.9 * (bytes[Grid.TO_RELAY] + bytes[Grid.TO_OWNER]));
+  }
+
+  @Test
+  void aNetworkThatOpensNoFurtherPathsCostsNoEpoch() {
+    assertThat(run(1, stage -> stage.submission().onRound(1, () -> cutOthers(stage)))).isEmpty();
+    assertThat(bytesByHop[Grid.SHORTCUT]).isLessThan(bytesByHop[Grid.TO_RELAY] / 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void shortcutsThatAllGoSilentCostNoEpoch(int seed) {
+    assertThat(run(seed, stage -> stage.submission().onRound(8, () -> cutOthers(stage)))).isEmpty();
+    assertThat(bytesByHop[Grid.SHORTCUT]).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 4})
+  void onAnIdleNetworkLosingShortcutsGetsNobodyLeftOutEither(int round) {
+    isSaturated = false;
+    assertThat(run(round, stage -> stage.submission().onRound(round, () -> cutOthers(stage))))
+        .isEmpty();
+    assertThat(bytesByHop[Grid.SHORTCUT] > 0 || round == 1).isTrue();
+  }
+
+  @Test
+  void aDeathCostsOneEpoch() {
+    assertThat(
+            run(
+                1,
+                stage -> stage.submission().onRound(8, stage.cluster().workers().get(7)::cutPower)))
+        .hasSize(1);
+  }
+
+  private void cutOthers(SingleJobRun.Stage stage) {
+    Cluster cluster = stage.cluster();
+    Set<Set<Machine>> kept = Set.copyOf(needed);
+    var _ =
+        cluster
+            .world()
+            .cut(
+                (a, b) ->
+                    !a.equals(b)
+                        && cluster.isWorker(a)
+                        && cluster.isWorker(b)
+                        && !kept.contains(Set.of(a, b)));
+  }
+
+  /** Checks the output, and returns the causes of the faults. */
+  private List<String> run(long seed, Consumer<SingleJobRun.Stage> faults) {
+    SingleJobRun.Ending ending =
+        new SingleJobRun(Ledger::new, size.options(), Map.of())
+            .run(
+                new ClusterShape(1, WORKERS, 1, 0, 2 * EventQueue.SECOND, GRID),
+                WORKERS,
+                seed,
+                stage -> {
+                  stage.cluster().workers().forEach(this::slowDown);
+                  stage.cluster().world().addObserver(new Traffic());
+                  faults.accept(stage);
+                })
+            .requireDone();
+    assertThat(Lines.ofParts(ending.files())).isEqualTo(size.lines());
+    return ending.events().stream()
+        .filter(event -> event.kind().equals("fault"))
+        .map(event -> event.get("cause").orElseThrow().toString())
+        // Saturated links get workers left out as slow, with or without shortcuts.
+        .filter(cause -> !(isSaturated && cause.endsWith(" slow")))
+        .toList();
+  }
+
+  /** Makes rounds last long enough for connections to open. */
+  private void slowDown(Machine worker) {
+    if (isSaturated) {
+      worker.setBandwidth(200_000);
+    } else {
+      worker.setLag(30 * EventQueue.MILLISECOND);
+    }
+  }
+
+  private final class Traffic implements Observer {
+    @Override
+    public void sent(Machine from, Machine to, ByteBuffer bytes) {
+      Frames.Frame frame = Frames.decode(bytes.duplicate());
+      if (from.equals(to) || !(frame.message() instanceof Message.Envelope envelope)) {
+        return;
+      }
+      switch (envelope.body().orElse(null)) {
+        case EpochMessage.Batch batch -> {
+          List<Long> step = List.of(envelope.epoch(), batch.step());
+          bytesByHop[batch.hop()] += frame.payload().length();
+          bytesByStep.computeIfAbsent(step, _ -> new long[bytesByHop.length])[batch.hop()] +=
+              frame.payload().length();
+        }
+        case EpochMessage.Greeting _, EpochMessage.Command _ -> needed.add(Set.of(from, to));
+        case null, default -> {}
+      }
+    }
+  }
+}
