@@ -61,3 +61,20 @@ Tessera's own messages now use plain reflection. Jobs' codecs keep method handle
 
 On one core, with 67M `web` edges, the time outside the job is now 2.5 to 2.8 s, against 3.1 to 4.6 for ce631d0 in turn with it. What is left in each process is
 mostly setting up TLS. Hadoop's classes have a loader of their own and are not in the caches, which costs a fresh driver on a one-core VM several seconds.
+
+## Wider training, and less for the optimising compiler
+
+An executor's optimising compiler took 5.3 s on 125M `sites` links with Parquet output, and 0.9 s of that went to three methods of the class loaders. It now leaves those, and the stages' bookkeeping, to the quick compiler.
+Training now runs a second job, from zstd rows of URLs to Parquet. Together they took that compiler's time in all processes from 6.5, 6.7 and 7.2 s to 5.9 s (one run, on four cores of a busy machine).
+The whole job and a job of three links were no faster within the noise. URLs were not timed.
+
+These options for executors were tried in single runs, and none was kept.
+
+| Option | The optimising compiler, s | Remark |
+|---|--:|---|
+| None | 9.4 | An earlier build, on overloaded cores |
+| `-XX:-AOTReplayTraining` | 10.7 | |
+| `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` | 9.9 | |
+| `-XX:LoopUnrollLimit=0 -XX:-LoopUnswitching` | 8.2 | It would also apply to users' kernels |
+| `-XX:FreqInlineSize=100 -XX:InlineSmallCode=1000` | 6.7 | The best lead, but not tried on other jobs. The second option alone gained nothing |
+| `-XX:MaxNewSize=64m` | 9.4 | Clearing fresh pages took 0.06 to 3.7 s in identical runs, which hides any gain |
