@@ -8,7 +8,10 @@ import time
 
 from .disks import damage_file
 from .network import CLIENT
-from .record import in_background, now
+from .record import in_background, now, wait_until
+
+SECONDS_OF_GRACE = 25
+SECONDS_TO_EXIT = 5
 
 
 def hold(fault, seconds):
@@ -45,6 +48,37 @@ class Faults:
                 elif draw.random() < 0.5 and not machine.damaged:
                     machine.disk.keep_copy()
                 machine.start()
+
+    @contextlib.contextmanager
+    def notice(self, workers, erased=False):
+        """SIGTERM, in force once they have exited.
+
+        If erased, they return with empty disks, unless the grace ran out. That excuses no loss.
+        """
+        with self._recorded("notice", workers) as fields:
+            start = now()
+            for worker in workers:
+                worker.process.terminate()
+            self.expect_exit(workers)
+            fields["seconds"] = now() - start
+            fields["handed_over"] = erased and fields["seconds"] < SECONDS_OF_GRACE - 1
+            yield
+            for worker in workers:
+                if fields["handed_over"]:
+                    worker.disk.make_empty()
+                worker.start()
+
+    def expect_exit(self, workers):
+        """For workers that have been given notice."""
+
+        def statuses():
+            return [worker.process.poll() for worker in workers]
+
+        wait_until(lambda: None not in statuses(), SECONDS_OF_GRACE + SECONDS_TO_EXIT, 0.005)
+        what = f"{[each.name for each in workers]} exit with 0 within their grace: {statuses()}"
+        self._cluster.recorder.claim("notice", set(statuses()) == {0}, what)
+        for worker in workers:
+            worker.kill()
 
     @contextlib.contextmanager
     def power_loss(self, machines, also=None):
@@ -243,7 +277,7 @@ class Faults:
     def _recorded(self, name, machines, **fields):
         start = now()
         self.count += 1
-        yield
+        yield fields
         names = [machine.name for machine in machines]
         led = self._cluster.leader in machines
         self._cluster.recorder.add("fault", start, fault=name, machines=names, leader=led, **fields)

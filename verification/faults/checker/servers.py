@@ -31,6 +31,12 @@ class JavaServer:
         self._process.kill()
         self._process.wait()
 
+    @contextlib.contextmanager
+    def paused(self):
+        self._process.send_signal(signal.SIGSTOP)
+        yield
+        self._process.send_signal(signal.SIGCONT)
+
     def restart(self):
         self.__exit__()
         self.__enter__()
@@ -63,11 +69,14 @@ def s3(commands, directory, jars):
     )
     (directory / "logback.xml").write_text('<configuration><root level="off"/></configuration>')
     os.environ.update(AWS_ENDPOINT_URL=endpoint, AWS_REGION="us-east-1")
+    os.environ.update(AWS_EC2_METADATA_DISABLED="true")
     os.environ.update(AWS_ACCESS_KEY_ID="check", AWS_SECRET_ACCESS_KEY="check")
     words = ["-cp", f"{directory}:{jars}/*", "org.gaul.s3proxy.Main"]
     words += ["--properties", directory / "settings"]
-    with JavaServer(commands, directory, ("127.0.0.1", port), words):
-        yield files.S3(endpoint, "check")
+    with JavaServer(commands, directory, ("127.0.0.1", port), words) as server:
+        bucket = files.S3(endpoint, "check")
+        bucket.server = server
+        yield bucket
 
 
 class Hdfs:

@@ -142,6 +142,17 @@ DOCTORED = {
         },
         "saved-means-saved",
     ),
+    "a checkpoint lost with workers that had handed over": (
+        {
+            "blackout": {"damage": "empty", "handed_over": True},
+            "recovery": {"event": "checkpoint_lost"},
+        },
+        "saved-means-saved",
+    ),
+    "an older copy from the store for no reason": (
+        {"recovery": {"event": "note", "message": "Restoring round 1 from the store, because"}},
+        "saved-means-saved",
+    ),
     "a partly merged read": ({"recovery": {"event": "violation"}}, "whole-rounds"),
     "a failed job": ({"job": {"status": 1}}, "tolerated"),
     "a job that hangs": ({"job": {"status": None}}, "progress"),

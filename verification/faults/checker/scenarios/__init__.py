@@ -6,7 +6,7 @@ from pathlib import Path
 from . import acknowledged, aimed, beyond, frontier, operations, own_jobs, saved_data
 from . import credentials, isolation, last_copies, loading, ownership, stripes, variations
 from . import failing_disks, failing_stores, faulty_machines, few_workers, input_files
-from . import copies, saved_graphs, shared_tables, voters
+from . import copies, moves, saved_graphs, shared_tables, stores, voters
 from ..cluster import Cluster
 from ..files import Directory
 from ..record import Recorder
@@ -17,6 +17,15 @@ NEEDS = {
     variations.five_controllers: ("isolated",),
     variations.three_controllers: ("isolated",),
     variations.outside_record_and_checkpoints: ("isolated",),
+    moves.notice_under_load: ("isolated",),
+    moves.moves_of_the_ledger: (),
+    moves.moves_of_ranks: (),
+    moves.moves_of_changes_and_centroids: (),
+    stores.store_in_files: (),
+    stores.store_on_s3: ("s3",),
+    stores.store_on_hdfs: ("isolated", "hdfs"),
+    stores.serving_from_a_store: (),
+    stores.tables_in_a_store: (),
     voters.pairs_of_voters: ("isolated",),
     voters.voters_gone_for_good: ("isolated",),
     voters.three_voters_forget: ("isolated",),
@@ -31,6 +40,7 @@ NEEDS = {
     copies.copies_on_four_workers: ("isolated",),
     copies.copies_through_the_leader: ("isolated",),
     copies.copies_after_deaths_and_drains: ("isolated",),
+    copies.copies_after_notice: (),
     saved_graphs.nights_under_load: ("isolated",),
     saved_graphs.nights_of_urls: ("isolated",),
     saved_graphs.nights_of_numbers: ("isolated",),

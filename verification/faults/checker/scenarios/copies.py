@@ -4,6 +4,7 @@ Clients update and read the counters throughout, and a table is published during
 """
 
 import contextlib
+import itertools
 import random
 import time
 
@@ -107,6 +108,24 @@ def copies_after_deaths_and_drains(setting):
                             time.sleep(2 * SECONDS_TO_REPAIR)
                         hold(faults.kill(rest, draw, "empty"), 0)
                 if not _expect_whole(cluster, traffic, editions):
+                    break
+
+
+def copies_after_notice(setting):
+    """The moment that workers have exited on notice, their disks and two others are erased."""
+    with setting.cluster(workers=6, controllers=3) as cluster:
+        cluster.expect_everyone()
+        draw, faults = random.Random(setting.seed), Faults(cluster)
+        editions = _editions(setting, cluster)
+        editions.publish()
+        with Traffic(cluster, setting.seed, "--min-workers", 6) as traffic:
+            for count, anew in draw.sample(list(itertools.product([1, 2, 3], [False, True])), 6):
+                first, second, *others = draw.sample(cluster.workers, 6)
+                publishing = in_background(cluster.recorder, editions.publish) if anew else None
+                time.sleep(draw.uniform(0, 2))
+                with faults.notice(others[:count], erased=True):
+                    hold(faults.kill([first, second], draw, "empty"), 0)
+                if not _expect_whole(cluster, traffic, editions, publishing):
                     break
 
 

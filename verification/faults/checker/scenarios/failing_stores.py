@@ -21,9 +21,9 @@ SECONDS_OF_STALL = 8
 LEAST_STEPS = 5
 
 
-def _failing_store(setting):
+def failing_store(setting):
     """Returns the variables that make a process obey the files that SOURCE describes."""
-    (root := setting.directory / "files").mkdir()
+    (root := setting.directory / "files").mkdir(exist_ok=True)
     shell("cc", "-shared", "-fPIC", "-o", library := setting.directory / "store.so", SOURCE, "-ldl")
     return {"LD_PRELOAD": str(library), "CHECK_STORE": f"{root}/"}
 
@@ -31,7 +31,7 @@ def _failing_store(setting):
 def store_down_for_minutes(setting):
     """It holds the job's checkpoints, and a worker's death makes the job need them."""
     cluster, files = setting.cluster(workers=3, controllers=1), setting.files()
-    cluster.environment |= _failing_store(setting)
+    cluster.environment |= failing_store(setting)
     with cluster:
         cluster.expect_everyone()
         draw, code = random.Random(setting.seed), ("--checkpoints", files.location("saved"))
@@ -99,7 +99,7 @@ def _at_each_step(setting, fault, start):
 def errors_in_commits(setting):
     """Each lasts until its job has ended. The operator cancels the job, or else resumes it."""
     cluster = setting.cluster(workers=1, controllers=1)
-    cluster.environment |= _failing_store(setting)
+    cluster.environment |= failing_store(setting)
     commands = cluster.commands
 
     def start(commit):
@@ -120,7 +120,7 @@ def errors_in_commits(setting):
 
 def interrupts_in_commits(setting):
     """Without --cluster, the command's end is that of the cluster too."""
-    environment = {**os.environ, **_failing_store(setting), "TESSERA_HEAP": "256m"}
+    environment = {**os.environ, **failing_store(setting), "TESSERA_HEAP": "256m"}
 
     def start(commit):
         line = map(str, (setting.package / "tessera", *commit.words, "--workers", 1))

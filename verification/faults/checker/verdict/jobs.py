@@ -1,17 +1,20 @@
 """The jobs' events, exit statuses and outputs."""
 
 import math
+import re
 
 from ..record import by_field
 
 SECONDS_WAITED_FOR_HOLDERS = 12
 SECONDS_TO_START_AGAIN = 5
+FROM_STORE = re.compile(r"Restoring round (\d+) from the store")
 
 
 def check(record):
     beyond = bool(record["beyond"])
+    faults = [each for each in record["fault"] + record["damage"] if not each.get("handed_over")]
     for events in by_field(record["event"], "job").values():
-        yield from _check_events(events, record["fault"] + record["damage"], beyond)
+        yield from _check_events(events, faults, beyond)
     outputs = by_field(record["output"], "job")
     for job in record["job"]:
         yield from _check_ending(job, outputs[job["job"]], beyond)
@@ -36,16 +39,24 @@ def _check_events(events, faults, beyond):
                 # With --checkpoints there is no such figure: no worker's disk matters.
                 saved, survives = event["round"], event.get("survives_lost_disks", math.inf)
                 saved_at = event["end"]
-            case "checkpoint_lost":
+            case "checkpoint_lost" | "note" if _goes_back_to(event) < saved:
                 # What was over before a checkpoint was written is no excuse for losing it.
                 since = [each for each in faults if each["end"] > saved_at - SECONDS_TO_START_AGAIN]
                 if not beyond and len(_workers_away(since, event["end"])) <= survives:
                     yield "saved-means-saved", f"it should survive {survives} lost disks: {event}"
-                saved = 0
+                saved = max(0, _goes_back_to(event))
             case "recovery" if event["from_round"] < saved:
                 yield "saved-means-saved", f"round {saved} was saved, but: {event}"
             case "round" if event["round"] <= saved:
                 yield "saved-means-saved", f"round {saved} was saved, but: {event}"
+
+
+def _goes_back_to(event):
+    """The round to which the job says that it falls back: -1 for its input, or else infinity."""
+    if event["event"] == "checkpoint_lost":
+        return -1
+    found = FROM_STORE.match(event["message"])
+    return int(found[1]) if found else math.inf
 
 
 def _check_listings(watched):
