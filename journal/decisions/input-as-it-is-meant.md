@@ -77,7 +77,6 @@ The driver opens Parquet only to make sure that some file has a column which oth
 
 ## What is left
 
-- `--where`, `--latest-by`, `--normalize`, `--distinct`, `--internal-weight`, `--reverse`, `--by domain`; Iceberg, Delta, ORC and WAT. `HostNames` and `Grouping` are where URLs and domains go, and `FormatOption` takes each new option.
 - Several sets of seeds, and a header in a list of seeds, are refused.
 - Directories supply columns only to Parquet and JSON lines, and not to vectors.
 - A saved graph of 0.1.0 does not say which outputs cannot hold its ids, and names in Common Crawl's list of vertices are not checked. Such an id still fails the job when it is written.

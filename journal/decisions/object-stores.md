@@ -58,4 +58,4 @@ On SeaweedFS, PageRank with input, checkpoints and output there lost a worker, a
 - Parquet gets parallel requests only within one large read. Its footer and its row groups come in turn, and it was not timed. Nor was listing on HDFS, whose block locations are still fetched one directory at a time.
 - Nothing ran against AWS or MinIO. Retention rules and keys with `//` or control characters ran only against stand-ins, since SeaweedFS keeps files in directories.
 - A store that checks no signatures and ignores `If-Match` cannot be fenced.
-- `gs://` and `abfss://` are untested.
+- `gs://` and `abfss://` are untested. [`abfs://` ran against Azurite](link-rules-and-lake-tables.md).

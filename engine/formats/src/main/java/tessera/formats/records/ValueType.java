@@ -1,6 +1,7 @@
 package tessera.formats.records;
 
 import tessera.api.Row;
+import tessera.protocol.Since;
 
 /**
  * What a column of an input file holds, which may be more than a {@link Row} can. Checkpoints store
@@ -26,6 +27,7 @@ public enum ValueType {
   /** A list of strings or of booleans. */
   LIST("list"),
   /** A date or a timestamp. */
+  @Since(9)
   TIME("time");
 
   private final String displayName;
