@@ -1,5 +1,6 @@
 package tessera.core.coordinator.job;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -37,6 +38,7 @@ final class Newcomers {
   private final Set<Member> members;
   private long waitedTicks;
   private int waiting;
+private @Nullable Owners shares;
 
   Newcomers(HealthLedger ledger, JobMetadata metadata, EpochMembers next, List<Member> members) {
     this.ledger = ledger;
@@ -64,15 +66,11 @@ final class Newcomers {
   /** For a job that serves or is short of memory: shares by memory, if it is time for them. */
   Optional<Owners> byMemory(List<Member> workers, double setUpTicks, long tableBytes) {
     Owners present = metadata.owners.get().orElseThrow();
-    // A worker with less memory than most gets less. Those with more do no more work.
-    double median =
-        workers.stream().mapToDouble(next::tableRoom).sorted().toArray()[workers.size() / 2];
-    double most = next.isTight() ? Double.MAX_VALUE : median;
-    Owners spread =
-        Assignment.spread(present, workers, each -> Math.min(most, next.tableRoom(each)));
-    int[] before = Assignment.survivingOwners(present, workers);
+    if (shares == null || !shares.members().equals(workers)) {
+ shares = spreadByMemory(present, workers); }
+int[] before = Assignment.survivingOwners(present, workers);
     int[] has = counts(before, workers);
-    int[] due = counts(spread.owners(), workers);
+    int[] due = counts(shares.owners(), workers);
     List<Member> underused =
         IntStream.range(0, has.length)
             .filter(
@@ -94,7 +92,7 @@ final class Newcomers {
       return Optional.empty();
     }
     long[] taken = new long[has.length];
-    int[] after = spread.owners();
+    int[] after = shares.owners().clone();
     for (int partition = 0; partition < after.length; partition++) {
       int owner = after[partition];
       if (taken[owner] >= RESTORED_BYTES * workers.get(owner).threads()) {
@@ -103,7 +101,13 @@ final class Newcomers {
         taken[owner] += tableBytes / after.length;
       }
     }
-    return Optional.of(spread);
+    return Optional.of(new Owners(workers, after, shares.mostWorkers())); }
+
+  /** A worker with less memory than most gets less. One with more gets more only if memory is short. */
+  private Owners spreadByMemory(Owners present, List<Member> workers) {
+    double median = workers.stream().mapToDouble(next::tableRoom).sorted().toArray()[workers.size() / 2];
+    double most = next.isTight() ? Double.MAX_VALUE : median;
+    return Assignment.spread(present, workers, each -> Math.min(most, next.tableRoom(each)));
   }
 
   private static int[] counts(int[] owners, List<Member> workers) {
