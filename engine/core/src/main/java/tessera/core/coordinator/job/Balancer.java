@@ -46,6 +46,9 @@ final class Balancer {
   /** Adopting a partition takes at least as long as so many rounds over it. */
   private static final double ADOPTION_ROUNDS = 6;
 
+  /** A worker that gives up more than this part of its input builds the rest again. */
+  private static final double REBUILT_BEYOND = 1.0 / 3;
+
   /** However fast a worker is, it gets at most so many even shares, for its disk's sake. */
   private static final double MAX_SHARES = 2.5;
 
@@ -282,19 +285,22 @@ final class Balancer {
     double all = Arrays.stream(sizes).sum();
     double[] had = Balance.loads(before, sizes, workers.size());
     double[] adopted = Balance.loads(after, moved, workers.size());
-    double most =
-        IntStream.range(0, adopted.length)
-            .filter(each -> adopted[each] > 0)
-            .mapToDouble(
-                each ->
-                    Math.max(adopted[each], workers.get(each).threads() * all / sizes.length)
-                        / (had[each] == 0 ? 2 : 1))
-            .max()
-            .orElse(0);
+    double[] given = Balance.loads(before, moved, workers.size());
+    double[] paces = medianPaces(workers);
+    double usual = median(Arrays.stream(paces));
+    double most = 0;
+    for (int each = 0; each < adopted.length; each++) {
+      double built =
+          adopted[each] + (given[each] > REBUILT_BEYOND * had[each] ? had[each] - given[each] : 0);
+      if (built > 0) {
+        double work = Math.max(built, workers.get(each).threads() * all / sizes.length);
+        most = Math.max(most, work * paces[each] / usual / (had[each] == 0 ? 2 : 1));
+      }
+    }
     double shares = most * (double) Arrays.stream(before).distinct().count() / all;
     return Math.max(
         shares * experience.ownersSeconds(),
-        ADOPTION_ROUNDS * Balance.roundTime(after, moved, medianPaces(workers)));
+        ADOPTION_ROUNDS * Balance.roundTime(after, moved, paces));
   }
 
   private double[] medianPaces(List<Member> workers) {

@@ -1,11 +1,11 @@
 package tessera.core.coordinator.job;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tessera.core.coordinator.assignment.Assignment;
 import tessera.core.health.HealthLedger;
 import tessera.core.metadata.JobMetadata;
@@ -38,7 +38,7 @@ final class Newcomers {
   private final Set<Member> members;
   private long waitedTicks;
   private int waiting;
-private @Nullable Owners shares;
+  private @Nullable Owners shares;
 
   Newcomers(HealthLedger ledger, JobMetadata metadata, EpochMembers next, List<Member> members) {
     this.ledger = ledger;
@@ -67,8 +67,9 @@ private @Nullable Owners shares;
   Optional<Owners> byMemory(List<Member> workers, double setUpTicks, long tableBytes) {
     Owners present = metadata.owners.get().orElseThrow();
     if (shares == null || !shares.members().equals(workers)) {
- shares = spreadByMemory(present, workers); }
-int[] before = Assignment.survivingOwners(present, workers);
+      shares = spreadByMemory(present, workers);
+    }
+    int[] before = Assignment.survivingOwners(present, workers);
     int[] has = counts(before, workers);
     int[] due = counts(shares.owners(), workers);
     List<Member> underused =
@@ -101,11 +102,15 @@ int[] before = Assignment.survivingOwners(present, workers);
         taken[owner] += tableBytes / after.length;
       }
     }
-    return Optional.of(new Owners(workers, after, shares.mostWorkers())); }
+    return Optional.of(new Owners(workers, after, shares.mostWorkers()));
+  }
 
-  /** A worker with less memory than most gets less. One with more gets more only if memory is short. */
+  /**
+   * A worker with less memory than most gets less. One with more gets more only if memory is short.
+   */
   private Owners spreadByMemory(Owners present, List<Member> workers) {
-    double median = workers.stream().mapToDouble(next::tableRoom).sorted().toArray()[workers.size() / 2];
+    double median =
+        workers.stream().mapToDouble(next::tableRoom).sorted().toArray()[workers.size() / 2];
     double most = next.isTight() ? Double.MAX_VALUE : median;
     return Assignment.spread(present, workers, each -> Math.min(most, next.tableRoom(each)));
   }
