@@ -199,10 +199,8 @@ public final class Assignment {
   }
 
   /**
-   * Spreads the partitions whose owner is -1 over as many workers as it can, since the job stands
-   * still until all are loaded. So an idle newcomer gets no more than others. Among equals they go
-   * to whoever would end a round soonest, largest first.
-   *
+   * Spreads the partitions whose owner is -1 over as many workers as it can, since the job stands still until all are loaded. An idle newcomer gets one fewer than others, since its code has yet to be compiled. Among equals they go to whoever would end a round soonest, largest first.
+*
    * @param paces how long each worker takes over one of its partitions, where 1 is usual
    */
   private static void placeOrphans(int[] owners, double[] sizes, double[] paces) {
@@ -229,7 +227,7 @@ public final class Assignment {
     for (int partition : orphans) {
       Comparator<Integer> bestFirst =
           Comparator.comparing((Integer w) -> loads[w] >= MAX_SHARE * all * usual[w] / allUsual)
-              .thenComparingInt(w -> taken[w])
+              .thenComparingInt(w -> taken[w] + (counts[w] == 0 ? 1 : 0))
               .thenComparingDouble(w -> (loads[w] + sizes[partition]) * (paces[w] / usual[w]))
               .thenComparing(Comparator.reverseOrder());
       int receiver = IntStream.range(0, workers).boxed().min(bestFirst).orElseThrow();
