@@ -199,8 +199,10 @@ public final class Assignment {
   }
 
   /**
-   * Spreads the partitions whose owner is -1 over as many workers as it can, since the job stands still until all are loaded. An idle newcomer gets one fewer than others, since its code has yet to be compiled. Among equals they go to whoever would end a round soonest, largest first.
-*
+   * Spreads the partitions whose owner is -1 over as many workers as it can, since the job stands
+   * still until all are loaded. An idle newcomer gets one fewer than others, since its code has yet
+   * to be compiled. Among equals they go to whoever would end a round soonest, largest first.
+   *
    * @param paces how long each worker takes over one of its partitions, where 1 is usual
    */
   private static void placeOrphans(int[] owners, double[] sizes, double[] paces) {

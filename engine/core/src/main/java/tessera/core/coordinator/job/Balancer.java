@@ -43,8 +43,13 @@ final class Balancer {
   /** What any new epoch costs. */
   private static final double EPOCH_SECONDS = 0.3;
 
-  /** Adopting a partition takes at least as long as so many rounds over it. */
+  /**
+   * Adopting a partition takes at least as long as so many rounds over it, or its tables alone the
+   * fewer.
+   */
   private static final double ADOPTION_ROUNDS = 6;
+
+  private static final double RESTORE_ROUNDS = 2;
 
   /** A worker that gives up more than this part of its input builds the rest again. */
   private static final double REBUILT_BEYOND = 1.0 / 3;
@@ -300,7 +305,8 @@ final class Balancer {
     double shares = most * (double) Arrays.stream(before).distinct().count() / all;
     return Math.max(
         shares * experience.ownersSeconds(),
-        ADOPTION_ROUNDS * Balance.roundTime(after, moved, paces));
+        (metadata.inputs.get().orElseThrow().loaded().isEmpty() ? RESTORE_ROUNDS : ADOPTION_ROUNDS)
+            * Balance.roundTime(after, moved, paces));
   }
 
   private double[] medianPaces(List<Member> workers) {

@@ -33,7 +33,9 @@ class AssignmentTest {
   @Test
   void recoverySpreadsLostPartitionsAlthoughAReplacementIsIdle() {
     Owners before = Assignment.first(workers(0, 16), 128);
-    Owners after = Assignment.next(before, workers(1, 17), _ -> 1, alike(before)); assertThat(moved(before, after)).isEqualTo(8); assertThat(loads(after)).containsOnly(0, 8, 9);
+    Owners after = Assignment.next(before, workers(1, 17), _ -> 1, alike(before));
+    assertThat(moved(before, after)).isEqualTo(8);
+    assertThat(loads(after)).containsOnly(0, 8, 9);
   }
 
   @Test
