@@ -35,6 +35,7 @@ class Cluster:
         min_workers: int | None = None,
         checkpoint_every: int | None = None,
         checkpoints: str | os.PathLike | None = None,
+        store: str | os.PathLike | None = None,
         partitions: int | None = None,
         memory: str | None = None,
         **options: Any,
@@ -73,6 +74,7 @@ class Cluster:
             "min_workers": min_workers,
             "checkpoint_every": checkpoint_every,
             "checkpoints": None if checkpoints is None else _text(checkpoints),
+            **({} if store is None else {"store": _text(store)}),
             "partitions": partitions,
             "memory": memory,
         }
