@@ -50,7 +50,22 @@ That is a proof, and it costs most of the gain where the tolerance is close to t
 | Rounding in proportion to the change, not kept | 743 (-53%) | 387 (-75%) | |
 | **Rounding with a bound** | 1,039 (-34%) | 540 (-66%) | 638 (-59.6%) |
 
+## On real processes
+
+125M `crawl` links on four one-thread workers of a busy machine, each with a loopback address of its own so that changes travel. A small graph's values have more bits, so exact changes save less and rounding more.
+
+| 30 rounds | 05501d78 | Changes |
+|---|--:|--:|
+| MB sent, with the same bits in the ranks | 341 | 292 |
+| The median round in ms, in five pairs of runs | 94, 87, 82, 81, 74 | 109, 106, 90, 98, 78 |
+| With `--tolerance 1e-6`: MB sent | 415 | 207 |
+| The median round, in one pair | 165 | 164 |
+
+A worker that was killed in round 8 left the rounded ranks bit-identical. **Where bytes are as cheap as on loopback, rounds take 5 to 22% longer.** Coding and decoding take 6 to 8 ns a value. Writing lengths a word at a time changed that by less than the noise.
+The code saves about 0.2 bytes a value over the widest of eight, so by arithmetic it pays only where a byte costs about 30 ns, over all its hops.
+
 ## What is left
 
+- Time the two codes in alternate rounds on a real network. The widest of eight may well be the better one for changes too.
 - The last of 30 rounds includes the sinks, and so sends whole values to the sources too. Sending changes to those would save about 6% more, by estimate.
 - With a tolerance every round includes the sinks. Leaving them out until the end is near would save their bytes, but could change the number of rounds.
