@@ -158,7 +158,7 @@ final class RunStep implements Step {
     /** Completes when its thread's earlier tasks have ended. */
     private final CompletableFuture<?> turn;
 
-    /** Completes when it has its inputs and its turn, or has ended. */
+    /** Completes when it has its inputs and its turn, if another's would fit too; or at its end. */
     private final CompletableFuture<Boolean> computing = new CompletableFuture<>();
 
     Running(Backlog.Run run, TaskThread thread, CompletableFuture<?> turn) {
@@ -316,6 +316,7 @@ final class RunStep implements Step {
 
     private final class View implements Task {
       private final Result.Writer output;
+      private long fetchedBytes;
 
       View(Result.Writer output) {
         this.output = output;
@@ -384,9 +385,17 @@ final class RunStep implements Step {
           blocks.addAll(transfer().fetch(source.stage(), tasks, selection, temporaryFile()));
         }
         blocks.sort(Comparator.comparingInt(Block::task));
+        fetchedBytes +=
+            blocks.stream()
+                .filter(block -> block.bytes().file().equals(temporary))
+                .mapToLong(block -> block.bytes().length())
+                .sum();
         if (fetchesAhead() && input == part.inputs().size() - 1) {
           thread.awaitDetached(turn);
-          computing.complete(true);
+          // Inputs that overflow to the disk cost more than waiting for them does.
+          if (2L * width * fetchedBytes < machine.heapBytes() / TEMPORARY_HEAP_FRACTION * 3 / 4) {
+            computing.complete(true);
+          }
         }
         return blocks;
       }
