@@ -62,7 +62,7 @@ That is a proof, and it costs most of the gain where the tolerance is close to t
 | The median round, in one pair | 165 | 164 |
 
 A worker that was killed in round 8 left the rounded ranks bit-identical. **Where bytes are as cheap as on loopback, rounds take 5 to 22% longer.** Coding and decoding take 6 to 8 ns a value. Writing lengths a word at a time changed that by less than the noise.
-The code saves about 0.2 bytes a value over the widest of eight, so by arithmetic it pays only where a byte costs about 30 ns, over all its hops.
+The code saves about 0.2 bytes a value over the widest of eight, which took 4.4 ns in a prototype. So by arithmetic it pays only where a byte costs over about 15 ns, over all its hops.
 
 ## What is left
 
