@@ -250,7 +250,10 @@ final class Balancer {
       return Optional.empty();
     }
     double[] even = workers.stream().mapToDouble(each -> 1.0 / each.threads()).toArray();
-    int[] after = Balance.evenOut(before, sizes, known ? medianPaces(workers) : even, limits);
+    int[] after =
+        known
+            ? Balance.evenOut(before, sizes, medianPaces(workers), limits)
+            : Balance.evenOut(before, inputSizes(all), even, limits);
     double gain =
         windows.stream()
             .mapToDouble(each -> each.roundTime(before, workers) - each.roundTime(after, workers))
@@ -279,6 +282,13 @@ final class Balancer {
         Math.round(1e3 * gain),
         Math.round(1e3 * round));
     return Optional.of(new Owners(workers, after, present.mostWorkers()));
+  }
+
+  /** The sizes that the input suggests, which unlike a single window's have no noise. */
+  private double[] inputSizes(double sum) {
+    double[] expected = Assignment.sizes(metadata.inputs.get().orElseThrow(), sizes.length);
+    double scale = sum / Arrays.stream(expected).sum();
+    return Arrays.stream(expected).map(each -> each * scale).toArray();
   }
 
   /**
