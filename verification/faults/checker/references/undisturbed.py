@@ -54,6 +54,12 @@ def ranks_with_tolerance(setting):
     return Undisturbed(setting.package, setting.files(), "ranks-with-tolerance", *words)
 
 
+def ranks_of_cleaned_links(setting):
+    rules = ("--normalize", "--distinct", "--internal-weight", 0.1)
+    words = ("pagerank", *_sites(setting, urls=True), *SLOWLY, *rules)
+    return Undisturbed(setting.package, setting.files(), "ranks-of-cleaned-links", *words)
+
+
 def centroids(setting):
     files, draw = setting.files(), random.Random(setting.seed)
     for part in range(4):

@@ -21,6 +21,7 @@ NEEDS = {
     moves.moves_of_the_ledger: (),
     moves.moves_of_ranks: (),
     moves.moves_of_changes_and_centroids: (),
+    moves.moves_of_cleaned_links: (),
     stores.store_in_files: (),
     stores.store_on_s3: ("s3",),
     stores.store_on_hdfs: ("isolated", "hdfs"),

@@ -112,6 +112,10 @@ def moves_of_changes_and_centroids(setting):
     _cut_moves(setting, references * 2)
 
 
+def moves_of_cleaned_links(setting):
+    _cut_moves(setting, [undisturbed.ranks_of_cleaned_links(setting)] * 4)
+
+
 def _cut_moves(setting, references):
     """The first two jobs meet their first move among the rounds, and the others in the load."""
     with setting.cluster(workers=5, controllers=3) as cluster:
