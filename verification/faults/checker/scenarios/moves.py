@@ -100,7 +100,7 @@ def notice_under_load(setting):
 
 
 def moves_of_the_ledger(setting):
-    _cut_moves(setting, [Ledger(1200, 12, 100, 5000)] * 3)
+    _cut_moves(setting, [Ledger(300, 12, 100, 5000)] * 3)
 
 
 def moves_of_ranks(setting):
