@@ -2,6 +2,7 @@ package tessera.cli.run;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -49,7 +50,7 @@ public final class TrainCommand implements Action {
   private static void generate(Path output, String... options) throws IOException {
     CommandLine generate = new CommandLine(new GenerateCommand());
     generate.parseArgs(join(options, "graph", "--compression=zstd", "--output=" + output));
-    generate.getSubcommands().get("graph").<Action>getCommand().perform();
+    Objects.requireNonNull(generate.getSubcommands().get("graph")).<Action>getCommand().perform();
   }
 
   private static RunCommand pageRank(Path input, String... options) {

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tessera.internal.ClassLocation;
 
 /**
  * Loads the code for HDFS, S3, Parquet and compression on first use, with the jars in {@code
@@ -28,8 +29,7 @@ public final class OptionalLibraries {
 
   private static final String OWN_PACKAGES =
       "tessera\\.formats\\.(codecs|domains|hdfs|json|lake|orc|wat|s3|sql|parquet)\\..*";
-  private static final URL OWN_CODE =
-      OptionalLibraries.class.getProtectionDomain().getCodeSource().getLocation();
+  private static final URL OWN_CODE = ClassLocation.of(OptionalLibraries.class);
   private static final Map<String, Object> INSTANCES = new ConcurrentHashMap<>();
   private static @Nullable ClassLoader loader;
 

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tessera.internal.ClassLocation;
 
 /**
  * Loads the {@link CertificateSigner} on first use, with the jars in {@code x509/} beside this one.
@@ -36,7 +37,7 @@ final class SignerLoader extends URLClassLoader {
   }
 
   private static List<URL> jars() throws IOException, URISyntaxException {
-    URL ownCode = SignerLoader.class.getProtectionDomain().getCodeSource().getLocation();
+    URL ownCode = ClassLocation.of(SignerLoader.class);
     List<URL> jars = new ArrayList<>(List.of(ownCode));
     Path folder = Path.of(ownCode.toURI()).resolveSibling("x509");
     // With no folder, as under an IDE, the library has to be on the class path.
