@@ -67,7 +67,7 @@ Parsing alone, on one thread of a busy machine, in milliseconds. Each figure is 
 | 8M links in rows | 260, 354, 311 | 286, 335, 329 |
 | The same by host | 664, 592, 676 | 743, 599, 581 |
 
-Numeric CSV is about 15% slower, or 8 ns a link.
+Numeric CSV was about 15% slower, or 8 ns a link. Its plain lines now go through the loop for text, and 10M links take 120, 126 and 120 ms of processor time, against 500, 542 and 515 in 0.1.0.
 
 Checking each text id against the output's format, a word at a time, was guessed to cost 5 ns. It cost about 20 ns an id, and took URLs from 245 to 415 ms.
 The search for a field's end now also stops at odd bytes, and only batches that had one are checked.

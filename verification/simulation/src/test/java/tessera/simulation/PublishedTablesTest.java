@@ -487,6 +487,17 @@ public class PublishedTablesTest {
   }
 
   @Test
+  void frontierFindsAUrlsRankUnderItsNormalForm() {
+    publish(List.of("http://a/1 1", "http://a/2 2", "http://a/3 3", "http://a/3#own 0"));
+    submit("frontier", Frontier::new, "--port=1", "--order-by=table");
+    put("http://a/3#own", "http://A:80/1", "http://a/2", "http://a/3#x");
+
+    for (String url : List.of("http://a/3#x", "http://a/2", "http://A:80/1", "http://a/3#own")) {
+      assertThat(lease(1)).containsExactly(url);
+    }
+  }
+
+  @Test
   void frontierGoesOnInTheOrderOfDiscoveryWhenItsTableIsLost() {
     publish(List.of("b 2", "c 3"));
     cluster

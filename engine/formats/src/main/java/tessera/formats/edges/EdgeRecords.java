@@ -58,6 +58,9 @@ abstract sealed class EdgeRecords implements RecordSink {
   /** Whether the file is text whose lines hold only the usual columns, in the usual order. */
   boolean usualLayout;
 
+  /** Whether the file is CSV in which a line of two ids is an edge, and no rule can drop it. */
+  boolean plainCsv;
+
   boolean needsThirdField;
 
   /** Whether the format has lists and types of its own. */
@@ -159,6 +162,12 @@ abstract sealed class EdgeRecords implements RecordSink {
     }
     isTyped = schema.isTyped();
     needsThirdField = selection.fewestFields() > 2;
+    plainCsv =
+        kind.areEdges()
+            && !needsThirdField
+            && filterColumns.isEmpty()
+            && recordRules == null
+            && columns.subList(0, 2).equals(List.of(0, 1));
     usualLayout =
         schema.format() == Schema.Format.TEXT
             && filterColumns.isEmpty()
@@ -401,6 +410,7 @@ abstract sealed class EdgeRecords implements RecordSink {
     private final @Nullable Redirects redirects;
     private final byte[] idBytes = new byte[Long.BYTES];
     private final ByteSlice slice = new ByteSlice();
+    private @Nullable NumericLines csvLines;
 
     NumericIds(
         Split split, Columns kind, EdgeOptions options, Hindsight hindsight, EdgeReader.Sink sink) {
@@ -473,6 +483,27 @@ abstract sealed class EdgeRecords implements RecordSink {
                   seen,
                   log))
           : Optional.empty();
+    }
+
+    @Override
+    public int takePlainCsv(byte[] text, int start, int limit, byte delimiter, BadRecordLog log) {
+      if (!plainCsv || redirects != null) {
+        return start;
+      }
+      if (csvLines == null) {
+        csvLines =
+            new NumericLines(
+                kind,
+                NumericLines.EmptyFields.NONE,
+                /* mayHaveWeight= */ false,
+                rules.isEarlier(),
+                sink,
+                split.bytes(),
+                fields,
+                seen,
+                log);
+      }
+      return csvLines.takePlainCsv(text, start, limit, delimiter);
     }
 
     private NumericLines.EmptyFields emptyFields(Separators separators) {

@@ -91,7 +91,7 @@ final class NumericLines implements LineParser {
     while (position < limit) {
       int next =
           tryPlainLines
-              ? parsePlainLines(text, position, limit)
+              ? parsePlainLines(text, position, limit, ' ', '\t')
               : columns.areEdges() && mayHaveWeight
                   ? parseWeightedLines(text, position, limit)
                   : position;
@@ -107,6 +107,20 @@ final class NumericLines implements LineParser {
     flush();
   }
 
+  /** See {@link tessera.formats.records.RecordSink#takePlainCsv}. */
+  int takePlainCsv(byte[] text, int start, int limit, byte delimiter) {
+    int position = start;
+    for (int next;
+        (next = parsePlainLines(text, position, limit, delimiter, delimiter)) > position;
+        position = next) {
+      if (count == sources.length) {
+        flush();
+      }
+    }
+    flush();
+    return position;
+  }
+
   private void flush() {
     if (count > 0) {
       sink.accept(sources, targets, weights, count);
@@ -120,7 +134,7 @@ final class NumericLines implements LineParser {
    * repeats the line before's is not parsed again, which spares most where edges are grouped by
    * source.
    */
-  private int parsePlainLines(byte[] text, int start, int limit) {
+  private int parsePlainLines(byte[] text, int start, int limit, int separator, int other) {
     int position = start;
     int link = count;
     long bits = 0;
@@ -137,7 +151,7 @@ final class NumericLines implements LineParser {
       if ((((first & firstMask) ^ firstWord) | ((second & secondMask) ^ secondWord)) != 0) {
         int sourceDigits = Digits.length(text, position);
         byte gap = text[position + sourceDigits];
-        if ((gap != ' ' && gap != '\t') || !Digits.isPlainId(text, position, sourceDigits)) {
+        if ((gap != separator && gap != other) || !Digits.isPlainId(text, position, sourceDigits)) {
           break;
         }
         sourceId = Digits.plainId(text, position, sourceDigits);

@@ -142,6 +142,21 @@ final class CsvReader {
         window.rejectLongLine(log, TextWindow.LONGEST_LINE);
         continue;
       }
+      // Only between batches, which keeps the order, and costs other files nothing.
+      int plain =
+          batch.count() > 0
+              ? window.cursor
+              : sink.takePlainCsv(
+                  window.buffer,
+                  window.cursor,
+                  window.cursor
+                      + (int) Math.min(window.limit - window.cursor, end - window.position()),
+                  delimiter,
+                  log);
+      if (plain > window.cursor) {
+        window.cursor = plain;
+        continue;
+      }
       int scanned = scan();
       int next = scanned == MALFORMED ? window.endOfLine(window.cursor) : scanned;
       boolean empty = scanned != MALFORMED && isBlank(selection, readsNullMarker);

@@ -135,6 +135,14 @@ public interface RecordSink {
   /** Chooses columns, before any record is read. */
   Selection select(Schema schema);
 
+  /**
+   * For CSV: takes the plainest of the whole lines that begin before the limit, up to the first
+   * other one. Returns where that begins.
+   */
+  default int takePlainCsv(byte[] text, int start, int limit, byte delimiter, BadRecordLog log) {
+    return start;
+  }
+
   /** Takes the next records. The batch is valid only during the call. */
   void accept(RecordBatch batch);
 
