@@ -100,10 +100,6 @@ First touches cost 25 to 95 ns a link for the same build and input, depending on
   `compiler.json` now keeps them apart, which took the lookups on `crawl` from about 90 ns to 60.
 - **A plain dictionary** was the first choice, since it took no more room than two compressed copies. But one worker never had a second copy, and it was a fifth of the temporary files.
 
-## What is left
+## What followed
 
-- **An epoch's end aborts the survivors' tasks too.** When faults come about as often as a task takes, few tasks ever finish, and a compressed file cannot be cut into smaller ones. A task that reads no other result could go on into the next epoch.
-- Dropping the translated rows once the partitions are built would save about 2.5 bytes a link, but each death would then translate every run again.
-- A cache of each site's last row, keyed by its first target, should spare nearly half of the lookups: about 17 ns a link, by estimate. The Vector API would save about as much in finding fields and comparing.
-- A merge of tens of thousands of runs, as on 512 cores, has not been timed. At 512 runs it cost twice as much a link as at 120.
-- Parquet's strings are plain, so zstd sees each URL whole. `DELTA_BYTE_ARRAY` would give it under half, if the readers that matter take it.
+[The speed of URLs](speed-of-urls.md) has the later loops, the smaller temporary files, merges of 30,000 runs, and what is left.
