@@ -9,7 +9,30 @@ With [names in buckets](names-in-buckets.md), the main job on 16 cores was 1.33 
 All earlier profiles were from four cores of a Zen 5. The first from 16 cores, on an EPYC without AVX-512, showed what those had hidden. Of 788 ns a link on `sites`, the JDK's sort of longs took 33, four times as much,
 and its routines for copying took 45, since a short copy ends in a branch for each bit of its length. Compiling and interpreting took 145. After the scan, most stages kept only 11 cores busy.
 
-RESULTS
+## The result
+
+**Both aims are missed: by the medians, `sites` is 1.39 times as fast as 05501d78, and `crawl` 1.43.** These are seconds for the whole process, in turn, with [the same commands](../measurements/load-of-tasks-on-16-cores.md) as before.
+The VM had no AVX-512, and its host was busy. The new build is 2ec963dc, which also has faster rounds and a better start-up cache. All six outputs of each input had one digest.
+
+| 500M links on 16 cores | 05501d78 | Now | Its load | Its rounds | Its output |
+|---|---|---|---|---|---|
+| `sites` | 43.1, 34.7, 36.1 | 27.6, 26.0, 22.2 | 20.3, 19.1, 15.5 | 3.1, 3.1, 3.0 | 2.7, 2.6, 2.5 |
+| `crawl` | 50.8, 49.2, 53.5 | 38.3, 35.6, 34.3 | 25.9, 25.0, 22.6 | 8.0, 6.8, 7.7 | 2.7, 2.3, 2.6 |
+
+A profile of `sites` at c4878ba8 had 596 ns a link, where the aim allows about 400:
+
+| Stage | Seconds | ns a link | Of them compiling and interpreting | Its loops alone, warm, on a Zen 5 |
+|---|--:|--:|--:|---|
+| Start | 2.0 | 19 | 7 | |
+| Scan | 9.4 | 248 | 17 | About 165, of which zstd is 36 |
+| Merge | 3.7 | 86 | 23 | About 18 |
+| Rows and partitions | 1.8 | 44 | 12 | |
+| Layout | 2.3 | 59 | 17 | |
+| Rounds | 3.0 | 63 | 11 | |
+| Output | 3.0 | 77 | 18 | zstd takes 13 |
+
+`web`, a slice of `sites` with 140B links, the same fully shuffled, rows in Parquet, and pairs of URLs also gave the ranks of 05501d78. They were 1.4, 2.3, 1.8, 1.35 and 1.2 times as fast,
+but in single runs of 25M to 64M links on four cores of an overloaded machine.
 
 ## What each change gains by itself
 
@@ -31,12 +54,15 @@ Nanoseconds a link on `sites` unless stated, from `perf` or from a harness aroun
 
 05501d78 peaks at 1,133 MB there, on two workers of 700 MiB. The 1,223 include the built partitions, about 170 by estimate. `crawl` has no menus, and its peak was not measured.
 
-Four changes are for clusters, and were not timed on one:
+Four changes are for clusters, and were not timed there one by one:
 
 - Ranges of named rows go to the workers in order, as the buckets do. On four workers, 97% of the output's requests for names are then local. Sixteen real workers had each fetched 1.5 GB.
 - Chunks are twice as large from 33 threads on, so a merge has fewer runs.
 - A long run has blocks of 8 KiB. They compress 2% worse than those of 16, but the block that each bucket fetches in vain was a ninth of its bytes, by calculation.
 - The HDFS client's queue holds a whole row group, so that the next can be encoded meanwhile.
+
+On 16 real workers with 17.5B links, in single runs, the scan fell from 125 s to 102, where 05501d78 takes 135. **The merge is slower there than its 74 s.** It took 94, and then 116 with these four changes and with tasks that fetch ahead.
+The cause is not known. My guess is that twice as many fetched buckets outgrow their sixth of the heap, and come back from the disk a block at a time.
 
 Strings are front-coded only if a file's first page ascends. DuckDB 1.5, pandas 3.0 with Arrow 25, and Spark 4.1 read the ranks of URLs. The files keep the bounds of each row group and the pages' checksums, but have no index of pages.
 
