@@ -90,7 +90,7 @@ Rounds are still repeated if the fault comes before that checkpoint is recorded,
 ## What is left
 
 - **Spread lost partitions in the rounds too** (`Assignment.placeOrphans`), and even them out afterwards. A load that has spread them can also leave a worker with up to 1.5 shares, and a replacement with very few.
-- **Let a survivor's task outlive its epoch** if it reads no other result, or let a long task keep its work in pieces.
+- [Tasks under frequent faults](tasks-under-churn.md) continues this entry.
 - **A planned move** copies built partitions only from members, so a drained worker's are made again from the rows and the input. `Stages.place` is the operation to extend.
 - **Results in a shared store:** `Result.blocks()` is a whole result, `Transfer` has its encoding, and `Holdings` needs a holder that is no worker.
 - Records and vectors stay in their tables' own form, on their owners. They survive a fault, but are not stolen, run twice or copied.
