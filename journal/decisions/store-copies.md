@@ -40,6 +40,18 @@ They are copied only if their task took over 250 ns for each byte. Built partiti
 Nothing records these files: a name holds the stage, the task, the digest and the length. A job without faults never lists the store. The load's decisions go in one file, because a mixture of two plans could number names wrongly.
 A worker that is short of disk drops its built partitions only once they are uploaded.
 
+## Measured
+
+PageRank on 125M `sites` links as URLs, 30 rounds, a checkpoint every 5, on four cores of a busy machine. The store was a local directory, so the network's cost is not in these figures.
+
+| Four workers, no fault, in turn | Seconds |
+|---|--:|
+| Without a store | 27.8, 26.7, 29.5 |
+| With one | 27.2, 28.4, 27.4 |
+
+The results took 3.4 to 3.8 bytes a link. At 28 ns a byte that would add about 6% to a job of 1,630 ns a link, before its checkpoints.
+On six workers whose disks were so small that they dropped both rows and built partitions, three lost disks in turn cost recoveries of 1.6, 3.7 and 4.2 s, after a load of 34 s. No input was read again, and the ranks were bit-identical.
+
 ## What is left
 
 - A loss between the scan and the end of the build still reads the lost workers' splits again, and a loss before the first checkpoint is copied goes back to round 0.
