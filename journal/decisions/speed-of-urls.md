@@ -58,11 +58,12 @@ Four changes are for clusters, and were not timed there one by one:
 
 - Ranges of named rows go to the workers in order, as the buckets do. On four workers, 97% of the output's requests for names are then local. Sixteen real workers had each fetched 1.5 GB.
 - Chunks are twice as large from 33 threads on, so a merge has fewer runs.
-- A long run has blocks of 8 KiB. They compress 2% worse than those of 16, but the block that each bucket fetches in vain was a ninth of its bytes, by calculation.
+- A long run had blocks of 8 KiB. They compress 2% worse than those of 16, but the block that each bucket fetches in vain was a ninth of its bytes, by calculation.
 - The HDFS client's queue holds a whole row group, so that the next can be encoded meanwhile.
 
 On 16 real workers with 17.5B links, in single runs, the scan fell from 125 s to 102, where 05501d78 takes 135. **The merge is slower there than its 74 s.** It took 94, and then 116 with these four changes and with tasks that fetch ahead.
 The cause is not known. My guess is that twice as many fetched buckets outgrow their sixth of the heap, and come back from the disk a block at a time.
+Tasks now fetch ahead only while both inputs fit in memory, and the smaller blocks were taken back, since they double such reads. Neither was timed when this was written.
 
 Strings are front-coded only if a file's first page ascends. DuckDB 1.5, pandas 3.0 with Arrow 25, and Spark 4.1 read the ranks of URLs. The files keep the bounds of each row group and the pages' checksums, but have no index of pages.
 

@@ -36,11 +36,6 @@ record RunSizes(int chunkBytes, int threads, boolean oneMachine) {
    */
   private static final int BLOCKS_PER_THREAD = 16;
 
-  /** A long run has more, as long as they keep this size, at which zstd loses only 4%. */
-  private static final int SMALL_BLOCK_BYTES = 8 << 10;
-
-  private static final int SMALL_BLOCKS_PER_THREAD = 128;
-
   private static final int USUAL_ENTRY_BYTES = 32;
 
   static RunSizes decide(Stages stages) throws IOException {
@@ -65,9 +60,7 @@ record RunSizes(int chunkBytes, int threads, boolean oneMachine) {
   int blockBytes(int keys) {
     int mergeable =
         Math.clamp(chunkBytes / 2 / RUNS_PER_THREAD / threads, MIN_BLOCK_BYTES, MAX_BLOCK_BYTES);
-    long perThread = (long) USUAL_ENTRY_BYTES * keys / threads;
-    long small = Math.max(SMALL_BLOCK_BYTES, perThread / SMALL_BLOCKS_PER_THREAD);
-    return (int) Math.min(mergeable, Math.min(small, perThread / BLOCKS_PER_THREAD));
+    return (int) Math.min(mergeable, (long) USUAL_ENTRY_BYTES * keys / BLOCKS_PER_THREAD / threads);
   }
 
   /** How many keys of each run are sampled. A large cluster has many more runs than buckets. */
