@@ -44,7 +44,8 @@ class LargeLoadTest {
     int pageAt(int file, int line) {
       return this == SORTED
           ? LINES_EACH * file + line
-          : (int) (((long) LINES_EACH * file + line) * 2_654_435_761L % (LINES_EACH * FILES));
+          : (int)
+              (((long) LINES_EACH * file + line) * 2_654_435_761L % ((long) LINES_EACH * FILES));
     }
 
     String spell(int page) {
