@@ -131,15 +131,18 @@ class NumberingTest {
   }
 
   @Test
-  void afterEachDeathOnlyTheDeadWorkersSplitsAreReadAgain() throws IOException {
+  void twoDeathsCostTheDeadWorkersSplitsAndLaterOnesFindCopies() throws IOException {
     addCrawl(30_000);
     write("edges", edges, 30);
     heapBytes = 2 << 20;
     addWorkers(6);
     Loaded loaded = epoch(Optional.empty());
-    while (workers.size() > 1) {
+    for (int death = 1; workers.size() > 1; death++) {
       long lost = workers.remove(random.nextInt(workers.size())).edgesRead;
-      assertThat(edgesReadIn(Optional.of(loaded))).isPositive().isEqualTo(lost);
+      assertThat(lost).isPositive();
+      assertThat(edgesReadIn(Optional.of(loaded)))
+          .as("death %d", death)
+          .isEqualTo(death <= 2 ? lost : 0);
     }
   }
 
