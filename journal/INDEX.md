@@ -7,6 +7,8 @@ This page is written by journal/make-index.
 - [The shape of the API](decisions/api.md)
 - [What `--attach` may call a success](decisions/attach.md)
 - [Backups](decisions/backups.md)
+- [Changes in place of totals](decisions/changes-in-place-of-totals.md)
+- [Checkpoints as differences](decisions/checkpoint-differences.md)
 - [Giving a checkpoint the processor first](decisions/checkpoint-first.md)
 - [Bounding what a client can make a server hold](decisions/client-limits.md)
 - [How a client finds the leader](decisions/client.md)
@@ -18,6 +20,7 @@ This page is written by journal/make-index.
 - [Seeing what happens, without paying for it](decisions/dashboard.md)
 - [A debugger for jobs, and a client inside Spark](decisions/debugging-and-the-client.md)
 - [Direct reads and writes beyond the page cache](decisions/direct-io.md)
+- [Good disks that are put back outrank older records](decisions/disks-put-back.md)
 - [When starting from earlier ranks pays](decisions/earlier-ranks.md)
 - [The edge layout](decisions/edge-layout.md)
 - [A file system has a recorded identity, and an input is listed once](decisions/file-system-identity.md)
@@ -38,14 +41,17 @@ This page is written by journal/make-index.
 - [Typed faults, and one function for a job's fate](decisions/job-fate.md)
 - [Judging machines by the harm that they do](decisions/judging-machines.md)
 - [K-means that is fast, and gives the same bits everywhere](decisions/kmeans-arithmetic.md)
+- [K-means with its model in tables, and a filter in 16 bits](decisions/kmeans-at-large-k.md)
 - [The edge layout in files, and rounds that leave out pages without links](decisions/layout-in-files.md)
 - [Leadership and the metadata store on ZooKeeper](decisions/leadership.md)
 - [Rounds that do little](decisions/light-rounds.md)
+- [Cleaning links, and reading lake tables, within the load](decisions/link-rules-and-lake-tables.md)
 - [The load as tasks](decisions/load-as-tasks.md)
 - [The memory of a graph's load, and of the job after it](decisions/load-memory.md)
 - [Deciding who is dead, and what follows](decisions/membership.md)
 - [Merging objects: a hash table, larger bins, and a merge for counts](decisions/merging-objects.md)
 - [Other threads, large values and changed inputs](decisions/misuse-and-limits.md)
+- [Moves: kept tables, fetching ahead, and balance](decisions/moves.md)
 - [Names in buckets: numbering text ids as repeatable tasks](decisions/names-in-buckets.md)
 - [The network, the loop and the credentials](decisions/network-and-loop.md)
 - [Object stores as teams run them](decisions/object-stores.md)
@@ -68,7 +74,9 @@ This page is written by journal/make-index.
 - [Saved graphs, and changes](decisions/saved-graphs.md)
 - [A serving job saves its parsed input](decisions/saved-input.md)
 - [A restored job keeps the saved order of its fields](decisions/schemas.md)
+- [Summing a shared list of links once](decisions/shared-lists.md)
 - [Shares by speed, again](decisions/shares-by-speed.md)
+- [Bypassing relays](decisions/shortcuts.md)
 - [A silent DataNode](decisions/silent-datanode.md)
 - [A simulator that runs the real engine](decisions/simulator.md)
 - [A generated crawl in the order of fetching](decisions/sites-generator.md)
@@ -76,11 +84,14 @@ This page is written by journal/make-index.
 - [Slow machines](decisions/slow-machines.md)
 - [Where a checkpoint cuts the job](decisions/snapshot-cut.md)
 - [One load: sorted rows in local files](decisions/sorted-rows.md)
+- [The speed of URLs, from compressed bytes to Parquet](decisions/speed-of-urls.md)
 - [Why a split that is read where it lies still opened new paths](decisions/split-boundaries.md)
 - [Starting and stopping a local cluster](decisions/start-up.md)
+- [Notice, and copies in a store](decisions/store-copies.md)
 - [Stored records grow, and old formats are converted once](decisions/stored-formats.md)
 - [Making a checkpoint cheaper](decisions/stripes.md)
 - [How tables are held and saved](decisions/table-stores.md)
+- [Tasks under frequent faults](decisions/tasks-under-churn.md)
 - [Text ids by an external sort](decisions/text-ids-on-disk.md)
 - [Parsing links](decisions/text-parser.md)
 - [Three jobs on plain tables](decisions/three-table-jobs.md)
@@ -91,6 +102,7 @@ This page is written by journal/make-index.
 
 ## Measurements
 
+- [An eighth of the target on real machines](measurements/an-eighth-of-the-target.md)
 - [The baseline](measurements/baseline.md)
 - [Running a table of faults on many machines](measurements/cluster-benchmarks.md)
 - [Rereading the whole tree](measurements/code-review.md)

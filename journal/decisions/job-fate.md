@@ -40,7 +40,7 @@ These differences are meant. The comparison reached none of them. All but the la
 | All storage faults shared six attempts, so one refusal after a long outage failed a batch job | Each type of fault has its own | An outage says nothing about a refusal |
 | The sixth kill without a new round failed a batch job | A kill does not count if its attempt saved a checkpoint | A job that lost its checkpoint repeats old rounds, and was failed while it advanced |
 | Only rounds were progress | So is more of the first load | A load is most of a job, and now outlives its epochs |
-| Two crashes were alike if their descriptions were equal | They are if they came in the same step | No text decides |
+| Two crashes were alike if their descriptions were equal | They must also come in the same step | The descriptions are compared, and never read. The step alone was tried first, and failed jobs for two unrelated crashes: seeds 2505, 6000000049 and 31000003905 |
 | A driver that could not start got three more attempts after the outage's limit | It gets none | They added nothing |
 | Storage failures that were being gathered when a worker died counted against their workers | They are dropped | The death is their likely cause, and a real one comes again |
 

@@ -31,13 +31,17 @@ public record Attempt(long endedTick, int members, List<String> eligible, int le
   /**
    * Processes of the job ended.
    *
-   * @param place identifies the step that they were in
+   * @param signature equal for processes that ended in the same step and way, as by one signal
    * @param idle whether none of the job's code was running
    * @param saved whether the attempt had recorded a checkpoint, and so was not in vain
    * @param room present if the worst is an executor's lack of memory
    */
   public record Exits(
-      Map<String, Cause> causes, String place, boolean idle, boolean saved, Optional<NoRoom> room)
+      Map<String, Cause> causes,
+      String signature,
+      boolean idle,
+      boolean saved,
+      Optional<NoRoom> room)
       implements End {
     /** The cause that most surely is the job's fault. */
     public Cause worst() {

@@ -193,7 +193,7 @@ public final class Fate {
     for (Attempt attempt : attempts) {
       if ((attempt.equals(last) || counts(attempt, exits.worst()))
           && attempt.end() instanceof Exits other
-          && other.place().equals(exits.place())) {
+          && other.signature().equals(exits.signature())) {
         attempt.workers().stream()
             .filter(worker -> other.causes().get(worker) == exits.worst())
             .forEach(machines::add);

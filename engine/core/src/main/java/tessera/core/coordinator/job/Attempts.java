@@ -152,13 +152,15 @@ final class Attempts {
         exit.cause() == Cause.FULL_HEAP || exit.cause() == Cause.OUT_OF_MEMORY
             ? Optional.of(noRoom(epoch, List.of(worst.getKey())))
             : Optional.empty();
-    return new Setback(exits(epoch, causes, place, room), cause, exit.toFailure(cause), reasons);
+    String signature = exit.cause() == Cause.CRASHED ? place + exit.description() : place;
+    return new Setback(
+        exits(epoch, causes, signature, room), cause, exit.toFailure(cause), reasons);
   }
 
   private Attempt.Exits exits(
-      Epoch epoch, Map<String, Cause> causes, String place, Optional<Attempt.NoRoom> room) {
+      Epoch epoch, Map<String, Cause> causes, String signature, Optional<Attempt.NoRoom> room) {
     boolean saved = !checkpoint().equals(checkpointAtStart);
-    return new Attempt.Exits(causes, place, epoch.isIdle(), saved, room);
+    return new Attempt.Exits(causes, signature, epoch.isIdle(), saved, room);
   }
 
   /** A failure in the driver, or in the epoch's tasks on the leader. */
