@@ -50,7 +50,18 @@ The ledger, which has no input, pauses for 0.15 to 0.6 s.
 | The same with 6.2 s of notice | 51.9, and no round repeated |
 | A kill every 6.2 s | Loaded at 81; unfinished at 154 |
 
-A recovery in the rounds took 6.1 s: 3.8 to make the lost partitions and names again, and 1.2 to lay them out. Second copies are meant to remove the first.
+A recovery in the rounds took 6.1 s: 3.8 to make the lost partitions and names again, and 1.2 to lay them out. Second copies remove the first.
+
+**With second copies,** and survivors preferred to a cold replacement. One seed. The two inputs ran side by side on 32 cores, and the run without faults came first.
+Its load was 5 s slower than one with notices, so T may be a tenth too high, and the ratios as much too low.
+
+| Time / T | 1,400M `crawl` numbers, T = 56.3 s | 700M `sites` URLs, T = 60.4 s | Aim |
+|---|--:|--:|--:|
+| A kill every T/4 | 1.42 | 1.30 | 1.4 |
+| The same with notice | 1.07 | 0.97 | 1.25 |
+| A kill every T/10 | Unfinished at 2.8; it lost its checkpoint once | 2.33 | 2 |
+
+Under a kill every T/10, a recovery in the rounds now takes 1 to 4.7 s. That leaves numbers, whose rounds take 0.6 s and more, too little time to save one. A move for notice pauses for 2.2 to 3.7 s.
 
 **The frontier,** 13M URLs on four workers, one killed: the longest stall fell from 3.9 s to 2.8. The rest was not profiled. On four workers most files lose a copy, and are written again before the next acknowledgement.
 
