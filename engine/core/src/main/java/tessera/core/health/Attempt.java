@@ -31,14 +31,14 @@ public record Attempt(long endedTick, int members, List<String> eligible, int le
   /**
    * Processes of the job ended.
    *
-   * @param signature equal for processes that ended in the same step and way, as by one signal
+   * @param signatures equal for processes that ended in the same step and way, as by one signal
    * @param idle whether none of the job's code was running
    * @param saved whether the attempt had recorded a checkpoint, and so was not in vain
    * @param room present if the worst is an executor's lack of memory
    */
   public record Exits(
       Map<String, Cause> causes,
-      String signature,
+      Map<String, String> signatures,
       boolean idle,
       boolean saved,
       Optional<NoRoom> room)

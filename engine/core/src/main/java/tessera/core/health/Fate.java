@@ -1,6 +1,7 @@
 package tessera.core.health;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -90,7 +91,9 @@ public final class Fate {
     List<Attempt> attempts =
         exits.stream()
             .map(
-                each -> new Exits(Map.of(Attempt.DRIVER, each), "", false, false, Optional.empty()))
+                each ->
+                    new Exits(
+                        Map.of(Attempt.DRIVER, each), Map.of(), false, false, Optional.empty()))
             .map(end -> new Attempt(0, 0, List.of(), 0, end))
             .toList();
     return decide(attempts, Patience.OF_NEW_JOB) instanceof Decision.Retry;
@@ -189,17 +192,21 @@ public final class Fate {
 
   /** Whether two machines have ended in this way in the same step. */
   private boolean hasSpread(Exits exits) {
-    Set<String> machines = new HashSet<>();
+    Map<String, Set<String>> alike = new HashMap<>();
     for (Attempt attempt : attempts) {
       if ((attempt.equals(last) || counts(attempt, exits.worst()))
-          && attempt.end() instanceof Exits other
-          && other.signature().equals(exits.signature())) {
-        attempt.workers().stream()
-            .filter(worker -> other.causes().get(worker) == exits.worst())
-            .forEach(machines::add);
+          && attempt.end() instanceof Exits other) {
+        for (String worker : attempt.workers()) {
+          if (other.causes().get(worker) == exits.worst()) {
+            alike
+                .computeIfAbsent(other.signatures().getOrDefault(worker, ""), _ -> new HashSet<>())
+                .add(worker);
+          }
+        }
       }
     }
-    return !last.workers().isEmpty() && machines.size() > 1;
+    return exits.signatures().values().stream()
+        .anyMatch(each -> alike.getOrDefault(each, Set.of()).size() > 1);
   }
 
   /** More crashes on the same machines do not count, if the job can do without those. */

@@ -110,7 +110,7 @@ class FateTest {
                     .contains(Collections.max(causes.values()));
         yield new Attempt.Exits(
             causes,
-            option(words, "at").orElse(""),
+            byProcess(words, _ -> option(words, "at").orElse("")),
             words.contains("idle"),
             words.contains("saved"),
             Optional.of(room).filter(_ -> ofMemory));

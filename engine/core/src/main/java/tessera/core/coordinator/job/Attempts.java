@@ -131,7 +131,7 @@ final class Attempts {
     String cause = exit.describe(place, "the driver");
     Attempt.End end =
         epoch.hasDriverStarted()
-            ? exits(epoch, Map.of(Attempt.DRIVER, exit.cause()), place, Optional.empty())
+            ? exits(epoch, Map.of(Attempt.DRIVER, exit.cause()), Map.of(), Optional.empty())
             : new Attempt.NoDriver();
     return new Setback(end, cause, exit.toFailure(cause), Map.of());
   }
@@ -142,25 +142,30 @@ final class Attempts {
     ProcessExit exit = worst.getValue();
     String cause = exit.describe(place, "the executor on " + worst.getKey().name());
     Map<String, Cause> causes = new LinkedHashMap<>();
+    Map<String, String> signatures = new LinkedHashMap<>();
     Map<Member, String> reasons = new LinkedHashMap<>();
     exits.forEach(
         (worker, its) -> {
           causes.put(worker.name(), its.cause());
+          signatures.put(
+              worker.name(), its.cause() == Cause.CRASHED ? place + its.description() : place);
           reasons.put(worker, "its executor " + its.description());
         });
     Optional<Attempt.NoRoom> room =
         exit.cause() == Cause.FULL_HEAP || exit.cause() == Cause.OUT_OF_MEMORY
             ? Optional.of(noRoom(epoch, List.of(worst.getKey())))
             : Optional.empty();
-    String signature = exit.cause() == Cause.CRASHED ? place + exit.description() : place;
     return new Setback(
-        exits(epoch, causes, signature, room), cause, exit.toFailure(cause), reasons);
+        exits(epoch, causes, signatures, room), cause, exit.toFailure(cause), reasons);
   }
 
   private Attempt.Exits exits(
-      Epoch epoch, Map<String, Cause> causes, String signature, Optional<Attempt.NoRoom> room) {
+      Epoch epoch,
+      Map<String, Cause> causes,
+      Map<String, String> signatures,
+      Optional<Attempt.NoRoom> room) {
     boolean saved = !checkpoint().equals(checkpointAtStart);
-    return new Attempt.Exits(causes, signature, epoch.isIdle(), saved, room);
+    return new Attempt.Exits(causes, signatures, epoch.isIdle(), saved, room);
   }
 
   /** A failure in the driver, or in the epoch's tasks on the leader. */
