@@ -11,6 +11,8 @@ The bugs that have a test are in [the known issues](../docs/known-issues.md). Th
 
 ## Other leads
 
+- An Iceberg table that is named by its directory is read at its highest version of metadata. Under a catalog, that could be a commit that failed or is in flight. Only the catalog knows, and none is asked.
+- With an untrained package on an overloaded machine, `slow-disk-cancels-slow-crawlers-call` failed once, and `job-that-fits-fails-for-a-neighbours-garbage` timed out. Each then held once with a trained one. The cause was not found.
 - With one of three workers cut off from the other two, nothing was saved for 35 s, where the manual implies about 23. That was one run on a busy machine.
 - A restore whose leader lacked the mount ran for 40 s despite `--timeout 15`. One update timed out after 20 s while a worker lacked the mount of `--checkpoints`.
 - A package without start-up caches failed an import of URLs at `--memory 300m`, and stalled a job with a fault at 160m. With the caches, executors peak at 320 MiB, against 294 in 05501d78. The cause is unknown.
