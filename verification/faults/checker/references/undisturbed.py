@@ -42,15 +42,15 @@ class Undisturbed(Reference):
         ]
 
 
-def ranks(setting, urls=False):
+def ranks(setting, urls=False, rounds=SLOWLY):
     """The bits are those of the earlier release, if the check has it."""
-    words = ("pagerank", *_sites(setting, urls), *SLOWLY)
+    words = ("pagerank", *_sites(setting, urls), *rounds)
     name = "ranks-of-urls" if urls else "ranks"
     return Undisturbed(setting.earlier or setting.package, setting.files(), name, *words)
 
 
-def ranks_with_tolerance(setting):
-    words = ("pagerank", *_sites(setting, urls=False), *SLOWLY, "--tolerance", 1e-5)
+def ranks_with_tolerance(setting, rounds=SLOWLY):
+    words = ("pagerank", *_sites(setting, urls=False), *rounds, "--tolerance", 1e-5)
     return Undisturbed(setting.package, setting.files(), "ranks-with-tolerance", *words)
 
 

@@ -6,7 +6,7 @@ from pathlib import Path
 from . import acknowledged, aimed, beyond, frontier, operations, own_jobs, saved_data
 from . import credentials, isolation, last_copies, loading, ownership, stripes, variations
 from . import failing_disks, failing_stores, faulty_machines, few_workers, input_files
-from . import copies, moves, saved_graphs, shared_tables, stores, voters
+from . import chains, copies, moves, saved_graphs, shared_tables, stores, voters
 from ..cluster import Cluster
 from ..files import Directory
 from ..record import Recorder
@@ -22,6 +22,9 @@ NEEDS = {
     moves.moves_of_ranks: (),
     moves.moves_of_changes_and_centroids: (),
     moves.moves_of_cleaned_links: (),
+    chains.chains_on_disks: (),
+    chains.chains_with_a_store: (),
+    chains.chains_in_checkpoints: (),
     stores.store_in_files: (),
     stores.store_on_s3: ("s3",),
     stores.store_on_hdfs: ("isolated", "hdfs"),
