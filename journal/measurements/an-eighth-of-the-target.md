@@ -23,7 +23,7 @@ Every row is a single run on the same VMs, but for one worker that was lost and 
 | 8ed58565 | The schedule | Given up after 740 | 393 | | | | | | | |
 | 05501d78 | None | **350** | 279 | 135 | 74 | 0.73 | 1.13 | 40 | 21% | 12.7 |
 | 7fbe254a | None | **343** | 272 | 104 | 116 | 0.69 | 1.56 | 39 | 32% | 15.0 |
-| 47d84a30, with the fix of 2c4a4b6e | The schedule, and `--store` | **595** | 435 | | | 0.95 | 1.54 | 34 | 38% | 19.5 |
+| 47d84a30, with the fix of 2c4a4b6e | The schedule, and `--store` | **595** | 435 | | | 0.95 | 1.54 | 34 | 37% | 19.5 |
 
 The first and the last three gave the hash 40eb57bbc30f65bf, over 1,529,325,395 URLs. The second's output was not checked. Nothing independent of Tessera was computed at this size.
 595 s is 2,170 core-seconds a billion links. The schedule is harder here than at the target: one death is a sixteenth of the cluster, and nine workers were lost.
@@ -40,7 +40,7 @@ The first and the last three gave the hash 40eb57bbc30f65bf, over 1,529,325,395 
 | | Seconds, about |
 |---|--:|
 | In the load: reading lost splits again, merging lost buckets again, and having 13 to 15 workers | 163 |
-| A death at the end of the output, which began it again | 61 |
+| A death at the end of the output, which began it again | 59 |
 | The move after two workers' notice, mostly to fetch and lay out their edges | 21 |
 | Slower rounds | 9 |
 
