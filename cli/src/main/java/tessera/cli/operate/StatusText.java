@@ -29,12 +29,12 @@ public final class StatusText {
     }
     text.add(table("CONTROLLER,ADDRESS,PID,ROLE,", status.controllers(), StatusText::cells));
     status.survivesLostDisks().map(StatusText::durability).ifPresent(text::add);
-    text.add(table(WORKER_HEADINGS, status.workers(), StatusText::cells))
-        .add(table("JOB,STATE,ROUND,SAVED,", status.jobs(), StatusText::cells));
-    if (!status.saved().isEmpty()) {
+    text.add(table(WORKER_HEADINGS, status.workers(), StatusText::cells));
+    if (status.saved().stream()
+        .anyMatch(each -> each.lostFiles() > 0 || each.inStore() != Status.InStore.NO_STORE)) {
       text.add(table("SAVED,FILES,LOST,SURVIVES,IN STORE,", status.saved(), StatusText::cells));
     }
-    return text.toString();
+    return text.add(table("JOB,STATE,ROUND,SAVED,", status.jobs(), StatusText::cells)).toString();
   }
 
   private static String durability(int lostDisks) {
