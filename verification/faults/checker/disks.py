@@ -42,6 +42,7 @@ class Disk:
 
     def keep_copy(self):
         shutil.rmtree(self._copy, ignore_errors=True)
+        self.state.mkdir(mode=0o700, exist_ok=True)
         shutil.copytree(self.state, self._copy)
 
     def make_empty(self, draw=None):
