@@ -102,6 +102,7 @@ This page is written by journal/make-index.
 
 ## Measurements
 
+- [PageRank, k-means and churn of 6d8d5455 on 16 cores](measurements/6d8d5455-on-16-cores.md)
 - [An eighth of the target on real machines](measurements/an-eighth-of-the-target.md)
 - [The baseline](measurements/baseline.md)
 - [Running a table of faults on many machines](measurements/cluster-benchmarks.md)
