@@ -15,8 +15,9 @@ import tessera.graph.GraphInput;
 import tessera.graph.VertexIds;
 
 /**
- * PageRank with one plain update for each link, in place of {@code sendAlong}. Its output is the
- * bundled job's, bit for bit. With {@code --hashed} its table takes any keys, not only pages.
+ * PageRank with one plain update for each link, in place of {@code sendAlong}. It adds up the
+ * dangling rank, where the bundled job subtracts what was passed on, so their last bits differ.
+ * With {@code --hashed} its table takes any keys, not only pages.
  */
 public final class PlainPageRank implements Job {
   private static final double DAMPING = 0.85;

@@ -30,8 +30,8 @@ class KeptRulesTest {
     Files.write(directory.resolve(name), text.getBytes(wide ? UTF_16LE : UTF_8));
     FileInput input = Read.input(directory, "--max-bad-records", "1");
 
-    assertThat(Read.numbers(by(InputRules.FORMAT_5), input, 100, Columns.LINKS).lines()).isEmpty();
-    assertThatThrownBy(() -> Read.numbers(by(InputRules.FORMAT_8), input, 100, Columns.LINKS))
+    assertThat(Read.numbers(by(InputRules.FIRST), input, 100, Columns.LINKS).lines()).isEmpty();
+    assertThatThrownBy(() -> Read.numbers(by(InputRules.SECOND), input, 100, Columns.LINKS))
         .isInstanceOf(BadInputException.class);
   }
 
@@ -42,9 +42,9 @@ class KeptRulesTest {
         Files.writeString(directory.resolve("cc-vertices.txt"), "0 com.a\n1 com.b\n"), 512);
     FileInput input = Read.input(directory);
 
-    assertThat(new NamedVertexFiles(by(InputRules.FORMAT_5)).detect(input, Optional.empty()))
+    assertThat(new NamedVertexFiles(by(InputRules.FIRST)).detect(input, Optional.empty()))
         .isEmpty();
-    assertThat(new NamedVertexFiles(by(InputRules.FORMAT_8)).detect(input, Optional.empty()))
+    assertThat(new NamedVertexFiles(by(InputRules.SECOND)).detect(input, Optional.empty()))
         .isPresent();
   }
 

@@ -163,12 +163,12 @@ class OrdinaryTextTest {
 
   @Test
   void earlierReleasesAreNotSecondGuessed() throws IOException {
-    FileStore store = Read.withRules(file("a, b~a, \\N~a,\\N~a,[]"), InputRules.FORMAT_8);
+    FileStore store = Read.withRules(file("a, b~a, \\N~a,\\N~a,[]"), InputRules.SECOND);
     assertThat(Read.texts(store, input("a.csv", ""), 1000).lines())
         .containsExactly("a| b|1.0", "a| \\N|1.0", "a|\\N|1.0", "a|[]|1.0");
     Read.Result numbers =
         Read.numbers(
-            Read.withRules(file("1 2~-1 2~1.0 2"), InputRules.FORMAT_8),
+            Read.withRules(file("1 2~-1 2~1.0 2"), InputRules.SECOND),
             input("a", "--max-bad-records 2"),
             1000,
             Columns.LINKS);

@@ -179,7 +179,7 @@ class TabsTest {
   }
 
   private static FileStore keepingFirstRules(FileStore store) {
-    return Read.withRules(store, InputRules.FORMAT_5);
+    return Read.withRules(store, InputRules.FIRST);
   }
 
   private static long badRecords(String text, EdgeOptions options) throws IOException {

@@ -102,8 +102,6 @@ final class Seeds {
     own =
         tables.derived(
             "own-seeds", partition -> new OwnSeeds(partition.of(words), partition.of(links)));
-    // Build 13fc7636 saved no outline, and ran its first kernel first. As this one does not, that
-    // build's history is refused.
     keep = tables.kernel("keep-seeds", this::keep);
     markPages =
         tables.kernel(

@@ -37,7 +37,7 @@ public final class Glob {
   public static List<Entry> expand(
       FileStore files, String location, BiConsumer<String, List<Entry>> searched)
       throws IOException {
-    if (files.rules() == InputRules.FORMAT_5 && matchesOnlyDirectories(location)) {
+    if (files.rules().isFirst() && matchesOnlyDirectories(location)) {
       return expand(files, location.replaceFirst("/+$", ""), searched);
     }
     Entry literal = files.describe(location).orElse(null);
@@ -180,7 +180,7 @@ public final class Glob {
     for (int next = from; wildcard.find(next); ) {
       next = location.indexOf('/', wildcard.start());
       if (next < 0
-          || files.rules() == InputRules.FORMAT_5
+          || files.rules().isFirst()
           || files.describe(location.substring(0, next)).filter(Entry::directory).isEmpty()) {
         return location.lastIndexOf('/', wildcard.start());
       }
@@ -200,7 +200,7 @@ public final class Glob {
     try {
       pattern =
           Pattern.compile(
-              files.rules() == InputRules.FORMAT_5 ? toFirstRegex(part) : toRegex(part),
+              files.rules().isFirst() ? toFirstRegex(part) : toRegex(part),
               Pattern.DOTALL);
     } catch (PatternSyntaxException _) {
       throw new BadInputException(

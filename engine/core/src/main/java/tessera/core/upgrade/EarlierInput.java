@@ -60,6 +60,6 @@ public record EarlierInput(
       throw new BadInputException(
           "this job began under a development build (of format 6 or 7), whose rules for input this release lacks; its saved state is unchanged");
     }
-    return format5 ? InputRules.FORMAT_5 : InputRules.FORMAT_8;
+    return format5 ? InputRules.FIRST : InputRules.SECOND;
   }
 }

@@ -221,7 +221,7 @@ abstract sealed class EdgeRecords implements RecordSink {
   @Override
   public final boolean mayLackHeader() {
     return !kind.areEdges()
-        && rules != InputRules.FORMAT_5
+        && !rules.isFirst()
         && split.settings().columns().stream().allMatch(name -> name.matches("[0-9]+"));
   }
 
@@ -264,7 +264,7 @@ abstract sealed class EdgeRecords implements RecordSink {
         // A bad link in a row costs only itself. So does any link to a page without a group,
         // because a saved graph, which is grouped later, does not know how its input was laid out.
         listed |=
-            (!takeRejectedTarget() || rules == InputRules.FORMAT_5)
+            (!takeRejectedTarget() || rules.isFirst())
                 && (badSource || !batch.exploded);
       }
       if (!listed) {
@@ -475,7 +475,7 @@ abstract sealed class EdgeRecords implements RecordSink {
               new NumericLines(
                   kind,
                   emptyFields(separators),
-                  hasNumber || rules == InputRules.FORMAT_5,
+                  hasNumber || rules.isFirst(),
                   rules.isEarlier(),
                   sink,
                   split.bytes(),
@@ -507,7 +507,7 @@ abstract sealed class EdgeRecords implements RecordSink {
     }
 
     private NumericLines.EmptyFields emptyFields(Separators separators) {
-      if (separators == Separators.BLANKS || rules == InputRules.FORMAT_5) {
+      if (separators == Separators.BLANKS || rules.isFirst()) {
         return NumericLines.EmptyFields.NONE;
       }
       return options.relativeWeights() && hasNumber && kind.areEdges()
@@ -706,7 +706,7 @@ abstract sealed class EdgeRecords implements RecordSink {
 
     @Override
     public boolean keepsSpaces() {
-      return kind == Columns.VALUES && rules != InputRules.FORMAT_5;
+      return kind == Columns.VALUES && !rules.isFirst();
     }
 
     /** An id that is only looked up does no harm if the line was meant as a comment. */

@@ -63,7 +63,7 @@ public record NamedVertexFiles(FileStore files) {
    */
   public Optional<Layout> detect(FileInput input, Optional<FileInput> vertices) throws IOException {
     if (vertices.isPresent()) {
-      return vertices.get().columns().isEmpty() || files.rules() == InputRules.FORMAT_5
+      return vertices.get().columns().isEmpty() || files.rules().isFirst()
           ? ifNamed(input, vertices.get().name())
           : Optional.empty();
     }
@@ -82,7 +82,7 @@ public record NamedVertexFiles(FileStore files) {
     new RecordFiles(files).refuseIfUncommitted(location, children);
     Optional<Layout> layout = Optional.empty();
     // A stray file that sorts first must not make the true list pass for edges.
-    int candidates = files.rules() == InputRules.FORMAT_5 ? 1 : vertexParts.size();
+    int candidates = files.rules().isFirst() ? 1 : vertexParts.size();
     for (int i = 0; i < candidates && layout.isEmpty(); i++) {
       layout = ifNamed(input.withLocations(edgeParts), vertexParts.get(i));
     }
@@ -124,7 +124,7 @@ public record NamedVertexFiles(FileStore files) {
   private List<String> matching(List<Entry> children, Pattern name) {
     return children.stream()
         .filter(child -> name.matcher(child.name()).matches())
-        .filter(child -> files.rules() == InputRules.FORMAT_5 || isData(child.name()))
+        .filter(child -> files.rules().isFirst() || isData(child.name()))
         .map(Entry::location)
         .toList();
   }

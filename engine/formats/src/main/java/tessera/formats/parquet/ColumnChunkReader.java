@@ -91,7 +91,7 @@ final class ColumnChunkReader {
             new NonEmptyPages(
                 rowGroup.getPageReader(column),
                 page ->
-                    rules == InputRules.FORMAT_5 ? page : FooterCheck.checkRequired(page, column)),
+                    rules.isFirst() ? page : FooterCheck.checkRequired(page, column)),
             new PrimitiveConverter() {},
             /* writerVersion= */ null);
     PrimitiveType field = column.getPrimitiveType();
@@ -201,7 +201,7 @@ final class ColumnChunkReader {
           if (scale < 0) {
             into.reals[index] = real();
             into.exactBelow = exactBelow;
-          } else if (rules == InputRules.FORMAT_5) {
+          } else if (rules.isFirst()) {
             // By those rules a decimal is a double, even for its text.
             into.reals[index] = decimal().doubleValue();
           } else {

@@ -40,7 +40,7 @@ public final class ParquetRecords implements RecordFormat {
         open(input, options().withRange(input.split.start(), input.split.end()))) {
       ParquetColumns columns = columnsOf(input, reader);
       // Once for each file is enough, since a job reads all its splits.
-      if (input.split.start() == 0 && input.rules != InputRules.FORMAT_5) {
+      if (input.split.start() == 0 && !input.rules.isFirst()) {
         checkedRows(input, reader);
       }
       // A part without rows may have been given any types.
@@ -123,7 +123,7 @@ public final class ParquetRecords implements RecordFormat {
       return Optional.of(
           new Footer(
               schema,
-              input.rules == InputRules.FORMAT_5
+              input.rules.isFirst()
                   ? reader.getRecordCount()
                   : checkedRows(input, reader),
               valuesPerRow));

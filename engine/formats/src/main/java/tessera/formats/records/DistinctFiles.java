@@ -40,7 +40,7 @@ final class DistinctFiles {
    */
   void add(Entry file, String resolved) throws IOException {
     Identity identity =
-        files.rules() == InputRules.FORMAT_5 ? Identity.of(resolved) : files.identityOf(file);
+        files.rules().isFirst() ? Identity.of(resolved) : files.identityOf(file);
     // Earlier releases did not see behind a fallback of viewfs.
     boolean hidden = files.rules().isEarlier() && resolved.startsWith("viewfs:");
     String earlier = byKey.put(hidden ? resolved : identity.key(), file.location());

@@ -99,7 +99,7 @@ final class FormatDetection {
     } else if (NAMED_WAT.matcher(name).matches() && !input.rules.isEarlier()) {
       return OptionalLibraries.instance(RecordFormat.class, "tessera.formats.wat.WatRecords");
     }
-    if (input.rules != InputRules.FORMAT_5 && isParquetCutToItsMagic(name, magic)) {
+    if (!input.rules.isFirst() && isParquetCutToItsMagic(name, magic)) {
       throw new BadInputException(location + ": damaged Parquet file: it is cut short");
     }
     if (magic.startsWith("\u0093NUMPY")
@@ -121,18 +121,18 @@ final class FormatDetection {
     if (compression != Compression.NONE && innerName.endsWith(".parquet")) {
       throw unsupported(location, "Parquet inside " + compression);
     }
-    if (compression != Compression.NONE && input.rules != InputRules.FORMAT_5) {
+    if (compression != Compression.NONE && !input.rules.isFirst()) {
       refuseBinaryContent(input, compression);
     }
     Optional<String> named = binaryFormatNamedBy(name);
     if (compression == Compression.NONE
         && named.isPresent()
-        && input.rules != InputRules.FORMAT_5
+        && !input.rules.isFirst()
         && !startsAsText(input)) {
       throw new BadInputException(
           "%s: damaged %s file: it does not begin as one".formatted(location, named.get()));
     }
-    if (compression != Compression.NONE && namedPlain && input.rules != InputRules.FORMAT_5) {
+    if (compression != Compression.NONE && namedPlain && !input.rules.isFirst()) {
       // An unknown suffix for compression may follow that of the format.
       innerName = name.replaceFirst("(?<=\\.[ct]sv)\\.(?![ct]sv$)[^./]+$", "");
     }
@@ -142,7 +142,7 @@ final class FormatDetection {
   }
 
   private static List<Unsupported> unsupportedIn(OpenSplit input) {
-    return input.rules == InputRules.FORMAT_5 ? ALWAYS_UNSUPPORTED : UNSUPPORTED;
+    return input.rules.isFirst() ? ALWAYS_UNSUPPORTED : UNSUPPORTED;
   }
 
   /** A writer that dies before its first row group leaves this. Hive's files have no suffix. */
@@ -193,7 +193,7 @@ final class FormatDetection {
   /** A file's name in lower case, and with the usual suffix for its compression. */
   static String usualSpelling(String file, InputRules rules) {
     String name = file.toLowerCase(Locale.ROOT);
-    return rules == InputRules.FORMAT_5
+    return rules.isFirst()
         ? name
         : name.replaceFirst("\\.(gzip|bgz)$", ".gz").replaceFirst("\\.bzip2$", ".bz2");
   }

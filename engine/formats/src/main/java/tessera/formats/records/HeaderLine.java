@@ -75,7 +75,7 @@ record HeaderLine(List<String> names, boolean tabSeparated) {
       window.cursor += skipped;
       return new HeaderLine(new CsvReader(window, dialect, input.split).peekNames(), false);
     }
-    boolean tsv = dialect.isTsv() && input.rules != InputRules.FORMAT_5;
+    boolean tsv = dialect.isTsv() && !input.rules.isFirst();
     boolean onlyTabs = tsv && sink.textLayout() == RecordSink.TextLayout.PHRASES;
     return ofText(window.buffer, window.cursor + skipped, tsv, onlyTabs, input.rules);
   }
@@ -122,7 +122,7 @@ record HeaderLine(List<String> names, boolean tabSeparated) {
       byte[] text, int start, boolean namedTsv, boolean onlyTabs, InputRules rules) {
     FieldRanges fields = new FieldRanges();
     fields.splitAtTabs(text, start, /* trim= */ true);
-    fields.dropEmptyBeyond(rules == InputRules.FORMAT_5 ? Integer.MAX_VALUE : 0);
+    fields.dropEmptyBeyond(rules.isFirst() ? Integer.MAX_VALUE : 0);
     List<String> names = fields.toStrings(text);
     if (onlyTabs
         || (names.size() > 1 && (namedTsv || !names.subList(1, names.size()).contains("")))) {

@@ -56,7 +56,7 @@ public final class OpenSplit implements Closeable {
    * check their own.
    */
   public void verify(long start, long end) throws IOException {
-    if (summed && rules != InputRules.FORMAT_5) {
+    if (summed && !rules.isFirst()) {
       HadoopChecksums.verify(this, start, end);
     }
   }

@@ -56,7 +56,7 @@ final class Splitter {
     boolean hasDirectory = false;
     for (String location : input.locations()) {
       List<Entry> matches =
-          files.rules() == InputRules.FORMAT_5
+          files.rules().isFirst()
               ? Glob.expand(files, location)
               : Glob.expand(files, location, tables::refuseIfUncommitted);
       // A glob may match thousands of files, so their blocks are asked for by directory.
@@ -158,12 +158,12 @@ final class Splitter {
     try {
       entry.requireReadable();
     } catch (BadInputException e) {
-      if (files.rules() == InputRules.FORMAT_5) {
+      if (files.rules().isFirst()) {
         return true;
       }
       throw e;
     }
-    return files.rules() == InputRules.FORMAT_5 && !entry.directory() && entry.bytes() == 0;
+    return files.rules().isFirst() && !entry.directory() && entry.bytes() == 0;
   }
 
   private void addFile(Entry file, Map<String, List<Block>> blocksByFile) throws IOException {
@@ -203,7 +203,7 @@ final class Splitter {
    * Refuses a file that its store does not show to be closed, since its length may be too short.
    */
   private List<Block> closedBlocks(Entry file, List<Block> blocks) {
-    if (blocks.contains(Block.UNCLOSED) && files.rules() != InputRules.FORMAT_5) {
+    if (blocks.contains(Block.UNCLOSED) && !files.rules().isFirst()) {
       throw new BadInputException(
           file.location()
               + ": its writer has not closed it, so its length is not known; let the writer finish, or if that has died, run hdfs debug recoverLease");

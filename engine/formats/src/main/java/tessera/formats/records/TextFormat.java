@@ -78,7 +78,7 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
 
   private void readCompressed(OpenSplit input, RecordSink sink, BadRecordLog log)
       throws IOException {
-    if (input.rules != InputRules.FORMAT_5
+    if (!input.rules.isFirst()
         && (compression == Compression.HADOOP_SNAPPY || compression == Compression.HADOOP_LZ4)) {
       HadoopChecksums.verify(input, 0, input.fileBytes);
     } else if (compression == Compression.ZSTD || compression == Compression.LZ4) {
@@ -120,11 +120,11 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
     } else if (sink.textLayout() == TextLayout.LINES) {
       window.parseLines(end, wholeLines(sink, log), log);
     } else if (sink.textLayout() == TextLayout.ROWS) {
-      new TextRows(window, dialect, tabs && input.rules != InputRules.FORMAT_5, sink, log)
+      new TextRows(window, dialect, tabs && !input.rules.isFirst(), sink, log)
           .read(end);
     } else {
       Separators separators =
-          input.rules == InputRules.FORMAT_5
+          input.rules.isFirst()
               ? firstSeparators(header, selection, sink)
               : tabs ? separatorsWithTabs(input, selection, sink) : Separators.BLANKS;
       LineParser parser =

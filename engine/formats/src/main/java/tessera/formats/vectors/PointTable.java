@@ -121,7 +121,7 @@ public final class PointTable implements KernelInput {
       // The files are recorded, since describing them again would open each.
       Layout layout = Layout.decode(recorded.get().layout());
       PointFiles input = Wire.decode(PointFiles.class, layout.description());
-      if (store.rules() != InputRules.FORMAT_5) {
+      if (!store.rules().isFirst()) {
         input.requireSameFiles(store, points);
       }
       reserve(steps, input, /* mayRefuse= */ false);

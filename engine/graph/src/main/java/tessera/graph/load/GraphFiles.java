@@ -188,7 +188,7 @@ public record GraphFiles(
       return split(input, splitBytes);
     }
     // A file may also have no bytes because it was cut, or is a pipe, or is still being written.
-    if (store.rules() != InputRules.FORMAT_5) {
+    if (!store.rules().isFirst()) {
       new RecordFiles(store).checkFiles(input);
     }
     return List.of();

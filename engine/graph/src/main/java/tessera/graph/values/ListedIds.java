@@ -16,7 +16,7 @@ public record ListedIds(GraphInput graph, FileStore store) {
 
   /** A split of a list, with the syntax of the edges. */
   public Split withSyntax(Split split) {
-    return store.rules() == InputRules.FORMAT_5 ? split : split.withCsvOptionsOf(graph.files());
+    return store.rules().isFirst() ? split : split.withCsvOptionsOf(graph.files());
   }
 
   /** The name that the graph has for a vertex which a user spells so, such as a host. */
