@@ -28,6 +28,10 @@ The first pass at first read records as unweighted, and so took a line without i
 The libraries only plan. They run in the driver, on the job's recorded listing, so every epoch finds the same snapshot with nothing new to record. `version-hint.text` and `_last_checkpoint` are overwritten in place, so they are never read.
 Each split carries the table's columns and its deletes, and workers use the usual Parquet reader. The libraries' own readers of rows would have been a second input layer, with its own bad records and speed.
 
+**Under a catalog, an Iceberg commit is a file and then a swap in the catalog.** The swap leaves nothing in the directory, so no reader of the directory can tell a writer that died between the two from one that lived.
+A commit that lost a race shares its number with the winner, and Nessie's branches mark their metadata, so both are refused. Refusing every such directory, as DuckDB does by default, would close the last gap,
+and would refuse most real tables although a directory is promised to work. So that one case stays a known issue. The job then reads one more whole commit, which its writer meant to make.
+
 Iceberg's incremental scan passes over deletes and overwrites without a word, so `--changes-since` checks the history first, and refuses those.
 The optional libraries grew from 95 to about 115 MB.
 

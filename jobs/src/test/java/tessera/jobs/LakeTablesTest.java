@@ -3,6 +3,7 @@ package tessera.jobs;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.ZipFile;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -151,6 +153,50 @@ class LakeTablesTest {
         .isEqualTo(rank("old"));
     assertThatThrownBy(() -> rank("old.jsonl", LINKS, changes[1], "--changes-since=99"))
         .hasMessageContaining("not in the table's history");
+  }
+
+  @Test
+  void twoCommitsOfOneNumberAreRefusedUnlessOneIsNamed() {
+    String won = nameAsACatalogDoes();
+    files.put(won.replace("-a", "-b"), files.get(won.replace("00008", "00007")));
+
+    assertThatThrownBy(() -> rank("iceberg2", LINKS)).hasMessageContaining("its catalog names");
+    assertThat(rank(won, LINKS)).isEqualTo(rank("iceberg2.all", "--rows"));
+  }
+
+  @Test
+  void theDirectoryOfACatalogWithBranchesIsRefused() {
+    String latest = nameAsACatalogDoes();
+    assertThat(rank("iceberg2", LINKS)).isEqualTo(rank("iceberg2.all", "--rows"));
+    files.put(
+        latest,
+        text(latest)
+            .replaceFirst("\"properties\" ?: ?\\{", "$0\"nessie.commit.id\":\"2e1c\",")
+            .getBytes(UTF_8));
+
+    assertThatThrownBy(() -> rank("iceberg2", LINKS)).hasMessageContaining("its catalog names");
+    assertThat(rank(latest, LINKS)).isEqualTo(rank("iceberg2.all", "--rows"));
+  }
+
+  /** Its files are the same whether or not the writer lived to tell the catalog. */
+  @Test
+  @Tag("known-bug")
+  void aCommitThatNeverReachedTheCatalogIsNotRead() {
+    String namedByCatalog = nameAsACatalogDoes().replace("00008", "00007");
+    Map<String, String> committed = rank(namedByCatalog, LINKS);
+    Map<String, String> found = rank("iceberg2", LINKS);
+
+    assertThrows(AssertionError.class, () -> assertThat(found).isEqualTo(committed));
+  }
+
+  /** Returns the latest file of metadata. */
+  private String nameAsACatalogDoes() {
+    String name = "";
+    for (int version = 1; version <= 8; version++) {
+      name = "iceberg2/metadata/0000" + version + "-a.metadata.json";
+      files.put(name, files.remove("iceberg2/metadata/v" + version + ".metadata.json"));
+    }
+    return name;
   }
 
   private boolean isOfFirstDay(String name) {

@@ -11,7 +11,6 @@ import java.util.regex.PatternSyntaxException;
 import tessera.api.BadInputException;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.FileStore.Entry;
-import tessera.core.spi.InputRules;
 
 /**
  * Expands {@code *}, {@code ?}, {@code [a-z]}, {@code [!a-z]} and <code>{one,two}</code>, each
@@ -200,8 +199,7 @@ public final class Glob {
     try {
       pattern =
           Pattern.compile(
-              files.rules().isFirst() ? toFirstRegex(part) : toRegex(part),
-              Pattern.DOTALL);
+              files.rules().isFirst() ? toFirstRegex(part) : toRegex(part), Pattern.DOTALL);
     } catch (PatternSyntaxException _) {
       throw new BadInputException(
           "%s: no such file or directory, and \"%s\" is not a valid glob"

@@ -263,9 +263,7 @@ abstract sealed class EdgeRecords implements RecordSink {
         batch.reject(record, column, String.valueOf(e.getMessage()));
         // A bad link in a row costs only itself. So does any link to a page without a group,
         // because a saved graph, which is grouped later, does not know how its input was laid out.
-        listed |=
-            (!takeRejectedTarget() || rules.isFirst())
-                && (badSource || !batch.exploded);
+        listed |= (!takeRejectedTarget() || rules.isFirst()) && (badSource || !batch.exploded);
       }
       if (!listed) {
         addVertex();

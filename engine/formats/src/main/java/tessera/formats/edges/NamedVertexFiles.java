@@ -12,7 +12,6 @@ import tessera.core.input.Split;
 import tessera.core.job.Glob;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.FileStore.Entry;
-import tessera.core.spi.InputRules;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.generate.Recipes;
 import tessera.formats.records.RecordBatch;

@@ -65,12 +65,17 @@ public final class IcebergLog implements TableLog {
   public List<File> plan(FileStore store, String table, Query query) throws IOException {
     String root =
         LogFiles.plain(table).replaceFirst("/metadata/[^/]*\\.metadata\\.json(\\.gz)?$", "");
-    String current = root.equals(LogFiles.plain(table)) ? latestIn(store, root) : table;
+    boolean isDirectory = root.equals(LogFiles.plain(table));
+    String current = isDirectory ? latestIn(store, root) : table;
     LogFiles files = new LogFiles(store, root);
     return files.run(
         FORMAT,
         () -> {
           TableMetadata metadata = TableMetadataParser.read(new Access(files, root), current);
+          // Nessie keeps the commits of all its branches in the one directory.
+          if (isDirectory && metadata.properties().containsKey("nessie.commit.id")) {
+            throw noCurrentVersion(root);
+          }
           Access access = new Access(files, metadata.location());
           return plan(
               new BaseTable(new StaticTableOperations(metadata, access), root), access, query);
@@ -95,11 +100,15 @@ public final class IcebergLog implements TableLog {
     if (byNumber.isEmpty()
         || byNumber.lastEntry().getValue().size() > 1
         || byNumber.getOrDefault(0L, List.of()).size() > 1) {
-      throw new BadInputException(
-          "%s is %s whose files do not show which version is current; give the *.metadata.json that its catalog names"
-              .formatted(table, FORMAT));
+      throw noCurrentVersion(table);
     }
     return byNumber.lastEntry().getValue().getFirst();
+  }
+
+  private static BadInputException noCurrentVersion(String table) {
+    return new BadInputException(
+        "%s is %s whose files do not show which version is current; give the *.metadata.json that its catalog names"
+            .formatted(table, FORMAT));
   }
 
   private static List<File> plan(Table table, Access access, Query query) throws IOException {

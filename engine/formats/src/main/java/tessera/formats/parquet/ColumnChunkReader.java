@@ -90,8 +90,7 @@ final class ColumnChunkReader {
             column,
             new NonEmptyPages(
                 rowGroup.getPageReader(column),
-                page ->
-                    rules.isFirst() ? page : FooterCheck.checkRequired(page, column)),
+                page -> rules.isFirst() ? page : FooterCheck.checkRequired(page, column)),
             new PrimitiveConverter() {},
             /* writerVersion= */ null);
     PrimitiveType field = column.getPrimitiveType();

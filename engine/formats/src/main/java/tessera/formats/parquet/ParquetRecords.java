@@ -17,7 +17,6 @@ import org.apache.parquet.hadoop.metadata.BlockMetaData;
 import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import tessera.api.BadInputException;
-import tessera.core.spi.InputRules;
 import tessera.formats.codecs.Codecs;
 import tessera.formats.records.BadRecordLog;
 import tessera.formats.records.DeletedRows;
@@ -123,9 +122,7 @@ public final class ParquetRecords implements RecordFormat {
       return Optional.of(
           new Footer(
               schema,
-              input.rules.isFirst()
-                  ? reader.getRecordCount()
-                  : checkedRows(input, reader),
+              input.rules.isFirst() ? reader.getRecordCount() : checkedRows(input, reader),
               valuesPerRow));
     }
   }

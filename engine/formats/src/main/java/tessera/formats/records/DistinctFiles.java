@@ -10,7 +10,6 @@ import tessera.api.BadInputException;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.FileStore.Entry;
 import tessera.core.spi.FileStore.Identity;
-import tessera.core.spi.InputRules;
 import tessera.protocol.encoding.Bytes;
 
 /** Refuses a file that one input holds twice, under any names and in any stores. */
@@ -39,8 +38,7 @@ final class DistinctFiles {
    * @param resolved its location without symbolic links
    */
   void add(Entry file, String resolved) throws IOException {
-    Identity identity =
-        files.rules().isFirst() ? Identity.of(resolved) : files.identityOf(file);
+    Identity identity = files.rules().isFirst() ? Identity.of(resolved) : files.identityOf(file);
     // Earlier releases did not see behind a fallback of viewfs.
     boolean hidden = files.rules().isEarlier() && resolved.startsWith("viewfs:");
     String earlier = byKey.put(hidden ? resolved : identity.key(), file.location());

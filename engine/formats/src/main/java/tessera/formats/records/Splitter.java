@@ -15,7 +15,6 @@ import tessera.core.job.Glob;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.FileStore.Block;
 import tessera.core.spi.FileStore.Entry;
-import tessera.core.spi.InputRules;
 import tessera.formats.compression.Compression;
 
 /**

@@ -11,7 +11,6 @@ import java.util.regex.Pattern;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
 import tessera.core.input.Split;
-import tessera.core.spi.InputRules;
 import tessera.formats.compression.Compression;
 import tessera.formats.records.RecordSink.Separators;
 import tessera.formats.records.RecordSink.TextLayout;
@@ -120,8 +119,7 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
     } else if (sink.textLayout() == TextLayout.LINES) {
       window.parseLines(end, wholeLines(sink, log), log);
     } else if (sink.textLayout() == TextLayout.ROWS) {
-      new TextRows(window, dialect, tabs && !input.rules.isFirst(), sink, log)
-          .read(end);
+      new TextRows(window, dialect, tabs && !input.rules.isFirst(), sink, log).read(end);
     } else {
       Separators separators =
           input.rules.isFirst()

@@ -16,7 +16,6 @@ import tessera.core.input.Split;
 import tessera.core.kernel.InputEstimate;
 import tessera.core.kernel.KernelInput;
 import tessera.core.spi.FileStore;
-import tessera.core.spi.InputRules;
 import tessera.core.stage.OwnedSplits;
 import tessera.core.stage.OwnedSplits.Layout;
 import tessera.core.step.Step;

@@ -10,7 +10,6 @@ import tessera.core.input.Scan;
 import tessera.core.input.Split;
 import tessera.core.job.Glob;
 import tessera.core.spi.FileStore;
-import tessera.core.spi.InputRules;
 import tessera.formats.edges.EdgeReader;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.generate.Recipes;

@@ -4,7 +4,6 @@ import java.util.Arrays;
 import tessera.api.ByteSlice;
 import tessera.core.input.Split;
 import tessera.core.spi.FileStore;
-import tessera.core.spi.InputRules;
 import tessera.formats.urls.NormalUrls;
 import tessera.graph.GraphInput;
 
