@@ -25,7 +25,10 @@ public record Column(String name, Type type, boolean list) {
     DOUBLE,
     /** By {@code add(String)}, or as bytes. */
     TEXT,
-    /** An integer or text, for ids that keep the type that they have in the input. */
+    /**
+     * An integer or text, for ids that keep the type that they have in the input. In a list, they
+     * have the type of the first column, which must be an id too.
+     */
     ID;
 
     /** The one type that the column's fields have; none for {@link #ID}. */
@@ -38,9 +41,6 @@ public record Column(String name, Type type, boolean list) {
     if (!name.matches("[A-Za-z_][A-Za-z0-9_]*")) {
       throw new IllegalArgumentException(
           "a column's name is letters, digits and underscores, not \"" + name + "\"");
-    }
-    if (list && type == Type.ID) {
-      throw new IllegalArgumentException(name + ": a list needs a definite type, which ID is not");
     }
   }
 

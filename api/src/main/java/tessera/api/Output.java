@@ -23,6 +23,16 @@ public record Output(
     List<Column> columns) {
   public Output {
     columns = List.copyOf(columns);
+    for (Column column : columns) {
+      Column first = columns.get(0);
+      if (column.list()
+          && column.type() == Column.Type.ID
+          && (first.type() != Column.Type.ID || first.list())) {
+        throw new IllegalArgumentException(
+            column.name()
+                + ": a list of ids takes its type from the first column, which must be one id");
+      }
+    }
     if (format == Format.PARQUET && compression != Compression.NONE) {
       throw new BadInputException(
           "--output-compression is for text; Parquet files compress their own pages");

@@ -1,8 +1,13 @@
 package tessera.api;
 
+import java.util.List;
+import java.util.stream.IntStream;
+
 /**
  * One row of a published table: a line of its job's output. Column 0 is the key. Asking for a
  * column as a type that it does not have throws {@link IllegalArgumentException}.
+ *
+ * <p>As in its line, each element of a {@linkplain Column#asList list} counts as a column.
  */
 public interface Row {
   /** The type of a column, which follows from the method of {@link Output.Lines} that wrote it. */
@@ -42,6 +47,11 @@ public interface Row {
 
   /** A Long, Double or String; or a BigInteger, for an unsigned number from 2^63 up. */
   Object get(int column);
+
+  /** The elements of the list that begins at a column, each as {@link #get} gives it. */
+  default List<Object> getList(int column) {
+    return IntStream.range(column, size()).mapToObj(this::get).toList();
+  }
 
   /** Writes the row as one line, with each field in its own type. */
   void writeTo(Output.Lines lines);

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Row;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
+import tessera.protocol.TableInfo;
 
 /**
  * A published table by its name. Each call reads a version that was the latest at some moment
@@ -30,6 +31,41 @@ public final class PublishedTable extends TableLookups {
   /** The latest version, for several calls that must agree. It waits for the answer. */
   public TableSnapshot snapshot() {
     return Client.await(describe());
+  }
+
+  /**
+   * A version that is kept, by any number that it has had. For another, it fails with {@link
+   * RequestException#isVersionGone}.
+   */
+  public TableSnapshot snapshot(long version) {
+    Reply reply = Client.await(client.send(new Request.DescribeVersion(name, version)));
+    if (reply instanceof Reply.VersionGone) {
+      throw RequestException.versionGone(name, version);
+    }
+    return snapshots(reply).get(0);
+  }
+
+  /** The live version, and then the others that are kept, from the greatest number down. */
+  public List<TableSnapshot> versions() {
+    return snapshots(Client.await(client.send(new Request.ListVersions(name))));
+  }
+
+  /**
+   * Makes the rows that were live before the present ones live again, under a higher version, and
+   * returns that once it is durable. Another call goes further back. It needs the role submit.
+   */
+  public TableSnapshot rollback() {
+    return promote(Optional.empty());
+  }
+
+  /** As {@link #rollback}, to any of the {@link #versions}. */
+  public TableSnapshot promote(long version) {
+    return promote(Optional.of(version));
+  }
+
+  private TableSnapshot promote(Optional<Long> version) {
+    Request request = new Request.PromoteVersion(name, snapshot().version(), version);
+    return remember(Client.await(client.send(request)));
   }
 
   /**
@@ -78,8 +114,13 @@ public final class PublishedTable extends TableLookups {
     return client.send(new Request.DescribeTable(name)).thenApply(this::remember);
   }
 
+  private List<TableSnapshot> snapshots(Reply described) {
+    List<TableInfo> versions = ((Reply.Tables) described).tables();
+    return versions.stream().map(info -> new TableSnapshot(client, info)).toList();
+  }
+
   private TableSnapshot remember(Reply described) {
-    TableSnapshot version = new TableSnapshot(client, ((Reply.Tables) described).tables().get(0));
+    TableSnapshot version = snapshots(described).get(0);
     known = version;
     return version;
   }

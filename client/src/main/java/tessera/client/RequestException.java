@@ -36,7 +36,7 @@ public final class RequestException extends RuntimeException {
 
   static RequestException versionGone(String table, long version) {
     String message =
-        "version %s of the table %s has been replaced or dropped; open the table again";
+        "version %s of the table %s is not kept: it may have been replaced or dropped; open the table again";
     return new RequestException(Reason.REFUSED, message.formatted(version, table), true);
   }
 

@@ -1,5 +1,6 @@
 package tessera.client;
 
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,8 +24,8 @@ import tessera.protocol.rows.KeyList;
 import tessera.protocol.rows.TopRows;
 
 /**
- * One version of a published table. Once it is replaced or dropped, it stays readable for as long
- * as it is read every 30 seconds, up to an hour. After that, calls fail with {@link
+ * One version of a published table. Once the table no longer keeps it, it stays readable for as
+ * long as it is read every 30 seconds, up to an hour. After that, calls fail with {@link
  * RequestException#isVersionGone}.
  */
 public final class TableSnapshot extends TableLookups {
@@ -39,7 +40,7 @@ public final class TableSnapshot extends TableLookups {
     this.info = info;
   }
 
-  /** Greater for each later publication. */
+  /** Greater for each later publication or promotion. */
   public long version() {
     return info.version();
   }
@@ -47,6 +48,26 @@ public final class TableSnapshot extends TableLookups {
   /** The types of the key and of the other columns; empty if there are no rows. */
   public List<Row.Type> columns() {
     return info.columns();
+  }
+
+  /** As the job declared them, or else "id", "value", "value2" and so on. */
+  public List<String> columnNames() {
+    return info.columnNames();
+  }
+
+  /** Whether the last column is a list, which {@link Row#getList} reads. */
+  public boolean endsInList() {
+    return info.endsInList();
+  }
+
+  /** The name of the job that published these rows. */
+  public String job() {
+    return info.job();
+  }
+
+  /** When it did so; empty if that was before release 0.2.0. */
+  public Optional<Instant> published() {
+    return info.published();
   }
 
   public long rows() {

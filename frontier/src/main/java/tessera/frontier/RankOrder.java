@@ -138,6 +138,7 @@ final class RankOrder {
         double rank =
             rows.get(i)
                 .or(() -> ofNormal)
+                .filter(row -> row.size() > 1)
                 .map(row -> row.getDouble(1))
                 .orElse(Double.NEGATIVE_INFINITY);
         candidates.get(i).heap.add(rank, candidates.get(i).position);

@@ -4,8 +4,11 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -70,6 +73,86 @@ final class PublishedTableCommands {
     out.flush();
   }
 
+  private static String textOf(TableInfo table) {
+    String copies =
+        switch (table.copies()) {
+          case 0 -> "UNAVAILABLE: some rows have no copy on a live worker";
+          case 1 -> "1 copy";
+          default -> table.copies() + " copies";
+        };
+    String rows = Numbers.grouped(table.rows());
+    String columns = columnsOf(table);
+    String time =
+        table.published().map(at -> ", published " + at.truncatedTo(ChronoUnit.SECONDS)).orElse("");
+    String bytes = Numbers.bytes(table.bytes());
+    return "%s  version %s, from job %s: %s rows of (%s), %s, %s%s"
+        .formatted(table.name(), table.version(), table.job(), rows, columns, bytes, copies, time);
+  }
+
+  private static String columnsOf(TableInfo table) {
+    List<String> types = StatusJson.columns(table);
+    return IntStream.range(0, types.size())
+        .mapToObj(column -> table.columnNames().get(column) + " " + types.get(column))
+        .collect(Collectors.joining(", ", "", table.endsInList() ? "..." : ""));
+  }
+
+  @Command(
+      name = "versions",
+      description = "Lists the versions that a published table keeps, the live one first.")
+  static final class Versions extends OfTable {
+    @Option(names = "--json", description = "Prints one JSON object.")
+    boolean json;
+
+    @Override
+    void run(ProtocolClient client) throws IOException {
+      List<TableSnapshot> versions = client.published(name).versions();
+      if (json) {
+        StatusJson.versions(versions).print();
+      } else {
+        printLive(versions.getFirst());
+        versions.stream()
+            .skip(1)
+            .forEach(each -> System.out.println(textOf(ProtocolClient.infoOf(each))));
+      }
+    }
+  }
+
+  @Command(
+      name = "rollback",
+      description = "Makes a published table's earlier rows live again, under a higher version.")
+  static final class Rollback extends OfTable {
+    @Override
+    void run(ProtocolClient client) {
+      printLive(client.published(name).rollback());
+    }
+  }
+
+  @Command(
+      name = "promote",
+      description = "Makes any kept version of a published table live, under a higher version.")
+  static final class Promote extends OfTable {
+    @Parameters(
+        index = "1",
+        paramLabel = "VERSION",
+        description = "As \"table versions\" lists it.")
+    long version;
+
+    @Override
+    void run(ProtocolClient client) {
+      printLive(client.published(name).promote(version));
+    }
+  }
+
+  private static void printLive(TableSnapshot version) {
+    System.out.println(textOf(ProtocolClient.infoOf(version)) + " (live)");
+  }
+
+  /** A subcommand for one table. */
+  abstract static class OfTable extends Subcommand {
+    @Parameters(index = "0", paramLabel = "NAME", description = "The table's name.")
+    String name;
+  }
+
   @Command(name = "list", description = "Lists the published tables.")
   static final class ListTables extends Subcommand {
 
@@ -88,30 +171,13 @@ final class PublishedTableCommands {
         tables.forEach(table -> System.out.println(textOf(table)));
       }
     }
-
-    private static String textOf(TableInfo table) {
-      String copies =
-          switch (table.copies()) {
-            case 0 -> "UNAVAILABLE: some rows have no copy on a live worker";
-            case 1 -> "1 copy";
-            default -> table.copies() + " copies";
-          };
-      String rows = Numbers.grouped(table.rows());
-      String columns = String.join(", ", StatusJson.columns(table));
-      String bytes = Numbers.bytes(table.bytes());
-      return "%s  version %s, from job %s: %s rows of (%s), %s, %s"
-          .formatted(table.name(), table.version(), table.job(), rows, columns, bytes, copies);
-    }
   }
 
   @Command(
       name = "top",
       description =
           "Prints a published table's rows with the greatest values in the first column after the key.")
-  static final class Top extends Subcommand {
-    @Parameters(index = "0", paramLabel = "NAME", description = "The table's name.")
-    String name;
-
+  static final class Top extends OfTable {
     @Parameters(
         index = "1",
         paramLabel = "N",
@@ -131,10 +197,7 @@ final class PublishedTableCommands {
   @Command(
       name = "export",
       description = "Writes a published table to a directory, as its job's own output would be.")
-  static final class Export extends Subcommand {
-    @Parameters(index = "0", paramLabel = "NAME", description = "The table's name.")
-    String name;
-
+  static final class Export extends OfTable {
     @Option(
         names = "--output",
         required = true,
@@ -179,10 +242,7 @@ final class PublishedTableCommands {
   @Command(
       name = "drop",
       description = "Removes a published table. Jobs that are reading it go on.")
-  static final class Drop extends Subcommand {
-    @Parameters(index = "0", paramLabel = "NAME", description = "The table's name.")
-    String name;
-
+  static final class Drop extends OfTable {
     @Override
     void run(ProtocolClient client) throws IOException {
 

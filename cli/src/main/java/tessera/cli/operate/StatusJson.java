@@ -3,6 +3,8 @@ package tessera.cli.operate;
 import java.util.List;
 import java.util.stream.Stream;
 import tessera.cli.command.Json;
+import tessera.client.ProtocolClient;
+import tessera.client.TableSnapshot;
 import tessera.protocol.Event;
 import tessera.protocol.Failure;
 import tessera.protocol.Identity;
@@ -98,6 +100,19 @@ public final class StatusJson {
     return new Json().put("tables", tables.stream().map(StatusJson::table).toList());
   }
 
+  /** The first is the live one. */
+  public static Json versions(List<TableSnapshot> versions) {
+    return new Json()
+        .put(
+            "versions",
+            versions.stream()
+                .map(
+                    each ->
+                        table(ProtocolClient.infoOf(each))
+                            .put("live", each.version() == versions.getFirst().version()))
+                .toList());
+  }
+
   public static Json table(TableInfo table) {
     return new Json()
         .put("name", table.name())
@@ -105,7 +120,10 @@ public final class StatusJson {
         .put("job", table.job())
         .put("rows", table.rows())
         .put("bytes", table.bytes())
+        .put("published", table.published().map(Object::toString).orElse(null))
         .put("columns", columns(table))
+        .put("column_names", table.columnNames())
+        .put("ends_in_list", table.endsInList())
         .put("copies", table.copies());
   }
 

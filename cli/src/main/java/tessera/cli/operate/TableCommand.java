@@ -26,6 +26,9 @@ import tessera.client.TableClient;
       TableCommand.Get.class,
       PublishedTableCommands.Top.class,
       PublishedTableCommands.Export.class,
+      PublishedTableCommands.Versions.class,
+      PublishedTableCommands.Rollback.class,
+      PublishedTableCommands.Promote.class,
       PublishedTableCommands.Drop.class,
       TableCommand.Update.class
     },

@@ -63,8 +63,13 @@ final class Progress {
       case "moved" -> say("Moved partitions in {seconds}: {cause}", event);
       case "note", "checkpoint_lost" -> say("{message}", event);
       case "bad_copy" -> say("Skipped a corrupt copy of a checkpoint on {holder}", event);
-      case "published" ->
-          say("Published {rows} rows as version {version} of the table {table}", event);
+      case "published" -> {
+        say("Published {rows} rows as version {version} of the table {table}", event);
+        if (event.get("live_version").isPresent()
+            && !event.get("live_version").equals(event.get("version"))) {
+          say("Version {live_version} stays live", event);
+        }
+      }
       case "done" -> {
         say("Done in {seconds}", event);
         event.get("warning").ifPresent(warning -> lasting("Warning: " + warning));

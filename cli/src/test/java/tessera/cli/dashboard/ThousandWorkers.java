@@ -86,7 +86,7 @@ final class ThousandWorkers implements ClusterSource {
   public List<TableInfo> publishedTables() {
     List<TableInfo.Shard> shards = List.of(new TableInfo.Shard(2_900_000_000L, 1, 1));
     return List.of(
-        new TableInfo("ranks", 12, "last-night", List.of(), List.of(), 46L << 30, 8, shards, 3));
+        new TableInfo("ranks", 12, "last-night", 0, List.of(), List.of(), 46L << 30, 8, shards, 3));
   }
 
   @Override

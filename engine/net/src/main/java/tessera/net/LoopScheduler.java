@@ -86,6 +86,11 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
   }
 
   @Override
+  public long unixMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
   public long nowNanos() {
     return System.nanoTime();
   }

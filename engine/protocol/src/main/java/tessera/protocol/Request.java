@@ -181,6 +181,21 @@ public sealed interface Request {
   /** Answered by {@link Reply.Tables}, with the table's latest version alone. */
   record DescribeTable(String name) implements OfTables {}
 
+  /** Answered by {@link Reply.Tables}: the live version, and then the others that are kept. */
+  record ListVersions(String name) implements OfTables {}
+
+  /** Answered by {@link Reply.Tables} with that version alone, or by {@link Reply.VersionGone}. */
+  record DescribeVersion(String name, long version) implements OfTables {}
+
+  /**
+   * Makes a kept version live. Answered by {@link Reply.Tables}, with that version under its new
+   * number, once that is recorded.
+   *
+   * @param from the version that must be live, so that a repeat changes nothing
+   * @param to empty for a rollback to the version that was live before
+   */
+  record PromoteVersion(String name, long from, Optional<Long> to) implements OfTables {}
+
   /**
    * Answered by {@link Reply.Accepted} once that is recorded. It names the version so that a repeat
    * cannot drop a later one.

@@ -1,7 +1,10 @@
 package tessera.protocol;
 
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import tessera.api.Column;
 import tessera.api.KeyHash;
 import tessera.api.Row;
@@ -9,9 +12,10 @@ import tessera.api.Row;
 /**
  * One version of a published table.
  *
- * @param version counts the cluster's publications from 1, so no two versions of any tables share
- *     one
+ * @param version counts the cluster's publications and promotions from 1, so no two versions of any
+ *     tables share one
  * @param job the name of the job that published it
+ * @param publishedMillis when, by the leader's clock, in Unix time; 0 if that was not recorded
  * @param columns the key's type, and then the others'; empty if there are no rows
  * @param declaredColumns as the job named them, for an export; empty if it did not
  * @param bytes of one copy
@@ -23,6 +27,7 @@ public record TableInfo(
     String name,
     long version,
     String job,
+    @Since(9) long publishedMillis,
     List<Row.Type> columns,
     @Since(9) List<Column> declaredColumns,
     long bytes,
@@ -52,23 +57,77 @@ public record TableInfo(
     return KeyHash.of(text, 0, text.length);
   }
 
+  public Optional<Instant> published() {
+    return Optional.of(publishedMillis).filter(millis -> millis != 0).map(Instant::ofEpochMilli);
+  }
+
   public boolean hasTextKeys() {
     return !columns.isEmpty() && columns.get(0) == Row.Type.TEXT;
   }
 
+  /** Whether the last of the {@link #columns} is the type of any number of fields. */
+  public boolean endsInList() {
+    return columns.size() > 1
+        && declaredColumns.size() == columns.size()
+        && declaredColumns.get(columns.size() - 1).list();
+  }
+
+  /** As in a Parquet file of the job's output. */
+  public List<String> columnNames() {
+    return declaredColumns.size() == columns.size() || columns.isEmpty()
+        ? declaredColumns.stream().map(Column::name).toList()
+        : IntStream.range(0, columns.size()).mapToObj(TableInfo::usualName).toList();
+  }
+
+  /** The name of a column that its job did not declare. */
+  public static String usualName(int column) {
+    return column == 0 ? "id" : column == 1 ? "value" : "value" + column;
+  }
+
+  public TableInfo withVersion(long number) {
+    return restoredAs(name, number, job).withCopies(copies);
+  }
+
   public TableInfo restoredAs(String newName, long newVersion, String origin) {
     return new TableInfo(
-        newName, newVersion, origin, columns, declaredColumns, bytes, maxValueBytes, shards, 0);
+        newName,
+        newVersion,
+        origin,
+        publishedMillis,
+        columns,
+        declaredColumns,
+        bytes,
+        maxValueBytes,
+        shards,
+        0);
   }
 
   public TableInfo withCopies(int count) {
     return new TableInfo(
-        name, version, job, columns, declaredColumns, bytes, maxValueBytes, shards, count);
+        name,
+        version,
+        job,
+        publishedMillis,
+        columns,
+        declaredColumns,
+        bytes,
+        maxValueBytes,
+        shards,
+        count);
   }
 
   public TableInfo withDeclaredColumns(List<Column> declared) {
     return new TableInfo(
-        name, version, job, columns, declared, bytes, maxValueBytes, shards, copies);
+        name,
+        version,
+        job,
+        publishedMillis,
+        columns,
+        declared,
+        bytes,
+        maxValueBytes,
+        shards,
+        copies);
   }
 
   /** The error for a name that no table has. */

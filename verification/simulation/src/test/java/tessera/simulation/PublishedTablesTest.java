@@ -68,7 +68,7 @@ public class PublishedTablesTest {
   private int jobs;
 
   /** Writes {@code --lines}, such as "a 1;b 2". A field is a number if it looks like one. */
-  private static final class GivenLines implements Job {
+  static final class GivenLines implements Job {
     @Override
     public Program declare(Tables tables, Options options) {
       List<String> given =
@@ -218,6 +218,7 @@ public class PublishedTablesTest {
             "other",
             own.version(),
             own.job(),
+            own.publishedMillis(),
             own.columns(),
             own.declaredColumns(),
             own.bytes(),

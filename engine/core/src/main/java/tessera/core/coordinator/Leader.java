@@ -93,7 +93,7 @@ final class Leader {
     // Tests make the part size small, so that small segments are copied in parts too.
     int partBytes = Math.max(64, node.shuffleSettings.inFlightBytes());
     store = new Store(clock, failureDetector, health, term::nextStamp, partBytes);
-    catalog = new Catalog(term, clock, store);
+    catalog = new Catalog(term, clock, environment.scheduler()::unixMillis, store);
     requestedStamp = term.nextStamp();
     jobs =
         new Jobs(

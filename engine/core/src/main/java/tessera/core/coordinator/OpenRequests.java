@@ -125,6 +125,9 @@ final class OpenRequests {
       case Request.PutJar put -> isLong(put.part().digest());
       case Request.ReadJar read -> isLong(read.digest());
       case Request.DescribeTable table -> isLong(table.name());
+      case Request.ListVersions table -> isLong(table.name());
+      case Request.DescribeVersion table -> isLong(table.name());
+      case Request.PromoteVersion table -> isLong(table.name());
       case Request.DropTable table -> isLong(table.name());
       case Request.BackUp backUp ->
           isLong(backUp.name()) || backUp.location().length() > MAX_LOCATION_CHARACTERS;

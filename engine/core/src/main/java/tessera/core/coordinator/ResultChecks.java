@@ -11,6 +11,7 @@ import tessera.api.BadInputException;
 import tessera.core.coordinator.catalog.Catalog;
 import tessera.core.coordinator.job.JobRun;
 import tessera.core.job.Arguments;
+import tessera.core.job.Publishing;
 import tessera.core.listing.ListingSummary;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.output.OutputDirectory;
@@ -77,12 +78,18 @@ final class ResultChecks {
     if (table.isEmpty() || !job.state().stopped()) {
       return Optional.empty();
     }
+    if (hasResult && !Publishing.promotes(metadata.spec())) {
+      return table
+          .filter(name -> !catalog.keepsVersionOf(name, job.name(), metadata.id))
+          .map("its table %s no longer keeps its version"::formatted);
+    }
     Optional<TableInfo> later =
         hasResult
             ? catalog.latestWrittenAfter(table.get(), metadata.id)
             : submissions.laterVersionOfTable(metadata);
     if (hasResult && later.isEmpty()) {
-      return Optional.of("its table %s has been dropped".formatted(table.get()));
+      String fate = catalog.latest(table.get()).isPresent() ? "rolled back" : "dropped";
+      return Optional.of("its table %s has been %s".formatted(table.get(), fate));
     }
     return later
         .filter(version -> !version.job().equals(job.name()))

@@ -21,6 +21,7 @@ import tessera.core.coordinator.job.Jobs;
 import tessera.core.driver.Admission;
 import tessera.core.driver.DriverMessage;
 import tessera.core.job.Arguments;
+import tessera.core.job.Publishing;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.MetadataEntry;
 import tessera.core.metadata.Term;
@@ -366,8 +367,8 @@ final class Submissions {
 
   /** What a failed job would publish over if it went on, unless that came from an earlier job. */
   Optional<TableInfo> laterVersionOfTable(JobMetadata job) {
-    if (job.publication.get().isPresent()) {
-      // It has published already.
+    if (job.publication.get().isPresent() || !Publishing.promotes(job.spec())) {
+      // It has published already, or will replace nothing.
       return Optional.empty();
     }
     return Arguments.publishedTable(job.spec())

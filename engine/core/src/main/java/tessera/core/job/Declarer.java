@@ -234,6 +234,7 @@ final class Declarer implements Tables {
           "Also keeps the result in the cluster, as a table of this name. Then --output is optional.");
       Optional<String> table =
           options.optionalText("--publish").map(PublishedInput::requireValidName);
+      Publishing.declare(options, table.isPresent());
       published =
           table.map(
               name ->

@@ -139,7 +139,14 @@ final class RoundStep implements Step {
       Optional<TypedLines> file =
           runner.published.flatMap(_ -> runner.job.declaredOutput()).map(files::of);
       Optional<RowEncoder> rows =
-          runner.published.map(to -> new RowEncoder(to, file, run::checkRunning, thread));
+          runner.published.map(
+              to ->
+                  new RowEncoder(
+                      to,
+                      runner.job.allOutputs().getFirst().columns(),
+                      file,
+                      run::checkRunning,
+                      thread));
       // Only the main output is published.
       Function<Output, Output.Lines> lines =
           output -> output.index() == 0 && rows.isPresent() ? rows.get() : files.of(output);

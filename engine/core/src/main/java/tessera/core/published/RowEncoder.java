@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
+import tessera.api.Column;
 import tessera.api.Row.Type;
 import tessera.core.input.LocalFile;
 import tessera.core.step.TaskThread;
@@ -30,14 +31,26 @@ public final class RowEncoder extends TypedLines {
   private final ByteSink key = new ByteSink(64);
   private final ByteSink value = new ByteSink(64);
   private final ByteSink chunk = new ByteSink(64);
+  private final List<Column> declared;
+
+  /** Where the fields of a declared list begin in a line, if there is one after the key. */
+  private final int listStart;
+
   private int fields;
   private long rows;
   private @Nullable RuntimeException failure;
 
   /** The file is present if the job has an output directory. */
   public RowEncoder(
-      RowCollector collector, Optional<TypedLines> file, Runnable checkThread, TaskThread thread) {
+      RowCollector collector,
+      List<Column> declared,
+      Optional<TypedLines> file,
+      Runnable checkThread,
+      TaskThread thread) {
     this.collector = collector;
+    this.declared = declared;
+    listStart =
+        declared.size() > 1 && declared.getLast().list() ? declared.size() - 1 : Integer.MAX_VALUE;
     this.file = file.orElse(null);
     this.checkThread = checkThread;
     this.thread = thread;
@@ -69,7 +82,7 @@ public final class RowEncoder extends TypedLines {
     if (fields == 0 || columns.getFirst() == Type.DOUBLE) {
       throw refuse("the first field of each line is its key, which must be an integer or text");
     }
-    if (fields < columns.size()) {
+    if (fields < Math.min(listStart, columns.size())) {
       throw refuseOtherTypes();
     }
     int start = chunk.length();
@@ -115,9 +128,13 @@ public final class RowEncoder extends TypedLines {
   /** Returns where the next field goes. */
   private ByteSink field(Type type) {
     checkThread.run();
-    if (rows == 0) {
+    int column = Math.min(fields, listStart);
+    if (rows == 0 && column < listStart) {
       columns.add(type);
-    } else if (fields == columns.size() || columns.get(fields) != type) {
+      if (columns.size() == listStart) {
+        columns.add(declared.getLast().type().rowType().orElseGet(columns::getFirst));
+      }
+    } else if (column == columns.size() || columns.get(column) != type) {
       throw refuseOtherTypes();
     }
     return fields++ == 0 ? key : value;

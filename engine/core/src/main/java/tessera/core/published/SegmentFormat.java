@@ -74,6 +74,9 @@ final class SegmentFormat {
       throw new IOException("a segment fails its checksum");
     }
     int start = Bytes.getInt(bytes, 0);
+    if (maxRows == Integer.MAX_VALUE) {
+      return Arrays.copyOfRange(bytes, start, bytes.length);
+    }
     ByteInput in = new ByteInput(bytes, start, bytes.length);
     for (int row = 0; row < maxRows && in.hasRemaining(); row++) {
       in.skip(in.readLength());

@@ -39,11 +39,13 @@ public final class Permissions {
           Role.NODE;
       case Request.ListTables _,
           Request.DescribeTable _,
+          Request.ListVersions _,
+          Request.DescribeVersion _,
           Request.Lookup _,
           Request.ReadSegment _,
           Request.ReadTableFiles _ ->
           Role.READ;
-      case Request.DropTable _ -> Role.SUBMIT;
+      case Request.DropTable _, Request.PromoteVersion _ -> Role.SUBMIT;
       // A backup holds a job's jar and arguments, and is written with the nodes' own permissions.
       case Request.OfBackups _ -> Role.SUBMIT;
       case Request.OfWitness _, Request.SaveMark _ -> Role.NODE;

@@ -258,6 +258,17 @@ public final class Dataset {
         .anyMatch(repair.census()::isLost);
   }
 
+  /** Whether a drain waits for a file of which no member and no store has a good copy. */
+  public boolean blocksDrainForGood() {
+    CopyCount.Census census = repair.census();
+    return storeCopy.isEmpty()
+        && recorded.stream()
+            .flatMap(each -> each.files().stream())
+            .filter(file -> census.held(file) == 0)
+            .flatMap(file -> census.liveHolders(file).stream())
+            .anyMatch(store.health::isDrained);
+  }
+
   /** A holder has looked for its copy, and not found it whole. */
   public void missingFrom(Member holder, SavedFileName file) {
     repair.missingFrom(holder, file);

@@ -24,6 +24,7 @@ import org.apache.parquet.format.Util;
 import tessera.api.Row;
 import tessera.core.spi.ColumnFormat;
 import tessera.internal.ByteSink;
+import tessera.protocol.TableInfo;
 
 /**
  * Results as Parquet, in the declared columns or else in {@code id}, {@code value}, {@code value2}
@@ -49,8 +50,7 @@ public final class ParquetResults implements ColumnFormat {
     ColumnChunkWriter[] writers = new ColumnChunkWriter[columns.size()];
     int scalars = columns.size() - (endsInList ? 1 : 0);
     for (int column = 0; column < writers.length; column++) {
-      String usual = column == 0 ? "id" : column == 1 ? "value" : "value" + column;
-      String name = names.isEmpty() ? usual : names.get(column);
+      String name = names.isEmpty() ? TableInfo.usualName(column) : names.get(column);
       List<String> path = column < scalars ? List.of(name) : List.of(name, "list", "element");
       if (column == scalars) {
         schema.add(

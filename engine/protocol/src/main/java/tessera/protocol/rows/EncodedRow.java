@@ -3,9 +3,9 @@ package tessera.protocol.rows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -18,7 +18,8 @@ import tessera.protocol.encoding.Decimal;
 /**
  * A view of one row in an array that never changes. A row is its key and then its value, each with
  * its length in front. The value is the other columns, end to end. A number takes 8 bytes, and text
- * in a value has its own length in front.
+ * in a value has its own length in front. If the last column is a list, its elements fill the rest
+ * of the value.
  */
 public final class EncodedRow implements Row {
   /** The size limit of a row. It must fit in one message between workers. */
@@ -53,7 +54,10 @@ public final class EncodedRow implements Row {
 
   /** The order of {@code top}: the greatest value in column 1 first, and then the least key. */
   public static int compareForTop(EncodedRow one, EncodedRow other) {
-    int byValue = one.size() > 1 ? other.compareColumn(one, 1) : 0;
+    int byValue =
+        one.valueBytes() > 0 && other.valueBytes() > 0
+            ? other.compareColumn(one, 1)
+            : Integer.compare(other.valueBytes(), one.valueBytes());
     return byValue != 0 ? byValue : one.compareColumn(other, 0);
   }
 
@@ -90,12 +94,23 @@ public final class EncodedRow implements Row {
 
   @Override
   public int size() {
-    return columns.size();
+    int size = 1;
+    for (ByteInput in = new ByteInput(bytes, valueAt, end); in.hasRemaining(); size++) {
+      skip(in, size);
+    }
+    return size;
   }
 
   @Override
   public Type type(int column) {
-    return columns.get(column);
+    if (column != 0) {
+      startOf(column);
+    }
+    return typeAt(column);
+  }
+
+  private Type typeAt(int column) {
+    return columns.get(Math.min(column, columns.size() - 1));
   }
 
   @Override
@@ -133,41 +148,79 @@ public final class EncodedRow implements Row {
     if (type(column) == Type.TEXT) {
       return getText(column);
     }
-    long bits = bits(column);
-    if (type(column) == Type.DOUBLE) {
+    return number(typeAt(column), bits(column));
+  }
+
+  private static Object number(Type type, long bits) {
+    if (type == Type.DOUBLE) {
       return Double.longBitsToDouble(bits);
     }
-    return type(column) == Type.UINT64 && bits < 0 ? new BigInteger(getText(column)) : bits;
+    return type == Type.UINT64 && bits < 0 ? new BigInteger(Long.toUnsignedString(bits)) : bits;
+  }
+
+  /** In one pass, since finding a column takes time in proportion to its number. */
+  @Override
+  public List<Object> getList(int column) {
+    List<Object> all = new ArrayList<>();
+    all.add(get(0));
+    for (ByteInput in = new ByteInput(bytes, valueAt, end); in.hasRemaining(); ) {
+      Type type = typeAt(all.size());
+      if (type == Type.TEXT) {
+        int length = in.readLength();
+        all.add(new String(bytes, in.skip(length), length, UTF_8));
+      } else {
+        all.add(number(type, in.readLong()));
+      }
+    }
+    return all.subList(column, all.size());
   }
 
   @Override
   public void writeTo(Output.Lines lines) {
     ByteInput key = inputAt(0);
     ByteInput value = new ByteInput(bytes, valueAt, end);
-    for (int column = 0; column < size(); column++) {
+    for (int column = 0; column == 0 || value.hasRemaining(); column++) {
       ByteInput in = column == 0 ? key : value;
-      if (type(column) == Type.TEXT) {
+      if (typeAt(column) == Type.TEXT) {
         int length = column == 0 ? keyLength : in.readLength();
         lines.add(bytes, in.skip(length), length);
       } else {
-        TypedLines.addTo(lines, type(column), in.readLong());
+        TypedLines.addTo(lines, typeAt(column), in.readLong());
       }
     }
     lines.endLine();
   }
 
   private long bits(int column) {
-    return Bytes.getLong(
-        bytes, column == 0 ? keyAt : column == 1 ? valueAt : inputAt(column).position());
+    return Bytes.getLong(bytes, startOf(column));
   }
 
   private ByteInput inputAt(int column) {
-    Objects.checkIndex(column, size());
-    ByteInput in = new ByteInput(bytes, column == 0 ? keyAt : valueAt, end);
-    for (int before = 1; before < column; before++) {
-      in.skip(type(before) == Type.TEXT ? in.readLength() : Long.BYTES);
+    return new ByteInput(bytes, startOf(column), end);
+  }
+
+  /** Throws if the row has no such column. */
+  private int startOf(int column) {
+    if (column == 0) {
+      return keyAt;
     }
-    return in;
+    int at = valueAt;
+    if (column > 1) {
+      ByteInput in = new ByteInput(bytes, valueAt, end);
+      for (int before = 1; before < column && in.hasRemaining(); before++) {
+        skip(in, before);
+      }
+      at = in.position();
+    }
+    if (column < 0 || at == end) {
+      throw new IndexOutOfBoundsException(
+          "a row of " + size() + " columns has no column " + column);
+    }
+    return at;
+  }
+
+  private void skip(ByteInput in, int column) {
+    in.skip(typeAt(column) == Type.TEXT ? in.readLength() : Long.BYTES);
   }
 
   private void require(boolean holds, int column, String what) {

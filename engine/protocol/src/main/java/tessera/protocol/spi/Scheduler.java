@@ -16,6 +16,11 @@ public interface Scheduler {
   /** Monotonic time from an arbitrary origin. Callable from anywhere. */
   long nowNanos();
 
+  /** The date, or 0 if it is not known. It is only shown to users, and decides nothing. */
+  default long unixMillis() {
+    return 0;
+  }
+
   /** Runs an action on the event loop, after those posted before it. Callable from anywhere. */
   void post(Runnable action);
 

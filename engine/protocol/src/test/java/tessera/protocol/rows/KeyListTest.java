@@ -10,7 +10,16 @@ import tessera.protocol.TableInfo;
 class KeyListTest {
   private static final TableInfo TABLE =
       new TableInfo(
-          "names", 1, "job", List.of(Row.Type.TEXT, Row.Type.INT64), List.of(), 0, 8, List.of(), 3);
+          "names",
+          1,
+          "job",
+          0,
+          List.of(Row.Type.TEXT, Row.Type.INT64),
+          List.of(),
+          0,
+          8,
+          List.of(),
+          3);
 
   @Test
   void keyWithHalfASurrogatePairIsAbsentAndNotTakenForAnother() {

@@ -4,11 +4,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import tessera.api.Column;
 import tessera.api.Row;
 import tessera.core.backup.BackupContents;
+import tessera.core.job.Publishing;
 import tessera.core.metadata.Term;
 import tessera.core.published.WriteStep;
 import tessera.core.store.Dataset;
@@ -17,6 +20,10 @@ import tessera.core.store.Store;
 import tessera.core.store.StoreLayout;
 import tessera.core.task.TickClock;
 import tessera.core.task.Ticks;
+import tessera.protocol.JobSpec;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.protocol.Since;
 import tessera.protocol.TableInfo;
 
 /**
@@ -24,10 +31,14 @@ import tessera.protocol.TableInfo;
  * goes through these states, and each arrow but the first is one fenced write:
  *
  * <pre>
- * (none) --a job begins to write it--> staged --the job ends--> latest --replaced or dropped--> retired
- *                                        |                                                         |
- *                                        `--its epoch ends--> removed &lt;--no job or client uses it--'
+ * (none) --a job begins to write it--> staged --the job ends--> kept --too old, or dropped--> retired
+ *                                        |                                                       |
+ *                                        `--its epoch ends--> removed &lt;--no job or client uses it-'
  * </pre>
+ *
+ * <p>One of a table's {@link KeptVersions} is live, and is called its latest. A promotion, of which
+ * a rollback is one kind, makes another live under a new number, so that the number which readers
+ * see only grows. All of a version's numbers lead to the same files, for as long as those exist.
  *
  * <p>A staged version is not recorded, so a new leader removes it. A version's files never change,
  * which is why a reader that names its version can never see a mixture. Readers see a change of
@@ -41,8 +52,57 @@ public final class Catalog {
 
   private static final int MAX_RETIRED_TICKS = 3600 * Ticks.PER_SECOND;
 
-  /** The latest version under each name, and the greatest version that there has been. */
-  private record Names(Map<String, Long> latest, long lastVersion) {}
+  /** The number under which a version was published, and the request that gave it another. */
+  private record Promotion(long id, long from, Optional<Long> to) {}
+
+  /**
+   * All that changes with a publication.
+   *
+   * @param lastVersion the greatest number that there has been
+   * @param kept lacks the tables that were last published in an older format
+   * @param promotions by the numbers that they gave out
+   */
+  private record Names(
+      Map<String, Long> latest,
+      long lastVersion,
+      @Since(9) Map<String, KeptVersions> kept,
+      @Since(9) Map<Long, Promotion> promotions) {
+    KeptVersions keptOf(String name) {
+      Long live = latest.get(name);
+      return live == null
+          ? KeptVersions.NONE
+          : kept.getOrDefault(name, KeptVersions.NONE.published(live, Publishing.USUAL));
+    }
+
+    long idOf(long number) {
+      Promotion promotion = promotions.get(number);
+      return promotion == null ? number : promotion.id;
+    }
+
+    /** With no versions, the table is dropped. */
+    Names with(String name, KeptVersions versions, long last) {
+      Names next = new Names(new TreeMap<>(latest), last, new TreeMap<>(kept), promotions);
+      if (versions.entries().isEmpty()) {
+        next.latest.remove(name);
+        next.kept.remove(name);
+      } else {
+        next.latest.put(name, versions.live());
+        next.kept.put(name, versions);
+      }
+      return next;
+    }
+
+    Names withPromotions(Consumer<Map<Long, Promotion>> change) {
+      Map<Long, Promotion> next = new TreeMap<>(promotions);
+      change.accept(next);
+      return new Names(latest, lastVersion, kept, next);
+    }
+
+    /** The present number of a version that its table keeps. */
+    Optional<Long> keptNumber(String name, long id) {
+      return keptOf(name).versions().stream().filter(number -> idOf(number) == id).findFirst();
+    }
+  }
 
   /** A staged version whose files are durable. The files are those that its program wrote. */
   public record StagedVersion(
@@ -56,15 +116,19 @@ public final class Catalog {
 
   private final Term term;
   private final TickClock clock;
+  private final LongSupplier unixMillis;
   private final Store store;
+
+  /** By the numbers under which they were published, which are their ids. */
   private final Map<Long, TableVersion> versions = new TreeMap<>();
 
   /** What the metadata store has, and what it will have once the writes under way are done. */
-  private Names recorded = new Names(Map.of(), 0);
+  private Names recorded = new Names(Map.of(), 0, Map.of(), Map.of());
 
   private Names intended = recorded;
 
-  public Catalog(Term term, TickClock clock, Store store) {
+  public Catalog(Term term, TickClock clock, LongSupplier unixMillis, Store store) {
+    this.unixMillis = unixMillis;
     this.term = term;
     this.clock = clock;
     this.store = store;
@@ -83,15 +147,22 @@ public final class Catalog {
 
   private TableVersion open(TableVersion.Contents contents, Manifest manifest) {
     Dataset dataset = store.dataset(manifest.id());
-    TableVersion version = new TableVersion(contents, dataset, term, clock.now());
+    TableVersion version = new TableVersion(contents, dataset, term, this::nameOf, clock.now());
     dataset.adopt(version, Optional.of(manifest));
     versions.put(version.id(), version);
     return version;
   }
 
+  private String nameOf(TableInfo table) {
+    long id = table.version();
+    String name = "the table " + table.name();
+    return intended.idOf(intended.latest.getOrDefault(table.name(), id)) == id
+        ? name
+        : "version %s of %s".formatted(intended.keptNumber(table.name(), id).orElse(id), name);
+  }
+
   /** Adds the publication of a staged version to a write, and returns the new version. */
-  public TableInfo publish(
-      StagedVersion stagedVersion, Optional<StoreLayout> copyTo, Term.Changes changes) {
+  public TableInfo publish(StagedVersion stagedVersion, JobSpec job, Term.Changes changes) {
     List<WriteStep.Written> shards = stagedVersion.written.inOrder();
     Manifest manifest = stagedVersion.manifest;
     TableInfo info =
@@ -99,14 +170,16 @@ public final class Catalog {
             stagedVersion.name,
             intended.lastVersion + 1,
             stagedVersion.job,
+            unixMillis.getAsLong(),
             stagedVersion.columns,
             stagedVersion.declaredColumns,
             manifest.bytes(),
             shards.stream().mapToInt(WriteStep.Written::maxValueBytes).max().orElseThrow(),
             shards.stream().map(WriteStep.Written::shard).toList(),
             fewestHolders(manifest));
-    copyTo.ifPresent(layout -> store.dataset(manifest.id()).copyTo(layout.kept(manifest.id())));
-    add(info, stagedVersion.files, manifest, changes);
+    StoreLayout.of(job)
+        .ifPresent(layout -> store.dataset(manifest.id()).copyTo(layout.kept(manifest.id())));
+    add(info, stagedVersion.files, manifest, Publishing.of(job), changes);
     return info;
   }
 
@@ -124,7 +197,12 @@ public final class Catalog {
     // Its readers may have come from the cluster that made the backup.
     long version = Math.max(intended.lastVersion + 1, table.info().version());
     TableInfo info = table.info().restoredAs(name, version, origin);
-    add(info.withCopies(fewestHolders(manifest)), table.files(), manifest, changes);
+    add(
+        info.withCopies(fewestHolders(manifest)),
+        table.files(),
+        manifest,
+        Publishing.USUAL,
+        changes);
   }
 
   private static int fewestHolders(Manifest manifest) {
@@ -132,20 +210,79 @@ public final class Catalog {
   }
 
   private void add(
-      TableInfo info, Map<String, byte[]> files, Manifest manifest, Term.Changes changes) {
+      TableInfo info,
+      Map<String, byte[]> files,
+      Manifest manifest,
+      Publishing how,
+      Term.Changes changes) {
     open(new TableVersion.Contents(info, files), manifest).record(changes);
-    Map<String, Long> latest = new TreeMap<>(intended.latest);
-    latest.put(info.name(), info.version());
-    rename(new Names(latest, info.version()), changes);
+    KeptVersions kept = intended.keptOf(info.name()).published(info.version(), how);
+    rename(intended.with(info.name(), kept, info.version()), changes);
   }
 
   /**
-   * Retires a version, unless a later one has replaced it. {@code done} runs once that is durable.
+   * Retires all versions of a table, unless another has become live. {@code done} runs once that is
+   * durable.
    */
   void drop(String name, long version, Runnable done) {
-    Map<String, Long> latest = new TreeMap<>(intended.latest);
-    latest.remove(name, version);
-    term.write(rename(new Names(latest, intended.lastVersion), new Term.Changes()), done);
+    Names next =
+        intended.latest.getOrDefault(name, 0L) == version
+            ? intended.with(name, KeptVersions.NONE, intended.lastVersion)
+            : intended;
+    term.write(rename(next, new Term.Changes()), done);
+  }
+
+  /** Answers once the promotion is durable. A repeat of the request gets the same answer. */
+  void promote(Request.PromoteVersion request, Consumer<Reply> client) {
+    String name = request.name();
+    for (var made : intended.promotions.entrySet()) {
+      Promotion promotion = made.getValue();
+      Optional<TableVersion> version = version(name, promotion.id);
+      if (promotion.from == request.from()
+          && promotion.to.equals(request.to())
+          && version.isPresent()) {
+        answerOnceRecorded(intended, version.get(), made.getKey(), client);
+        return;
+      }
+    }
+    KeptVersions kept = intended.keptOf(name);
+    Optional<Long> target =
+        request.to().or(kept::earlier).flatMap(to -> intended.keptNumber(name, intended.idOf(to)));
+    Optional<TableVersion> version = target.flatMap(this::version);
+    if (kept.entries().isEmpty()) {
+      client.accept(Reply.badInput(TableInfo.noSuchTable(name)));
+    } else if (kept.live() != request.from()) {
+      client.accept(
+          Reply.error(
+              "version %s of %s became live meanwhile, so nothing was changed"
+                  .formatted(kept.live(), name)));
+    } else if (version.isEmpty()) {
+      String which = request.to().map(to -> "version " + to).orElse("earlier version");
+      client.accept(
+          Reply.badInput(
+              "%s keeps no %s; \"table versions\" lists those that it has".formatted(name, which)));
+    } else if (target.orElseThrow() == kept.live()) {
+      answerOnceRecorded(intended, version.get(), kept.live(), client);
+    } else if (version.get().describe().copies() == 0) {
+      client.accept(
+          Reply.error(
+              "some rows of version %s of %s have no copy on a live worker; try again once they have"
+                  .formatted(target.orElseThrow(), name)));
+    } else {
+      long number = intended.lastVersion + 1;
+      Promotion promotion = new Promotion(version.get().id(), request.from(), request.to());
+      Names next =
+          intended
+              .with(name, kept.promoted(target.orElseThrow(), number), number)
+              .withPromotions(all -> all.put(number, promotion));
+      answerOnceRecorded(next, version.get(), number, client);
+    }
+  }
+
+  private void answerOnceRecorded(
+      Names next, TableVersion version, long number, Consumer<Reply> client) {
+    Reply reply = new Reply.Tables(List.of(version.describe().withVersion(number)));
+    term.write(rename(next, new Term.Changes()), () -> client.accept(reply));
   }
 
   private Term.Changes rename(Names next, Term.Changes changes) {
@@ -155,14 +292,26 @@ public final class Catalog {
 
   /** The version that a reader who starts now gets. */
   public Optional<TableInfo> latest(String name) {
-    return latestVersion(name).map(TableVersion::info);
+    return Optional.ofNullable(recorded.latest.get(name)).flatMap(this::info);
   }
 
   /** The latest version, if its writing began after the dataset or job with this id was made. */
   public Optional<TableInfo> latestWrittenAfter(String name, long id) {
-    return latestVersion(name)
-        .filter(version -> version.manifest().id() > id)
-        .map(TableVersion::info);
+    return latest(name).filter(table -> isWrittenAfter(table, id));
+  }
+
+  /** Whether a table keeps a version that the job with this name and id published. */
+  public boolean keepsVersionOf(String name, String job, long id) {
+    return kept(name).anyMatch(table -> table.job().equals(job) && isWrittenAfter(table, id));
+  }
+
+  private boolean isWrittenAfter(TableInfo table, long id) {
+    return version(table.version()).orElseThrow().manifest().id() > id;
+  }
+
+  /** The version of a table that is live once the writes under way are done. */
+  public long nextLiveVersion(String name) {
+    return intended.keptOf(name).live();
   }
 
   /** The greatest version that any table has had. */
@@ -179,43 +328,71 @@ public final class Catalog {
   public BackupContents backupOf(long id) {
     TableVersion version = version(id).orElseThrow();
     return new BackupContents(
-        new BackupContents.Table(version.info(), version.files()), Optional.of(version.manifest()));
-  }
-
-  Optional<TableVersion> latestVersion(String name) {
-    return Optional.ofNullable(recorded.latest.get(name)).map(versions::get);
+        new BackupContents.Table(version.info().withVersion(id), version.files()),
+        Optional.of(version.manifest()));
   }
 
   /** In the order of their names. */
-  Stream<TableVersion> latestVersions() {
-    return recorded.latest.keySet().stream().sorted().flatMap(name -> latestVersion(name).stream());
+  Stream<TableInfo> latestVersions() {
+    return recorded.latest.keySet().stream().sorted().flatMap(name -> latest(name).stream());
   }
 
-  /** A version that is latest or retired. */
-  Optional<TableVersion> version(long id) {
-    return Optional.ofNullable(versions.get(id))
-        .filter(version -> id <= recorded.lastVersion && !version.isRemoved());
+  /** The live version, and then the others that are kept, from the greatest number down. */
+  Stream<TableInfo> kept(String name) {
+    List<Long> numbers = recorded.keptOf(name).versions().reversed();
+    return Stream.concat(Stream.ofNullable(recorded.latest.get(name)), numbers.stream())
+        .distinct()
+        .flatMap(number -> info(number).stream());
   }
 
-  /** The same, for a job that has pinned it. */
-  public Optional<TableInfo> info(long id) {
-    return version(id).map(TableVersion::info);
+  /** A version that is kept or retired, by any of its numbers. */
+  Optional<TableVersion> version(long number) {
+    return Optional.ofNullable(versions.get(recorded.idOf(number)))
+        .filter(version -> number <= recorded.lastVersion && !version.isRemoved());
+  }
+
+  /** The same, if it is one of this table's. */
+  Optional<TableVersion> version(String name, long number) {
+    return version(number).filter(version -> version.info().name().equals(name));
+  }
+
+  /** A version under one of its numbers, such as that which a job has pinned. */
+  public Optional<TableInfo> info(long number) {
+    return version(number).map(version -> version.info().withVersion(number));
+  }
+
+  /** Publishing a table again must be enough to get over its loss. */
+  private void giveUpDestroyedVersions(String name) {
+    for (long number : intended.keptOf(name).versions()) {
+      KeptVersions kept = intended.keptOf(name);
+      if (number != kept.live()
+          && version(number).filter(TableVersion::blocksDrainForGood).isPresent()) {
+        term.write(
+            rename(
+                intended.with(name, kept.without(number), intended.lastVersion),
+                new Term.Changes()));
+      }
+    }
   }
 
   /** {@code pinned} says whether a job needs a version. */
   public void tick(LongPredicate pinned) {
     long now = clock.now();
+    if (now % Ticks.PER_SECOND == 0) {
+      intended.kept.keySet().stream().sorted().forEach(this::giveUpDestroyedVersions);
+    }
     for (TableVersion version : List.copyOf(versions.values())) {
       long id = version.id();
       String name = version.info().name();
-      if (Stream.of(recorded, intended).anyMatch(names -> names.latest.getOrDefault(name, 0L) == id)
+      if (Stream.of(recorded, intended).anyMatch(names -> names.keptNumber(name, id).isPresent())
           || id > recorded.lastVersion) {
-        version.latestTick = now;
+        version.keptTick = now;
         version.usedTick = now;
       } else if (!version.isRemoved()
-          && (now - version.usedTick > IDLE_TICKS || now - version.latestTick > MAX_RETIRED_TICKS)
+          && (now - version.usedTick > IDLE_TICKS || now - version.keptTick > MAX_RETIRED_TICKS)
           && !pinned.test(id)) {
-        version.remove(() -> versions.remove(id));
+        Names next = intended.withPromotions(all -> all.values().removeIf(each -> each.id == id));
+        version.remove(rename(next, new Term.Changes()), () -> versions.remove(id));
       }
     }
   }

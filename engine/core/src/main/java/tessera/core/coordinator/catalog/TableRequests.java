@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import tessera.core.health.FailureDetector;
 import tessera.core.metadata.Term;
 import tessera.core.published.LookupBatch;
@@ -36,15 +37,16 @@ public record TableRequests(
   /** The caller confirms its leadership before it passes on any reply but rows and files. */
   public void answer(Request.OfTables request, Consumer<Reply> client) {
     switch (request) {
-      case Request.ListTables _ ->
-          client.accept(
-              new Reply.Tables(catalog.latestVersions().map(TableVersion::describe).toList()));
+      case Request.ListTables _ -> client.accept(describe(catalog.latestVersions()));
       case Request.DescribeTable(String name) ->
+          client.accept(describe(name, catalog.latest(name).stream()));
+      case Request.ListVersions(String name) -> client.accept(describe(name, catalog.kept(name)));
+      case Request.DescribeVersion(String name, long number) ->
           client.accept(
-              catalog
-                  .latestVersion(name)
-                  .<Reply>map(version -> new Reply.Tables(List.of(version.describe())))
-                  .orElseGet(() -> Reply.badInput(TableInfo.noSuchTable(name))));
+              catalog.version(name, number).isPresent()
+                  ? describe(catalog.info(number).stream())
+                  : new Reply.VersionGone());
+      case Request.PromoteVersion promotion -> catalog.promote(promotion, client);
       case Request.DropTable(String name, long version) ->
           catalog.drop(name, version, () -> client.accept(new Reply.Accepted()));
       case Request.Lookup lookup ->
@@ -73,6 +75,19 @@ public record TableRequests(
     }
   }
 
+  private Reply describe(String name, Stream<TableInfo> versions) {
+    Reply.Tables reply = describe(versions);
+    return reply.tables().isEmpty() ? Reply.badInput(TableInfo.noSuchTable(name)) : reply;
+  }
+
+  private Reply.Tables describe(Stream<TableInfo> versions) {
+    return new Reply.Tables(
+        versions
+            .map(TableInfo::version)
+            .map(number -> catalog.version(number).orElseThrow().describe().withVersion(number))
+            .toList());
+  }
+
   private Reply located(TableVersion version, int shard) {
     ShardLocation location = version.locate(shard, failureDetector);
     return new Reply.Located(Wire.encode(ShardLocation.class, location));
@@ -90,7 +105,8 @@ public record TableRequests(
 
   private void lookUp(TableVersion version, Request.Lookup lookup, Consumer<Reply> client) {
     TableInfo table = version.info();
-    boolean latest = catalog.latestVersion(table.name()).equals(Optional.of(version));
+    boolean latest =
+        catalog.latest(table.name()).filter(live -> live.version() == lookup.version()).isPresent();
     if (lookup.latestOnly() && !latest) {
       client.accept(new Reply.VersionGone());
       return;

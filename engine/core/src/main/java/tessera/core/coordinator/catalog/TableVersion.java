@@ -2,6 +2,7 @@ package tessera.core.coordinator.catalog;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import tessera.core.health.FailureDetector;
 import tessera.core.metadata.Term;
 import tessera.core.published.ShardLocation;
@@ -20,21 +21,28 @@ final class TableVersion implements Dataset.Owner {
    */
   record Contents(TableInfo info, Map<String, byte[]> files) {}
 
-  /** When it was last the latest version, and when a client last read it. */
-  long latestTick;
+  /** When it was last among the kept versions, and when a client last read it. */
+  long keptTick;
 
   long usedTick;
 
   private Contents contents;
   private final Dataset dataset;
   private final Term term;
+  private final Function<TableInfo, String> naming;
   private boolean removed;
 
-  TableVersion(Contents contents, Dataset dataset, Term term, long nowTick) {
+  TableVersion(
+      Contents contents,
+      Dataset dataset,
+      Term term,
+      Function<TableInfo, String> naming,
+      long nowTick) {
     this.contents = contents;
     this.dataset = dataset;
     this.term = term;
-    latestTick = nowTick;
+    this.naming = naming;
+    keptTick = nowTick;
     usedTick = nowTick;
   }
 
@@ -43,14 +51,18 @@ final class TableVersion implements Dataset.Owner {
     changes.put(MANIFEST + id(), Manifest.class, manifest());
   }
 
-  void remove(Runnable done) {
+  void remove(Term.Changes changes, Runnable done) {
     removed = true;
     term.write(
-        new Term.Changes().delete(CONTENTS + id()).delete(MANIFEST + id()),
+        changes.delete(CONTENTS + id()).delete(MANIFEST + id()),
         () -> {
           dataset.drop();
           done.run();
         });
+  }
+
+  boolean blocksDrainForGood() {
+    return dataset.blocksDrainForGood();
   }
 
   boolean isRemoved() {
@@ -89,7 +101,7 @@ final class TableVersion implements Dataset.Owner {
 
   @Override
   public String name() {
-    return "the table " + contents.info.name();
+    return naming.apply(contents.info);
   }
 
   @Override

@@ -116,8 +116,7 @@ final class JobCompletion {
     publishing = true;
     Term.Changes changes = new Term.Changes();
     table.ifPresent(
-        stagedVersion ->
-            announce(catalog.publish(stagedVersion, StoreLayout.of(metadata.spec()), changes)));
+        stagedVersion -> announce(catalog.publish(stagedVersion, metadata.spec(), changes)));
     if (publication.isEmpty()) {
       stop(JobState.DONE, Optional.empty(), changes);
       return;
@@ -273,6 +272,7 @@ final class JobCompletion {
         "published",
         Field.of("table", table.name()),
         Field.of("version", table.version()),
+        Field.of("live_version", catalog.nextLiveVersion(table.name())),
         Field.of("rows", table.rows()),
         Field.of("bytes", table.bytes()),
         Field.of("survives_lost_disks", metadata.term.survivableDiskLosses(table.copies() - 1)));

@@ -17,6 +17,7 @@ final class CheckedLines extends TypedLines {
   private final Row.@Nullable Type[] types;
 
   private final boolean endsInList;
+  private final boolean endsInIds;
   private int fields;
 
   CheckedLines(Output output, TypedLines lines, KernelRun run) {
@@ -28,6 +29,7 @@ final class CheckedLines extends TypedLines {
             .map(each -> each.type().rowType().orElse(null))
             .toArray(Row.Type[]::new);
     endsInList = output.columns().getLast().list();
+    endsInIds = endsInList && types[types.length - 1] == null;
   }
 
   @Override
@@ -74,6 +76,9 @@ final class CheckedLines extends TypedLines {
     int column = Math.min(fields, types.length - 1);
     if (types[column] == null ? type == Row.Type.DOUBLE : type != types[column]) {
       throw mismatch(output.columns().get(column).name() + " was written as " + type);
+    }
+    if (fields == 0 && endsInIds) {
+      types[types.length - 1] = type;
     }
     fields++;
     return lines;

@@ -89,7 +89,7 @@ final class PartRows extends PartFile {
       List<Row.Type> types = new ArrayList<>(columns);
       boolean endsInList = listStart < declared.size();
       if (endsInList) {
-        types.add(declared.getLast().type().rowType().orElseThrow());
+        types.add(declared.getLast().type().rowType().orElseGet(columns::getFirst));
       }
       encoder = format.begin(file, types, declared.stream().map(Column::name).toList(), endsInList);
     }
