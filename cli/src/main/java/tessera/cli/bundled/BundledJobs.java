@@ -17,6 +17,7 @@ import tessera.jobs.cdlp.LabelPropagation;
 import tessera.jobs.components.Components;
 import tessera.jobs.counters.Counters;
 import tessera.jobs.harmonic.HarmonicCentrality;
+import tessera.jobs.inlinks.Inlinks;
 import tessera.jobs.kmeans.KMeans;
 import tessera.jobs.lcc.ClusteringCoefficient;
 import tessera.jobs.ledger.Ledger;
@@ -65,6 +66,7 @@ public final class BundledJobs {
               "harmonic",
               HarmonicCentrality::new,
               "Estimates each vertex's harmonic centrality by HyperBall."),
+          new Entry("inlinks", Inlinks::new, "Lists the best of the pages that link to each page."),
           new Entry(
               "import",
               Import::new,

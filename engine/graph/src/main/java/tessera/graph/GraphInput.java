@@ -337,6 +337,15 @@ public record GraphInput(
     return edgeOptions.relativeWeights();
   }
 
+  /** The same edges, each leading the other way. */
+  public GraphInput reversed() {
+    return with(
+        undirected,
+        weighted,
+        use,
+        edgeOptions.withShaping(edgeOptions.links().shaping().reversed()));
+  }
+
   /** The same edges, each also the other way. */
   public GraphInput bothWays() {
     return with(true, weighted, use, edgeOptions);

@@ -1,6 +1,5 @@
 package tessera.jobs.pagerank;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import tessera.api.BadInputException;
@@ -20,6 +19,7 @@ import tessera.api.Tables;
 import tessera.graph.Graph;
 import tessera.graph.VertexIds;
 import tessera.graph.VertexValues;
+import tessera.jobs.input.PageValues;
 
 /**
  * An earlier night's ranks, fitted to tonight's pages: those that have gone are dropped, new ones
@@ -32,13 +32,8 @@ final class EarlierRanks {
   /** The sum rounds each rank by up to 2^-61, which above this is under a millionth of it. */
   private static final double LEAST_MEAN_RANK = 0x1p-40;
 
-  /** In {@link #start} while the ranks are read, it tells tonight's pages from other ids. */
-  private static final double IS_PAGE = 1;
-
   /** Multiples of this add up to 8 without rounding, and so to the same bits in any order. */
   private static final double OFFERED_UNIT = 0x1p-50;
-
-  private static final int BATCH = 1 << 14;
 
   private final String location;
 
@@ -110,10 +105,7 @@ final class EarlierRanks {
                 partition
                     .of(links)
                     .forEachVertex(page -> page.update(received, scale * page.get(start))));
-    mark =
-        tables.kernel(
-            "mark",
-            partition -> partition.of(links).forEachVertex(page -> page.update(start, IS_PAGE)));
+    mark = tables.kernel("mark", partition -> PageValues.mark(partition.of(links), start));
   }
 
   /**
@@ -147,7 +139,7 @@ final class EarlierRanks {
   }
 
   private void read(Partition partition) {
-    Sender ranks = new Sender(partition.of(start));
+    PageValues ranks = new PageValues(partition.of(start));
     VertexIds ids = partition.of(links).ids();
     DoubleTable.Visitor take =
         (id, rank) -> {
@@ -171,36 +163,6 @@ final class EarlierRanks {
     }
     ids.forEachValue(partition.of(table.get()), take);
     ranks.flush();
-  }
-
-  /** Asks which ids are pages, many at a time, and sends the ranks of those. */
-  private static final class Sender {
-    private final DoubleTable.View start;
-    private final long[] ids = new long[BATCH];
-    private final double[] ranks = new double[BATCH];
-    private int count;
-
-    Sender(DoubleTable.View start) {
-      this.start = start;
-    }
-
-    void add(long id, double rank) {
-      ids[count] = id;
-      ranks[count++] = rank;
-      if (count == BATCH) {
-        flush();
-      }
-    }
-
-    void flush() {
-      double[] marks = start.fetch(Arrays.copyOf(ids, count)).await();
-      for (int at = 0; at < count; at++) {
-        if (marks[at] == IS_PAGE) {
-          start.update(ids[at], ranks[at]);
-        }
-      }
-      count = 0;
-    }
   }
 
   private void match(Partition partition, double even) {

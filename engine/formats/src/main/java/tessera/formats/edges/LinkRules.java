@@ -47,6 +47,10 @@ public record LinkRules(Reading reading, Shaping shaping) {
       return internalWeight != 0 && internalWeight != 1;
     }
 
+    public Shaping reversed() {
+      return new Shaping(unitWeights, distinct, internalWeight, !reverse);
+    }
+
     public Shaping withUnitWeights() {
       return new Shaping(true, distinct, internalWeight, reverse);
     }

@@ -1,0 +1,2 @@
+/** Each page's best backlinks. */
+package tessera.jobs.inlinks;

@@ -1,0 +1,2 @@
+/** What several jobs read beside their graphs. */
+package tessera.jobs.input;

@@ -1,0 +1,135 @@
+package tessera.jobs;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.Job;
+import tessera.api.PublishedInput;
+import tessera.api.Row;
+import tessera.jobs.inlinks.Inlinks;
+import tessera.testkit.JobResult;
+import tessera.testkit.JobTester;
+
+class InlinksTest {
+  private final JobTester tester =
+      new JobTester().workers(3).file("links", "1 4\n2 4\n2 4\n3 4\n1 3\n");
+
+  private record Link(int from, int to) {}
+
+  private JobResult run(String options) {
+    return tester.run(Inlinks::new, ("--input " + options).split(" "));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"numbers, ''", "text, http://host/"})
+  void bestSourcesAreThoseWithTheMostLinksAndThenTheLeastIds(String ids, String prefix) {
+    Random random = new Random(1);
+    List<Link> links =
+        Stream.generate(
+                () ->
+                    new Link(
+                        100 + random.nextInt(200), 100 + random.nextInt(1 + random.nextInt(200))))
+            .limit(1500)
+            .toList();
+    tester.file(
+        "web",
+        links.stream()
+            .map(link -> prefix + link.from + " " + prefix + link.to + "\n")
+            .collect(joining()));
+    Comparator<Integer> byLinks =
+        Comparator.comparing(page -> -links.stream().filter(link -> link.to == page).count());
+    List<String> expected =
+        links.stream()
+            .flatMap(link -> Stream.of(link.from, link.to))
+            .distinct()
+            .map(
+                page ->
+                    Stream.concat(
+                        Stream.of(page),
+                        links.stream()
+                            .filter(link -> link.to == page)
+                            .map(Link::from)
+                            .distinct()
+                            .sorted()
+                            .sorted(byLinks)
+                            .limit(5)))
+            .map(line -> line.map(page -> prefix + page).collect(joining(" ")))
+            .toList();
+
+    assertThat(run("web --top 5 --ids " + ids).lines())
+        .containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"--order-by table", "--order-by-file scores", "--order-by-file scores --ids text"})
+  void givenScoresDecideAndPagesWithoutOneComeLast(String order) {
+    tester.file("scores", "2 0.5\n3 -7\n99 1\n");
+    tester.published("table", List.of(List.of(2, 0.5), List.of(3, -7.0), List.of(99, 1.0)));
+
+    JobResult result = run("links " + order);
+
+    assertThat(result.lines()).containsExactlyInAnyOrder("1", "2", "3 1", "4 2 3 1");
+    assertThat(result.notes()).anyMatch(note -> note.startsWith("2 of 4 pages have no score"));
+  }
+
+  @Test
+  void scoresOfAnotherGraphAreRefused() {
+    tester.file("scores", "99 1\n");
+    assertThatThrownBy(() -> run("links --order-by-file scores"))
+        .hasMessageContaining("none of the ids");
+  }
+
+  @Test
+  void optionsForLinksApplyBeforeTheyAreFollowedBack() {
+    assertThat(run("links --reverse").lines())
+        .containsExactlyInAnyOrder("1 3 4", "2 4", "3 4", "4");
+    assertThat(run("links --undirected").lines())
+        .containsExactlyInAnyOrder("1 4 3", "2 4", "3 4 1", "4 1 2 3");
+  }
+
+  @Test
+  void signedIdsKeepTheirSign() throws IOException {
+    tester.file("signed", InputFormatsTest.parquet(Row.Type.INT64, -1, 3));
+    assertThat(run("signed --columns 0,1").lines()).containsExactlyInAnyOrder("-1", "3 -1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"numbers", "text"})
+  void publishedListsAreReadWhole(String ids) {
+    tester.published("inlinks", Inlinks::new, "--input=links", "--ids=" + ids);
+    Job copy =
+        (tables, _) -> {
+          var table =
+              PublishedInput.declare(tables, "table", "inlinks", PublishedInput.Mode.REQUIRED);
+          var output = tables.output();
+          var write =
+              tables.kernel(
+                  "write",
+                  partition ->
+                      partition
+                          .of(table)
+                          .forEach(
+                              row ->
+                                  row.writeTo(
+                                      partition
+                                          .of(output)
+                                          .add(row.size())
+                                          .add(row.getList(1).toString().replace(" ", "")))));
+          return controller -> controller.pass(write);
+        };
+
+    assertThat(tester.run(() -> copy).lines())
+        .containsExactlyInAnyOrder("1 [] 1", "1 [] 2", "2 [1] 3 1", "4 [3,1,2] 4 3 1 2");
+  }
+}
