@@ -19,7 +19,8 @@ from .errors import (
     VersionGone,
 )
 from .job import Job
-from .tables import PublishedTable, ServedTable
+from .published import PublishedTable
+from .tables import ServedTable
 
 __version__ = "0.2.0"
 

@@ -28,6 +28,7 @@ _LONGEST_PAUSE_SECONDS = 0.5
 _MAX_IDLE_CONNECTIONS = 16
 # No controller reads a longer request line, and it may hang up before its refusal can be read.
 _MAX_PATH_BYTES = 50 << 10
+_ARROW = "application/vnd.apache.arrow.stream"
 
 _REFUSALS = {
     400: errors.BadRequest,
@@ -52,8 +53,9 @@ class Transport:
     So every request must be safe to repeat. Safe for any number of threads.
     """
 
-    def __init__(self, directory: Path, timeout: float):
+    def __init__(self, directory: Path, timeout: float, progress: bool | None = None):
         self.timeout = timeout
+        self.progress = progress
         self._credentials = directory / "credentials"
         self._addresses = _read_addresses(directory)
         self._lock = threading.Lock()
@@ -130,7 +132,8 @@ class Transport:
             watch = self._while_alive(controller, connection.sock)
             with watch if _is_scan(path) else contextlib.nullcontext():
                 response = connection.getresponse()
-                answer = json.loads(response.read())
+                body = response.read()
+                answer = body if response.getheader("Content-Type") == _ARROW else json.loads(body)
             self._keep(controller, connection)
             connection = None
             return response.status, answer

@@ -11,7 +11,7 @@ from typing import Any
 
 from ._transport import Transport, path_of
 from .job import Job
-from .tables import PublishedTable
+from .published import PublishedTable
 
 
 class Cluster:
@@ -19,10 +19,12 @@ class Cluster:
 
     :param directory: made by ``tessera cluster up``, ``init`` or ``grant``
     :param timeout: for how many seconds each request is repeated while no leader answers
+    :param progress: whether long calls show their progress on standard error. By default they
+        do in a terminal or a notebook
     """
 
-    def __init__(self, directory: str | os.PathLike, timeout: float = 60):
-        self._transport = Transport(Path(directory).absolute(), timeout)
+    def __init__(self, directory: str | os.PathLike, timeout: float = 60, progress: bool | None = None):
+        self._transport = Transport(Path(directory).absolute(), timeout, progress)
 
     def run(
         self,

@@ -4,14 +4,24 @@ from __future__ import annotations
 
 import math
 import time
+from collections import defaultdict
 from typing import Callable, Iterator
 
 from . import errors
+from ._progress import Progress
 from ._transport import Transport, path_of
 from .tables import ServedTable
 
 _STOPPED = ("done", "failed", "cancelled")
 _LEAST_REQUEST_SECONDS = 1
+_ACTIVITIES = {
+    "waiting": "{message}",
+    "loaded": "running",
+    "round": "round {round}",
+    "fault": "recovering",
+    "recovery": "running",
+    "done": "done",
+}
 
 
 class Job:
@@ -34,18 +44,51 @@ class Job:
         :raises JobFailed: if it failed, or (as ``JobCancelled``) was cancelled
         :raises TimeoutError: if ``timeout`` seconds pass first. The job goes on
         """
-        for _ in self.events(timeout):
-            pass
+        with Progress(self._transport.progress) as progress:
+            began, activity = time.monotonic(), "loading"
+            for events in self._polls(timeout):
+                for event in events:
+                    activity = _ACTIVITIES[event["event"]].format_map(event) if event["event"] in _ACTIVITIES else activity
+                progress.show(f"{self.name}: {activity} ({time.monotonic() - began:.0f} s)")
         return self
+
+    def summary(self, timeout: float | None = None) -> dict:
+        """Waits as `wait` does, and returns what the job did.
+
+        It has ``name``, ``seconds``, ``phases``, ``rounds``, ``recoveries``, ``lost_seconds``,
+        ``notes`` and ``warnings``; and the events ``loaded``, ``last_round`` and ``published``,
+        each None if there was none.
+        """
+        events: dict[str, list[dict]] = defaultdict(list)
+        for event in self.wait(timeout).events(timeout):
+            events[event.pop("event")].append(event)
+        last = {kind: each[-1] for kind, each in events.items()}
+        return {
+            "name": self.name,
+            "seconds": last["done"]["seconds"],
+            "phases": last["done"].get("phases", {}),
+            "rounds": last["round"]["round"] if "round" in last else 0,
+            "recoveries": len(events["recovery"]),
+            "lost_seconds": sum(each.get("lost_seconds", 0) for each in events["recovery"]),
+            "notes": [each["message"] for each in events["note"]],
+            "warnings": [each["message"] for each in events["warning"]],
+            "loaded": last.get("loaded"),
+            "last_round": last.get("round"),
+            "published": last.get("published"),
+        }
 
     def events(self, timeout: float | None = None) -> Iterator[dict]:
         """Yields the job's events from the first, as they happen, and then ends as `wait` does."""
+        for events in self._polls(timeout):
+            yield from events
+
+    def _polls(self, timeout: float | None) -> Iterator[list[dict]]:
         deadline = math.inf if timeout is None else time.monotonic() + timeout
         after = "0"
         while True:
             progress = self._read_until(deadline, path_of("jobs", self.name, "events", after=after))
             self._require_same_job(deadline)
-            yield from progress["events"]
+            yield progress["events"]
             after = progress["after"]
             if progress["state"] in _STOPPED:
                 self._require_success(progress)

@@ -1,90 +1,16 @@
-"""Published tables, and tables that a running job serves."""
+"""Tables that a running job serves."""
 
 from __future__ import annotations
 
 import operator
 import secrets
 import time
-from typing import Any, Iterable, Iterator, Mapping
+from typing import Any, Iterable, Mapping
 
 from . import errors
 from ._transport import Transport, path_of
 
 _STAMP_LIFETIME_SECONDS = 1
-
-
-class PublishedTable:
-    """The result of a job that ran with ``publish=NAME``. Each call reads one version.
-
-    A row's value is an int, float or str, or a tuple if the row has several columns after its key.
-    """
-
-    def __init__(self, transport: Transport, name: str):
-        self.name = name
-        self._transport = transport
-
-    def __repr__(self) -> str:
-        return f"<tessera.PublishedTable {self.name}>"
-
-    def get(self, key: int | str) -> Any:
-        """The key's value, or None if the table does not have it."""
-        answer = self._transport.read(path_of("tables", self.name, "keys", _key_text(key)))
-        return _value(answer["columns"], answer["row"])
-
-    def get_all(self, keys: Iterable[int | str]) -> list:
-        """The values of up to 10,000 keys, in their order, with None for those that are absent."""
-        if isinstance(keys, (str, bytes)):
-            raise TypeError("get_all takes a list of keys; for one key, use get")
-        request = {"keys": [_key_text(key) for key in keys]}
-        answer = self._transport.read(path_of("tables", self.name, "lookup"), request)
-        return [_value(answer["columns"], row) for row in answer["rows"]]
-
-    def top(self, count: int) -> list[tuple]:
-        """Up to 10,000 ``(key, value)`` pairs, with the greatest value first."""
-        answer = self._transport.read(path_of("tables", self.name, "top", count=count))
-        return [(row[0], _value(answer["columns"], row)) for row in answer["rows"]]
-
-    def scan(self) -> Iterator[tuple]:
-        """Yields every ``(key, value)`` pair, in no useful order.
-
-        :raises VersionGone: if the table is replaced, and the scan then pauses for 30 seconds
-        """
-        table = self.info()
-        columns = table["columns"]
-        version = {key: table[key] for key in ("version", "fingerprint")}
-        version["columns"] = ",".join(columns)
-        for shard, segments in enumerate(table["segments"] if table["rows"] else []):
-            for segment in range(segments):
-                path = path_of("tables", self.name, "rows", shard=shard, segment=segment, **version)
-                for row in self._transport.read(path)["rows"]:
-                    yield row[0], _value(columns, row)
-
-    def info(self) -> dict:
-        """The latest ``version``, with its ``rows``, ``bytes``, ``columns`` and ``job``."""
-        return self._transport.read(path_of("tables", self.name))
-
-    def drop(self) -> None:
-        """Removes the table. Jobs that are reading it go on."""
-        version = self.info()["version"]
-        self._transport.change("DELETE", path_of("tables", self.name, version=version))
-
-
-def _key_text(key: int | str) -> str:
-    """Other types are refused: as text, 17.0 or b"17" would be reported absent."""
-    if isinstance(key, str):
-        return key
-    try:
-        return str(int(operator.index(key)))
-    except TypeError:
-        raise TypeError(f"a key must be an int or a str, not {type(key).__name__}") from None
-
-
-def _value(columns: list[str], row: list | None) -> Any:
-    if row is None:
-        return None
-    # JSON has no infinity or NaN, so those arrive as text.
-    values = [float(each) if kind == "double" else each for kind, each in zip(columns, row)][1:]
-    return values[0] if len(values) == 1 else tuple(values)
 
 
 class ServedTable:

@@ -73,7 +73,7 @@ class PythonIT {
                 "-s",
                 Markdown.ROOT + "/integrations/python/tests"))
         .contains("test_waiting_and_updating_survive_the_death_of_the_leader")
-        .doesNotContain("skipped");
+        .doesNotContainPattern("skipped '(?!needs pyarrow)");
   }
 
   @Test

@@ -21,21 +21,37 @@ record HttpRoute(
     String pattern,
     Role role,
     int cost,
-    Function<ApiRequest, Json> action,
-    String... parameters) {
+    List<String> parameters,
+    Function<ApiRequest, HttpReply> action) {
   /** The cost of a request whose response is small. */
   static final int LIGHT = 1;
 
   /** The cost of one that may take megabytes, or milliseconds of the leader's time. */
   static final int HEAVY = 16;
 
+  /** One that answers with JSON. */
+  HttpRoute(
+      String method,
+      String pattern,
+      Role role,
+      int cost,
+      Function<ApiRequest, Json> action,
+      String... parameters) {
+    this(
+        method,
+        pattern,
+        role,
+        cost,
+        List.of(parameters),
+        action.andThen(body -> HttpReply.json(200, body)));
+  }
+
   /** A misspelt parameter must not be ignored: a drop would then take the latest version. */
   void check(Map<String, List<String>> query) {
-    List<String> known = List.of(parameters);
     for (Map.Entry<String, List<String>> given : query.entrySet()) {
       String name = given.getKey();
-      if (!known.contains(name)) {
-        throw ApiException.badRequest("unknown parameter \"" + name + "\"; expected " + known);
+      if (!parameters.contains(name)) {
+        throw ApiException.badRequest("unknown parameter \"" + name + "\"; expected " + parameters);
       }
       if (given.getValue().size() > 1) {
         throw ApiException.badRequest("the parameter " + name + " is given twice");

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Row;
@@ -19,6 +18,7 @@ import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.protocol.TableInfo;
 import tessera.protocol.rows.EncodedRow;
+import tessera.protocol.rows.TopRows;
 
 /** Reads of published tables. Every response comes from one version. */
 final class PublishedTableEndpoints {
@@ -32,10 +32,34 @@ final class PublishedTableEndpoints {
   }
 
   static Json describe(ApiRequest request) {
-    TableInfo table = ProtocolClient.infoOf(table(request).snapshot());
+    return describe(ProtocolClient.infoOf(named(request).orElseGet(table(request)::snapshot)));
+  }
+
+  private static Json describe(TableInfo table) {
     return StatusJson.table(table)
         .put("fingerprint", String.valueOf(table.fingerprint()))
+        .put("most_rows", mostRows(rowBytes(table)))
         .put("segments", table.shards().stream().map(TableInfo.Shard::segments).toList());
+  }
+
+  static Json versions(ApiRequest request) {
+    return StatusJson.versions(table(request).versions());
+  }
+
+  static Json rollBack(ApiRequest request) {
+    return makeLive(request, JsonBody.parse(request.body(), "from"), Optional.empty());
+  }
+
+  static Json promote(ApiRequest request) {
+    JsonBody body = JsonBody.parse(request.body(), "from", "version");
+    return makeLive(request, body, Optional.of(body.number("version")));
+  }
+
+  /** The live version must be named, or the repeat of a rollback would go further back. */
+  private static Json makeLive(ApiRequest request, JsonBody body, Optional<Long> version) {
+    Request promotion = new Request.PromoteVersion(request.name(), body.number("from"), version);
+    return describe(
+        ((Reply.Tables) Client.await(request.leader().send(promotion))).tables().getFirst());
   }
 
   static Json drop(ApiRequest request) {
@@ -69,61 +93,112 @@ final class PublishedTableEndpoints {
 
   private static List<?> top(TableSnapshot version, long count) {
     TableInfo table = ProtocolClient.infoOf(version);
-    // Keys are counted at their average size, since the greatest is not recorded.
-    long averageBytes = table.rows() == 0 ? 0 : table.bytes() / Math.max(MAX_ROWS, table.rows());
-    checkSize(count, Math.max(table.maxValueBytes(), averageBytes));
+    checkSize(count, rowBytes(table));
     return version.top((int) count).stream().map(PublishedTableEndpoints::values).toList();
   }
 
-  /**
-   * One segment of one shard. The caller passes on what {@link #describe} said of the version,
-   * because a version that has been replaced can still be read, but no longer described.
-   */
+  /** Keys are counted at their average size, since the greatest is not recorded. */
+  private static long rowBytes(TableInfo table) {
+    long averageBytes = table.rows() == 0 ? 0 : table.bytes() / Math.max(MAX_ROWS, table.rows());
+    return Math.max(table.maxValueBytes(), averageBytes);
+  }
+
+  /** One segment of one shard, or its {@code top} rows. */
   static Json scan(ApiRequest request) {
     List<Row.Type> columns =
         Stream.of(request.required("columns").toUpperCase(Locale.ROOT).split(",", -1))
             .map(Row.Type::valueOf)
             .toList();
+    List<EncodedRow> rows = new ArrayList<>();
+    EncodedRow.forEach(columns, readSegment(request, columns), rows::add);
+    if (request.parameter("top").isPresent()) {
+      long count = request.number("top", 0);
+      if (count < 0) {
+        throw ApiException.badRequest("cannot take the top " + count);
+      }
+      TopRows top = new TopRows((int) Math.min(count, rows.size()));
+      rows.forEach(top::offer);
+      rows = top.rows();
+    }
+    return new Json().put("rows", rows.stream().map(PublishedTableEndpoints::values).toList());
+  }
+
+  static HttpReply arrow(ApiRequest request) {
+    TableInfo table = ProtocolClient.infoOf(version(request, request.required("version")));
+    byte[] stream = ArrowStream.of(table, readSegment(request, table.columns()));
+    return HttpReply.of(200, ArrowStream.CONTENT_TYPE, stream);
+  }
+
+  private static byte[] readSegment(ApiRequest request, List<Row.Type> columns) {
     int segment = Integer.parseInt(request.required("segment"));
     if (segment < 0) {
       throw ApiException.badRequest("the table has no such segment");
     }
     long version = ApiRequest.parseLong("version", request.required("version"));
     int shard = Integer.parseInt(request.required("shard"));
-    Optional<Long> fingerprint =
-        request.parameter("fingerprint").map(text -> ApiRequest.parseLong("fingerprint", text));
     Request read =
-        new Request.ReadSegment(version, fingerprint, columns, shard, segment, Integer.MAX_VALUE);
-    if (!(Client.await(request.leader().send(read)) instanceof Reply.Rows(byte[] encoded))) {
-      throw new ApiException(
-          ApiException.Code.VERSION_GONE, "this version has been replaced or dropped; start again");
+        new Request.ReadSegment(
+            version, fingerprint(request), columns, shard, segment, Integer.MAX_VALUE);
+    if (Client.await(request.leader().send(read)) instanceof Reply.Rows(byte[] encoded)) {
+      return encoded;
     }
-    List<List<Object>> rows = new ArrayList<>();
-    EncodedRow.forEach(columns, encoded, row -> rows.add(values(row)));
-    return new Json().put("rows", rows);
+    throw versionGone();
+  }
+
+  private static Optional<Long> fingerprint(ApiRequest request) {
+    return request.parameter("fingerprint").map(text -> ApiRequest.parseLong("fingerprint", text));
+  }
+
+  private static ApiException versionGone() {
+    return new ApiException(
+        ApiException.Code.VERSION_GONE, "this version has been replaced or dropped; start again");
+  }
+
+  private static long mostRows(long bytesEach) {
+    return Math.min(MAX_ROWS, MAX_ROW_BYTES / Math.max(1, bytesEach));
   }
 
   private static void checkSize(long rows, long bytesEach) {
-    long most = Math.min(MAX_ROWS, MAX_ROW_BYTES / Math.max(1, bytesEach));
-    if (rows < 0 || rows > most) {
+    if (rows < 0 || rows > mostRows(bytesEach)) {
       throw ApiException.badRequest(
-          "one request can read 0 to " + most + " rows of this table, not " + rows);
+          "one request can read 0 to " + mostRows(bytesEach) + " rows of this table, not " + rows);
     }
+  }
+
+  /** The version that the query names, if it names one. */
+  private static Optional<TableSnapshot> named(ApiRequest request) {
+    return request
+        .parameter("version")
+        .or(() -> request.parameter("fingerprint"))
+        .map(_ -> version(request, request.required("version")));
+  }
+
+  private static TableSnapshot version(ApiRequest request, String number) {
+    TableSnapshot version = table(request).snapshot(ApiRequest.parseLong("version", number));
+    long actual = ProtocolClient.infoOf(version).fingerprint();
+    if (fingerprint(request).orElse(actual) != actual) {
+      throw versionGone();
+    }
+    return version;
   }
 
   private static PublishedTable table(ApiRequest request) {
     return request.leader().published(request.name());
   }
 
-  /** Describes the latest version, with one more member that is read from it. */
+  /** Describes the named or latest version, with one more member that is read from it. */
   private static Json read(
       ApiRequest request, String member, Function<TableSnapshot, @Nullable Object> reader) {
-    return table(request)
-        .readLatest(version -> heading(version).put(member, reader.apply(version)));
+    Function<TableSnapshot, Json> read =
+        version -> heading(version).put(member, reader.apply(version));
+    return named(request).map(read).orElseGet(() -> table(request).readLatest(read));
   }
 
   private static Json heading(TableSnapshot version) {
-    return new Json().put("version", version.version()).put("columns", version.columns());
+    return new Json()
+        .put("version", version.version())
+        .put("columns", version.columns())
+        .put("ends_in_list", version.endsInList());
   }
 
   private static @Nullable List<Object> valuesOrNull(Optional<Row> row) {
@@ -131,6 +206,6 @@ final class PublishedTableEndpoints {
   }
 
   private static List<Object> values(Row row) {
-    return IntStream.range(0, row.size()).mapToObj(row::get).toList();
+    return row.getList(0);
   }
 }

@@ -61,14 +61,54 @@ record Router(ProtocolClient leader, Identity peer, Credentials credentials, Fai
               ServedTableEndpoints::update,
               "submission"),
           new HttpRoute("GET", "/v1/tables", READ, LIGHT, PublishedTableEndpoints::list),
-          new HttpRoute("GET", "/v1/tables/*", READ, LIGHT, PublishedTableEndpoints::describe),
+          new HttpRoute(
+              "GET",
+              "/v1/tables/*",
+              READ,
+              LIGHT,
+              PublishedTableEndpoints::describe,
+              "version",
+              "fingerprint"),
+          new HttpRoute(
+              "GET", "/v1/tables/*/versions", READ, LIGHT, PublishedTableEndpoints::versions),
+          new HttpRoute(
+              "POST", "/v1/tables/*/rollback", SUBMIT, LIGHT, PublishedTableEndpoints::rollBack),
+          new HttpRoute(
+              "POST", "/v1/tables/*/promote", SUBMIT, LIGHT, PublishedTableEndpoints::promote),
+          new HttpRoute(
+              "GET",
+              "/v1/tables/*/arrow",
+              READ,
+              HEAVY,
+              List.of("version", "fingerprint", "shard", "segment"),
+              PublishedTableEndpoints::arrow),
           new HttpRoute(
               "DELETE", "/v1/tables/*", SUBMIT, LIGHT, PublishedTableEndpoints::drop, "version"),
-          new HttpRoute("GET", "/v1/tables/*/keys/*", READ, LIGHT, PublishedTableEndpoints::get),
           new HttpRoute(
-              "POST", "/v1/tables/*/lookup", READ, HEAVY, PublishedTableEndpoints::lookUp),
+              "GET",
+              "/v1/tables/*/keys/*",
+              READ,
+              LIGHT,
+              PublishedTableEndpoints::get,
+              "version",
+              "fingerprint"),
           new HttpRoute(
-              "GET", "/v1/tables/*/top", READ, HEAVY, PublishedTableEndpoints::top, "count"),
+              "POST",
+              "/v1/tables/*/lookup",
+              READ,
+              HEAVY,
+              PublishedTableEndpoints::lookUp,
+              "version",
+              "fingerprint"),
+          new HttpRoute(
+              "GET",
+              "/v1/tables/*/top",
+              READ,
+              HEAVY,
+              PublishedTableEndpoints::top,
+              "count",
+              "version",
+              "fingerprint"),
           new HttpRoute(
               "GET",
               "/v1/tables/*/rows",
@@ -79,7 +119,8 @@ record Router(ProtocolClient leader, Identity peer, Credentials credentials, Fai
               "fingerprint",
               "columns",
               "shard",
-              "segment"));
+              "segment",
+              "top"));
 
   private static final Set<String> WITH_BODY =
       Set.of(
@@ -87,6 +128,8 @@ record Router(ProtocolClient leader, Identity peer, Credentials credentials, Fai
           "POST /v1/jobs/*/cancel",
           "POST /v1/jobs/*/resume",
           "POST /v1/jobs/*/tables/*/updates",
+          "POST /v1/tables/*/rollback",
+          "POST /v1/tables/*/promote",
           "POST /v1/tables/*/lookup");
 
   /** Each so many bytes of a body add one to the request's cost: parsing it takes memory. */
@@ -138,7 +181,7 @@ record Router(ProtocolClient leader, Identity peer, Credentials credentials, Fai
     try {
       ApiRequest request =
           new ApiRequest(leader, route.match(path).orElseThrow(), uri.parameters(), body);
-      return HttpReply.json(200, route.action().apply(request));
+      return route.action().apply(request);
     } finally {
       openRequests.release(peer.serial(), cost);
     }
