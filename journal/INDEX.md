@@ -91,6 +91,8 @@ This page is written by journal/make-index.
 - [Stored records grow, and old formats are converted once](decisions/stored-formats.md)
 - [Making a checkpoint cheaper](decisions/stripes.md)
 - [How tables are held and saved](decisions/table-stores.md)
+- [Kept versions, rollback and lists in published tables](decisions/table-versions.md)
+- [Published tables as Arrow](decisions/tables-as-arrow.md)
 - [Tasks under frequent faults](decisions/tasks-under-churn.md)
 - [Text ids by an external sort](decisions/text-ids-on-disk.md)
 - [Parsing links](decisions/text-parser.md)
