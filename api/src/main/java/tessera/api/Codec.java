@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import tessera.internal.BigEndian;
 import tessera.internal.ByteSink;
 import tessera.internal.ByteSource;
 
@@ -16,7 +17,27 @@ public interface Codec<T> {
   Codec<Nothing> NOTHING = of((nothing, out) -> {}, in -> Nothing.NOTHING);
   Codec<Boolean> BOOLEAN = of((value, out) -> out.writeBoolean(value), DataInput::readBoolean);
   Codec<Integer> INT = of((value, out) -> out.writeInt(value), DataInput::readInt);
-  Codec<Long> LONG = of((value, out) -> out.writeLong(value), DataInput::readLong);
+  Codec<Long> LONG =
+      new Codec<>() {
+        @Override
+        public void write(Long value, DataOutput out) throws IOException {
+          out.writeLong(value);
+        }
+
+        @Override
+        public Long read(DataInput in) throws IOException {
+          return in.readLong();
+        }
+
+        // Counts are decoded for every merge, so this reads straight from the array.
+        @Override
+        public Long decode(byte[] bytes, int offset, int length) {
+          if (length != Long.BYTES) {
+            return Codec.super.decode(bytes, offset, length);
+          }
+          return (long) BigEndian.LONGS.get(bytes, offset);
+        }
+      };
   Codec<Double> DOUBLE = of((value, out) -> out.writeDouble(value), DataInput::readDouble);
   Codec<byte[]> BYTES = of(Encoding::writeBytes, Encoding::readBytes);
   Codec<String> STRING = of(Encoding::writeString, Encoding::readString);

@@ -6,18 +6,20 @@ import tessera.api.Codec;
 import tessera.api.KeyHash;
 import tessera.api.ObjectTable;
 import tessera.api.Partitioner;
+import tessera.core.table.log.KeyBatch;
 import tessera.core.table.log.ObjectPartition;
 import tessera.core.table.log.TableCodecs;
 import tessera.internal.ByteSink;
 import tessera.protocol.Placement;
+import tessera.protocol.WireException;
 
 /**
  * A table of any keys and values. A message is a partition and then writes, as a {@link
- * tessera.core.table.log.WriteBuffer} holds them. A read request is a list of entries: a partition,
- * an offset in the value, the length of a key, and the key.
+ * tessera.core.table.log.WriteBuffer} holds them. A read request is a list of runs: a partition, an
+ * offset in the values, a count, and that many keys, each after its length.
  */
 public final class EncodedTable<K, V> extends OwnedTable<ObjectPartition<K, V>> {
-  public static final int ENTRY_HEADER_BYTES = 3 * Integer.BYTES;
+  public static final int RUN_HEADER_BYTES = 3 * Integer.BYTES;
 
   /** An answer must fit in one frame, and the asker cannot know how large the values are. */
   public static final int FULL_ANSWER_BYTES = 1 << 20;
@@ -77,10 +79,6 @@ public final class EncodedTable<K, V> extends OwnedTable<ObjectPartition<K, V>> 
         .forEachKey((bytes, at, length) -> visitor.accept(partitionOfKey(bytes, at, length)));
   }
 
-  public static void writeEntry(ByteBuffer out, int partition, int offset, byte[] key) {
-    out.putInt(partition).putInt(offset).putInt(key.length).put(key);
-  }
-
   @Override
   public void receive(ShuffleMessages.Kind kind, ByteBuffer message) {
     int index = ShuffleMessages.readCount(message);
@@ -96,18 +94,30 @@ public final class EncodedTable<K, V> extends OwnedTable<ObjectPartition<K, V>> 
    */
   @Override
   public byte[] answer(ByteBuffer question) {
-    ByteSink answer = new ByteSink(32);
+    ByteSink answer = new ByteSink(question.remaining() / 2);
+    KeyBatch keys = new KeyBatch(1);
+    keys.setBytes(question.array());
     while (question.hasRemaining() && answer.length() < FULL_ANSWER_BYTES) {
       ObjectPartition<K, V> partition = partition(ShuffleMessages.readCount(question));
       int offset = ShuffleMessages.readCount(question);
-      int keyLength = ShuffleMessages.readCount(question);
-      int keyAt = ShuffleMessages.skip(question, keyLength);
-      ByteBuffer value = partition.getEncoded(question.array(), keyAt, keyLength);
-      answer.writeInt(Integer.reverseBytes(value == null ? 0 : value.remaining() + 1));
-      if (value != null) {
-        ShuffleMessages.skip(value, offset);
-        answer.write(value.array(), value.position(), Math.min(value.remaining(), MAX_CHUNK_BYTES));
+      keys.clear();
+      for (int left = ShuffleMessages.readCount(question); left > 0; left--) {
+        int keyLength = ShuffleMessages.readCount(question);
+        keys.add(ShuffleMessages.skip(question, keyLength), keyLength);
       }
+      partition.getAll(
+          keys,
+          (_, value, at, length) -> {
+            if (offset > length) {
+              throw new WireException("a read starts after the end of its value");
+            }
+            if (answer.length() < FULL_ANSWER_BYTES) {
+              answer.writeInt(Integer.reverseBytes(value == null ? 0 : length + 1));
+              if (value != null) {
+                answer.write(value, at + offset, Math.min(length - offset, MAX_CHUNK_BYTES));
+              }
+            }
+          });
     }
     return answer.toArray();
   }

@@ -1,6 +1,7 @@
 package tessera.core.table;
 
 import java.nio.ByteBuffer;
+import tessera.core.table.primitive.LongCopies;
 import tessera.protocol.WireException;
 import tessera.protocol.encoding.Bytes;
 
@@ -20,17 +21,23 @@ public record EntryPacking(
 
   /** The tightest packing of the entries at the front of an array. */
   public static EntryPacking of(long[] entries, int count, int stride) {
-    long leastKey = Long.MAX_VALUE;
-    long greatestKey = Long.MIN_VALUE;
+    long leastKey = entries[0];
+    long greatestKey = leastKey;
     long least = stride == 1 ? 0 : entries[1];
     long greatest = least;
-    for (int at = 0; at < count * stride; at += stride) {
+    // Once a range needs every byte, as one of hashes or of doubles soon does, the rest is not
+    // read.
+    for (int at = 0; at < count * stride && !needsEveryByte(greatestKey - leastKey); at += stride) {
       leastKey = Math.min(leastKey, entries[at]);
       greatestKey = Math.max(greatestKey, entries[at]);
-      if (stride == 2) {
-        least = Math.min(least, entries[at + 1]);
-        greatest = Math.max(greatest, entries[at + 1]);
-      } else {
+    }
+    if (stride == 2) {
+      for (int at = 1; at < 2 * count; at += 2) {
+        least = Math.min(least, entries[at]);
+        greatest = Math.max(greatest, entries[at]);
+      }
+    } else {
+      for (int at = 0; at < count * stride && !needsEveryByte(greatest - least); at += stride) {
         for (int i = 1; i < stride; i++) {
           least = Math.min(least, entries[at + i]);
           greatest = Math.max(greatest, entries[at + i]);
@@ -38,7 +45,17 @@ public record EntryPacking(
       }
     }
     int keyBytes = Math.max(1, bytesFor(greatestKey - leastKey));
-    return new EntryPacking(stride, leastKey, keyBytes, least, bytesFor(greatest - least));
+    long base = needsEveryByte(greatest - least) ? 0 : least;
+    return new EntryPacking(stride, leastKey, keyBytes, base, bytesFor(greatest - least));
+  }
+
+  private static boolean needsEveryByte(long unsigned) {
+    return unsigned >>> (Long.SIZE - Byte.SIZE) != 0;
+  }
+
+  /** Whether values are packed as they are, and so can be copied in bulk. */
+  private boolean hasPlainValues() {
+    return valueBytes == Long.BYTES && leastValue == 0;
   }
 
   private static int bytesFor(long unsigned) {
@@ -68,19 +85,33 @@ public record EntryPacking(
 
   /** Packs each entry at the end of its bin, and moves that end on. */
   public void scatter(long[] entries, int count, int[] binOfEach, int[] ends, byte[] into) {
+    if (stride == 2) {
+      scatterPairs(entries, count, binOfEach, ends, into);
+      return;
+    }
     int entryBytes = entryBytes();
     for (int i = 0, at = 0; i < count; i++, at += stride) {
       int to = ends[binOfEach[i]];
       ends[binOfEach[i]] = to + entryBytes;
       Bytes.putLong(into, to, entries[at] - leastKey);
       to += keyBytes;
-      if (stride == 2) {
-        Bytes.putLong(into, to, entries[at + 1] - leastValue);
+      if (hasPlainValues()) {
+        LongCopies.toBytes(entries, at + 1, into, to, stride - 1);
       } else {
         for (int element = 1; element < stride; element++, to += valueBytes) {
           Bytes.putLong(into, to, entries[at + element] - leastValue);
         }
       }
+    }
+  }
+
+  private void scatterPairs(long[] entries, int count, int[] binOfEach, int[] ends, byte[] into) {
+    int entryBytes = entryBytes();
+    for (int i = 0; i < count; i++) {
+      int to = ends[binOfEach[i]];
+      ends[binOfEach[i]] = to + entryBytes;
+      Bytes.putLong(into, to, entries[2 * i] - leastKey);
+      Bytes.putLong(into, to + keyBytes, entries[2 * i + 1] - leastValue);
     }
   }
 
@@ -90,12 +121,20 @@ public record EntryPacking(
     int valueShift = Long.SIZE - Byte.SIZE * valueBytes;
     long valueMask = valueBytes == 0 ? 0 : -1;
     int next = from - Long.BYTES;
+    if (stride == 2) {
+      for (int at = 0; at < 2 * count; at += 2) {
+        entries[at] = leastKey + (Bytes.getLong(packed, next + keyBytes) >>> keyShift);
+        next += keyBytes + valueBytes;
+        entries[at + 1] = leastValue + ((Bytes.getLong(packed, next) >>> valueShift) & valueMask);
+      }
+      return;
+    }
     for (int at = 0; at < count * stride; at += stride) {
       next += keyBytes;
       entries[at] = leastKey + (Bytes.getLong(packed, next) >>> keyShift);
-      if (stride == 2) {
-        next += valueBytes;
-        entries[at + 1] = leastValue + (Bytes.getLong(packed, next) >>> valueShift & valueMask);
+      if (hasPlainValues()) {
+        LongCopies.fromBytes(packed, next + Long.BYTES, entries, at + 1, stride - 1);
+        next += (stride - 1) * Long.BYTES;
       } else {
         for (int i = 1; i < stride; i++) {
           next += valueBytes;

@@ -157,21 +157,26 @@ public final class NumberTable extends OwnedTable<NumberPartition> {
     return super.bytes(partition) + (pending == null ? 0 : pending.bytes());
   }
 
-  /** Reads keys that this worker owns. It is fastest if those of a partition are together. */
-  public void readAll(long[] keys, int first, int end, long[] values, boolean[] present) {
-    for (int from = first, to = first; from < end; from = to) {
+  /**
+   * Reads keys that this worker owns; see {@link NumberPartition#readAll}. It is fastest if those
+   * of a partition are together.
+   */
+  public byte[] readAll(long[] keys) {
+    byte[] answer = new byte[Math.multiplyExact(keys.length, answerBytesEach())];
+    for (int from = 0, to = 0; from < keys.length; from = to) {
       int partition = partitionOf(keys[to++]);
-      while (to < end && partitionOf(keys[to]) == partition) {
+      while (to < keys.length && partitionOf(keys[to]) == partition) {
         to++;
       }
-      partition(partition).readAll(keys, from, to, values, present);
+      partition(partition).readAll(keys, from, to, answer);
     }
+    return answer;
   }
 
   /**
-   * The request is a list of keys. The answer is their values, and then a byte for each one's
-   * presence. Values of more than {@link #SLICE_LONGS} elements are asked for a slice at a time: a
-   * key, and the slice's first element.
+   * The request is a list of keys. The answer is that of {@link #readAll}. Values of more than
+   * {@link #SLICE_LONGS} elements are asked for a slice at a time: a key, and the slice's first
+   * element.
    */
   @Override
   public byte[] answer(ByteBuffer question) {
@@ -180,15 +185,7 @@ public final class NumberTable extends OwnedTable<NumberPartition> {
     }
     long[] keys = new long[question.remaining() / Long.BYTES];
     question.asLongBuffer().get(keys);
-    byte[] answer = new byte[Math.multiplyExact(keys.length, answerBytesEach())];
-    long[] values = new long[keys.length * width];
-    boolean[] present = new boolean[keys.length];
-    readAll(keys, 0, keys.length, values, present);
-    ByteBuffer.wrap(answer).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().put(values);
-    for (int key = 0; key < keys.length; key++) {
-      answer[values.length * Long.BYTES + key] = (byte) (present[key] ? 1 : 0);
-    }
-    return answer;
+    return readAll(keys);
   }
 
   private byte[] answerSlice(long key, int firstElement) {

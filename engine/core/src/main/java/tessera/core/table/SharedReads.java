@@ -15,11 +15,17 @@ public final class SharedReads {
   /** Smaller answers cost little more than looking up their requests would. */
   private static final int MIN_ANSWER_TO_REQUEST = 16;
 
+  /**
+   * Until an answer has been shared, this fraction of the room is used, and then of the requests.
+   */
+  private static final int TRIAL_FRACTION = 32;
+
   private record Request(int worker, ByteBuffer bytes) {}
 
   private final Map<Request, CompletableFuture<byte[]>> answers = new ConcurrentHashMap<>();
   private final AtomicLong bytes = new AtomicLong();
   private final long maxBytes;
+  private volatile boolean hasShared;
 
   SharedReads(long maxBytes) {
     this.maxBytes = maxBytes;
@@ -33,11 +39,17 @@ public final class SharedReads {
     }
     Request key = new Request(worker, ByteBuffer.wrap(request));
     CompletableFuture<byte[]> answer = answers.get(key);
-    if (answer == null) {
-      if (bytes.get() > maxBytes) {
-        clear();
-      }
-      answer = thread.ask(worker, request);
+    if (answer != null) {
+      hasShared = true;
+      return answer;
+    }
+    if (bytes.get() > maxBytes) {
+      clear();
+    }
+    answer = thread.ask(worker, request);
+    if (hasShared
+        || bytes.get() < maxBytes / TRIAL_FRACTION
+        || key.hashCode() % TRIAL_FRACTION == 0) {
       answers.put(key, answer);
       var _ = answer.thenAccept(arrived -> bytes.addAndGet(request.length + arrived.length));
     }

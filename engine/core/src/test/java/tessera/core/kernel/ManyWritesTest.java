@@ -21,6 +21,7 @@ import tessera.api.ObjectTable;
 import tessera.api.Partitioner;
 import tessera.api.Tables;
 import tessera.api.TopK;
+import tessera.api.VectorTable;
 
 /** Rounds that are large enough for the paths that batch, bin and sample. */
 class ManyWritesTest {
@@ -33,6 +34,7 @@ class ManyWritesTest {
   private ObjectTable<Long, Map<Long, Long>> tallies;
   private ObjectTable<Long, Map<String, Long>> words;
   private TopK<String> longest;
+  private VectorTable rows;
   private long elementsCopied;
   private final FakeWorkers workers = new FakeWorkers(3, 64 << 20, this::declare);
 
@@ -48,6 +50,7 @@ class ManyWritesTest {
     words =
         tables.objects(
             "words", Codec.LONG, Codec.mapOf(Codec.STRING, Codec.LONG), Merge.sumByKey());
+    rows = tables.vectors("rows", Partitioner.hash(), 5, Merge.sum(), Lifetime.JOB);
     longest = tables.topK("longest", 3, Codec.STRING, Comparator.comparing(String::length));
   }
 
@@ -202,6 +205,26 @@ class ManyWritesTest {
             .sum();
     assertThat(sent).isBetween(1L, 60L);
     workers.round(partition -> assertThat(partition.of(counts).get("hot key")).hasValue(6000L));
+  }
+
+  @Test
+  void manyRowsOfAnySignsArriveAndMerge() {
+    double[][] expected = new double[20_000][5];
+    workers.round(
+        partition -> {
+          for (int i = 0; i < 40_000; i++) {
+            int key = random.nextInt(expected.length) >> random.nextInt(8);
+            double[] row =
+                random.ints(5, partition.index() % 2 == 0 ? -9 : 2, 9).asDoubleStream().toArray();
+            partition.of(rows).update(key, row);
+            partition.of(rows).update(key, i % 5, 1);
+            Arrays.setAll(expected[key], at -> expected[key][at] + row[at]);
+            expected[key][i % 5]++;
+          }
+        });
+    double[][] found = new double[expected.length][5];
+    workers.round(p -> p.of(rows).forEach((key, row) -> found[(int) key] = row.clone()));
+    assertThat(Arrays.deepEquals(found, expected)).isTrue();
   }
 
   @Test

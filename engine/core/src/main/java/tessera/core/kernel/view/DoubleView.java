@@ -29,10 +29,10 @@ public final class DoubleView extends NumberView implements DoubleTable.View {
   public PendingRead<double[]> fetch(long... keys) {
     return fetch(
         keys,
-        bits -> {
-          double[] values = new double[bits.length];
-          for (int i = 0; i < bits.length; i++) {
-            values[i] = merger.toDouble(bits[i]);
+        batch -> {
+          double[] values = new double[batch.size()];
+          for (int i = 0; i < values.length; i++) {
+            values[i] = merger.toDouble(batch.element(i, 0));
           }
           return values;
         });

@@ -27,7 +27,15 @@ public final class LongView extends NumberView implements LongTable.View {
 
   @Override
   public PendingRead<long[]> fetch(long... keys) {
-    return fetch(keys, bits -> bits);
+    return fetch(
+        keys,
+        batch -> {
+          long[] values = new long[batch.size()];
+          for (int i = 0; i < values.length; i++) {
+            values[i] = batch.element(i, 0);
+          }
+          return values;
+        });
   }
 
   @Override

@@ -45,13 +45,14 @@ abstract class NumberView implements LongKeyed {
     return own;
   }
 
-  /** The function turns the values' bits, one value after another, into what the kernel gets. */
-  final <T> PendingRead<T> fetch(long[] keys, Function<long[], T> convert) {
+  /** The function turns the answers into what the kernel gets. */
+  final <T> PendingRead<T> fetch(long[] keys, Function<NumberReads.Batch, T> convert) {
     run.thread().checkAborted();
     NumberReads.Batch batch = reads().fetch(keys);
     return () -> {
       run.checkRunning();
-      return convert.apply(batch.await());
+      batch.await();
+      return convert.apply(batch);
     };
   }
 

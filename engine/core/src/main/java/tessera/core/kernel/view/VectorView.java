@@ -45,9 +45,7 @@ public final class VectorView extends NumberView implements VectorTable.View {
     checkLength(value);
     NumberUpdates updates = updates();
     bits[0] = key;
-    for (int i = 0; i < value.length; i++) {
-      bits[1 + i] = merger.toBits(value[i]);
-    }
+    merger.toBits(value, bits, 1);
     updates.put(bits);
   }
 
@@ -55,10 +53,10 @@ public final class VectorView extends NumberView implements VectorTable.View {
   public PendingRead<double[][]> fetch(long... keys) {
     return fetch(
         keys,
-        values -> {
-          double[][] vectors = new double[values.length / table.length()][table.length()];
+        batch -> {
+          double[][] vectors = new double[batch.size()][];
           for (int i = 0; i < vectors.length; i++) {
-            convert(values, i * table.length(), vectors[i]);
+            vectors[i] = batch.vector(i);
           }
           return vectors;
         });

@@ -10,11 +10,11 @@ import tessera.core.table.primitive.Merger;
  *
  * <ul>
  *   <li>Keys that fill a range densely are merged in a {@link RangeCombiner}.
- *   <li>Others go to a {@link CombiningBuffer}, which is all that a light round needs.
- *   <li>Once that is full they go to a hash map, which grows while its hit rate suggests that all
- *       will fit, and that each will be updated several times.
+ *   <li>Others pass through a {@link CombiningCache}, which takes the frequent ones.
+ *   <li>The rest go to a hash map, which grows while the hit rate suggests that all will fit, and
+ *       that each will be updated several times.
  *   <li>If they will not, a map would cost a cache miss for each update and save almost nothing.
- *       The buffer is used again, until the round has had enough updates to repay a larger map.
+ *       They are passed on, until the round has had enough updates to repay a larger map.
  * </ul>
  */
 final class Combiner {
@@ -27,8 +27,14 @@ final class Combiner {
   /** With fewer updates for each key, a larger map costs more than sending them would. */
   private static final int MIN_UPDATES_PER_KEY = 3;
 
-  /** Keys that seldom repeat leave the buffer sooner, so that it takes less of the cache. */
-  private static final int STREAMING_ENTRIES = 1 << 13;
+  /** It stays in a core's own cache, beside what is being sent. */
+  private static final int CACHE_LONGS = 16 << 10;
+
+  /** A lookup in the map costs about as much as so many in the cache. */
+  private static final int WORTH_OF_PROBE = 5;
+
+  /** More than sending costs, since the updates to one key all meet at one owner. */
+  static final int WORTH_OF_SENDING = 128;
 
   /** Takes entries from the front of an array, which is then reused. */
   interface Sink {
@@ -40,8 +46,7 @@ final class Combiner {
   private final Sink sink;
   private final LongMap map;
   private final @Nullable RangeCombiner range;
-  private final CombiningBuffer buffer;
-  private boolean usingMap;
+  private final CombiningCache cache;
 
   /** Of this round; 0 until the map has been reviewed. */
   private double estimatedKeys;
@@ -49,7 +54,7 @@ final class Combiner {
   private long updates;
   private long updatesLastRound;
 
-  // The map's size at the last review, and the updates that it has taken since.
+  // How many entries were held at the last review, and the updates since.
   private int reviewedSize;
   private long updatesSinceReview;
 
@@ -58,7 +63,7 @@ final class Combiner {
     this.sink = sink;
     maxEntries = LongMap.entriesWithin(maxBytes, width);
     map = new LongMap(LongMap.Use.COMBINING, width);
-    buffer = new CombiningBuffer(merger, 1, width, maxEntries);
+    cache = new CombiningCache(merger, 1, width, CACHE_LONGS, maxEntries);
     range = width == 1 ? new RangeCombiner(merger, maxBytes, sink) : null;
   }
 
@@ -66,39 +71,40 @@ final class Combiner {
   void add(long[] entries, int count) {
     int left = range == null ? count : range.absorb(entries, count);
     updates += left;
-    updatesSinceReview += left;
-    boolean streaming = estimatedKeys > 0;
-    if (!usingMap
-        && (!buffer.hasRoomFor(left) || (streaming && buffer.size() >= STREAMING_ENTRIES))) {
-      usingMap = estimatedKeys <= keysWorthAMap();
-      if (usingMap) {
-        buffer.drain((held, size) -> map.mergeAll(held, size, merger));
-      } else {
-        drain();
-      }
-    }
-    if (!usingMap) {
-      buffer.add(entries, left);
+    if (!isUsingMap()) {
+      passOn(entries, cache.absorb(entries, left, WORTH_OF_SENDING));
       return;
     }
-    if (map.size() + left > maxEntries) {
-      drain();
-    }
-    map.mergeAll(entries, left, merger);
-    if (map.size() >= Math.max(FIRST_REVIEW_ENTRIES, 2 * reviewedSize)) {
+    hold(entries, cache.absorb(entries, left, WORTH_OF_PROBE));
+    updatesSinceReview += left;
+    if (size() >= Math.max(FIRST_REVIEW_ENTRIES, 2 * reviewedSize)) {
       review();
     }
   }
 
-  /** If keys are drawn evenly, the share of updates that hit is the share of keys in the map. */
-  private void review() {
-    long hits = updatesSinceReview - (map.size() - reviewedSize);
-    estimatedKeys = (map.size() + reviewedSize) / 2.0 * updatesSinceReview / Math.max(1, hits);
-    reviewedSize = map.size();
-    updatesSinceReview = 0;
-    if (estimatedKeys > keysWorthAMap()) {
+  private boolean isUsingMap() {
+    return estimatedKeys <= keysWorthAMap();
+  }
+
+  private int size() {
+    return map.size() + cache.size();
+  }
+
+  private void hold(long[] entries, int count) {
+    if (map.size() + count > maxEntries) {
       drain();
-      usingMap = false;
+    }
+    map.mergeAll(entries, count, merger);
+  }
+
+  /** If keys are drawn evenly, the share of updates that hit is the share of keys that are held. */
+  private void review() {
+    long hits = updatesSinceReview - (size() - reviewedSize);
+    estimatedKeys = (size() + reviewedSize) / 2.0 * updatesSinceReview / Math.max(1, hits);
+    reviewedSize = size();
+    updatesSinceReview = 0;
+    if (!isUsingMap()) {
+      drain();
     }
   }
 
@@ -111,13 +117,13 @@ final class Combiner {
    * A key's first updates may be held here and its later ones in the range. Merging them here sends
    * the key only once.
    */
+  private void passOn(long[] entries, int count) {
+    sink.accept(entries, range == null ? count : range.merge(entries, count));
+  }
+
   private void drain() {
-    Sink merging =
-        (entries, count) ->
-            sink.accept(entries, range == null ? count : range.merge(entries, count));
-    buffer.drain(merging);
-    map.drain(merging::accept);
-    reviewedSize = 0;
+    map.drain(this::passOn);
+    reviewedSize = cache.size();
     updatesSinceReview = 0;
   }
 
@@ -127,9 +133,9 @@ final class Combiner {
    * @param start any number that differs between senders, so that they begin at different owners
    */
   void endRound(long start) {
+    cache.endRound(map.size() > 0 ? this::hold : this::passOn);
     drain();
     map.endRound();
-    usingMap = false;
     estimatedKeys = 0;
     updatesLastRound = updates > 0 ? updates : updatesLastRound;
     updates = 0;
@@ -139,6 +145,6 @@ final class Combiner {
   }
 
   long bytes() {
-    return buffer.bytes() + map.bytes() + (range == null ? 0 : range.bytes());
+    return cache.bytes() + map.bytes() + (range == null ? 0 : range.bytes());
   }
 }

@@ -1,13 +1,15 @@
 package tessera.core.table.access;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
-import java.util.stream.IntStream;
+import java.util.ArrayList;
+import java.util.List;
 import tessera.api.Partitioner;
 import tessera.core.table.NumberTable;
 import tessera.core.table.partition.NumberPartition;
 import tessera.core.table.primitive.LongList;
 import tessera.core.table.primitive.LongMap;
+import tessera.core.table.primitive.Merger;
+import tessera.protocol.encoding.Bytes;
 
 /**
  * One thread's reads of a table's frozen version. What other workers answer is kept for the round.
@@ -15,6 +17,7 @@ import tessera.core.table.primitive.LongMap;
 public final class NumberReads implements TableAccess {
   private static final int MAX_ANSWER_BYTES = 48 << 10;
   private static final int MAX_RECENT = 1 << 16;
+  private static final byte[] NOT_ANSWERED = {};
 
   private final NumberTable table;
   private final Outbox outbox;
@@ -89,57 +92,49 @@ public final class NumberReads implements TableAccess {
       return;
     }
     Batch batch = fetch(missing.toArray());
-    long[] values = batch.await();
+    batch.await();
     for (int i = 0; i < missing.size(); i++) {
       int at = ~cache.add(missing.get(i));
-      cache.slots()[at + 1] = batch.present[batch.places[i]] ? 1 : 0;
-      System.arraycopy(values, i * table.width(), cache.slots(), at + 2, table.width());
+      cache.slots()[at + 1] = batch.answerOf(i)[batch.offsetOf(i) + table.width() * Long.BYTES];
+      for (int element = 0; element < table.width(); element++) {
+        cache.slots()[at + 2 + element] = batch.element(i, element);
+      }
     }
   }
 
   /** Asks the other owners, and reads this worker's own keys while they answer. */
   public Batch fetch(long[] wanted) {
     int[] places = new int[wanted.length];
-    long[] distinct = withoutRepeats(wanted, places);
-    int[] partitions = new int[distinct.length];
-    Arrays.setAll(partitions, i -> table.partitionOf(distinct[i]));
-    int[] order = outbox.sorter().orderOf(partitions, distinct.length);
-    long[] keys = new long[order.length];
-    int[] sortedPlaces = new int[order.length];
-    for (int i = 0; i < order.length; i++) {
-      keys[i] = distinct[order[i]];
-      sortedPlaces[order[i]] = i;
+    long[] distinct = new long[wanted.length];
+    int count = withoutRepeats(wanted, distinct, places);
+    int[] partitions = new int[count];
+    for (int i = 0; i < count; i++) {
+      partitions[i] = table.partitionOf(distinct[i]);
     }
-    Arrays.setAll(places, i -> sortedPlaces[places[i]]);
-    Batch batch = new Batch(keys, places);
+    int[] order = outbox.sorter().orderOf(partitions, count);
+    Batch batch = new Batch(places, distinct);
+    List<Runnable> ownReads = new ArrayList<>();
     int most = Math.max(1, MAX_ANSWER_BYTES / table.answerBytesEach());
-    int ownFrom = 0;
-    int ownTo = 0;
-    for (int from = 0, to = 0; from < keys.length; from = to) {
+    for (int from = 0, to; from < count; from = to) {
       int partition = partitions[order[from]];
-      int owner = outbox.placement().ownerOf(partition);
-      while (to < keys.length && outbox.placement().ownerOf(partitions[order[to]]) == owner) {
-        to++;
-      }
-      if (table.partitionIfOwned(partition) != null) {
-        ownFrom = from;
-        ownTo = to;
-        continue;
-      }
-      for (int first = from; first < to; first += most) {
-        batch.ask(owner, first, Math.min(to, first + most));
+      to = outbox.sorter().endOfOwner(partitions, order, from, most);
+      int part = batch.answers.size();
+      long[] keys = batch.addPart(order, from, to);
+      if (table.partitionIfOwned(partition) == null) {
+        batch.ask(outbox.placement().ownerOf(partition), part, keys);
+      } else {
+        ownReads.add(() -> batch.answers.set(part, table.readAll(keys)));
       }
     }
-    table.readAll(keys, ownFrom, ownTo, batch.values, batch.present);
+    ownReads.forEach(Runnable::run);
     return batch;
   }
 
   /**
    * Leaves out the repeats that a direct-mapped cache finds, and sets the place of each wanted key
-   * among those that remain.
+   * among those that remain. Returns how many remain.
    */
-  private static long[] withoutRepeats(long[] wanted, int[] places) {
-    long[] keys = new long[wanted.length];
+  private static int withoutRepeats(long[] wanted, long[] keys, int[] places) {
     int[] recent = new int[Integer.highestOneBit(Math.clamp(2L * wanted.length, 1, MAX_RECENT))];
     int count = 0;
     for (int i = 0; i < wanted.length; i++) {
@@ -151,83 +146,110 @@ public final class NumberReads implements TableAccess {
       recent[slot] = places[i];
       count += (count - places[i] - 1) >>> 31;
     }
-    return Arrays.copyOf(keys, count);
+    return count;
   }
 
-  /** Reads that are under way. */
+  /** Reads that are under way. The values stay in the answers until the kernel takes them. */
   public final class Batch {
-    // By owner. The methods take ranges of these.
-    private final long[] keys;
-    private final long[] values;
-    private final boolean[] present;
-
-    /** Where each wanted key is among them. */
+    /** Where each wanted key is among the distinct ones. */
     private final int[] places;
 
-    private final int width = table.width();
+    /** Each distinct key, until it joins a part: then that part's number and its value's offset. */
+    private final long[] distinct;
+
+    /** By part, which is some keys of one owner. */
+    private final List<byte[]> answers = new ArrayList<>();
+
     private int unanswered;
 
-    private Batch(long[] keys, int[] places) {
-      this.keys = keys;
+    private Batch(int[] places, long[] distinct) {
       this.places = places;
-      values = new long[Math.multiplyExact(keys.length, width)];
-      present = new boolean[keys.length];
+      this.distinct = distinct;
     }
 
-    /** The values, one after another. */
-    public long[] await() {
+    /** How many keys were wanted. */
+    public int size() {
+      return places.length;
+    }
+
+    /** Must be called before any value is read. */
+    public void await() {
       pendingReads.awaitUntil(() -> unanswered == 0);
-      long[] wanted = new long[Math.multiplyExact(places.length, width)];
-      for (int i = 0; i < places.length; i++) {
-        if (width == 1) {
-          wanted[i] = values[places[i]];
-        } else {
-          System.arraycopy(values, places[i] * width, wanted, i * width, width);
-        }
-      }
-      return wanted;
     }
 
-    private void ask(int owner, int from, int to) {
-      if (width > NumberTable.SLICE_LONGS) {
-        IntStream.range(from, to).forEach(place -> askInSlices(owner, place));
+    /** The bits of one element, of the value of the key at this place among those wanted. */
+    public long element(int wanted, int index) {
+      return Bytes.getLong(answerOf(wanted), offsetOf(wanted) + index * Long.BYTES);
+    }
+
+    /** The whole value, in a table of vectors. */
+    public double[] vector(int wanted) {
+      byte[] answer = answerOf(wanted);
+      int offset = offsetOf(wanted);
+      Merger merger = table.merger();
+      double[] vector = new double[table.width()];
+      for (int i = 0; i < vector.length; i++) {
+        vector[i] = merger.toDouble(Bytes.getLong(answer, offset + i * Long.BYTES));
+      }
+      return vector;
+    }
+
+    private byte[] answerOf(int wanted) {
+      return answers.get((int) (distinct[places[wanted]] >>> Integer.SIZE));
+    }
+
+    private int offsetOf(int wanted) {
+      return (int) distinct[places[wanted]];
+    }
+
+    /** Makes a part of the distinct keys in a range of an order, and returns those. */
+    private long[] addPart(int[] order, int from, int to) {
+      long[] keys = new long[to - from];
+      long location = (long) answers.size() << Integer.SIZE;
+      for (int i = from; i < to; i++, location += table.answerBytesEach()) {
+        keys[i - from] = distinct[order[i]];
+        distinct[order[i]] = location;
+      }
+      answers.add(NOT_ANSWERED);
+      return keys;
+    }
+
+    private void ask(int owner, int part, long[] keys) {
+      if (table.width() > NumberTable.SLICE_LONGS) {
+        answers.set(part, askInSlices(owner, keys[0]));
         return;
       }
-      ByteBuffer question = PendingReads.about(table, (to - from) * Long.BYTES);
-      question.asLongBuffer().put(keys, from, to - from);
+      ByteBuffer question = PendingReads.about(table, keys.length * Long.BYTES);
+      question.asLongBuffer().put(keys);
       unanswered++;
       pendingReads.ask(
           owner,
           question,
-          (long) (to - from) * table.answerBytesEach(),
-          answer -> readAnswer(answer, from, to));
+          (long) keys.length * table.answerBytesEach(),
+          answer -> {
+            answers.set(part, answer.array());
+            unanswered--;
+          });
     }
 
-    private void askInSlices(int owner, int place) {
-      for (int element = 0; element < width; element += NumberTable.SLICE_LONGS) {
-        int start = place * width + element;
-        int length = Math.min(NumberTable.SLICE_LONGS, width - element);
+    /** So long a value is a part by itself. Returns the array that its slices will fill. */
+    private byte[] askInSlices(int owner, long key) {
+      byte[] whole = new byte[table.answerBytesEach()];
+      for (int element = 0; element < table.width(); element += NumberTable.SLICE_LONGS) {
+        int start = element * Long.BYTES;
+        int length = Math.min(NumberTable.SLICE_LONGS, table.width() - element) * Long.BYTES;
         unanswered++;
         pendingReads.ask(
             owner,
-            PendingReads.about(table, Long.BYTES + Integer.BYTES)
-                .putLong(keys[place])
-                .putInt(element),
-            (long) length * Long.BYTES,
+            PendingReads.about(table, Long.BYTES + Integer.BYTES).putLong(key).putInt(element),
+            length,
             answer -> {
-              answer.asLongBuffer().get(values, start, length);
-              present[place] = answer.get(length * Long.BYTES) != 0;
+              answer.get(whole, start, length);
+              whole[whole.length - 1] = answer.get();
               unanswered--;
             });
       }
-    }
-
-    private void readAnswer(ByteBuffer answer, int from, int to) {
-      answer.asLongBuffer().get(values, from * width, (to - from) * width);
-      for (int i = from, at = (to - from) * width * Long.BYTES; i < to; i++) {
-        present[i] = answer.get(at++) != 0;
-      }
-      unanswered--;
+      return whole;
     }
   }
 

@@ -30,12 +30,13 @@ public final class NumberUpdates implements TableAccess {
   private final Combiner combiner;
   private final LongMap removals = new LongMap(LongMap.Use.COMBINING, 0);
   private final LongMap puts;
-  private final CombiningBuffer elements;
+  private final CombiningCache elements;
   private final SendBuffer outgoingElements;
   private final SendBuffer outgoingPuts;
   private final SendBuffer outgoingUpdates;
   private final SendBuffer outgoingRemovals;
   private final long[] batch;
+  private final long[] element = new long[3];
   private final FlushGuard flushGuard = new FlushGuard();
   private int batched;
   private int random;
@@ -55,7 +56,7 @@ public final class NumberUpdates implements TableAccess {
     outgoingRemovals = new SendBuffer(table, outbox, ShuffleMessages.Kind.REMOVALS);
     outgoingPuts = new SendBuffer(table, outbox, ShuffleMessages.Kind.PUTS);
     puts = new LongMap(LongMap.Use.COMBINING, table.width());
-    elements = new CombiningBuffer(merger, 2, 1, maxEntries);
+    elements = new CombiningCache(merger, 2, 1, MAX_MAP_BYTES / Long.BYTES, maxEntries);
     outgoingElements = new SendBuffer(table, outbox, ShuffleMessages.Kind.ELEMENTS);
     ownKeys = new OwnKeyCombiner(merger, table.width(), maxBytes);
     combiner = new Combiner(merger, table.width(), maxBytes, outgoingUpdates);
@@ -86,9 +87,7 @@ public final class NumberUpdates implements TableAccess {
   /** Updates a vector, which has the table's width. */
   public void update(long key, double[] value) {
     batch[batched] = key;
-    for (int i = 0; i < value.length; i++) {
-      batch[batched + 1 + i] = merger.toBits(value[i]);
-    }
+    merger.toBits(value, batch, batched + 1);
     batched += stride;
     if (batched == batch.length) {
       flushBatch();
@@ -99,10 +98,10 @@ public final class NumberUpdates implements TableAccess {
   public void update(long key, int index, long bits) {
     flushGuard.begin();
     magnitude = Merger.addMagnitudes(magnitude, merger.isExact() ? Math.abs(bits) : 0);
-    if (!elements.hasRoomFor(1)) {
-      elements.drain(outgoingElements);
-    }
-    elements.add(new long[] {key, index, bits}, 1);
+    element[0] = key;
+    element[1] = index;
+    element[2] = bits;
+    outgoingElements.accept(element, elements.absorb(element, 1, Combiner.WORTH_OF_SENDING));
     flushGuard.end();
   }
 
@@ -187,7 +186,7 @@ public final class NumberUpdates implements TableAccess {
     puts.drain(outgoingPuts::accept);
     outgoingPuts.send();
     puts.endRound();
-    elements.drain(outgoingElements);
+    elements.endRound(outgoingElements);
     outgoingElements.send();
     table.addMagnitude(magnitude);
     magnitude = 0;

@@ -2,6 +2,7 @@ package tessera.core.table.access;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -10,17 +11,22 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import tessera.core.table.EncodedTable;
 import tessera.core.table.ShuffleMessages;
+import tessera.core.table.log.KeyBatch;
 import tessera.core.table.log.ObjectPartition;
 import tessera.core.table.log.TableCodecs;
+import tessera.internal.ByteSink;
 
 /** One thread's reads of a table of objects. What other workers answer is kept for the round. */
 public final class ObjectReads<K, V> implements TableAccess {
-  private static final int MAX_KEYS_ASKED = 256;
-  private static final int FULL_QUESTION_BYTES = 1 << 20;
+  private static final int MAX_KEYS_ASKED = 2048;
+  private static final int FULL_QUESTION_BYTES = 48 << 10;
+
+  /** Under half of the collector's smallest region, so that an answer is an ordinary object. */
+  private static final int WANTED_ANSWER_BYTES = 200 << 10;
 
   private final EncodedTable<K, V> table;
   private final Outbox outbox;
@@ -31,6 +37,9 @@ public final class ObjectReads<K, V> implements TableAccess {
 
   /** Of the last answer. Large values are asked for a few at a time, so that all come at once. */
   private int bytesPerValue = 1;
+
+  /** Of the last batch, with a margin. */
+  private int bytesPerKey;
 
   ObjectReads(EncodedTable<K, V> table, Outbox outbox, PendingReads pendingReads, long maxBytes) {
     this.table = table;
@@ -49,7 +58,7 @@ public final class ObjectReads<K, V> implements TableAccess {
       table.countSingleRead();
       prefetch(List.of(key));
     }
-    return Objects.requireNonNull(cache.get(encoded)).map(this::decode);
+    return Objects.requireNonNull(cache.get(encoded)).map(value -> decode(value, 0, value.length));
   }
 
   /** Afterwards all of these keys are at hand, even if earlier ones had to make room. */
@@ -64,54 +73,73 @@ public final class ObjectReads<K, V> implements TableAccess {
         missing.add(encoded);
       }
     }
-    Batch batch = new Batch(List.copyOf(missing));
+    List<EncodedKey> asked = List.copyOf(missing);
+    Batch batch = start(asked, (key, sink) -> sink.write(key.bytes));
     batch.awaitAnswers();
-    for (int i = 0; i < batch.keys.size(); i++) {
-      byte[] value = batch.values[i];
-      cache.put(batch.keys.get(i), Optional.ofNullable(value));
-      bytes += EncodedKey.OVERHEAD_BYTES + batch.keys.get(i).bytes.length;
+    for (int i = 0; i < asked.size(); i++) {
+      byte[] value = batch.copyOf(i);
+      cache.put(asked.get(i), Optional.ofNullable(value));
+      bytes += EncodedKey.OVERHEAD_BYTES + asked.get(i).bytes.length;
       bytes += value == null ? 0 : value.length;
     }
   }
 
   /** Asks the other owners, without using the cache. */
   public Batch fetch(List<K> keys) {
-    return new Batch(keys.stream().map(key -> new EncodedKey(table, key)).toList());
+    return start(keys, (key, sink) -> TableCodecs.writeKey(table.declared(), key, sink));
   }
 
-  /** Reads that are under way. */
+  private <T> Batch start(List<T> wanted, BiConsumer<T, ByteSink> encoder) {
+    ByteSink sink = new ByteSink((int) Math.min(1 << 20, (long) wanted.size() * bytesPerKey));
+    KeyBatch keys = new KeyBatch(wanted.size());
+    int[] partitions = new int[wanted.size()];
+    for (T key : wanted) {
+      int start = sink.length();
+      encoder.accept(key, sink);
+      partitions[keys.size()] = table.partitionOfKey(sink.array(), start, sink.length() - start);
+      keys.add(start, sink.length() - start);
+    }
+    bytesPerKey = 2 + sink.length() / Math.max(1, keys.size());
+    keys.setBytes(sink.array());
+    Batch batch = new Batch(keys, partitions);
+    batch.askAll(0, keys.size());
+    batch.readOwn();
+    return batch;
+  }
+
+  /**
+   * Reads that are under way. A value stays in its answer, or in this worker's own partition, until
+   * it is decoded.
+   */
   public final class Batch {
-    private final List<EncodedKey> keys;
+    private final KeyBatch keys;
+    private final int[] partitions;
 
-    /** Of the keys that other workers own. */
-    private final byte[] @Nullable [] values;
+    /** The keys by owner and partition. The methods take ranges of this. */
+    private final int[] order;
 
+    // By key: where its value is, if it has one.
+    private final byte[] @Nullable [] arrays;
+    private final int[] starts;
+    private final int[] lengths;
     private int unanswered;
 
-    private Batch(List<EncodedKey> keys) {
+    private Batch(KeyBatch keys, int[] partitions) {
       this.keys = keys;
-      values = new byte[keys.size()][];
-      Map<Integer, List<Integer>> byOwner = new TreeMap<>();
-      for (int i = 0; i < keys.size(); i++) {
-        int partition = keys.get(i).partition;
-        if (table.partitionIfOwned(partition) == null) {
-          byOwner
-              .computeIfAbsent(outbox.placement().ownerOf(partition), _ -> new ArrayList<>())
-              .add(i);
-        }
-      }
-      byOwner.forEach(this::askAll);
+      this.partitions = partitions;
+      order = outbox.sorter().orderOf(partitions, keys.size());
+      arrays = new byte[keys.size()][];
+      starts = new int[keys.size()];
+      lengths = new int[keys.size()];
     }
 
     public List<Optional<V>> await() {
       awaitAnswers();
       List<Optional<V>> found = new ArrayList<>(keys.size());
-      for (int i = 0; i < keys.size(); i++) {
-        ObjectPartition<K, V> owned = table.partitionIfOwned(keys.get(i).partition);
+      for (int key = 0; key < keys.size(); key++) {
+        byte[] array = arrays[key];
         found.add(
-            owned == null
-                ? Optional.ofNullable(values[i]).map(ObjectReads.this::decode)
-                : Optional.ofNullable(owned.get(keys.get(i).bytes)));
+            Optional.ofNullable(array == null ? null : decode(array, starts[key], lengths[key])));
       }
       return found;
     }
@@ -120,71 +148,134 @@ public final class ObjectReads<K, V> implements TableAccess {
       pendingReads.awaitUntil(() -> unanswered == 0);
     }
 
-    private void askAll(int owner, List<Integer> places) {
-      int most = Math.clamp(EncodedTable.FULL_ANSWER_BYTES / bytesPerValue, 1, MAX_KEYS_ASKED);
-      for (int from = 0, to = 0; from < places.size(); from = to) {
-        int length = 0;
-        for (; to < places.size() && to - from < most && length < FULL_QUESTION_BYTES; to++) {
-          length += EncodedTable.ENTRY_HEADER_BYTES + keys.get(places.get(to)).bytes.length;
+    private byte @Nullable [] copyOf(int key) {
+      byte[] array = arrays[key];
+      return array == null
+          ? null
+          : Arrays.copyOfRange(array, starts[key], starts[key] + lengths[key]);
+    }
+
+    private void setValue(int key, byte @Nullable [] array, int at, int length) {
+      arrays[key] = array;
+      starts[key] = at;
+      lengths[key] = length;
+    }
+
+    /** Where the keys of one partition end. */
+    private int endOfRun(int from, int limit) {
+      int to = from + 1;
+      while (to < limit && partitions[order[to]] == partitions[order[from]]) {
+        to++;
+      }
+      return to;
+    }
+
+    private void readOwn() {
+      for (int from = 0, to; from < order.length; from = to) {
+        to = endOfRun(from, order.length);
+        ObjectPartition<K, V> owned = table.partitionIfOwned(partitions[order[from]]);
+        if (owned != null) {
+          readOwn(owned, from, to);
         }
-        ask(owner, places.subList(from, to), length);
       }
     }
 
-    private void ask(int owner, List<Integer> places, int length) {
-      ByteBuffer question = PendingReads.about(table, length);
-      for (int place : places) {
-        EncodedKey key = keys.get(place);
-        EncodedTable.writeEntry(question, key.partition, 0, key.bytes);
+    private void readOwn(ObjectPartition<K, V> owned, int from, int to) {
+      KeyBatch run = new KeyBatch(to - from);
+      run.setBytes(keys.bytes());
+      for (int i = from; i < to; i++) {
+        run.add(keys.start(order[i]), keys.length(order[i]));
       }
+      owned.getAll(run, (i, array, at, length) -> setValue(order[from + i], array, at, length));
+    }
+
+    private void askAll(int first, int end) {
+      for (int from = first, to; from < end; from = to) {
+        int most = Math.clamp(WANTED_ANSWER_BYTES / bytesPerValue, 1, MAX_KEYS_ASKED);
+        to = outbox.sorter().endOfOwner(partitions, order, from, Math.min(most, end - from));
+        if (table.partitionIfOwned(partitions[order[from]]) == null) {
+          to = endOfQuestion(from, to);
+          ask(from, to);
+        }
+      }
+    }
+
+    private int endOfQuestion(int from, int limit) {
+      int to = from;
+      for (int length = 0; to < limit && length < FULL_QUESTION_BYTES; to++) {
+        length += Integer.BYTES + keys.length(order[to]);
+      }
+      return to;
+    }
+
+    private void ask(int from, int to) {
       unanswered++;
       pendingReads.ask(
-          owner,
-          question,
-          (long) places.size() * bytesPerValue,
-          answer -> readAnswer(owner, places, answer));
+          ownerAt(from),
+          question(from, to, 0),
+          (long) (to - from) * bytesPerValue,
+          answer -> readAnswer(from, to, answer));
+    }
+
+    private int ownerAt(int place) {
+      return outbox.placement().ownerOf(partitions[order[place]]);
+    }
+
+    private ByteBuffer question(int first, int end, int offset) {
+      int length = 0;
+      for (int from = first; from < end; from = endOfRun(from, end)) {
+        length += EncodedTable.RUN_HEADER_BYTES;
+      }
+      for (int i = first; i < end; i++) {
+        length += Integer.BYTES + keys.length(order[i]);
+      }
+      ByteBuffer question = PendingReads.about(table, length);
+      for (int from = first, to; from < end; from = to) {
+        to = endOfRun(from, end);
+        question.putInt(partitions[order[from]]).putInt(offset).putInt(to - from);
+        for (int i = from; i < to; i++) {
+          int key = order[i];
+          question.putInt(keys.length(key)).put(keys.bytes(), keys.start(key), keys.length(key));
+        }
+      }
+      return question;
     }
 
     /** An answer may have only the first few values, but has at least one. */
-    private void readAnswer(int owner, List<Integer> places, ByteBuffer answer) {
-      int count = 0;
+    private void readAnswer(int from, int to, ByteBuffer answer) {
+      int next = from;
       do {
-        int place = places.get(count++);
-        values[place] = readValue(keys.get(place), answer);
-      } while (count < places.size() && answer.hasRemaining());
-      bytesPerValue = Math.max(1, answer.position() / count);
-      askAll(owner, places.subList(count, places.size()));
+        readValue(next++, answer);
+      } while (next < to && answer.hasRemaining());
+      bytesPerValue = Math.max(1, answer.position() / (next - from));
+      askAll(next, to);
       unanswered--;
     }
-  }
 
-  private byte @Nullable [] readValue(EncodedKey key, ByteBuffer answer) {
-    int length = ShuffleMessages.readCount(answer) - 1;
-    if (length < 0) {
-      return null;
+    private void readValue(int place, ByteBuffer answer) {
+      int length = ShuffleMessages.readCount(answer) - 1;
+      if (length > answer.remaining()) {
+        setValue(
+            order[place], fetchRest(place, ByteBuffer.allocate(length).put(answer)), 0, length);
+      } else if (length >= 0) {
+        setValue(order[place], answer.array(), ShuffleMessages.skip(answer, length), length);
+      }
     }
-    ByteBuffer value = ByteBuffer.allocate(length);
-    int present = Math.min(length, answer.remaining());
-    value.put(answer.array(), ShuffleMessages.skip(answer, present), present);
-    while (value.hasRemaining()) {
-      fetchNextChunk(key, value);
+
+    /** The owner's version is frozen until the round ends, so all chunks are of one value. */
+    private byte[] fetchRest(int place, ByteBuffer value) {
+      while (value.hasRemaining()) {
+        ByteBuffer question = question(place, place + 1, value.position());
+        byte[] answer = pendingReads.askAndAwait(ownerAt(place), question, value.remaining());
+        value.put(answer, Integer.BYTES, answer.length - Integer.BYTES);
+      }
+      return value.array();
     }
-    return value.array();
   }
 
-  /** The owner's version is frozen until the round ends, so all chunks are of one value. */
-  private void fetchNextChunk(EncodedKey key, ByteBuffer value) {
-    ByteBuffer question =
-        PendingReads.about(table, EncodedTable.ENTRY_HEADER_BYTES + key.bytes.length);
-    EncodedTable.writeEntry(question, key.partition, value.position(), key.bytes);
-    int owner = outbox.placement().ownerOf(key.partition);
-    byte[] answer = pendingReads.askAndAwait(owner, question, value.remaining());
-    value.put(answer, Integer.BYTES, answer.length - Integer.BYTES);
-  }
-
-  private V decode(byte[] value) {
+  private V decode(byte[] array, int at, int length) {
     return TableCodecs.readValue(
-        table.declared(), table.declared().valueCodec(), value, 0, value.length);
+        table.declared(), table.declared().valueCodec(), array, at, length);
   }
 
   @Override

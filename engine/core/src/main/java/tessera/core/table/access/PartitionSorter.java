@@ -61,6 +61,22 @@ final class PartitionSorter {
     return indexes;
   }
 
+  /** Where in such an order the items of one owner end, from this place on and at most so many. */
+  int endOfOwner(int[] partitionOfEach, int[] indexes, int from, int most) {
+    int owner = placement.ownerOf(partitionOfEach[indexes[from]]);
+    int low = from + 1;
+    int high = from + Math.min(most, indexes.length - from);
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (placement.ownerOf(partitionOfEach[indexes[middle]]) == owner) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
   /** Turns the counts into the places where the partitions start. */
   private void layOut(int sizeOfEach, int gap) {
     int offset = 0;

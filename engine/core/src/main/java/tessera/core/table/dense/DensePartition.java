@@ -10,6 +10,7 @@ import tessera.core.step.Snapshot;
 import tessera.core.table.partition.NumberPartition;
 import tessera.core.table.partition.Segment;
 import tessera.core.table.primitive.Merger;
+import tessera.protocol.encoding.Bytes;
 
 /**
  * A partition with a value for each key, in arrays. The pending array holds only this round's
@@ -151,17 +152,20 @@ public final class DensePartition implements NumberPartition {
   }
 
   @Override
-  public void readAll(long[] keys, int from, int to, long[] values, boolean[] present) {
+  public void readAll(long[] keys, int from, int to, byte[] answer) {
     int[] indexes = new int[Math.min(BATCH, to - from)];
     for (int first = from; first < to; first += BATCH) {
       int count = Math.min(BATCH, to - first);
       indexesOf(Arrays.copyOfRange(keys, first, first + count), count, indexes);
       for (int i = 0; i < count; i++) {
-        present[first + i] = indexes[i] >= 0;
-        for (int element = 0; element < width; element++) {
-          values[(first + i) * width + element] =
-              indexes[i] < 0 ? merger.identity() : frozen[indexes[i] * width + element];
+        int at = (first + i) * (width * Long.BYTES + 1);
+        for (int element = 0; element < width; element++, at += Long.BYTES) {
+          Bytes.putLong(
+              answer,
+              at,
+              indexes[i] < 0 ? merger.identity() : frozen[indexes[i] * width + element]);
         }
+        answer[at] = (byte) (indexes[i] < 0 ? 0 : 1);
       }
     }
   }

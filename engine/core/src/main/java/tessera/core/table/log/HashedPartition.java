@@ -39,6 +39,9 @@ public final class HashedPartition implements NumberPartition {
 
   private boolean keeping;
 
+  /** Whether the commit has so far left every exact sum within its bound. */
+  private boolean withinBound;
+
   public HashedPartition(Merger merger, int width, Lifetime lifetime) {
     this.merger = merger;
     this.width = width;
@@ -60,7 +63,13 @@ public final class HashedPartition implements NumberPartition {
 
   @Override
   public boolean read(long key, long[] into, int at) {
-    return readRecord(frozen.find(key), into, at);
+    long address = frozen.find(key);
+    if (address == LogIndex.ABSENT) {
+      Arrays.fill(into, at, at + width, merger.identity());
+      return false;
+    }
+    copyValue(address, into, at);
+    return true;
   }
 
   @Override
@@ -71,24 +80,30 @@ public final class HashedPartition implements NumberPartition {
     return present;
   }
 
-  private boolean readRecord(long address, long[] into, int at) {
-    if (address == LogIndex.ABSENT) {
-      Arrays.fill(into, at, at + width, merger.identity());
-      return false;
-    }
-    copyValue(address, into, at);
-    return true;
-  }
-
   @Override
-  public void readAll(long[] keys, int from, int to, long[] values, boolean[] present) {
+  public void readAll(long[] keys, int from, int to, byte[] answer) {
     for (int first = from; first < to; first += BATCH) {
       int end = Math.min(to, first + BATCH);
-      long[] found = frozen.findAll(keys, first, end);
+      long[] found = frozen.findAll(keys, first, end, width);
       for (int i = first; i < end; i++) {
-        present[i] = readRecord(found[i - first], values, i * width);
+        answer(found[i - first], answer, i * (width * Long.BYTES + 1));
       }
     }
+  }
+
+  private void answer(long address, byte[] answer, int at) {
+    if (address == LogIndex.ABSENT) {
+      for (int i = 0; i < width; i++) {
+        Bytes.putLong(answer, at + i * Long.BYTES, merger.identity());
+      }
+    } else if (width == 1) {
+      Bytes.putLong(answer, at, element(address, 0));
+    } else {
+      byte[] slab = frozen.log().slab(address);
+      System.arraycopy(
+          slab, LogRecord.valueAt(slab, Log.offset(address)), answer, at, width * Long.BYTES);
+    }
+    answer[at + width * Long.BYTES] = (byte) (address == LogIndex.ABSENT ? 0 : 1);
   }
 
   @Override
@@ -179,7 +194,12 @@ public final class HashedPartition implements NumberPartition {
         frozen.remove(entry, 0, Long.BYTES);
       }
     }
-    boolean withinBound = updates.size() == 0 || commitUpdates();
+    withinBound = true;
+    boolean allNew = frozen.size() == 0;
+    updates.drainByGroup(
+        LogIndex.SHARDS,
+        LogMap::shardOf,
+        (entries, from, to) -> commitUpdates(entries, from, to, allNew));
     keeping = false;
     updates.endRound();
     removals.endRound();
@@ -187,30 +207,27 @@ public final class HashedPartition implements NumberPartition {
     return withinBound;
   }
 
-  private boolean commitUpdates() {
-    boolean withinBound = true;
-    long[] keys = new long[Math.min(BATCH, updates.size())];
-    int[] places = new int[keys.length];
-    for (int at = updates.firstFrom(0); at >= 0; ) {
-      int count = 0;
-      for (; at >= 0 && count < keys.length; at = updates.after(at)) {
-        keys[count] = updates.slots()[at];
-        places[count++] = at;
-      }
-      long[] found = frozen.findAll(keys, 0, count);
+  private void commitUpdates(long[] entries, int from, int to, boolean allNew) {
+    int stride = 1 + width;
+    frozen.expectWrites(LogMap.shardOf(entries[from]), (to - from) / stride);
+    long[] keys = new long[Math.min(BATCH, (to - from) / stride)];
+    for (int first = from, count; first < to; first += count * stride) {
+      count = Math.min(BATCH, (to - first) / stride);
       for (int i = 0; i < count; i++) {
-        withinBound &= commitUpdate(updates.slots(), places[i], found[i]);
+        keys[i] = entries[first + i * stride];
+      }
+      long[] found = allNew ? null : frozen.findAll(keys, 0, count, width);
+      for (int i = 0; i < count; i++) {
+        commitUpdate(entries, first + i * stride, found == null ? LogIndex.ABSENT : found[i]);
       }
     }
-    return withinBound;
   }
 
-  private boolean commitUpdate(long[] slots, int at, long found) {
+  private void commitUpdate(long[] slots, int at, long found) {
     long key = slots[at];
     boolean present = found != LogIndex.ABSENT;
     boolean kept = present && (removals.size() == 0 || removals.find(key) < 0);
     boolean differs = !present;
-    boolean withinBound = true;
     for (int i = 0; i < width; i++) {
       long before = present ? element(found, i) : 0;
       long after = kept ? merger.apply(before, slots[at + 1 + i]) : slots[at + 1 + i];
@@ -225,7 +242,6 @@ public final class HashedPartition implements NumberPartition {
         changed.add(key);
       }
     }
-    return withinBound;
   }
 
   @Override

@@ -15,13 +15,23 @@ final class LogIndex {
   private static final int ADDRESS_BITS = 40;
   private static final int TAG_BITS = Long.SIZE - ADDRESS_BITS;
   private static final long ADDRESS_MASK = (1L << ADDRESS_BITS) - 1;
-  private static final int SHORT_RECORD_BYTES = LogRecord.sizeFor(Long.BYTES, Long.BYTES);
+  private static final int LINE_BYTES = 64;
+
+  /** Beyond so much of a record, the processor fetches ahead by itself. */
+  private static final int MAX_WARMED_BYTES = 4 * LINE_BYTES;
+
+  /** So many slots are read in order in the time of one cache miss. */
+  private static final int SLOTS_PER_MISS = 32;
+
   private static final long[] EMPTY = new long[1];
 
   private final Log log;
   private final long[][] shards = new long[SHARDS][];
   private final int[] counts = new int[SHARDS];
   private long slotCount;
+
+  /** Written only so that the loads that warm the cache are not optimised away. */
+  long warmed;
 
   LogIndex(Log log) {
     this.log = log;
@@ -35,10 +45,7 @@ final class LogIndex {
     for (int at = home(tag, slots); slots[at] != 0; at = next(at, slots)) {
       if (slots[at] >>> ADDRESS_BITS == tag) {
         long address = address(slots[at]);
-        byte[] slab = log.slab(address);
-        int start = LogRecord.keyAt(slab, Log.offset(address));
-        int stop = start + LogRecord.keyLength(slab, Log.offset(address));
-        if (Arrays.equals(slab, start, stop, key, from, from + length)) {
+        if (hasKey(address, key, from, length)) {
           return address;
         }
       }
@@ -46,7 +53,14 @@ final class LogIndex {
     return ABSENT;
   }
 
-  /** The same, in a log whose keys are all longs. */
+  boolean hasKey(long address, byte[] key, int from, int length) {
+    byte[] slab = log.slab(address);
+    int start = LogRecord.keyAt(slab, Log.offset(address));
+    int stop = start + LogRecord.keyLength(slab, Log.offset(address));
+    return Arrays.equals(slab, start, stop, key, from, from + length);
+  }
+
+  /** The address of a key's record, in a log whose keys are all longs. */
   long find(long hash, long key) {
     long[] slots = shards[shard(hash)];
     long tag = tag(hash);
@@ -67,7 +81,7 @@ final class LogIndex {
    * #ABSENT}. The short loops let the cache misses overlap, first of the slots and then of the
    * records.
    */
-  void findCandidates(long[] hashes, int count) {
+  void findCandidates(long[] hashes, int count, int recordBytes) {
     long seen = 0;
     for (int i = 0; i < count; i++) {
       long[] slots = shards[shard(hashes[i])];
@@ -82,15 +96,30 @@ final class LogIndex {
       }
       hashes[i] = slots[at] == 0 ? ABSENT : address(slots[at]);
     }
+    int warmed = Math.min(recordBytes, MAX_WARMED_BYTES);
     for (int i = 0; i < count; i++) {
       if (hashes[i] != ABSENT) {
         byte[] slab = log.slab(hashes[i]);
         int at = Log.offset(hashes[i]);
-        seen += slab[at] + slab[Math.min(at + SHORT_RECORD_BYTES, slab.length) - 1];
+        int last = Math.min(at + warmed, slab.length) - 1;
+        seen += slab[at] + slab[last];
+        for (int line = LINE_BYTES; line < warmed; line += LINE_BYTES) {
+          seen += slab[Math.min(at + line, last)];
+        }
       }
     }
     // Stored only so that the loads are not optimised away.
     hashes[count] = seen;
+  }
+
+  /** Reads a shard into the cache, if that is quicker than the misses of so many lookups. */
+  void warm(int shard, int lookups) {
+    long[] slots = shards[shard];
+    if (slots.length / SLOTS_PER_MISS < lookups) {
+      for (int at = 0; at < slots.length; at += LINE_BYTES / Long.BYTES) {
+        warmed += slots[at];
+      }
+    }
   }
 
   void insert(long hash, long address) {

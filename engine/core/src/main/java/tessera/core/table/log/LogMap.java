@@ -5,7 +5,6 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Partitioner;
 import tessera.core.table.primitive.LongList;
-import tessera.core.table.primitive.LongMap;
 import tessera.protocol.encoding.Bytes;
 
 /**
@@ -15,7 +14,7 @@ import tessera.protocol.encoding.Bytes;
  * memory and old segments alike. Any number of threads may read while none writes.
  */
 final class LogMap {
-  private static final long SEED = LongMap.INDEX_SEED;
+  private static final long SEED = 0x2545f4914f6cdd1dL;
 
   private static final int TOLERATED_GARBAGE_BYTES = 4 << 10;
 
@@ -68,16 +67,34 @@ final class LogMap {
   }
 
   /** As {@link #find} for each of some long keys, and faster. The array has one spare element. */
-  long[] findAll(long[] keys, int from, int to) {
+  long[] findAll(long[] keys, int from, int to, int width) {
     long[] found = new long[to - from + 1];
     for (int i = from; i < to; i++) {
       found[i - from] = hash(keys[i]);
     }
-    index.findCandidates(found, to - from);
+    index.findCandidates(found, to - from, LogRecord.sizeFor(Long.BYTES, width * Long.BYTES));
     for (int i = from; i < to; i++) {
       long address = found[i - from];
       if (address != LogIndex.ABSENT && keyAt(address) != keys[i]) {
         found[i - from] = find(keys[i]);
+      }
+    }
+    return found;
+  }
+
+  /** The same for encoded keys, whose values are taken to be short. */
+  long[] findAll(KeyBatch keys, int from, int to) {
+    byte[] bytes = keys.bytes();
+    long[] found = new long[to - from + 1];
+    for (int i = from; i < to; i++) {
+      found[i - from] = hash(bytes, keys.start(i), keys.length(i));
+    }
+    index.findCandidates(found, to - from, LogRecord.sizeFor(keys.length(from), Long.BYTES));
+    for (int i = from; i < to; i++) {
+      long address = found[i - from];
+      if (address != LogIndex.ABSENT
+          && !index.hasKey(address, bytes, keys.start(i), keys.length(i))) {
+        found[i - from] = find(bytes, keys.start(i), keys.length(i));
       }
     }
     return found;
@@ -95,6 +112,16 @@ final class LogMap {
     int from = LogRecord.valueAt(slab, Log.offset(address));
     int to = from + LogRecord.valueLength(slab, Log.offset(address));
     return Arrays.equals(slab, from, to, value, at, at + length);
+  }
+
+  /** Prepares for so many writes to one part of the index. */
+  void expectWrites(int shard, int count) {
+    index.warm(shard, count);
+  }
+
+  /** The part of the index that has a key. */
+  static int shardOf(long key) {
+    return LogIndex.shard(hash(key));
   }
 
   private static long hash(long key) {
@@ -123,14 +150,13 @@ final class LogMap {
       byte[] slab = log.slab(found);
       int at = Log.offset(found);
       if (LogRecord.valueLength(slab, at) == valueLength) {
-        System.arraycopy(value, valueAt, slab, LogRecord.valueAt(slab, at), valueLength);
+        copy(value, valueAt, slab, LogRecord.valueAt(slab, at), valueLength);
         return;
       }
     }
     long address = append(LogRecord.LIVE, key, keyAt, keyLength, valueLength);
     byte[] slab = log.slab(address);
-    System.arraycopy(
-        value, valueAt, slab, LogRecord.valueAt(slab, Log.offset(address)), valueLength);
+    copy(value, valueAt, slab, LogRecord.valueAt(slab, Log.offset(address)), valueLength);
     liveBytes += LogRecord.sizeFor(keyLength, valueLength);
     if (found == LogIndex.ABSENT) {
       index.insert(hash(key, keyAt, keyLength), address);
@@ -162,10 +188,19 @@ final class LogMap {
     long address = log.append(recordSize);
     byte[] slab = log.slab(address);
     LogRecord.writeHeader(slab, Log.offset(address), state, keyLength, valueLength);
-    System.arraycopy(key, keyAt, slab, LogRecord.keyAt(slab, Log.offset(address)), keyLength);
+    copy(key, keyAt, slab, LogRecord.keyAt(slab, Log.offset(address)), keyLength);
     appendedBytes += recordSize;
     workSinceCleaning += recordSize;
     return address;
+  }
+
+  /** Most keys and values are one long, which is not worth a call of {@code arraycopy}. */
+  private static void copy(byte[] bytes, int from, byte[] into, int at, int length) {
+    if (length == Long.BYTES) {
+      Bytes.putLong(into, at, Bytes.getLong(bytes, from));
+    } else {
+      System.arraycopy(bytes, from, into, at, length);
+    }
   }
 
   private void retire(long address) {

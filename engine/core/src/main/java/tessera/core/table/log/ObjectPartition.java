@@ -22,6 +22,11 @@ public final class ObjectPartition<K, V> implements TablePartition {
 
   private static final int MAX_GROWTH_BYTES = 256 << 20;
 
+  private static final int BATCH = 128;
+
+  /** A shorter message has less than a cache line for each bin. */
+  private static final int MIN_WARMING_BYTES = 4 << 10;
+
   private final ObjectTable<K, V> table;
   private final LogMap frozen = new LogMap();
   private final LogChain chain = new LogChain(frozen);
@@ -72,6 +77,31 @@ public final class ObjectPartition<K, V> implements TablePartition {
     return ByteBuffer.wrap(slab, from, LogRecord.valueLength(slab, Log.offset(address)));
   }
 
+  /** Takes a value that is still encoded, and stays where it is for this round only. */
+  @FunctionalInterface
+  public interface ValueVisitor {
+    /** The array is null if the key, given by its place in a batch, has no value. */
+    void visit(int key, byte @Nullable [] bytes, int at, int length);
+  }
+
+  /** Visits the frozen values of the keys, in order. Their cache misses overlap. */
+  public void getAll(KeyBatch keys, ValueVisitor visitor) {
+    for (int first = 0; first < keys.size(); first += BATCH) {
+      int end = Math.min(keys.size(), first + BATCH);
+      long[] found = frozen.findAll(keys, first, end);
+      for (int key = first; key < end; key++) {
+        long address = found[key - first];
+        if (address == LogIndex.ABSENT) {
+          visitor.visit(key, null, 0, 0);
+        } else {
+          byte[] slab = frozen.log().slab(address);
+          int at = Log.offset(address);
+          visitor.visit(key, slab, LogRecord.valueAt(slab, at), LogRecord.valueLength(slab, at));
+        }
+      }
+    }
+  }
+
   public void forEach(BiConsumer<K, V> visitor) {
     frozen.forEach(
         address -> {
@@ -101,6 +131,12 @@ public final class ObjectPartition<K, V> implements TablePartition {
 
   /** Adds writes from a message, which has them as a {@link WriteBuffer} does. */
   public synchronized void receive(byte[] bytes, int from, int byteCount) {
+    for (int shard = 0; byteCount >= MIN_WARMING_BYTES && shard < bins.length; shard++) {
+      WriteBuffer bin = bins[shard];
+      if (bin != null) {
+        bin.warm(bin.length(), byteCount / bins.length);
+      }
+    }
     for (int at = from, end = from + byteCount, size; at < end; at += size) {
       size = WriteBuffer.checkedSize(bytes, at, end);
       int shard = LogIndex.shard(WriteBuffer.hash(bytes, at));

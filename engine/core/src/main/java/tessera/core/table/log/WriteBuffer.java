@@ -19,10 +19,14 @@ public final class WriteBuffer {
   static final int HASH_BYTES = Integer.BYTES;
   private static final int SHORT_HEADER_BYTES = HASH_BYTES + LogRecord.sizeFor(0, 0);
   private static final int ALWAYS_KEPT_BYTES = 1 << 10;
+  private static final int LINE_BYTES = 64;
 
   private final ByteSink sink = new ByteSink(0);
   private int count;
   private int peakLength;
+
+  /** Written only so that the loads that warm the cache are not optimised away. */
+  int warmed;
 
   /** Holds the writes from place 0. Adding one may replace it. */
   public byte[] array() {
@@ -78,16 +82,27 @@ public final class WriteBuffer {
     count++;
   }
 
+  /** Reads part of the array into the cache, in a loop whose misses overlap. */
+  void warm(int from, int length) {
+    byte[] writes = array();
+    int seen = 0;
+    for (int line = 0; line < Math.min(writes.length - from, length) / LINE_BYTES; line++) {
+      seen += writes[from + line * LINE_BYTES];
+    }
+    warmed = seen;
+  }
+
   /** Copies one write. */
   void append(byte[] writes, int at, int size) {
     sink.write(writes, at, size);
     count++;
   }
 
-  void replaceWith(WriteBuffer other) {
-    clear();
+  /** After {@link #clear}, takes back the writes at the front of the array, and adds another's. */
+  void refill(int frontLength, int frontCount, WriteBuffer other) {
+    sink.reserve(frontLength);
     sink.write(other.array(), 0, other.length());
-    count = other.count;
+    count = frontCount + other.count;
   }
 
   public void clear() {

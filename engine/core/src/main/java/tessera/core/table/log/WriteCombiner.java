@@ -37,8 +37,11 @@ public final class WriteCombiner<V> {
   /** The first write of each key. */
   private int[] firsts = {};
 
-  /** A hash table: a key's hash in the upper half, and one more than its last write's number. */
-  private long[] slots = {};
+  /**
+   * A hash table: the upper bits of a key's hash, and below them one more than its last write's
+   * number.
+   */
+  private int[] slots = {};
 
   private WriteCombiner(ObjectTable<?, ?> table, Codec<V> codec, BinaryOperator<V> operator) {
     this.table = table;
@@ -52,23 +55,47 @@ public final class WriteCombiner<V> {
         : new WriteCombiner<>(table, table.valueCodec(), table.merge());
   }
 
-  /** Leaves at most one update for each key, and one put or removal. */
+  /**
+   * Leaves at most one update for each key, and one put or removal. If a merge throws, it leaves
+   * nothing.
+   *
+   * <p>It works in place. Keys are taken in the order of their first writes, so all that is before
+   * the end of a key's first write is free by then. A result of another size goes to the end.
+   */
   public void combine(WriteBuffer buffer) {
     int keys = groupByKey(buffer);
     if (keys == buffer.count()) {
       return;
     }
+    byte[] writes = buffer.array();
+    buffer.clear();
     combined.clear();
+    int end = 0;
+    int inPlace = 0;
     for (int key = 0; key < keys; key++) {
-      group.moveTo(buffer.array(), firsts[key]);
-      group.appendTo(combined);
+      int first = firsts[key];
+      if (nextOfKey[first] != NONE) {
+        group.moveTo(writes, first);
+        if (!group.mergeIntoFirstOr(combined)) {
+          continue;
+        }
+      }
+      int size = WriteBuffer.size(writes, places[first]);
+      if (end < places[first]) {
+        System.arraycopy(writes, places[first], writes, end, size);
+      }
+      end += size;
+      inPlace++;
     }
-    buffer.replaceWith(combined);
+    buffer.refill(end, inPlace, combined);
   }
 
   /** Applies the writes to a partition's frozen version. */
   void commit(WriteBuffer buffer, LogMap frozen) {
     int keys = groupByKey(buffer);
+    if (keys > 0) {
+      frozen.expectWrites(LogIndex.shard(WriteBuffer.hash(buffer.array(), 0)), keys);
+    }
     for (int key = 0; key < keys; key++) {
       group.moveTo(buffer.array(), firsts[key]);
       group.commitTo(frozen);
@@ -83,23 +110,25 @@ public final class WriteCombiner<V> {
     }
     int capacity = 2 * Integer.highestOneBit(count + count / 2);
     makeRoom(count, capacity);
-    int shift = Integer.numberOfLeadingZeros(capacity - 1);
+    int mask = capacity - 1;
+    int shift = Integer.numberOfLeadingZeros(mask);
     byte[] writes = buffer.array();
     int keys = 0;
+    buffer.warm(0, buffer.length());
     for (int write = 0, at = 0; write < count; write++, at += WriteBuffer.size(writes, at)) {
       int hash = WriteBuffer.hash(writes, at);
       int slot = hash * MULTIPLIER >>> shift;
       while (slots[slot] != 0
-          && ((int) (slots[slot] >> Integer.SIZE) != hash
-              || !sameKey(writes, at, places[(int) slots[slot] - 1]))) {
-        slot = (slot + 1) & (capacity - 1);
+          && (((slots[slot] ^ hash) & ~mask) != 0
+              || !sameKey(writes, at, places[(slots[slot] & mask) - 1]))) {
+        slot = (slot + 1) & mask;
       }
       if (slots[slot] == 0) {
         firsts[keys++] = write;
       } else {
-        nextOfKey[(int) slots[slot] - 1] = write;
+        nextOfKey[(slots[slot] & mask) - 1] = write;
       }
-      slots[slot] = (long) hash << Integer.SIZE | (write + 1);
+      slots[slot] = (hash & ~mask) | (write + 1);
       places[write] = at;
       nextOfKey[write] = NONE;
     }
@@ -113,7 +142,7 @@ public final class WriteCombiner<V> {
       firsts = new int[places.length];
     }
     if (slots.length < capacity) {
-      slots = new long[capacity];
+      slots = new int[capacity];
     } else {
       Arrays.fill(slots, 0, capacity, 0);
     }
@@ -186,7 +215,8 @@ public final class WriteCombiner<V> {
       return at != NONE && WriteBuffer.operation(writes, at) == WriteBuffer.PUT;
     }
 
-    private void appendTo(WriteBuffer out) {
+    /** Returns true if the first write now stands for all, and otherwise appends those that do. */
+    private boolean mergeIntoFirstOr(WriteBuffer out) {
       if (replacement != NONE) {
         out.append(writes, replacement, WriteBuffer.size(writes, replacement));
       }
@@ -194,8 +224,13 @@ public final class WriteCombiner<V> {
         out.append(writes, places[firstUpdate], WriteBuffer.size(writes, places[firstUpdate]));
       } else if (updates > 1) {
         encode(mergeUpdates());
+        if (replacement == NONE && encoded.length() == WriteBuffer.valueLength(writes, place)) {
+          System.arraycopy(encoded.array(), 0, writes, keyAt + keyLength, encoded.length());
+          return true;
+        }
         out.addUpdate(writes, place, encoded.array(), encoded.length());
       }
+      return false;
     }
 
     private void commitTo(LogMap frozen) {

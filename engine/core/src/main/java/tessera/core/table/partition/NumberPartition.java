@@ -20,8 +20,11 @@ public interface NumberPartition extends TablePartition {
   /** As {@link #read}, but fills the array with only the elements from this one on. */
   boolean readSlice(long key, int firstElement, long[] into);
 
-  /** Reads some of an array's keys, as {@link #read} would, into the same places of the others. */
-  void readAll(long[] keys, int from, int to, long[] values, boolean[] present);
+  /**
+   * Reads some of an array's keys, as {@link #read} would. Each gets the same place among the
+   * entries of the answer: its value in little-endian bytes, and a byte that is 1 if it is present.
+   */
+  void readAll(long[] keys, int from, int to, byte[] answer);
 
   /** Merges entries, each a key followed by its value, into the pending version. */
   void merge(long[] entries, int count);

@@ -1,6 +1,7 @@
 package tessera.core.table.primitive;
 
 import java.util.Arrays;
+import java.util.function.LongToIntFunction;
 import java.util.function.ObjIntConsumer;
 import tessera.api.Partitioner;
 
@@ -12,13 +13,14 @@ import tessera.api.Partitioner;
  * a cache line (a bucket). Most keys are then found by comparing those four, without a branch.
  */
 public final class LongMap {
-  /** With the length of a key added, the seed of the hash in a table's index. */
-  public static final long INDEX_SEED = 0x2545f4914f6cdd1dL;
-
   private static final int MIN_CAPACITY = 8;
   private static final int BATCH = 256;
 
   private static final int BUCKET_SLOTS = 4;
+  private static final int LINE_LONGS = 8;
+
+  /** Beyond so much of a value, the processor fetches ahead by itself. */
+  private static final int MAX_WARMED_LONGS = 32;
 
   /** A large array is aligned to a cache line, and its header fills the place of one slot. */
   private static final int FIRST_BUCKET_SLOT = 3;
@@ -30,13 +32,12 @@ public final class LongMap {
   private static final int CACHED_LONGS = 4 << 10;
 
   /**
-   * What a map is for. Each use hashes in its own way: entries that leave one map in slot order
-   * would otherwise pile up in a corner of the next.
+   * What a map is for. Each use and capacity hashes in its own way: entries that leave one map in
+   * slot order would otherwise pile up in a corner of the next.
    */
   public enum Use {
     COMBINING(0x9e3779b97f4a7c15L),
-    /** Hashes as a table's index does, so that slot order visits one shard of that at a time. */
-    PENDING(INDEX_SEED + Long.BYTES),
+    PENDING(0xe7037ed1a0b428dbL),
     PUTTING(0xd6e8feb86659fd93L),
     CACHING(0xa0761d6478bd642fL);
 
@@ -47,8 +48,9 @@ public final class LongMap {
     }
   }
 
-  private final long seed;
+  private final Use use;
   private final int stride;
+  private long seed;
   private long[] slots = {};
 
   // A probe starts at one of so many places, which are evenly spaced from the first.
@@ -72,7 +74,7 @@ public final class LongMap {
   long warmed;
 
   public LongMap(Use use, int width) {
-    seed = use.seed;
+    this.use = use;
     stride = 1 + width;
   }
 
@@ -138,12 +140,14 @@ public final class LongMap {
 
   private void merge(long[] entries, int entry, Merger merger) {
     int at = add(entries[entry]);
-    for (int i = 1; i < stride; i++) {
-      if (at < 0) {
-        slots[~at + i] = entries[entry + i];
-      } else {
-        slots[at + i] = merger.apply(slots[at + i], entries[entry + i]);
-      }
+    if (stride == 2 && at < 0) {
+      slots[~at + 1] = entries[entry + 1];
+    } else if (stride == 2) {
+      slots[at + 1] = merger.apply(slots[at + 1], entries[entry + 1]);
+    } else if (at < 0) {
+      System.arraycopy(entries, entry, slots, ~at, stride);
+    } else {
+      merger.mergeInto(slots, at + 1, entries, entry + 1, stride - 1);
     }
   }
 
@@ -153,8 +157,15 @@ public final class LongMap {
    */
   private void mergeInPasses(long[] entries, int start, int count, Merger merger) {
     findHomes(entries, start, count);
-    warm(count);
+    warm(count, 0);
     if (stride != 2) {
+      // The next slot too, where most keys are that are not at home.
+      for (int offset = LINE_LONGS;
+          offset < Math.min(stride, MAX_WARMED_LONGS);
+          offset += LINE_LONGS) {
+        warm(count, offset);
+      }
+      warm(count, stride);
       for (int i = 0; i < count; i++) {
         merge(entries, start + i * stride, merger);
       }
@@ -162,7 +173,7 @@ public final class LongMap {
     }
     searchBuckets(entries, start, count);
     int left = mergeFound(entries, start, count, merger);
-    warm(left);
+    warm(left, 0);
     for (int i = 0; i < left; i++) {
       merge(entries, missed[i], merger);
     }
@@ -178,11 +189,11 @@ public final class LongMap {
     }
   }
 
-  private void warm(int count) {
+  private void warm(int count, int offset) {
     long[] cells = slots;
     long seen = 0;
     for (int i = 0; i < count; i++) {
-      seen += cells[places[i]];
+      seen += cells[places[i] + offset];
     }
     warmed = seen;
   }
@@ -257,18 +268,94 @@ public final class LongMap {
       return;
     }
     long[] batch = new long[Math.clamp(2 * BATCH / stride, 1, size) * stride];
-    int length = 0;
-    for (int at = firstFrom(0); at >= 0; at = after(at)) {
-      for (int i = 0; i < stride; i++) {
-        batch[length++] = slots[at + i];
-      }
-      if (length == batch.length) {
+    compact();
+    try {
+      for (int at = 0; at < size * stride; at += batch.length) {
+        int length = Math.min(batch.length, size * stride - at);
+        System.arraycopy(slots, at, batch, 0, length);
         sink.accept(batch, length / stride);
-        length = 0;
+      }
+    } finally {
+      clear();
+    }
+  }
+
+  /** Takes the entries between two places in an array. */
+  @FunctionalInterface
+  public interface RunVisitor {
+    void visit(long[] entries, int from, int to);
+  }
+
+  /**
+   * Hands over every entry, and clears. In a large map of single longs, those of a group come
+   * together. They are sorted in two halves, since the free slots have room for one.
+   */
+  public void drainByGroup(int groups, LongToIntFunction groupOfKey, RunVisitor visitor) {
+    if (size == 0) {
+      return;
+    }
+    compact();
+    int length = size * stride;
+    try {
+      if (stride != 2 || length <= CACHED_LONGS) {
+        visitor.visit(slots, 0, length);
+      } else {
+        int middle = size / 2 * stride;
+        int[] upper = sortPairs(middle, length, groups, groupOfKey);
+        int[] lower = sortPairs(0, middle, groups, groupOfKey);
+        for (int group = 0; group < groups; group++) {
+          visitor.visit(slots, lower[group], lower[group + 1]);
+          visitor.visit(slots, upper[group], upper[group + 1]);
+        }
+      }
+    } finally {
+      clear();
+    }
+  }
+
+  /** Copies a range to just after itself, by group, and returns the bounds of the groups there. */
+  private int[] sortPairs(int from, int to, int groups, LongToIntFunction groupOfKey) {
+    long[] cells = slots;
+    int[] bounds = new int[groups + 1];
+    bounds[0] = to;
+    for (int at = from; at < to; at += 2) {
+      bounds[groupOfKey.applyAsInt(cells[at]) + 1] += 2;
+    }
+    for (int group = 0; group < groups; group++) {
+      bounds[group + 1] += bounds[group];
+    }
+    int[] ends = bounds.clone();
+    for (int at = from; at < to; at += 2) {
+      int group = groupOfKey.applyAsInt(cells[at]);
+      cells[ends[group]] = cells[at];
+      cells[ends[group] + 1] = cells[at + 1];
+      ends[group] += 2;
+    }
+    return bounds;
+  }
+
+  /** Moves the entries to the front, after which the map must be cleared. */
+  private void compact() {
+    long[] cells = slots;
+    int length = 0;
+    if (stride == 2) {
+      for (int at = 0; at < end; at += 2) {
+        long key = cells[at];
+        cells[length] = key;
+        cells[length + 1] = cells[at + 1];
+        length += 2 - 2 * oneIfEqual(key, 0);
+      }
+    } else {
+      for (int at = 0; at < end; at += stride) {
+        if (cells[at] != 0) {
+          System.arraycopy(cells, at, cells, length, stride);
+          length += stride;
+        }
       }
     }
-    sink.accept(batch, length / stride);
-    clear();
+    if (hasZero) {
+      System.arraycopy(cells, end, cells, length, stride);
+    }
   }
 
   public void clear() {
@@ -327,6 +414,7 @@ public final class LongMap {
 
   private void allocate(int capacity) {
     slots = new long[Math.multiplyExact(capacity + 1, stride)];
+    seed = Partitioner.mix(use.seed + capacity);
     boolean buckets = stride == 2 && slots.length > CACHED_LONGS;
     homes = buckets ? capacity / BUCKET_SLOTS - 1 : capacity;
     firstHome = buckets ? FIRST_BUCKET_SLOT * stride : 0;

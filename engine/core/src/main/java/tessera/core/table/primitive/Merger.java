@@ -98,6 +98,13 @@ public final class Merger {
     return kind == Kind.ADD_DOUBLES ? addDoubles(bits, other) : operator.applyAsLong(bits, other);
   }
 
+  /** Merges some elements into as many of another array. */
+  public void mergeInto(long[] into, int at, long[] others, int from, int count) {
+    for (int i = 0; i < count; i++) {
+      into[at + i] = apply(into[at + i], others[from + i]);
+    }
+  }
+
   /** Compares the numbers that two values stand for. */
   public int compare(long bits, long other) {
     return rawDoubles ? Long.compare(ordered(bits), ordered(other)) : Long.compare(bits, other);
@@ -119,6 +126,13 @@ public final class Merger {
     return Double.isNaN(value)
         ? (kind == Kind.MIN ? Long.MIN_VALUE : Long.MAX_VALUE)
         : ordered(raw(value));
+  }
+
+  /** As {@link #toBits(double)} for each element. */
+  public void toBits(double[] vector, long[] into, int at) {
+    for (int i = 0; i < vector.length; i++) {
+      into[at + i] = rawDoubles ? raw(vector[i]) : toBits(vector[i]);
+    }
   }
 
   public double toDouble(long bits) {
