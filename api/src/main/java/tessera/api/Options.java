@@ -19,6 +19,11 @@ public interface Options {
   /** An option's value as it was written, if it was given. */
   Optional<String> optionalText(String name);
 
+  /** As {@link #optionalText}, for an option that may be given several times. */
+  default List<String> optionalTexts(String name) {
+    return optionalText(name).stream().toList();
+  }
+
   /** An option's value, which must be one of the choices, if it was given. */
   default Optional<String> choice(String name, String... choices) {
     Optional<String> text = optionalText(name);

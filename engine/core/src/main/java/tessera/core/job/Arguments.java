@@ -89,6 +89,11 @@ public final class Arguments implements Options {
   }
 
   @Override
+  public List<String> optionalTexts(String name) {
+    return values(name, Integer.MAX_VALUE);
+  }
+
+  @Override
   public String text(String name) {
     refuseMisspelling(name);
     return Options.super.text(name);

@@ -1,6 +1,7 @@
 package tessera.formats.expressions;
 
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
@@ -35,12 +36,21 @@ public sealed interface Expression {
 
   /** Parses an option's value, which must be true or false. */
   static Expression condition(String option, String text) {
+    return parse(
+        option,
+        text,
+        parsed -> {
+          Values.Type.BOOLEAN.require(parsed, _ -> Values.Type.ANY);
+          return parsed;
+        });
+  }
+
+  /** Parses an option's value, and gives it a meaning, which may throw {@link Mistake} too. */
+  static <T> T parse(String option, String text, Function<Expression, T> meaning) {
     try {
-      Expression parsed =
+      return meaning.apply(
           OptionalLibraries.instance(Parser.class, "tessera.formats.sql.SqlExpressions")
-              .parse(text);
-      Values.Type.BOOLEAN.require(parsed, _ -> Values.Type.ANY);
-      return parsed;
+              .parse(text));
     } catch (Mistake e) {
       throw new BadInputException("%s \"%s\", %s".formatted(option, text, e.getMessage()));
     }

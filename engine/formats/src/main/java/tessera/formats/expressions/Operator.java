@@ -31,6 +31,12 @@ public enum Operator {
   SQRT(1, NUMBER, NUMBER),
   EXP(1, NUMBER, NUMBER),
   LN(1, NUMBER, NUMBER),
+  LOG2(1, NUMBER, NUMBER),
+  LOG10(1, NUMBER, NUMBER),
+  LOG1P(1, NUMBER, NUMBER),
+  TANH(1, NUMBER, NUMBER),
+  SIGN(1, NUMBER, NUMBER),
+  ROUND(1, NUMBER, NUMBER),
   FLOOR(1, NUMBER, NUMBER),
   CEIL(1, NUMBER, NUMBER),
   LIKE(2, TEXT, BOOLEAN),
@@ -39,15 +45,24 @@ public enum Operator {
   CONTAINS(2, TEXT, BOOLEAN),
   LOWER(1, TEXT, TEXT),
   UPPER(1, TEXT, TEXT),
-  LENGTH(1, TEXT, NUMBER);
+  LENGTH(1, TEXT, NUMBER),
+  SUM(1, NUMBER, NUMBER),
+  AVG(1, NUMBER, NUMBER),
+  MIN(1, NUMBER, NUMBER),
+  MAX(1, NUMBER, NUMBER);
 
   public final int arity;
-  final Values.Type takes;
-  final Values.Type gives;
+  public final Values.Type takes;
+  public final Values.Type gives;
 
   Operator(int arity, Values.Type takes, Values.Type gives) {
     this.arity = arity;
     this.takes = takes;
     this.gives = gives;
+  }
+
+  /** Whether it makes one number of those of all vertices. */
+  public boolean isAggregate() {
+    return this == SUM || this == AVG || this == MIN || this == MAX;
   }
 }

@@ -91,14 +91,7 @@ public interface Term {
       case MULTIPLY -> exact ? Values.exact(a).multiply(Values.exact(b)) : x * y;
       case MOD -> exact ? Values.exact(a).remainder(Values.exact(b)) : x % y;
       case ABS -> exact ? Values.exact(a).abs() : Math.abs(x);
-      case DIVIDE -> x / y;
-      case POWER -> StrictMath.pow(x, y);
-      case SQRT -> Math.sqrt(x);
-      case EXP -> StrictMath.exp(x);
-      case LN -> StrictMath.log(x);
-      case FLOOR -> Math.floor(x);
-      case CEIL -> Math.ceil(x);
-      default -> throw new AssertionError(operator);
+      default -> Arithmetic.of(operator).applyAsDouble(x, y);
     };
   }
 

@@ -71,8 +71,10 @@ public final class Values {
     return switch (expression) {
       case Expression.Name name -> columns.apply(name.column());
       case Expression.Constant constant -> Type.of(constant.value());
-      case Expression.Call(Operator operator, List<Expression> all, int _) -> {
-        if (operator == Operator.IF) {
+      case Expression.Call(Operator operator, List<Expression> all, int position) -> {
+        if (operator.isAggregate()) {
+          throw new Expression.Mistake(position, "a condition sees only one record at a time");
+        } else if (operator == Operator.IF) {
           Type.BOOLEAN.require(all.getFirst(), columns);
         }
         List<Expression> operands = all.subList(operator == Operator.IF ? 1 : 0, all.size());

@@ -29,6 +29,8 @@ import io.trino.sql.tree.SearchedCaseExpression;
 import io.trino.sql.tree.StringLiteral;
 import io.trino.sql.tree.WhenClause;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Stream;
 import tessera.formats.expressions.Expression;
 import tessera.formats.expressions.Expression.Constant;
@@ -38,11 +40,15 @@ import tessera.formats.expressions.Values;
 
 /** Translates Trino's syntax tree. Whatever is not listed here, such as a subquery, is refused. */
 public final class SqlExpressions implements Expression.Parser {
+  private static final Map<String, String> SYNONYMS =
+      Map.of("log", "ln", "pow", "power", "mean", "avg");
+
   @Override
   public Expression parse(String text) {
-    Translation translation = new Translation(text);
+    PythonOperators python = new PythonOperators(text);
+    Translation translation = new Translation(text, python);
     try {
-      return translation.of(new SqlParser().createExpression(text));
+      return translation.of(new SqlParser().createExpression(python.asSql()));
     } catch (ParsingException e) {
       throw new Mistake(
           translation.positionOf(e.getLineNumber(), e.getColumnNumber()),
@@ -50,7 +56,7 @@ public final class SqlExpressions implements Expression.Parser {
     }
   }
 
-  private record Translation(String text) {
+  private record Translation(String text, PythonOperators python) {
     Expression of(Node node) {
       int at = positionOf(node);
       return switch (node) {
@@ -86,6 +92,8 @@ public final class SqlExpressions implements Expression.Parser {
                 at,
                 new Constant(0L, at),
                 of(signed.getValue()));
+        case ArithmeticBinaryExpression both when python.isPower(at) ->
+            python.power(of(both.getLeft()), of(both.getRight()), at);
         case ArithmeticBinaryExpression both ->
             call(
                 both.getOperator() == ArithmeticBinaryExpression.Operator.MODULO
@@ -148,19 +156,26 @@ public final class SqlExpressions implements Expression.Parser {
 
     private Expression function(FunctionCall function, int at) {
       String name = function.getName().toString();
+      String standard = SYNONYMS.getOrDefault(name.toLowerCase(Locale.ROOT), name);
       Operator operator =
           Stream.of(Operator.values())
-              .filter(each -> each.name().equalsIgnoreCase(name))
+              .filter(each -> each.name().equalsIgnoreCase(standard))
               .findFirst()
               .orElseThrow(() -> new Mistake(at, "there is no function " + name));
-      if (function.getArguments().size() != operator.arity) {
+      List<Expression> operands =
+          function.getArguments().stream().map(each -> of(each.getValue())).toList();
+      if (operands.size() > 1 && (operator == Operator.MIN || operator == Operator.LEAST)) {
+        return fold(Operator.LEAST, at, operands.stream());
+      } else if (operands.size() > 1
+          && (operator == Operator.MAX || operator == Operator.GREATEST)) {
+        return fold(Operator.GREATEST, at, operands.stream());
+      } else if (operands.size() != operator.arity) {
         throw new Mistake(
             at,
             "%s takes %d argument%s"
                 .formatted(name, operator.arity, operator.arity == 1 ? "" : "s"));
       }
-      return new Expression.Call(
-          operator, function.getArguments().stream().map(each -> of(each.getValue())).toList(), at);
+      return new Expression.Call(operator, operands, at);
     }
 
     private int positionOf(Node node) {

@@ -1,0 +1,73 @@
+package tessera.formats.sql;
+
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import tessera.formats.expressions.Expression;
+import tessera.formats.expressions.Expression.Call;
+import tessera.formats.expressions.Expression.Constant;
+import tessera.formats.expressions.Expression.Mistake;
+import tessera.formats.expressions.Operator;
+
+/**
+ * Adds {@code ==} and {@code **} to SQL. The parser sees {@code =} and {@code *} at the same
+ * positions, and {@link #power} then gives the latter its precedence.
+ */
+final class PythonOperators {
+  private static final Pattern TOKEN =
+      Pattern.compile("'[^']*'|\"[^\"]*\"|==|\\*\\*|--|/[*/]|[()^&|~]|\\bif\\b(?!\\s*\\()");
+
+  private final String text;
+  private final StringBuilder sql;
+
+  /** For each character, 1 if it opens a parenthesis and -1 if it closes one. */
+  private final int[] nesting;
+
+  PythonOperators(String text) {
+    this.text = text;
+    sql = new StringBuilder(text);
+    nesting = new int[text.length()];
+    for (Matcher token = TOKEN.matcher(text); token.find(); ) {
+      int at = token.start() + 1;
+      switch (token.group()) {
+        case "==", "**" -> sql.setCharAt(token.end() - 1, ' ');
+        case "(" -> nesting[token.start()] = 1;
+        case ")" -> nesting[token.start()] = -1;
+        // The parser would silently drop the rest of "a --b".
+        case "--", "/*" -> throw new Mistake(at, "an expression cannot have a comment");
+        case "//" -> throw new Mistake(at, "write floor(a / b)");
+        case "^" -> throw new Mistake(at, "write a power as a ** b");
+        case "&", "|", "~" -> throw new Mistake(at, "join conditions with and, or and not");
+        case "if" -> throw new Mistake(at, "write a choice as if(condition, a, b)");
+        default -> {}
+      }
+    }
+  }
+
+  String asSql() {
+    return sql.toString();
+  }
+
+  boolean isPower(int position) {
+    return text.startsWith("**", position - 1);
+  }
+
+  /** Raises only the last operand of a product, a sign or a power that is not in parentheses. */
+  Expression power(Expression left, Expression exponent, int position) {
+    int depth = 0;
+    for (int at = left.position(); at < position; at++) {
+      depth += nesting[at - 1];
+    }
+    boolean open = depth == 0 && "*/%+-".indexOf(text.charAt(left.position() - 1)) >= 0;
+    return switch (left) {
+      case Call(Operator operator, List<Expression> two, int at) when open ->
+          new Call(operator, List.of(two.getFirst(), power(two.getLast(), exponent, position)), at);
+      case Constant(Number negative, int at) when open -> {
+        Expression base = new Constant(-negative.doubleValue(), at + 1);
+        yield new Call(
+            Operator.SUBTRACT, List.of(new Constant(0L, at), power(base, exponent, position)), at);
+      }
+      default -> new Call(Operator.POWER, List.of(left, exponent), position);
+    };
+  }
+}
