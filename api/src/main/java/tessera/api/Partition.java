@@ -34,6 +34,8 @@ public interface Partition {
 
   <K, V> ObjectTable.View<K, V> of(ObjectTable<K, V> table);
 
+  Mailbox.View of(Mailbox mailbox);
+
   /** This partition of an input table. */
   <V> V of(Input<V> input);
 

@@ -14,6 +14,7 @@ import tessera.api.Input;
 import tessera.api.Kernel;
 import tessera.api.Keys;
 import tessera.api.LongTable;
+import tessera.api.Mailbox;
 import tessera.api.Merge;
 import tessera.api.ObjectTable;
 import tessera.api.Partitioner;
@@ -157,6 +158,7 @@ public record Outline(Map<String, List<String>> handles) {
           case VectorTable vectors ->
               "vectors of " + vectors.length() + ", " + describeMerge(vectors.merge());
           case ObjectTable<?, ?> _ -> "objects";
+          case Mailbox mailbox -> "messages of " + mailbox.width();
         };
     String keys =
         switch (table.keys()) {

@@ -10,6 +10,7 @@ import tessera.api.DoubleTable;
 import tessera.api.Input;
 import tessera.api.LongAggregate;
 import tessera.api.LongTable;
+import tessera.api.Mailbox;
 import tessera.api.ObjectTable;
 import tessera.api.Output;
 import tessera.api.Partition;
@@ -20,6 +21,7 @@ import tessera.api.VectorTable;
 import tessera.core.kernel.view.DoubleView;
 import tessera.core.kernel.view.KernelRun;
 import tessera.core.kernel.view.LongView;
+import tessera.core.kernel.view.MailView;
 import tessera.core.kernel.view.ObjectView;
 import tessera.core.kernel.view.VectorView;
 
@@ -80,6 +82,13 @@ record KernelPartition(
     return views[table.index()] instanceof ObjectView<?, ?> view
         ? (ObjectView<K, V>) view
         : keep(table.index(), new ObjectView<>(run, table));
+  }
+
+  @Override
+  public Mailbox.View of(Mailbox mailbox) {
+    return views[mailbox.index()] instanceof MailView view
+        ? view
+        : keep(mailbox.index(), new MailView(run, mailbox));
   }
 
   private <T> T keep(int at, T view) {

@@ -3,10 +3,12 @@ package tessera.core.table;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import tessera.core.input.LocalFiles;
 import tessera.core.table.partition.TablePartition;
 
 /**
@@ -20,6 +22,7 @@ public final class KeptTables {
   private record Key(int table, int partition) {}
 
   private final boolean undoable;
+  private final Optional<LocalFiles> files;
   private final Map<Key, TablePartition> partitions = new LinkedHashMap<>();
   private final Set<Key> empty = new HashSet<>();
 
@@ -32,8 +35,19 @@ public final class KeptTables {
    *
    * @param undoable whether commits are logged, which pays if rounds change little of the tables
    */
-  public KeptTables(boolean undoable) {
+  public KeptTables(boolean undoable, Optional<LocalFiles> files) {
     this.undoable = undoable;
+    this.files = files;
+  }
+
+  /** For a job that has no mailboxes. */
+  public KeptTables(boolean undoable) {
+    this(undoable, Optional.empty());
+  }
+
+  /** Where partitions keep what does not fit in memory. */
+  LocalFiles files() {
+    return files.orElseThrow();
   }
 
   /** An epoch begins from a checkpoint, or from none if its id is 0. Frees what is of no use. */
@@ -42,9 +56,13 @@ public final class KeptTables {
       clear();
     }
     int age = checkpoint == latest ? 0 : 1;
-    partitions
-        .entrySet()
-        .removeIf(each -> !owned.test(each.getKey().partition) || !each.getValue().revert(age));
+    for (var all = partitions.entrySet().iterator(); all.hasNext(); ) {
+      var each = all.next();
+      if (!owned.test(each.getKey().partition) || !each.getValue().revert(age)) {
+        each.getValue().release();
+        all.remove();
+      }
+    }
     mark(checkpoint);
   }
 
@@ -66,6 +84,7 @@ public final class KeptTables {
   }
 
   public void clear() {
+    partitions.values().forEach(TablePartition::release);
     partitions.clear();
   }
 

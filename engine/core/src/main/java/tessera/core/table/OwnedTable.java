@@ -10,6 +10,7 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Partitioner;
 import tessera.api.Table;
+import tessera.core.step.TaskThread;
 import tessera.core.table.partition.TablePartition;
 import tessera.core.table.primitive.Merger;
 import tessera.protocol.Failure;
@@ -18,7 +19,7 @@ import tessera.protocol.WireException;
 
 /** The partitions of one table that a worker owns, and what other workers send to them. */
 public abstract sealed class OwnedTable<P extends TablePartition>
-    permits NumberTable, EncodedTable {
+    permits NumberTable, EncodedTable, MailTable {
   private static final int MANY_SINGLE_READS = 5000;
 
   private final Table table;
@@ -122,6 +123,9 @@ public abstract sealed class OwnedTable<P extends TablePartition>
   public boolean hasManySingleReads() {
     return singleReads.get() >= MANY_SINGLE_READS;
   }
+
+  /** Sends what the kernels of the thread with this index have left in the table itself. */
+  public void flush(int index, TaskThread thread) {}
 
   /** Called once a partition has all of the round's writes. */
   void beforeCommit(int partition) {}

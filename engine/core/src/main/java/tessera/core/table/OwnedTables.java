@@ -8,6 +8,7 @@ import tessera.api.DoubleTable;
 import tessera.api.Input;
 import tessera.api.Keys;
 import tessera.api.LongTable;
+import tessera.api.Mailbox;
 import tessera.api.ObjectTable;
 import tessera.api.Partitioner;
 import tessera.api.Table;
@@ -76,8 +77,14 @@ public final class OwnedTables {
     return (EncodedTable<K, V>) tables.get(table.index());
   }
 
+  public MailTable mail(Mailbox mailbox) {
+    return (MailTable) tables.get(mailbox.index());
+  }
+
   private OwnedTable<?> hold(Table table) {
     return switch (table) {
+      case Mailbox mailbox ->
+          new MailTable(mailbox, partitionerOf(mailbox.keys()), placement, worker, kept);
       case LongTable longs -> hold(table, Merger.ofLongs(table.name(), longs.merge()), 1);
       case DoubleTable doubles -> hold(table, Merger.ofDoubles(table.name(), doubles.merge()), 1);
       case VectorTable vectors ->

@@ -1,5 +1,6 @@
 package tessera.core.kernel.view;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ public final class KernelRun {
   private final OwnedTables tables;
   final ThreadContext threadContext;
   private final IllegalCall illegalCall;
+  private final List<Runnable> endActions = new ArrayList<>();
   private int unfinishedFlushes;
   private boolean otherEffects;
   private @Nullable RuntimeException inputFailure;
@@ -134,8 +136,14 @@ public final class KernelRun {
     }
   }
 
+  /** Has something freed once the kernel has returned. */
+  void atEnd(Runnable action) {
+    endActions.add(action);
+  }
+
   public void end() {
     owner = null;
+    endActions.forEach(Runnable::run);
   }
 
   /** The views buffer without locks, in memory that the thread's next kernel uses too. */

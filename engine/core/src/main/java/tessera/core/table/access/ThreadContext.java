@@ -23,6 +23,7 @@ public final class ThreadContext {
   private static final long MAX_OBJECT_BYTES = 1 << 20;
 
   private final OwnedTables tables;
+  private final int index;
   private final Outbox outbox;
   private final long numberBytes;
   private final long objectBytes;
@@ -33,6 +34,7 @@ public final class ThreadContext {
 
   public ThreadContext(OwnedTables tables, Placement placement, int worker, int thread) {
     this.tables = tables;
+    index = thread;
     outbox = new Outbox(placement, worker, thread);
     Placement.Machine machine = placement.machines().get(worker);
     long shares = (long) HEAP_FRACTION * Math.max(1, machine.threads() * tables.all().size());
@@ -86,6 +88,7 @@ public final class ThreadContext {
   public void endRound(TaskThread thread) {
     attach(thread);
     updates.values().forEach(TableAccess::endRound);
+    tables.all().forEach(table -> table.flush(index, thread));
     reads.values().forEach(TableAccess::endRound);
   }
 

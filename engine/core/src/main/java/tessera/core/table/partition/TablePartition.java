@@ -2,6 +2,7 @@ package tessera.core.table.partition;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 import tessera.core.step.Snapshot;
 
 /**
@@ -27,6 +28,14 @@ public interface TablePartition {
    * written.
    */
   Snapshot snapshot(int table, int partition);
+
+  /** The same, for a partition that may add several segments at once. */
+  default List<Snapshot> snapshots(int table, int partition) {
+    return List.of(snapshot(table, partition));
+  }
+
+  /** Deletes its files, when it is of no further use. */
+  default void release() {}
 
   /** Applies a segment that a snapshot wrote, or throws if it is malformed. */
   void restore(InputStream segment) throws IOException;

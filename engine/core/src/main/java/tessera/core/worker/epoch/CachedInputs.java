@@ -54,7 +54,7 @@ public record CachedInputs(
           kept.localFiles,
           kept.parts,
           kept.written,
-          tablesOf(kept.job));
+          tablesOf(kept.job, kept.localFiles));
     }
     Declarations job =
         earlier.isPresent() ? earlier.get().job : Declarations.of(plan, environment.jobs());
@@ -72,12 +72,12 @@ public record CachedInputs(
         localFiles,
         new WorkerParts(saving, localFiles),
         new WrittenParts(),
-        tablesOf(job));
+        tablesOf(job, localFiles));
   }
 
   /** A round of serving changes little, and clients wait for a restore. */
-  private static KeptTables tablesOf(Declarations job) {
-    return new KeptTables(/* undoable= */ !job.allServices().isEmpty());
+  private static KeptTables tablesOf(Declarations job, LocalFiles files) {
+    return new KeptTables(/* undoable= */ !job.allServices().isEmpty(), Optional.of(files));
   }
 
   boolean canBeKeptFor(EpochPlan plan) {
