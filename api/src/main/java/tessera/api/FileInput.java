@@ -116,6 +116,11 @@ public record FileInput(
    */
   public static FileInput from(Options options) {
     options.describe("--input", "A file, directory or glob. It may be repeated.");
+    return from(options, options.locations("--input"));
+  }
+
+  /** Reads all of those but {@code --input}, in whose place it takes these locations. */
+  public static FileInput from(Options options, List<String> locations) {
     options.describe("--columns", "The columns to read, as A,B: names, or positions from 0.");
     options.describe("--csv", "Reads text as CSV even in files not named *.csv.");
     options.describe("--csv-escape", "What escapes a quote in CSV. Spark writes a backslash.");
@@ -131,7 +136,7 @@ public record FileInput(
               .formatted(String.join(",", columns)));
     }
     return new FileInput(
-        options.locations("--input"),
+        locations,
         columns,
         Header.from(options),
         options.flag("--csv"),

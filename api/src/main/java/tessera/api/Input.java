@@ -37,6 +37,11 @@ public interface Input<V> {
     return Optional.empty();
   }
 
+  /** What it reads of, or leaves among, the inputs that the cluster keeps. */
+  default Kept kept() {
+    return Kept.NONE;
+  }
+
   /** Whether it may be read from the output that the job will replace. */
   default boolean mayBeOutput() {
     return false;

@@ -14,6 +14,8 @@ import java.util.function.Consumer;
  */
 public record PublishedInput(int index, String name, String table, Mode mode)
     implements Input<PublishedInput.View> {
+  static final String NAME = "[A-Za-z0-9][A-Za-z0-9._-]{0,99}";
+
   /** Which version the job reads. */
   public enum Mode {
     /**
@@ -41,7 +43,7 @@ public record PublishedInput(int index, String name, String table, Mode mode)
 
   /** Returns the name, or throws {@link BadInputException} if no table can have it. */
   public static String requireValidName(String table) {
-    if (!table.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,99}")) {
+    if (!table.matches(NAME)) {
       throw new BadInputException(
           "a published table's name is up to 100 letters, digits, dots, dashes and underscores, not \""
               + table

@@ -36,6 +36,8 @@ public sealed interface EpochMessage {
     FIND_SCHEMA,
     /** Writes those rows as a table's files. */
     WRITE_TABLE,
+    /** Describes or writes what the job leaves of an input table in the cluster. */
+    KEEP,
     /** Sets one shared value, which is too large to go with its round's command. */
     SHARE,
     /** Parses a serving job's input, writes its parts, or opens them. */

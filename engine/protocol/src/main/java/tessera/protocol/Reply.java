@@ -85,6 +85,9 @@ public sealed interface Reply {
   /** Published tables, in the order of their names. */
   record Tables(List<TableInfo> tables) implements Reply {}
 
+  /** In the order of their names. */
+  record KeptInputs(List<KeptInfo> inputs) implements Reply {}
+
   /** Encoded rows or values of a published table. */
   record Rows(byte[] bytes) implements Reply {}
 

@@ -1,6 +1,7 @@
 package tessera.protocol;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import tessera.api.Row;
 
@@ -265,6 +266,23 @@ public sealed interface Request {
    */
   record ReadRange(String onward, long dataset, SavedFileName file, long offset, int length)
       implements OfTables {}
+
+  /**
+   * About kept inputs. A change names the versions of its pieces, so that a repeat leaves later
+   * ones alone.
+   */
+  sealed interface OfKept extends Request {}
+
+  /** Answered by {@link Reply.KeptInputs}. */
+  record ListKept() implements OfKept {}
+
+  /** Answered by {@link Reply.Accepted} once that is recorded. With the base go all columns. */
+  record DropKept(String name, Map<String, Long> pieces) implements OfKept {}
+
+  /**
+   * Replaces pieces that are lost by the older ones in the store. Answered as {@link DropKept} is.
+   */
+  record RollBackKept(String name, Map<String, Long> pieces) implements OfKept {}
 
   /** From the leader to a worker, about what it kept as a witness before an upgrade. */
   sealed interface OfWitness extends Request {}

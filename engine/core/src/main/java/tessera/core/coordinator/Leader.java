@@ -350,6 +350,7 @@ final class Leader {
       case Request.ListJobs _ ->
           client.accept(new Reply.Listed(jobs.all().stream().map(JobRun::summary).toList()));
       case Request.OfTables ofTables -> tables.answer(ofTables, client);
+      case Request.OfKept ofKept -> catalog.keptInputs.answer(ofKept, client);
       case Request.OfBackups ofBackups -> backups.answer(ofBackups, client);
       case Request.OfWitness _, Request.SaveMark _ ->
           client.accept(Reply.error("only a worker answers that"));

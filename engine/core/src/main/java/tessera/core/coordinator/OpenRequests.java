@@ -129,6 +129,8 @@ final class OpenRequests {
       case Request.DescribeVersion table -> isLong(table.name());
       case Request.PromoteVersion table -> isLong(table.name());
       case Request.DropTable table -> isLong(table.name());
+      case Request.DropKept drop -> isLong(drop.name());
+      case Request.RollBackKept rollback -> isLong(rollback.name());
       case Request.BackUp backUp ->
           isLong(backUp.name()) || backUp.location().length() > MAX_LOCATION_CHARACTERS;
       case Request.Restore restore ->
@@ -138,6 +140,7 @@ final class OpenRequests {
           Request.Revoke _,
           Request.ListRevoked _,
           Request.ListTables _,
+          Request.ListKept _,
           Request.Lookup _,
           Request.ReadSegment _,
           Request.ReadTableFiles _,

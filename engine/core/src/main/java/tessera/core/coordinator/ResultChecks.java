@@ -55,7 +55,7 @@ final class ResultChecks {
     } else if (metadata.job().serves()) {
       return new Reply.ResultChecked(Optional.empty(), Optional.empty(), false);
     }
-    Optional<String> outdated = whyOutdated(job);
+    Optional<String> outdated = whyOutdated(job).or(() -> catalog.keptInputs.whyOutdated(metadata));
     if (outdated.isPresent()) {
       return verdict(metadata.job(), outdated);
     }

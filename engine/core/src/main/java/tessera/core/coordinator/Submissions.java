@@ -513,6 +513,7 @@ final class Submissions {
     metadata.schemas.set(admitted.schemas(), changes);
     restored.ifPresent(saved -> saved.state.accept(metadata, changes));
     pinTables(admitted.tables(), metadata, changes);
+    admitted.kept().forEach(need -> catalog.keptInputs.pin(need, metadata, changes));
     unlisted.add(metadata);
     List<JobRun> forgotten = displacedBy(submitted.spec().name());
 

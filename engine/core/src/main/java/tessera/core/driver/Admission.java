@@ -31,6 +31,7 @@ import tessera.core.output.Publication;
 import tessera.core.spi.Environment;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.JobLoader;
+import tessera.core.step.KeptInput;
 import tessera.core.store.DatasetDirectory;
 import tessera.core.store.StoreLayout;
 import tessera.core.task.Ticks;
@@ -58,7 +59,11 @@ public record Admission(Environment environment) {
       try {
         return request.resumed().isPresent()
             ? new DriverMessage.Admitted(
-                readmit(request, claims, leader), Optional.empty(), List.of(), Schemas.NONE)
+                readmit(request, claims, leader),
+                Optional.empty(),
+                List.of(),
+                List.of(),
+                Schemas.NONE)
             : admitNew(request, claims, leader, attempt);
       } catch (IOException | UncheckedIOException e) {
         if (isWrongLocation(e) || attempt == ATTEMPTS) {
@@ -127,6 +132,7 @@ public record Admission(Environment environment) {
             new JobMetadata.Context(
                 arguments.hasRelativePaths(), replaced, /* listsInput= */ true)),
         fixedTables(job),
+        KeptInput.Need.of(job.allInputs()),
         schemas);
   }
 
@@ -251,7 +257,7 @@ public record Admission(Environment environment) {
           throw new BadInputException("--store lies within --output; choose another place for it");
         }
       }
-      store.make(files, job.published().isPresent());
+      store.make(files, job.published().isPresent() || job.keeping().isPresent());
     }
   }
 

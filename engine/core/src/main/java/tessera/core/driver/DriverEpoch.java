@@ -24,6 +24,7 @@ import tessera.core.job.RoundCommand;
 import tessera.core.job.RoundReport;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.RoundResults;
+import tessera.core.kernel.kept.KeepStep;
 import tessera.core.listing.FirstListing;
 import tessera.core.listing.InputListing;
 import tessera.core.listing.ListedFiles;
@@ -36,6 +37,7 @@ import tessera.core.saved.InputSaving;
 import tessera.core.spi.Environment;
 import tessera.core.spi.FileStore;
 import tessera.core.step.InputTable;
+import tessera.core.step.KeptInput;
 import tessera.core.step.SavedInput;
 import tessera.core.step.Steps;
 import tessera.core.store.DatasetDirectory;
@@ -150,6 +152,7 @@ public final class DriverEpoch {
     HistoryProxy recorded = new HistoryProxy(leader, start.historyEntries);
     History.Products products = new ProgramRun(this, recorded).run();
     job.published().ifPresent(table -> writeTable(table.name(), products));
+    job.keeping().ifPresent(keeping -> writeKept(keeping.input()));
 
     Optional<Publication> publication =
         output.isEmpty() ? Optional.empty() : Optional.of(prepare(output.get(), products));
@@ -245,9 +248,7 @@ public final class DriverEpoch {
     List<Reply> replies = dispatch.replies(report);
     long nanos = leader.scope.nowNanos() - startNanos;
     boolean wroteRows =
-        job.published()
-            .filter(table -> report.outcome().longs()[table.rows().index()] > 0)
-            .isPresent();
+        job.heldLines().anyMatch(count -> report.outcome().longs()[count.index()] > 0);
     latest =
         new Results(
             EventFields.ofRound(job, command, expectedRounds, nanos, step, report),
@@ -344,6 +345,19 @@ public final class DriverEpoch {
     leader.ask(new DriverMessage.WriteTable(name, schema.columns(), declared, products.files()));
   }
 
+  private void writeKept(Input<?> input) {
+    int index = input.index();
+    Report step =
+        leader.run(
+            new Step("keeping", StepKind.KEEP, index, new KeepStep.Describe().encode(), Map.of()));
+    KeepStep.Pieces pieces = Wire.decode(KeepStep.Pieces.class, step.report());
+    if (pieces.types().isEmpty()) {
+      throw new BadInputException("--into: the job wrote no line to its main output");
+    }
+    leader.ask(
+        new DriverMessage.WriteKept(index, input.kept(), pieces, inputs.get(index).counts()));
+  }
+
   private Steps stepsOf(int input) {
     return stepsOf(StepKind.LOAD, input);
   }
@@ -380,6 +394,17 @@ public final class DriverEpoch {
         var opened =
             (DriverMessage.TableOpened) leader.ask(new DriverMessage.OpenTable(name, latest));
         return opened.table();
+      }
+
+      @Override
+      public Optional<KeptInput> openKept(String name) {
+        return KeptInput.Need.of(job.allInputs()).stream()
+            .filter(need -> need.name().equals(name))
+            .findFirst()
+            .flatMap(
+                need ->
+                    ((DriverMessage.KeptOpened) leader.ask(new DriverMessage.OpenKept(need)))
+                        .input());
       }
 
       @Override

@@ -4,12 +4,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import tessera.api.Column;
+import tessera.api.Kept;
 import tessera.api.Row;
 import tessera.core.checkpoint.RestorePlan;
 import tessera.core.driver.program.History;
 import tessera.core.job.Origin;
 import tessera.core.job.Outline;
 import tessera.core.job.Schemas;
+import tessera.core.kernel.kept.KeepStep;
 import tessera.core.listing.ListingSummary;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.output.Claims;
@@ -17,6 +19,7 @@ import tessera.core.output.Publication;
 import tessera.core.process.ProcessPool;
 import tessera.core.spi.Launcher;
 import tessera.core.step.InputTable;
+import tessera.core.step.KeptInput;
 import tessera.core.step.SavedInput;
 import tessera.core.step.Steps;
 import tessera.protocol.EpochMessage;
@@ -122,6 +125,9 @@ public final class DriverMessage {
   /** The version of a published table that the job is to read, if there is one. */
   public record TableOpened(Steps.OpenedTable table) implements ToDriver {}
 
+  /** The answer to {@link OpenKept}. */
+  public record KeptOpened(Optional<KeptInput> input) implements ToDriver {}
+
   /** The next entries of the recorded history, encoded; at least one. */
   public record HistoryRead(List<byte[]> entries) implements ToDriver {}
 
@@ -142,6 +148,7 @@ public final class DriverMessage {
       JobMetadata.Submitted job,
       Optional<JobMetadata.Context> context,
       List<FixedTable> tables,
+      List<KeptInput.Need> kept,
       Schemas schemas)
       implements ToLeader {}
 
@@ -182,6 +189,14 @@ public final class DriverMessage {
   /** Have the executors write the rows that are to be published when the job has finished. */
   public record WriteTable(
       String name, List<Row.Type> columns, List<Column> declaredColumns, Map<String, byte[]> files)
+      implements ToLeader {}
+
+  public record OpenKept(KeptInput.Need need) implements ToLeader {}
+
+  /**
+   * As {@link WriteTable}, for what the job keeps of an input table, whose load gave these counts.
+   */
+  public record WriteKept(int input, Kept kept, KeepStep.Pieces pieces, Map<String, Long> counts)
       implements ToLeader {}
 
   public record ReadHistory() implements ToLeader {}

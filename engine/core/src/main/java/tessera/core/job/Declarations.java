@@ -2,6 +2,7 @@ package tessera.core.job;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import tessera.api.Aggregate;
 import tessera.api.DoubleAggregate;
 import tessera.api.Input;
@@ -37,7 +38,14 @@ public record Declarations(
     List<Kernel<?>> allKernels,
     List<Service<?, ?>> allServices,
     List<Output> allOutputs,
-    Optional<Published> published) {
+    Optional<Published> published,
+    Optional<Keeping> keeping) {
+  /**
+   * The input of which the job leaves something in the cluster, and an aggregate that counts the
+   * lines that become columns, if any do.
+   */
+  public record Keeping(Input<?> input, Optional<LongAggregate> lines) {}
+
   /** The name that the output's lines are published under, and an aggregate that counts them. */
   public record Published(String name, LongAggregate rows) {}
 
@@ -105,7 +113,22 @@ public record Declarations(
     long bytes = elements * (2 * Long.BYTES + 5);
     // Values that do not pack take 3 more, and totals that wait to be merged up to 8. The heap's
     // reserve covers that for one table only.
-    return bytes + Math.max(0, tables - 1) * 11;
+    bytes += Math.max(0, tables - 1) * 11;
+    return bytes
+        + Long.BYTES
+            * allInputs.stream()
+                .map(Input::kept)
+                .filter(each -> each.source().equals(input.kept().source()))
+                .mapToLong(each -> (long) each.columns().size() + each.into().size())
+                .sum();
+  }
+
+  /**
+   * The aggregates that count lines which executors hold in memory until the program has returned.
+   */
+  public Stream<LongAggregate> heldLines() {
+    return Stream.concat(
+        published.map(Published::rows).stream(), keeping.flatMap(Keeping::lines).stream());
   }
 
   public Optional<Output> declaredOutput() {

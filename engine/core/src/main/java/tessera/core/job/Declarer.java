@@ -85,6 +85,13 @@ final class Declarer implements Tables {
    */
   Declarations declare(Job job) {
     Program program = job.declare(this, options);
+    Optional<Declarations.Keeping> keeping = keeping();
+    if (keeping.flatMap(Declarations.Keeping::lines).isEmpty()
+        && published.isEmpty()
+        && !outputs.isEmpty()) {
+      // Only now is it known that the lines have nowhere else to go.
+      var _ = options.location("--output");
+    }
     closed = true;
     if (published.isPresent() && !services.isEmpty()) {
       throw new BadInputException(
@@ -101,7 +108,36 @@ final class Declarer implements Tables {
         kernels,
         services,
         outputs,
-        published);
+        published,
+        keeping);
+  }
+
+  private Optional<Declarations.Keeping> keeping() {
+    List<Input<?>> kept = inputs.stream().filter(input -> input.kept().writes()).toList();
+    if (!services.isEmpty()
+        && (!kept.isEmpty()
+            || inputs.stream().anyMatch(input -> !input.kept().columns().isEmpty()))) {
+      throw new BadInputException(
+          "columns are for jobs that end by themselves, and this one serves");
+    } else if (kept.size() > 1) {
+      throw new BadInputException(
+          "--into is for jobs that read one graph, and this one would save to both %s and %s"
+              .formatted(kept.getFirst().name(), kept.getLast().name()));
+    } else if (kept.isEmpty() || kept.getFirst().kept().into().isEmpty()) {
+      return kept.stream()
+          .findFirst()
+          .map(input -> new Declarations.Keeping(input, Optional.empty()));
+    } else if (outputs.isEmpty()
+        || outputs.getFirst().format() == Output.Format.BINARY
+        || outputs.getFirst().columns().stream()
+            .skip(1)
+            .anyMatch(each -> each.list() || each.type() == Column.Type.TEXT)) {
+      throw new BadInputException(
+          "--into is for jobs whose lines are an id and some numbers, and this one's are not");
+    }
+    return Optional.of(
+        new Declarations.Keeping(
+            kept.getFirst(), Optional.of(longAggregate("kept_lines", Merge.sum()))));
   }
 
   @Override
@@ -241,9 +277,7 @@ final class Declarer implements Tables {
                   new Declarations.Published(name, longAggregate("published_rows", Merge.sum())));
       outputs.add(
           new Output(
-              table.isEmpty()
-                  ? options.location("--output")
-                  : options.optionalLocation("--output").orElse(""),
+              options.optionalLocation("--output").orElse(""),
               options.flag("--overwrite"),
               Output.Format.from(options),
               Output.Compression.from(options)));

@@ -2,11 +2,13 @@ package tessera.core.kernel;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import tessera.api.Input;
+import tessera.core.kernel.kept.Keeper;
 import tessera.core.kernel.view.KernelRun;
-import tessera.core.rpc.RequestClient;
+import tessera.core.published.ShardReader;
 import tessera.core.step.InputTable;
 import tessera.core.table.KeyRanges;
 import tessera.core.table.OwnedTables;
@@ -25,11 +27,11 @@ public interface KernelInput extends InputTable {
     return key;
   }
 
-  /** How an executor reaches nodes outside its epoch. */
-  record Nodes(RequestClient requests, String leader) {}
+  /** Called once, with the job's tables that were declared before this one. */
+  default void follow(List<KernelInput> earlier) {}
 
   /** Called on a worker at the start of each epoch, before any step. */
-  default void connect(Nodes nodes) {}
+  default void connect(ShardReader.Nodes nodes) {}
 
   /** Whether it is loaded again, between rounds of serving, when a published table changes. */
   default boolean followsLatest() {
@@ -72,6 +74,11 @@ public interface KernelInput extends InputTable {
 
     /** Carries the values that kernels send through their views, if they can send any. */
     default Optional<PreparedExchange> exchange() {
+      return Optional.empty();
+    }
+
+    /** Present if the job leaves the table, or columns of it, in the cluster. */
+    default Optional<Keeper> keeper() {
       return Optional.empty();
     }
   }

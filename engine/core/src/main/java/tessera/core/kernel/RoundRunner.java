@@ -23,6 +23,7 @@ import tessera.api.Partitioner;
 import tessera.api.Shared;
 import tessera.api.Table;
 import tessera.core.job.Declarations;
+import tessera.core.kernel.kept.Keeper;
 import tessera.core.kernel.output.PartFactory;
 import tessera.core.kernel.view.IllegalCall;
 import tessera.core.published.RowCollector;
@@ -174,6 +175,11 @@ public final class RoundRunner {
    */
   public Snapshot rewrite(int table, int partition, int position) {
     return tables.all().get(table).partition(partition).renew(table, partition, position);
+  }
+
+  /** Only if the job leaves something of an input table in the cluster. */
+  public Keeper keeper() {
+    return inputs.get(job.keeping().orElseThrow().input().index()).keeper().orElseThrow();
   }
 
   /** Between rounds: how long kernels have run on each partition since the last call. */

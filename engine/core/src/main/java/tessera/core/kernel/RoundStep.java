@@ -11,10 +11,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import tessera.api.Kernel;
-import tessera.api.Output;
 import tessera.api.Partition;
 import tessera.api.PublishedInput;
 import tessera.api.Service;
@@ -24,7 +22,6 @@ import tessera.core.job.RoundCommand.CallList;
 import tessera.core.job.RoundReport;
 import tessera.core.kernel.output.PartitionParts;
 import tessera.core.kernel.view.KernelRun;
-import tessera.core.published.RowEncoder;
 import tessera.core.step.Aborted;
 import tessera.core.step.Step;
 import tessera.core.step.TaskThread;
@@ -37,7 +34,6 @@ import tessera.protocol.Activity;
 import tessera.protocol.Failure;
 import tessera.protocol.Wire;
 import tessera.protocol.WireException;
-import tessera.protocol.rows.TypedLines;
 
 /**
  * One worker's part in a round. It runs the kernels, then sends what their threads still hold, then
@@ -136,24 +132,11 @@ final class RoundStep implements Step {
     long startNanos = thread.nowNanos();
     try (files) {
       thread.at(command.label() + ", partition " + index);
-      Optional<TypedLines> file =
-          runner.published.flatMap(_ -> runner.job.declaredOutput()).map(files::of);
-      Optional<RowEncoder> rows =
-          runner.published.map(
-              to ->
-                  new RowEncoder(
-                      to,
-                      runner.job.allOutputs().getFirst().columns(),
-                      file,
-                      run::checkRunning,
-                      thread));
-      // Only the main output is published.
-      Function<Output, Output.Lines> lines =
-          output -> output.index() == 0 && rows.isPresent() ? rows.get() : files.of(output);
+      MainLines lines = new MainLines(runner, run, files);
       Object[] views = new Object[runner.tables.all().size() + runner.inputs.size()];
-      body.accept(new KernelPartition(runner, command.round(), run, accumulators, lines, views));
-      rows.ifPresent(
-          each -> accumulators.update(runner.job.published().orElseThrow().rows(), each.finish()));
+      body.accept(
+          new KernelPartition(runner, command.round(), run, accumulators, lines::of, views));
+      lines.finish(accumulators);
       run.checkHandedOver();
       context.endKernel();
       // A store takes several round trips to make even a small file durable.

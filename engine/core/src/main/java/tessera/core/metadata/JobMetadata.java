@@ -114,6 +114,9 @@ public final class JobMetadata {
   public record Pins(Map<String, Long> versions, @Since(9) long followedOffset) {
     public static final Pins NONE = new Pins(Map.of(), 0);
 
+    /** In the key of a kept input's piece, between their names. No table's name has it. */
+    public static final String PIECE = "/";
+
     private static final String FOLLOWED = " latest";
 
     /** A job may open one table both at one version and as whichever is latest. */
@@ -128,7 +131,7 @@ public final class JobMetadata {
     /** The tables that the job reads at one version. */
     public Map<String, Long> fixed() {
       Map<String, Long> fixed = new TreeMap<>(versions);
-      fixed.keySet().removeIf(key -> key.endsWith(FOLLOWED));
+      fixed.keySet().removeIf(key -> key.endsWith(FOLLOWED) || key.contains(PIECE));
       return fixed;
     }
   }
@@ -151,6 +154,13 @@ public final class JobMetadata {
   public final MetadataEntry<Publication> publication;
   public final MetadataEntry<Ending> ending;
   public final MetadataEntry<Pins> pins;
+
+  /**
+   * Once its program has returned, the pieces of kept inputs that it read or left, by their keys as
+   * pins.
+   */
+  public final MetadataEntry<Pins> keptPieces;
+
   public final EventLog events;
   public final HistoryPages historyPages;
   public final RecordedListing listing;
@@ -171,6 +181,7 @@ public final class JobMetadata {
     publication = new MetadataEntry<>(term, "publication-" + id, Publication.class);
     ending = new MetadataEntry<>(term, "ending-" + id, Ending.class);
     pins = new MetadataEntry<>(term, "pins-" + id, Pins.class);
+    keptPieces = new MetadataEntry<>(term, "kept-pieces-" + id, Pins.class);
     hadAllCopies = term.inherited(ALL_COPIES + id, byte[].class).isPresent();
     mostRoom = new MetadataEntry<>(term, "room-" + id, MostRoom.class);
     historyPages = new HistoryPages(term, "history-" + id + "-");
@@ -297,6 +308,7 @@ public final class JobMetadata {
   public void erase(Term.Changes changes) {
     strip(changes);
     context.clear(changes);
+    keptPieces.clear(changes);
     listing.erase(changes);
     events.erase(changes);
     changes.delete(SUBMITTED + id).delete("ending-" + id);

@@ -66,13 +66,19 @@ final class SegmentFormat {
     return rows;
   }
 
-  /** A segment's first rows, or an exception if this copy of it is damaged. */
-  static byte[] readRows(FileStore.Reader file, Manifest.Segment segment, int maxRows)
-      throws IOException {
+  /** A segment's bytes, or an exception if this copy of it is damaged. */
+  static byte[] readWhole(FileStore.Reader file, Manifest.Segment segment) throws IOException {
     byte[] bytes = read(file, segment.offset(), Math.toIntExact(segment.bytes()));
     if (Bytes.checksum(bytes, bytes.length) != segment.crc()) {
       throw new IOException("a segment fails its checksum");
     }
+    return bytes;
+  }
+
+  /** A segment's first rows, or an exception if this copy of it is damaged. */
+  static byte[] readRows(FileStore.Reader file, Manifest.Segment segment, int maxRows)
+      throws IOException {
+    byte[] bytes = readWhole(file, segment);
     int start = Bytes.getInt(bytes, 0);
     if (maxRows == Integer.MAX_VALUE) {
       return Arrays.copyOfRange(bytes, start, bytes.length);

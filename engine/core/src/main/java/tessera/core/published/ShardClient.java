@@ -55,6 +55,12 @@ public final class ShardClient {
     new Read(shard, read, SCAN_PATIENCE, done).askNext();
   }
 
+  /** Reads all the bytes of a segment. */
+  void readSegment(ShardLocation shard, int segment, Consumer<Reply> done) {
+    ShardRead read = new ShardRead.Whole(shard.dataset(), shard.segments().get(segment));
+    new Read(shard, read, SCAN_PATIENCE, done).askNext();
+  }
+
   /** Looks the keys up in all their shards at once. */
   public void lookUp(
       LookupBatch batch, IntFunction<ShardLocation> locations, Consumer<Reply> done) {

@@ -26,4 +26,12 @@ sealed interface ShardRead {
       return segment.file();
     }
   }
+
+  /** Answered with the segment's bytes, whatever they hold. */
+  record Whole(long dataset, Manifest.Segment segment) implements ShardRead {
+    @Override
+    public SavedFileName file() {
+      return segment.file();
+    }
+  }
 }

@@ -60,6 +60,7 @@ public final class ShardServer {
       return new Reply.Rows(
           switch (read) {
             case ShardRead.Keys keys -> lookUp(file, new ByteInput(keys.probes()));
+            case ShardRead.Whole whole -> SegmentFormat.readWhole(file, whole.segment());
             case ShardRead.Rows rows ->
                 SegmentFormat.readRows(file, rows.segment(), rows.maxRows());
           });

@@ -67,10 +67,13 @@ public final class WriteStep implements Step {
     command = Wire.decode(Command.class, encoded);
     EpochPlan plan = collector.context.plan();
     shards = plan.members().size();
-    int segmentBytes =
-        Math.clamp(
-            (long) WINDOWS_PER_SEGMENT * plan.windowBytes(), MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
-    builder = new ShardBuilder(command.columns, shards, segmentBytes, collector::newFile);
+    builder = new ShardBuilder(command.columns, shards, segmentBytes(plan), collector::newFile);
+  }
+
+  /** The most that a segment of one of the catalog's files should hold. */
+  public static int segmentBytes(EpochPlan plan) {
+    return Math.clamp(
+        (long) WINDOWS_PER_SEGMENT * plan.windowBytes(), MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
   }
 
   @Override

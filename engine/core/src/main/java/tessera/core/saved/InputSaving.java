@@ -63,6 +63,7 @@ public final class InputSaving {
           form == null
               ? InputProvider.openTable(handle, job, environment.withFiles(files), localFiles)
               : form.table(partsOf(handle.index()), localFiles));
+      tables.getLast().follow(tables.subList(0, handle.index()));
     }
     return tables;
   }

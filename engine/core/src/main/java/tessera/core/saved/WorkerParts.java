@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.core.checkpoint.RestoreStep;
 import tessera.core.input.LocalFile;
 import tessera.core.input.LocalFiles;
+import tessera.core.published.ShardReader;
 import tessera.core.shuffle.EpochContext;
 import tessera.core.shuffle.RemoteReads;
 import tessera.core.spi.FileStore;
@@ -88,22 +89,24 @@ public final class WorkerParts {
   }
 
   /** Once the tasks of earlier epochs have ended. */
-  public InEpoch enter(EpochContext context, RemoteReads reads) {
+  public InEpoch enter(EpochContext context, RemoteReads reads, ShardReader.Nodes nodes) {
     arriving.values().forEach(LocalPart::delete);
     arriving.clear();
-    return new InEpoch(context, reads);
+    return new InEpoch(context, reads, nodes);
   }
 
   /** The steps and checkpoints of one epoch. Only {@link #answer} is called beside its commands. */
   public final class InEpoch implements RestoreStep.Target {
     private final EpochContext context;
     private final RemoteReads reads;
+    private final ShardReader.Nodes nodes;
     private final Placement placement;
 
     /** Whether this epoch has written parts, and has yet to begin a checkpoint. */
     private boolean unsaved;
 
-    private InEpoch(EpochContext context, RemoteReads reads) {
+    private InEpoch(EpochContext context, RemoteReads reads, ShardReader.Nodes nodes) {
+      this.nodes = nodes;
       this.context = context;
       this.reads = reads;
       placement = context.plan().placement();
@@ -132,6 +135,7 @@ public final class WorkerParts {
         SavedForm form = Objects.requireNonNull(saving.forms.get(command.input()));
         FileStore store = EarlierStore.under(command.rules(), saving.environment.files());
         open = new Parsing(form.parser(store, files), files);
+        open.parser.table().connect(nodes);
         parsing = open;
       }
       return open.parser;

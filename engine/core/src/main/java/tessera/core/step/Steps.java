@@ -58,6 +58,14 @@ public interface Steps {
     return new OpenedTable(Optional.empty(), 0);
   }
 
+  /**
+   * The version of a kept input that the job is to read, if there is one. It is then kept for the
+   * job.
+   */
+  default Optional<KeptInput> openKept(String name) {
+    return Optional.empty();
+  }
+
   /** For a table that is made of several: the same steps, with a byte before each command. */
   default Steps tagged(byte tag) {
     return wrapping(common -> ByteBuffer.allocate(1 + common.length).put(tag).put(common).array());
@@ -80,6 +88,11 @@ public interface Steps {
       @Override
       public OpenedTable openTable(String name, boolean latest) {
         return all.openTable(name, latest);
+      }
+
+      @Override
+      public Optional<KeptInput> openKept(String name) {
+        return all.openKept(name);
       }
 
       @Override

@@ -13,6 +13,7 @@ import tessera.api.Row;
 import tessera.core.backup.BackupContents;
 import tessera.core.job.Publishing;
 import tessera.core.metadata.Term;
+import tessera.core.published.StoredPiece;
 import tessera.core.published.WriteStep;
 import tessera.core.store.Dataset;
 import tessera.core.store.Manifest;
@@ -39,6 +40,8 @@ import tessera.protocol.TableInfo;
  * <p>One of a table's {@link KeptVersions} is live, and is called its latest. A promotion, of which
  * a rollback is one kind, makes another live under a new number, so that the number which readers
  * see only grows. All of a version's numbers lead to the same files, for as long as those exist.
+ *
+ * <p>A version may hold pieces of one of the {@link KeptInputs} in place of rows.
  *
  * <p>A staged version is not recorded, so a new leader removes it. A version's files never change,
  * which is why a reader that names its version can never see a mixture. Readers see a change of
@@ -104,6 +107,9 @@ public final class Catalog {
     }
   }
 
+  /** What a job has written, and is to publish with its end. */
+  public sealed interface Staged permits StagedVersion, StagedPieces {}
+
   /** A staged version whose files are durable. The files are those that its program wrote. */
   public record StagedVersion(
       String name,
@@ -112,7 +118,10 @@ public final class Catalog {
       List<Row.Type> columns,
       List<Column> declaredColumns,
       Map<String, byte[]> files,
-      WriteStep.Report written) {}
+      WriteStep.Report written)
+      implements Staged {}
+
+  public final KeptInputs keptInputs;
 
   private final Term term;
   private final TickClock clock;
@@ -132,22 +141,36 @@ public final class Catalog {
     this.term = term;
     this.clock = clock;
     this.store = store;
+    keptInputs = new KeptInputs(this, term, unixMillis);
   }
 
   /** Takes over the tables of earlier leaders. */
   public void inherit() {
     recorded = term.inherited(NAMES, Names.class).orElse(recorded);
     intended = recorded;
+    keptInputs.inherit();
     for (var contents :
         term.inheritedUnder(TableVersion.CONTENTS, TableVersion.Contents.class).values()) {
-      String key = TableVersion.MANIFEST + contents.info().version();
-      open(contents, term.inherited(key, Manifest.class).orElseThrow());
+      long id = contents.info().version();
+      var pieces = term.inherited(TableVersion.PIECES + id, TableVersion.Pieces.class);
+      open(
+          contents,
+          pieces.map(TableVersion.Pieces::byName).orElse(Map.of()),
+          term.inherited(TableVersion.MANIFEST + id, Manifest.class).orElseThrow());
     }
   }
 
-  private TableVersion open(TableVersion.Contents contents, Manifest manifest) {
+  private TableVersion open(
+      TableVersion.Contents contents, Map<String, StoredPiece> pieces, Manifest manifest) {
     Dataset dataset = store.dataset(manifest.id());
-    TableVersion version = new TableVersion(contents, dataset, term, this::nameOf, clock.now());
+    TableVersion version =
+        new TableVersion(
+            contents,
+            pieces,
+            dataset,
+            term,
+            pieces.isEmpty() ? this::nameOf : keptInputs::nameOf,
+            clock.now());
     dataset.adopt(version, Optional.of(manifest));
     versions.put(version.id(), version);
     return version;
@@ -177,8 +200,7 @@ public final class Catalog {
             shards.stream().mapToInt(WriteStep.Written::maxValueBytes).max().orElseThrow(),
             shards.stream().map(WriteStep.Written::shard).toList(),
             fewestHolders(manifest));
-    StoreLayout.of(job)
-        .ifPresent(layout -> store.dataset(manifest.id()).copyTo(layout.kept(manifest.id())));
+    copyToStore(job, manifest);
     add(info, stagedVersion.files, manifest, Publishing.of(job), changes);
     return info;
   }
@@ -205,6 +227,34 @@ public final class Catalog {
         changes);
   }
 
+  /**
+   * Adds to a write a version that holds pieces of a kept input. It is retired unless that uses it.
+   */
+  TableInfo add(
+      String name, Map<String, StoredPiece> pieces, Manifest manifest, Term.Changes changes) {
+    long id = intended.lastVersion + 1;
+    TableInfo info =
+        new TableInfo(
+            name,
+            id,
+            "",
+            0,
+            List.of(),
+            List.of(),
+            manifest.bytes(),
+            0,
+            List.of(),
+            fewestHolders(manifest));
+    open(new TableVersion.Contents(info, Map.of()), pieces, manifest).record(changes);
+    rename(new Names(intended.latest, id, intended.kept, intended.promotions), changes);
+    return info;
+  }
+
+  void copyToStore(JobSpec job, Manifest manifest) {
+    StoreLayout.of(job)
+        .ifPresent(layout -> store.dataset(manifest.id()).copyTo(layout.kept(manifest.id())));
+  }
+
   private static int fewestHolders(Manifest manifest) {
     return manifest.files().stream().mapToInt(file -> file.holders().size()).min().orElseThrow();
   }
@@ -215,7 +265,7 @@ public final class Catalog {
       Manifest manifest,
       Publishing how,
       Term.Changes changes) {
-    open(new TableVersion.Contents(info, files), manifest).record(changes);
+    open(new TableVersion.Contents(info, files), Map.of(), manifest).record(changes);
     KeptVersions kept = intended.keptOf(info.name()).published(info.version(), how);
     rename(intended.with(info.name(), kept, info.version()), changes);
   }
@@ -353,7 +403,8 @@ public final class Catalog {
 
   /** The same, if it is one of this table's. */
   Optional<TableVersion> version(String name, long number) {
-    return version(number).filter(version -> version.info().name().equals(name));
+    return version(number)
+        .filter(version -> version.info().name().equals(name) && version.pieces().isEmpty());
   }
 
   /** A version under one of its numbers, such as that which a job has pinned. */
@@ -380,11 +431,13 @@ public final class Catalog {
     long now = clock.now();
     if (now % Ticks.PER_SECOND == 0) {
       intended.kept.keySet().stream().sorted().forEach(this::giveUpDestroyedVersions);
+      keptInputs.forgetOlderPieces();
     }
     for (TableVersion version : List.copyOf(versions.values())) {
       long id = version.id();
       String name = version.info().name();
       if (Stream.of(recorded, intended).anyMatch(names -> names.keptNumber(name, id).isPresent())
+          || keptInputs.uses(name, id)
           || id > recorded.lastVersion) {
         version.keptTick = now;
         version.usedTick = now;

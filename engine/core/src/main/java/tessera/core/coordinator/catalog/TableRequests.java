@@ -68,8 +68,11 @@ public record TableRequests(
               client,
               version -> client.accept(new Reply.Files(version.files())));
       case Request.LocateShard(long id, int shard) ->
-          withVersion(
-              id, Optional.empty(), client, version -> client.accept(located(version, shard)));
+          client.accept(
+              catalog
+                  .version(id)
+                  .map(version -> located(version, shard))
+                  .orElseGet(Reply.VersionGone::new));
       case Request.ReadShard _, Request.ReadRange _ ->
           client.accept(Reply.badInput("only workers hold copies"));
     }
@@ -98,6 +101,7 @@ public record TableRequests(
       long id, Optional<Long> fingerprint, Consumer<Reply> client, Consumer<TableVersion> action) {
     catalog
         .version(id)
+        .filter(version -> version.pieces().isEmpty())
         .filter(
             version -> fingerprint.isEmpty() || fingerprint.get() == version.info().fingerprint())
         .ifPresentOrElse(action, () -> client.accept(new Reply.VersionGone()));

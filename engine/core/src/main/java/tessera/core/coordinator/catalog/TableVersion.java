@@ -6,20 +6,26 @@ import java.util.function.Function;
 import tessera.core.health.FailureDetector;
 import tessera.core.metadata.Term;
 import tessera.core.published.ShardLocation;
+import tessera.core.published.StoredPiece;
 import tessera.core.store.Dataset;
 import tessera.core.store.Manifest;
 import tessera.core.store.ReplicaSet;
+import tessera.protocol.Status;
 import tessera.protocol.TableInfo;
 
 /** One version in the {@link Catalog}, and the owner of its dataset. Runs on the event loop. */
 final class TableVersion implements Dataset.Owner {
   static final String CONTENTS = "table-contents-";
   static final String MANIFEST = "table-manifest-";
+  static final String PIECES = "table-pieces-";
 
   /**
    * The info has the copies that the version was published with, or three once it has had those.
    */
   record Contents(TableInfo info, Map<String, byte[]> files) {}
+
+  /** Those of a kept input, by name. A version that has any has no rows. */
+  record Pieces(Map<String, StoredPiece> byName) {}
 
   /** When it was last among the kept versions, and when a client last read it. */
   long keptTick;
@@ -27,6 +33,7 @@ final class TableVersion implements Dataset.Owner {
   long usedTick;
 
   private Contents contents;
+  private final Map<String, StoredPiece> pieces;
   private final Dataset dataset;
   private final Term term;
   private final Function<TableInfo, String> naming;
@@ -34,11 +41,13 @@ final class TableVersion implements Dataset.Owner {
 
   TableVersion(
       Contents contents,
+      Map<String, StoredPiece> pieces,
       Dataset dataset,
       Term term,
       Function<TableInfo, String> naming,
       long nowTick) {
     this.contents = contents;
+    this.pieces = pieces;
     this.dataset = dataset;
     this.term = term;
     this.naming = naming;
@@ -49,12 +58,15 @@ final class TableVersion implements Dataset.Owner {
   void record(Term.Changes changes) {
     changes.put(CONTENTS + id(), Contents.class, contents);
     changes.put(MANIFEST + id(), Manifest.class, manifest());
+    if (!pieces.isEmpty()) {
+      changes.put(PIECES + id(), Pieces.class, new Pieces(pieces));
+    }
   }
 
   void remove(Term.Changes changes, Runnable done) {
     removed = true;
     term.write(
-        changes.delete(CONTENTS + id()).delete(MANIFEST + id()),
+        changes.delete(CONTENTS + id()).delete(MANIFEST + id()).delete(PIECES + id()),
         () -> {
           dataset.drop();
           done.run();
@@ -88,6 +100,18 @@ final class TableVersion implements Dataset.Owner {
 
   Map<String, byte[]> files() {
     return contents.files;
+  }
+
+  /** By name, if it holds pieces of a kept input and no rows. */
+  Map<String, StoredPiece> pieces() {
+    return pieces;
+  }
+
+  Status.InStore inStore() {
+    return dataset
+        .storeCopy()
+        .map(copy -> copy.isCurrent() ? Status.InStore.CURRENT : Status.InStore.NOT_YET)
+        .orElse(Status.InStore.NO_STORE);
   }
 
   ShardLocation locate(int shard, FailureDetector failureDetector) {

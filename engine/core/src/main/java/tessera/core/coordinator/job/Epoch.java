@@ -195,6 +195,9 @@ final class Epoch {
       }
       case DriverMessage.OpenTable open ->
           send(new DriverMessage.TableOpened(tables.open(open.name(), open.latest())));
+      case DriverMessage.OpenKept(var need) ->
+          send(new DriverMessage.KeptOpened(tables.open(need, plan.members())));
+      case DriverMessage.WriteKept kept -> tables.write(kept, barrier, this::stepDone);
       case DriverMessage.Listed listed -> metadata.listing.record(listed.summary(), listed.pages());
       case DriverMessage.Loaded loaded -> loaded(loaded);
       case DriverMessage.EarlierInputRevised(byte[] earlier) ->

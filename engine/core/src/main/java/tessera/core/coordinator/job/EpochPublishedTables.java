@@ -1,6 +1,7 @@
 package tessera.core.coordinator.job;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -8,10 +9,15 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import tessera.core.coordinator.catalog.Catalog;
+import tessera.core.coordinator.catalog.StagedPieces;
 import tessera.core.driver.DriverMessage;
+import tessera.core.kernel.kept.KeepStep;
 import tessera.core.metadata.JobMetadata;
+import tessera.core.metadata.Term;
 import tessera.core.published.WriteStep;
+import tessera.core.step.KeptInput;
 import tessera.core.step.Steps;
 import tessera.core.store.Dataset;
 import tessera.core.store.Manifest;
@@ -19,22 +25,22 @@ import tessera.core.store.Store;
 import tessera.core.store.TopUp;
 import tessera.core.task.Scope;
 import tessera.protocol.EpochMessage;
+import tessera.protocol.Failure;
+import tessera.protocol.Member;
 import tessera.protocol.TableInfo;
 import tessera.protocol.Wire;
 
-/**
- * The published tables that one epoch reads, and the one that it writes. Runs on the event loop.
- */
+/** The published tables and kept inputs that one epoch reads and writes. Runs on the event loop. */
 final class EpochPublishedTables {
 
   private final Catalog catalog;
   private final Store store;
   private final JobMetadata metadata;
   private final Set<String> followed = new TreeSet<>();
-  private Optional<Dataset> staged = Optional.empty();
-  private Optional<Catalog.StagedVersion> stagedVersion = Optional.empty();
+  private final List<Dataset> staged = new ArrayList<>();
+  private final List<Catalog.Staged> written = new ArrayList<>();
   private Optional<Writing> writing = Optional.empty();
-  private Runnable unpin = () -> {};
+  private final Map<Long, Runnable> unpins = new TreeMap<>();
 
   /** A table whose shards are durable, but may need more copies. */
   private record Writing(TopUp topUp, Scope scope, Consumer<List<Manifest.Relocation>> done) {}
@@ -93,8 +99,7 @@ final class EpochPublishedTables {
    * Has the executors write the table's files. Nobody can read them until the job publishes them.
    */
   void write(DriverMessage.WriteTable table, Barrier barrier, Consumer<EpochMessage.Report> done) {
-    Dataset dataset = store.create(metadata.spec().name());
-    staged = Optional.of(dataset);
+    Dataset dataset = stage();
     byte[] command =
         Wire.encode(WriteStep.Command.class, new WriteStep.Command(dataset.id(), table.columns()));
     barrier.run(
@@ -103,36 +108,83 @@ final class EpochPublishedTables {
         command,
         Map.of(),
         report -> {
-          WriteStep.Report written = Wire.decode(WriteStep.Report.class, report.report());
-          Manifest manifest =
-              Manifest.of(
-                  dataset.id(), written.inOrder().stream().map(WriteStep.Written::file).toList());
-          Consumer<List<Manifest.Relocation>> copied =
-              relocations -> {
-                Manifest safe = manifest.relocated(relocations);
-                pin(dataset, safe);
-                String job = metadata.spec().name();
-                stagedVersion =
-                    Optional.of(
-                        new Catalog.StagedVersion(
-                            table.name(),
-                            job,
-                            safe,
-                            table.columns(),
-                            table.declaredColumns(),
-                            table.files(),
-                            written));
+          WriteStep.Report shards = Wire.decode(WriteStep.Report.class, report.report());
+          String job = metadata.spec().name();
+          topUp(
+              dataset,
+              shards.inOrder().stream().map(WriteStep.Written::file).toList(),
+              barrier,
+              safe -> {
+                written.add(
+                    new Catalog.StagedVersion(
+                        table.name(),
+                        job,
+                        safe,
+                        table.columns(),
+                        table.declaredColumns(),
+                        table.files(),
+                        shards));
                 done.accept(report);
-              };
-          pin(dataset, manifest);
-          writing = Optional.of(new Writing(dataset.topUp(manifest), barrier.scope, copied));
-          tick();
+              });
         });
   }
 
-  /** Whether the job has begun to write its table. */
+  /** The same for what the job keeps of an input table. */
+  void write(DriverMessage.WriteKept kept, Barrier barrier, Consumer<EpochMessage.Report> done) {
+    Dataset dataset = stage();
+    byte[] command = new KeepStep.Write(dataset.id(), kept.pieces()).encode();
+    barrier.run(
+        EpochMessage.StepKind.KEEP,
+        kept.input(),
+        command,
+        Map.of(),
+        report -> {
+          KeepStep.Written parts = Wire.decode(KeepStep.Written.class, report.report());
+          topUp(
+              dataset,
+              parts.files(),
+              barrier,
+              safe -> {
+                written.add(new StagedPieces(kept, parts, safe));
+                done.accept(report);
+              });
+        });
+  }
+
+  private Dataset stage() {
+    staged.add(store.create(metadata.spec().name()));
+    return staged.getLast();
+  }
+
+  private void topUp(
+      Dataset dataset,
+      List<EpochMessage.SavedFileReport> files,
+      Barrier barrier,
+      Consumer<Manifest> done) {
+    Manifest manifest = Manifest.of(dataset.id(), files);
+    Consumer<List<Manifest.Relocation>> copied =
+        relocations -> {
+          Manifest safe = manifest.relocated(relocations);
+          pin(dataset, safe);
+          done.accept(safe);
+        };
+    pin(dataset, manifest);
+    writing = Optional.of(new Writing(dataset.topUp(manifest), barrier.scope, copied));
+    tick();
+  }
+
+  /** As for a table. The job is told which of these workers' machines hold each part. */
+  Optional<KeptInput> open(KeptInput.Need need, List<Member> workers) {
+    Term.Changes changes = new Term.Changes();
+    if (catalog.keptInputs.pin(need, metadata, changes)) {
+      metadata.term.write(changes);
+    }
+    return catalog.keptInputs.open(need.name(), metadata, workers);
+  }
+
+  /** Whether the job has begun to write its table, or what it keeps. */
   boolean isWriting() {
-    return staged.isPresent() || stagedVersion.isPresent();
+    return !staged.isEmpty() || !written.isEmpty();
   }
 
   /** Goes on with the copies of the table that is being written. */
@@ -160,8 +212,7 @@ final class EpochPublishedTables {
 
   /** Also keeps a drain from returning while its worker has a copy of the new table. */
   private void pin(Dataset dataset, Manifest manifest) {
-    unpin.run();
-    unpin = dataset.pin(manifest);
+    Optional.ofNullable(unpins.put(dataset.id(), dataset.pin(manifest))).ifPresent(Runnable::run);
   }
 
   private void endWriting() {
@@ -169,17 +220,27 @@ final class EpochPublishedTables {
     writing = Optional.empty();
   }
 
-  /** The table that was written, which the caller must publish at once. */
-  Optional<Catalog.StagedVersion> takeStagedVersion() {
-    if (stagedVersion.isPresent()) {
-      staged = Optional.empty();
-    }
-    return stagedVersion;
+  /** Why what was written cannot be kept, if another job or a drop has come in between. */
+  Optional<Failure> conflict() {
+    return written.stream()
+        .flatMap(
+            each ->
+                each instanceof StagedPieces pieces
+                    ? catalog.keptInputs.conflict(pieces, metadata).stream()
+                    : Stream.empty())
+        .findFirst()
+        .map(why -> new Failure(Failure.Kind.ERROR, why, ""));
+  }
+
+  /** What was written, which the caller must publish at once. */
+  List<Catalog.Staged> takeWritten() {
+    staged.clear();
+    return written;
   }
 
   void close() {
     endWriting();
-    unpin.run();
-    staged.ifPresent(Dataset::abandon);
+    unpins.values().forEach(Runnable::run);
+    staged.forEach(Dataset::abandon);
   }
 }

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tessera.core.coordinator.catalog.Catalog;
+import tessera.core.coordinator.catalog.StagedPieces;
 import tessera.core.coordinator.checkpoint.SavedHistory;
 import tessera.core.health.Patience;
 import tessera.core.metadata.JobMetadata;
@@ -108,21 +109,29 @@ final class JobCompletion {
   }
 
   /**
-   * The program has returned. One write publishes its table, and either records which output files
-   * won or ends the job. So no later leader runs the job again, and publishes twice.
+   * The program has returned. One write publishes its table and what it keeps, and either records
+   * which output files won or ends the job. So no later leader runs the job again, and publishes
+   * twice.
    */
-  void finish(Optional<Publication> publication, Optional<Catalog.StagedVersion> table) {
+  void finish(Optional<Publication> publication, List<Catalog.Staged> written) {
     lease.ifPresent(Lease::close);
     publishing = true;
     Term.Changes changes = new Term.Changes();
-    table.ifPresent(
-        stagedVersion -> announce(catalog.publish(stagedVersion, metadata.spec(), changes)));
+    for (Catalog.Staged staged : written) {
+      switch (staged) {
+        case Catalog.StagedVersion table ->
+            announce(catalog.publish(table, metadata.spec(), changes));
+        case StagedPieces pieces ->
+            announce(pieces, catalog.keptInputs.commit(pieces, metadata, changes));
+      }
+    }
+    catalog.keptInputs.recordUse(metadata, changes);
     if (publication.isEmpty()) {
       stop(JobState.DONE, Optional.empty(), changes);
       return;
     }
     metadata.publication.set(publication.get(), changes);
-    recordingTable = table.isPresent();
+    recordingTable = !written.isEmpty();
     changes.then(() -> recordingTable = false);
     changes.then(() -> scope.start("publish", () -> publish(publication.get())));
     metadata.term.write(metadata.events.flush(changes));
@@ -276,6 +285,16 @@ final class JobCompletion {
         Field.of("rows", table.rows()),
         Field.of("bytes", table.bytes()),
         Field.of("survives_lost_disks", metadata.term.survivableDiskLosses(table.copies() - 1)));
+  }
+
+  private void announce(StagedPieces pieces, TableInfo files) {
+    metadata.events.add(
+        "kept",
+        Field.of("graph", pieces.name()),
+        Field.of("version", files.version()),
+        Field.of("columns", String.join(",", pieces.columns())),
+        Field.of("bytes", files.bytes()),
+        Field.of("survives_lost_disks", metadata.term.survivableDiskLosses(files.copies() - 1)));
   }
 
   private void announce(JobState state, Optional<Failure> failure) {

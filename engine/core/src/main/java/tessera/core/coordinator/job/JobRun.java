@@ -341,15 +341,19 @@ public final class JobRun implements Launcher.Listener {
   }
 
   private void finished(Optional<Publication> publication) {
-    Optional<Catalog.StagedVersion> table =
-        epoch().flatMap(each -> each.tables.takeStagedVersion());
+    Optional<Failure> conflict = epoch().flatMap(each -> each.tables.conflict());
+    if (conflict.isPresent()) {
+      fail(conflict.get(), List.of());
+      return;
+    }
+    List<Catalog.Staged> written = epoch().map(each -> each.tables.takeWritten()).orElse(List.of());
     checkpoints.calls.programReturned();
     metadata.events.phases.enter(publication.isPresent() ? Phase.OUTPUT : phase());
     end();
     if (!checkpoints.calls.awaitsOutput()) {
       checkpoints.calls.refuseAll(notRunning());
     }
-    completion.finish(publication, table);
+    completion.finish(publication, written);
   }
 
   private void fail(Failure failure, List<String> workers) {

@@ -15,7 +15,7 @@ public final class PublishedInputProvider implements InputProvider {
   public Optional<KernelInput> open(
       Input<?> handle, Declarations job, Environment environment, LocalFiles localFiles) {
     return handle instanceof PublishedInput input
-        ? Optional.of(new PublishedInputTable(input, environment.scheduler()))
+        ? Optional.of(new PublishedInputTable(input))
         : Optional.empty();
   }
 }

@@ -3,16 +3,12 @@ package tessera.core.kernel.published;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
 import tessera.api.PublishedInput;
@@ -20,21 +16,18 @@ import tessera.api.Row;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.view.KernelRun;
 import tessera.core.published.LookupBatch;
-import tessera.core.published.ShardClient;
-import tessera.core.published.ShardLocation;
+import tessera.core.published.ShardReader;
+import tessera.core.published.ShardReader.Nodes;
 import tessera.core.step.Step;
 import tessera.core.step.Steps;
 import tessera.core.step.TaskThread;
 import tessera.core.table.OwnedTables;
 import tessera.protocol.Placement;
-import tessera.protocol.Reply;
-import tessera.protocol.Request;
 import tessera.protocol.TableInfo;
 import tessera.protocol.Wire;
 import tessera.protocol.rows.EncodedRow;
 import tessera.protocol.rows.KeyList;
 import tessera.protocol.rows.TableLayout;
-import tessera.protocol.spi.Scheduler;
 
 /** A published table as a job's input. Loading only tells the executors which version to read. */
 final class PublishedInputTable implements KernelInput {
@@ -44,13 +37,11 @@ final class PublishedInputTable implements KernelInput {
   private static final Duration SERVING_PATIENCE = Duration.ofSeconds(3);
 
   private final PublishedInput input;
-  private final Scheduler scheduler;
   private volatile @Nullable Nodes nodes;
   private volatile Optional<TableReader> reader = Optional.empty();
 
-  PublishedInputTable(PublishedInput input, Scheduler scheduler) {
+  PublishedInputTable(PublishedInput input) {
     this.input = input;
-    this.scheduler = scheduler;
   }
 
   @Override
@@ -151,31 +142,17 @@ final class PublishedInputTable implements KernelInput {
     }
   }
 
-  /**
-   * Reads one version of a table for an executor's kernels, straight from its holders. The leader
-   * is asked only where a shard is: at first, and again when no holder answers. Kernels wait; the
-   * state belongs to the event loop.
-   */
+  /** Reads one version of a table for an executor's kernels. */
   private final class TableReader {
-
-    private static final Duration RETRY_DELAY = Duration.ofMillis(200);
-
     private final TableInfo table;
     private final long version;
-    private final Nodes nodes;
-    private final ShardClient replicas;
-    private final Map<Integer, ShardLocation> locations = new HashMap<>();
-
-    /**
-     * Until then, as a read has just been given up, others get one attempt. Any thread may set it.
-     */
-    private volatile long impatientUntilNanos = scheduler.nowNanos();
+    private final ShardReader files;
 
     TableReader(TableInfo table, long version, Nodes nodes) {
       this.version = version;
       this.table = table;
-      this.nodes = nodes;
-      replicas = new ShardClient(scheduler, nodes.requests(), (_, _) -> {});
+      files =
+          new ShardReader(nodes, table.version(), followsLatest() ? SERVING_PATIENCE : PATIENCE);
     }
 
     /** Visits the rows whose hashes are in one of so many equal ranges. */
@@ -207,7 +184,7 @@ final class PublishedInputTable implements KernelInput {
     private byte[] readSegment(int shard, int segment, TaskThread thread) {
       return read(
           Set.of(shard),
-          (located, done) ->
+          (replicas, located, done) ->
               replicas.readRows(located.apply(shard), segment, Integer.MAX_VALUE, done),
           thread);
     }
@@ -217,78 +194,25 @@ final class PublishedInputTable implements KernelInput {
       for (KeyList some : KeyList.split(table, keys)) {
         LookupBatch batch = new LookupBatch(table, some.keys());
         byte[] values =
-            read(batch.shards(), (located, done) -> replicas.lookUp(batch, located, done), thread);
+            read(
+                batch.shards(),
+                (replicas, located, done) -> replicas.lookUp(batch, located, done),
+                thread);
         rows.addAll(some.rows(values));
       }
       return rows;
     }
 
-    /** Repeats a read of some shards until it gives rows. */
-    private byte[] read(
-        Set<Integer> shards,
-        BiConsumer<IntFunction<ShardLocation>, Consumer<Reply>> read,
-        TaskThread thread) {
-      Duration patience = followsLatest() ? SERVING_PATIENCE : PATIENCE;
-      long startNanos = thread.nowNanos();
-      while (true) {
-        CompletableFuture<Reply> reply = new CompletableFuture<>();
-        scheduler.post(() -> attempt(shards, read, reply));
-        // Through the thread, so that the wait does not count as computing.
-        if (thread.await(reply) instanceof Reply.Rows(byte[] rows)) {
-          return rows;
-        }
-        long nowNanos = thread.nowNanos();
-        if (nowNanos - startNanos > patience.toNanos() || nowNanos - impatientUntilNanos < 0) {
-          impatientUntilNanos = nowNanos + patience.toNanos();
-          throw new PublishedInput.Unavailable(
-              "no good copy of part of the published table " + table.name() + " is within reach");
-        }
-      }
-    }
-
-    private void attempt(
-        Set<Integer> shards,
-        BiConsumer<IntFunction<ShardLocation>, Consumer<Reply>> read,
-        CompletableFuture<Reply> result) {
-      Consumer<Reply> done =
-          reply -> {
-            if (reply instanceof Reply.Rows) {
-              result.complete(reply);
-            } else {
-              locations.keySet().removeAll(shards);
-              scheduler.schedule(RETRY_DELAY, () -> result.complete(reply));
-            }
-          };
-      CompletableFuture<?>[] asked =
-          shards.stream()
-              .filter(shard -> !locations.containsKey(shard))
-              .map(this::locate)
-              .toArray(CompletableFuture<?>[]::new);
-      var _ =
-          CompletableFuture.allOf(asked)
-              .thenRun(
-                  () -> {
-                    if (locations.keySet().containsAll(shards)) {
-                      read.accept(shard -> Objects.requireNonNull(locations.get(shard)), done);
-                    } else {
-                      done.accept(new Reply.Busy());
-                    }
-                  });
-    }
-
-    private CompletableFuture<Boolean> locate(int shard) {
-      CompletableFuture<Boolean> answered = new CompletableFuture<>();
-      Consumer<Reply> remember =
-          reply -> {
-            if (reply instanceof Reply.Located(byte[] location)) {
-              locations.put(shard, Wire.decode(ShardLocation.class, location));
-            }
-            answered.complete(true);
-          };
-      nodes
-          .requests()
-          .ask(nodes.leader(), new Request.LocateShard(table.version(), shard), remember);
-      return answered;
+    private byte[] read(Set<Integer> shards, ShardReader.Read read, TaskThread thread) {
+      // Through the thread, so that the wait does not count as computing.
+      return files
+          .read(shards, read, thread::await)
+          .orElseThrow(
+              () ->
+                  new PublishedInput.Unavailable(
+                      "no good copy of part of the published table "
+                          + table.name()
+                          + " is within reach"));
     }
   }
 }

@@ -26,9 +26,11 @@ import tessera.core.job.Declarations;
 import tessera.core.job.Outline;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.RoundRunner;
+import tessera.core.kernel.kept.KeepStep;
 import tessera.core.kernel.output.PartFactory;
 import tessera.core.listing.InputVolumes;
 import tessera.core.published.RowCollector;
+import tessera.core.published.ShardReader;
 import tessera.core.published.WriteStep;
 import tessera.core.rpc.Peers;
 import tessera.core.rpc.RequestClient;
@@ -353,9 +355,15 @@ public final class WorkerEpoch {
           && kept().bytes() > heapBytes / KEPT_HEAP_FRACTION) {
         kept().clear();
       }
-      parts = cached.parts().enter(context, reads);
       inputsWereKept = earlier.filter(kept -> kept.canBeKeptFor(context.plan())).isPresent();
-      var nodes = new KernelInput.Nodes(requests, context.plan().controller());
+      var nodes =
+          new ShardReader.Nodes(
+              environment.scheduler(),
+              context.scope(),
+              store,
+              requests,
+              context.plan().controller());
+      parts = cached.parts().enter(context, reads, nodes);
       inputs().forEach(input -> input.connect(nodes));
     }
 
@@ -385,6 +393,9 @@ public final class WorkerEpoch {
         }
         case FETCH_INPUT -> new RestoreStep(context, store, parts(), own);
         case COMPARE_VOLUMES -> InputVolumes.step(environment.files(), command.common());
+        case KEEP ->
+            KeepStep.of(
+                runner().keeper(), context, checkpoints, environment.disk(), command.common());
         case FIND_SCHEMA -> published.orElseThrow().schemaStep();
         case WRITE_TABLE -> new WriteStep(published.orElseThrow(), checkpoints, command.common());
       };
@@ -418,6 +429,7 @@ public final class WorkerEpoch {
             case RESTORE, FETCH_INPUT -> "restoring";
             case ROUND, QUIET_ROUND, SHARE -> "starting";
             case COMPARE_VOLUMES -> "checking input";
+            case KEEP -> "keeping";
             case FIND_SCHEMA, WRITE_TABLE -> "publishing";
           });
     }

@@ -1,0 +1,358 @@
+package tessera.core.coordinator.catalog;
+
+import static tessera.core.metadata.JobMetadata.Pins.PIECE;
+import static tessera.protocol.KeptInfo.BASE;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tessera.core.metadata.JobMetadata;
+import tessera.core.metadata.JobMetadata.Pins;
+import tessera.core.metadata.MetadataEntry;
+import tessera.core.metadata.Term;
+import tessera.core.published.StoredPiece;
+import tessera.core.step.KeptInput;
+import tessera.core.store.Manifest;
+import tessera.protocol.KeptInfo;
+import tessera.protocol.Member;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.protocol.Status;
+import tessera.protocol.TableInfo;
+
+/**
+ * The inputs that the cluster keeps between jobs, such as graphs. Runs on the event loop.
+ *
+ * <p>Each is a map from the names of its pieces, the base and the columns, to the versions in the
+ * {@link Catalog} that hold them. Files never change, and every change of the map is one fenced
+ * write, so a fault leaves the old input or the new one. A job pins the pieces that it reads.
+ *
+ * <p>Jobs do not lock an input. One that would add to it, or carry its columns over, fails at its
+ * end if the input is no longer the one that it read (optimistic concurrency control).
+ */
+public final class KeptInputs {
+  private static final String KEY = "kept-inputs";
+
+  /**
+   * One input.
+   *
+   * @param older the pieces that it last had when the store lacked none, while the store lacks any
+   *     of the live ones; otherwise empty
+   */
+  private record Entry(Map<String, Long> live, Map<String, Long> older) {
+    static final Entry NONE = new Entry(Map.of(), Map.of());
+  }
+
+  private record Entries(Map<String, Entry> byName) {
+    Entry of(String name) {
+      return byName.getOrDefault(name, Entry.NONE);
+    }
+  }
+
+  private final Catalog catalog;
+  private final Term term;
+  private final LongSupplier unixMillis;
+
+  /** What the metadata store has, and what it will have once the writes under way are done. */
+  private Entries recorded = new Entries(Map.of());
+
+  private Entries intended = recorded;
+
+  KeptInputs(Catalog catalog, Term term, LongSupplier unixMillis) {
+    this.catalog = catalog;
+    this.term = term;
+    this.unixMillis = unixMillis;
+  }
+
+  void inherit() {
+    recorded = term.inherited(KEY, Entries.class).orElse(recorded);
+    intended = recorded;
+  }
+
+  /**
+   * Fixes the pieces that a job reads, unless that has been done. If one is missing it fixes none,
+   * so that the job can be resumed once that exists. Returns whether it has added to the write.
+   */
+  public boolean pin(KeptInput.Need need, JobMetadata job, Term.Changes changes) {
+    Map<String, Long> live = new TreeMap<>(recorded.of(need.name()).live);
+    if (!pinned(need.name(), job).isEmpty()
+        || live.isEmpty()
+        || !live.keySet().containsAll(need.columns())) {
+      return false;
+    }
+    live.keySet()
+        .removeIf(
+            piece -> !need.allColumns() && !piece.equals(BASE) && !need.columns().contains(piece));
+    job.pins.set(with(job.pins, need.name(), live), changes);
+    return true;
+  }
+
+  /** The pieces that a job has pinned, or else all that there are. */
+  public Optional<KeptInput> open(String name, JobMetadata job, List<Member> workers) {
+    Map<String, String> hosts = new HashMap<>();
+    workers.forEach(worker -> hosts.put(worker.name(), worker.host()));
+    Map<String, Long> pinned = pinned(name, job);
+    Map<String, KeptInput.Piece> pieces = new TreeMap<>();
+    piecesOf(pinned.isEmpty() ? recorded.of(name).live : pinned)
+        .forEach(piece -> pieces.put(piece.name(), piece.forJob(hosts)));
+    return Optional.of(new KeptInput(pieces)).filter(_ -> !pieces.isEmpty());
+  }
+
+  /** Why a job's pieces must not be committed: they would not fit, or would undo another job's. */
+  public Optional<String> conflict(StagedPieces staged, JobMetadata job) {
+    String name = staged.name();
+    if (!staged.request().kept().source().equals(Optional.of(name))) {
+      return Optional.empty();
+    }
+    Map<String, Long> read = pinned(name, job);
+    Map<String, Long> live = intended.of(name).live;
+    Stream<String> relied =
+        staged.request().kept().target().isPresent()
+            ? live.keySet().stream().sorted()
+            : Stream.empty();
+    return Stream.concat(Stream.of(BASE), relied)
+        .flatMap(piece -> change(name, piece, read.getOrDefault(piece, 0L), live).stream())
+        .findFirst()
+        .map(change -> change + " since this job began, so the job has saved nothing; run it anew");
+  }
+
+  /** Adds to a write the pieces of a job that has no {@link #conflict}. Returns their version. */
+  public TableInfo commit(StagedPieces staged, JobMetadata job, Term.Changes changes) {
+    String name = staged.name();
+    Map<String, StoredPiece> pieces = staged.pieces(job.spec().name(), unixMillis.getAsLong());
+    if (pieces.containsKey(BASE) && staged.request().kept().source().equals(Optional.of(name))) {
+      // A column that was dropped while it was being carried over stays dropped.
+      pieces.keySet().retainAll(intended.of(name).live.keySet());
+    }
+    catalog.copyToStore(job.spec(), staged.manifest());
+    TableInfo version = add(name, pieces, staged.manifest(), changes);
+    Map<String, Long> left = new TreeMap<>();
+    (pieces.containsKey(BASE) ? Set.of(BASE) : pieces.keySet())
+        .forEach(piece -> left.put(piece, version.version()));
+    if (pieces.containsKey(BASE)) {
+      // Later jobs may replace the columns that it carried over, and its result is still there.
+      job.pins
+          .get()
+          .ifPresent(
+              pins -> job.pins.set(only(pins, key -> !key.matches(".*" + PIECE + ".+")), changes));
+    }
+    job.pins.set(with(job.pins, name, left), changes);
+    return version;
+  }
+
+  /** Adds durable pieces to a write. With a base among them, they replace all that had the name. */
+  public TableInfo add(
+      String name, Map<String, StoredPiece> pieces, Manifest manifest, Term.Changes changes) {
+    Entry before = intended.of(name);
+    TableInfo version = catalog.add(name, pieces, manifest, changes);
+    Map<String, Long> live = new TreeMap<>(pieces.containsKey(BASE) ? Map.of() : before.live);
+    pieces.keySet().forEach(piece -> live.put(piece, version.version()));
+    Set<Status.InStore> states = statesOf(before.live);
+    boolean stored =
+        states.contains(Status.InStore.CURRENT) && !states.contains(Status.InStore.NOT_YET);
+    set(name, new Entry(live, stored ? before.live : before.older), changes);
+    return version;
+  }
+
+  /** Notes what a job whose program has returned has read and left. Its pins end with it. */
+  public void recordUse(JobMetadata job, Term.Changes changes) {
+    job.pins
+        .get()
+        .map(pins -> only(pins, key -> key.contains(PIECE)))
+        .filter(pins -> !pins.versions().isEmpty())
+        .ifPresent(pins -> job.keptPieces.set(pins, changes));
+  }
+
+  /** How a piece that a job has read or left has changed since, if any has. */
+  public Optional<String> whyOutdated(JobMetadata job) {
+    Pins pins = job.keptPieces.get().or(job.pins::get).orElse(Pins.NONE);
+    return only(pins, key -> key.contains(PIECE)).versions().entrySet().stream()
+        .flatMap(
+            pin -> {
+              String[] names = pin.getKey().split(PIECE, -1);
+              return change(names[0], names[1], pin.getValue(), intended.of(names[0]).live)
+                  .stream();
+            })
+        .findFirst();
+  }
+
+  /** The caller confirms its leadership before it passes on the reply. */
+  public void answer(Request.OfKept request, Consumer<Reply> client) {
+    switch (request) {
+      case Request.ListKept _ ->
+          client.accept(
+              new Reply.KeptInputs(
+                  recorded.byName.keySet().stream().sorted().map(this::describe).toList()));
+      case Request.DropKept(String name, var pieces) -> drop(name, stillLive(name, pieces), client);
+      case Request.RollBackKept(String name, var pieces) ->
+          rollBack(name, stillLive(name, pieces), client);
+    }
+  }
+
+  private Map<String, Long> stillLive(String name, Map<String, Long> pieces) {
+    Map<String, Long> live = new TreeMap<>(intended.of(name).live);
+    live.entrySet().retainAll(pieces.entrySet());
+    return live;
+  }
+
+  private void drop(String name, Map<String, Long> pieces, Consumer<Reply> client) {
+    Entry next =
+        new Entry(new TreeMap<>(intended.of(name).live), new TreeMap<>(intended.of(name).older));
+    next.live.keySet().removeAll(pieces.keySet());
+    next.older.keySet().removeAll(pieces.keySet());
+    term.write(set(name, next, new Term.Changes()), () -> client.accept(new Reply.Accepted()));
+  }
+
+  private void rollBack(String name, Map<String, Long> lost, Consumer<Reply> client) {
+    Entry entry = intended.of(name);
+    boolean fits =
+        lost.containsKey(BASE) || Objects.equals(entry.live.get(BASE), entry.older.get(BASE));
+    Map<String, Long> live = new TreeMap<>(entry.live);
+    if (!entry.equals(recorded.of(name))) {
+      client.accept(new Reply.Busy());
+      return;
+    }
+    for (KeptPiece piece : piecesOf(lost)) {
+      Long older = entry.older.get(piece.name());
+      if (piece.describe().copies() > 0) {
+        client.accept(
+            Reply.error(nameOf(name, piece.name()) + " can be read, so nothing was rolled back"));
+        return;
+      } else if (!fits || older == null || older == piece.version().id()) {
+        client.accept(
+            Reply.error(
+                "the store has no older copy of "
+                    + nameOf(name, piece.name())
+                    + ", so nothing was rolled back; bring its disks back, or drop it"));
+        return;
+      } else if (piece.name().equals(BASE)) {
+        live = entry.older;
+        break;
+      }
+      live.put(piece.name(), older);
+    }
+    term.write(
+        set(name, new Entry(live, entry.older), new Term.Changes()),
+        () -> client.accept(new Reply.Accepted()));
+  }
+
+  private KeptInfo describe(String name) {
+    Entry entry = recorded.of(name);
+    List<KeptPiece> live = piecesOf(entry.live);
+    Map<String, Long> older = new TreeMap<>(entry.older);
+    older.entrySet().removeAll(entry.live.entrySet());
+    return new KeptInfo(
+        name,
+        live.getFirst().stored().counts(),
+        live.getFirst().describe(),
+        live.stream().skip(1).map(KeptPiece::describe).toList(),
+        piecesOf(older).stream().map(KeptPiece::describe).toList());
+  }
+
+  /** The base and then the columns of the input that a reader who starts now gets; or nothing. */
+  List<KeptPiece> live(String name) {
+    return piecesOf(recorded.of(name).live);
+  }
+
+  /** Whether an input has the name, or is about to. */
+  public boolean isTaken(String name) {
+    return recorded.byName.containsKey(name) || intended.byName.containsKey(name);
+  }
+
+  boolean uses(String name, long version) {
+    return Stream.of(recorded.of(name), intended.of(name))
+        .anyMatch(entry -> entry.live.containsValue(version) || entry.older.containsValue(version));
+  }
+
+  /** Retires older pieces once the store has the live ones. */
+  void forgetOlderPieces() {
+    new TreeMap<>(intended.byName)
+        .forEach(
+            (name, entry) -> {
+              if (!entry.older.isEmpty()
+                  && !statesOf(entry.live).contains(Status.InStore.NOT_YET)) {
+                term.write(set(name, new Entry(entry.live, Map.of()), new Term.Changes()));
+              }
+            });
+  }
+
+  /** What status calls the files of a version. */
+  String nameOf(TableInfo version) {
+    List<String> pieces =
+        intended.of(version.name()).live.entrySet().stream()
+            .filter(each -> each.getValue() == version.version())
+            .map(Map.Entry::getKey)
+            .sorted()
+            .toList();
+    return pieces.isEmpty()
+        ? "version %d of %s".formatted(version.version(), nameOf(version.name(), BASE))
+        : nameOf(version.name(), pieces.contains(BASE) ? BASE : String.join(",", pieces));
+  }
+
+  private static String nameOf(String name, String piece) {
+    return (piece.equals(BASE) ? "" : "the column " + piece + " of ") + "the graph " + name;
+  }
+
+  private static Optional<String> change(
+      String name, String piece, long version, Map<String, Long> live) {
+    long now = live.getOrDefault(piece, 0L);
+    return Optional.of(
+            nameOf(name, piece)
+                + " has been "
+                + (now == 0 ? "dropped" : version == 0 ? "added" : "replaced"))
+        .filter(_ -> now != version);
+  }
+
+  private Set<Status.InStore> statesOf(Map<String, Long> pieces) {
+    return pieces.values().stream()
+        .map(id -> catalog.version(id).map(TableVersion::inStore).orElse(Status.InStore.NOT_YET))
+        .collect(Collectors.toSet());
+  }
+
+  /** In the order of their names, and so with the base first. */
+  private List<KeptPiece> piecesOf(Map<String, Long> versions) {
+    return new TreeMap<>(versions)
+        .entrySet().stream()
+            .map(
+                each ->
+                    new KeptPiece(each.getKey(), catalog.version(each.getValue()).orElseThrow()))
+            .toList();
+  }
+
+  private Term.Changes set(String name, Entry entry, Term.Changes changes) {
+    Entries next = new Entries(new TreeMap<>(intended.byName));
+    next.byName.compute(name, (_, _) -> entry.live.containsKey(BASE) ? entry : null);
+    intended = next;
+    return changes.put(KEY, Entries.class, next).then(() -> recorded = next);
+  }
+
+  private static Map<String, Long> pinned(String name, JobMetadata job) {
+    Map<String, Long> pieces = new TreeMap<>();
+    only(job.pins.get().orElse(Pins.NONE), key -> key.startsWith(name + PIECE))
+        .versions()
+        .forEach((key, version) -> pieces.put(key.substring((name + PIECE).length()), version));
+    return pieces;
+  }
+
+  private static Pins with(MetadataEntry<Pins> entry, String name, Map<String, Long> pieces) {
+    Pins pins = entry.get().orElse(Pins.NONE);
+    Map<String, Long> versions = new TreeMap<>(pins.versions());
+    pieces.forEach((piece, version) -> versions.put(name + PIECE + piece, version));
+    return pins.withVersions(versions);
+  }
+
+  private static Pins only(Pins pins, Predicate<String> keys) {
+    Map<String, Long> versions = new TreeMap<>(pins.versions());
+    versions.keySet().removeIf(keys.negate());
+    return pins.withVersions(versions);
+  }
+}

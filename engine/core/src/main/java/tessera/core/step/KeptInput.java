@@ -1,0 +1,57 @@
+package tessera.core.step;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import tessera.api.Input;
+import tessera.api.Kept;
+
+/**
+ * An input that the cluster keeps, as one job reads it.
+ *
+ * @param pieces by name: the base, and the columns that the job has asked for. If it has asked for
+ *     one that is missing, all that there are
+ */
+public record KeptInput(Map<String, Piece> pieces) {
+  /**
+   * The base, or a column.
+   *
+   * @param parts one for each partition of the job that wrote it
+   */
+  public record Piece(String type, Map<String, Long> counts, List<Part> parts) {}
+
+  /**
+   * What one partition wrote, and what it said of that.
+   *
+   * @param version with the shard, what the leader locates it by, unless it has no bytes
+   * @param hosts the machines that hold it
+   */
+  public record Part(long version, int shard, long bytes, byte[] summary, List<String> hosts) {}
+
+  /** What a job reads of a kept input: the base, and either all columns or those listed. */
+  public record Need(String name, List<String> columns, boolean allColumns) {
+    /** One for each kept input that these tables read. */
+    public static List<Need> of(List<Input<?>> inputs) {
+      Map<String, Need> needs = new TreeMap<>();
+      for (Input<?> input : inputs) {
+        Kept kept = input.kept();
+        kept.source()
+            .ifPresent(
+                name ->
+                    needs.merge(
+                        name,
+                        new Need(name, kept.columns(), kept.target().isPresent()),
+                        Need::with));
+      }
+      return List.copyOf(needs.values());
+    }
+
+    private Need with(Need other) {
+      return new Need(
+          name,
+          Stream.concat(columns.stream(), other.columns.stream()).toList(),
+          allColumns || other.allColumns);
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package tessera.protocol;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * An input that the cluster keeps between jobs, such as a graph.
+ *
+ * @param counts what its load counted, such as vertices and edges
+ * @param columns in the order of their names
+ * @param older what a rollback could take from the store, while that lacks some of the present
+ *     pieces
+ */
+public record KeptInfo(
+    String name, Map<String, Long> counts, Piece base, List<Piece> columns, List<Piece> older) {
+  /** The name of the piece that is the input itself. */
+  public static final String BASE = "";
+
+  /**
+   * The input itself, or one column.
+   *
+   * @param version from the same count as those of published tables. Pieces that one job saved
+   *     share it
+   * @param keptMillis when it was saved, by the leader's clock, in Unix time
+   * @param bytes of one copy
+   * @param copies the fewest good copies that any of its files has; 0 if it cannot be read
+   */
+  public record Piece(
+      String name,
+      String type,
+      long version,
+      String job,
+      long keptMillis,
+      long bytes,
+      int copies,
+      Status.InStore inStore) {}
+
+  /** The base, and then the columns. */
+  public Stream<Piece> pieces() {
+    return Stream.concat(Stream.of(base), columns.stream());
+  }
+}
