@@ -1,7 +1,6 @@
 package tessera.core.stage;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,6 +44,11 @@ final class RunStep implements Step {
   private final int worker;
   private final Queue<Holding> made = new ConcurrentLinkedQueue<>();
 
+  private final StepCosts costs = new StepCosts();
+
+  /** One of the step's threads, once it has begun. */
+  private volatile @Nullable TaskThread clock;
+
   /** How many tasks may run at once. */
   private int width;
 
@@ -70,18 +74,20 @@ final class RunStep implements Step {
   @Override
   public void run(TaskThreads threads) throws IOException {
     width = works.stream().mapToInt(Work::maxThreads).reduce(threads.count(), Math::min);
-    threads.forEach(width, (thread, _) -> runAll(backlog::claim, thread));
+    threads.forEach(
+        width,
+        (thread, _) -> {
+          costs.begin(thread.nowNanos());
+          clock = thread;
+          runAll(backlog::claim, thread);
+        });
     threads.forEach(1, (thread, _) -> runAll(backlog::backUp, thread));
   }
 
   @Override
   public byte[] answer(byte[] request) {
     return switch (Wire.decode(Request.class, request)) {
-      case Request.Fetch fetch ->
-          Transfer.answer(
-              fetch,
-              task -> select(fetch.stage(), task, fetch.selection()),
-              block -> trim(block, fetch.selection()));
+      case Request.Fetch fetch -> serve(fetch);
       case Request.Steal steal -> backlog.answer(steal);
       case Request.BackUp backUp -> backlog.answer(backUp);
       case Request.Cancel cancel -> backlog.answer(cancel);
@@ -102,12 +108,25 @@ final class RunStep implements Step {
 
   @Override
   public byte[] finish(TaskThreads threads) {
+    costs.log(parts.getFirst().kind());
     return Wire.encode(Command.Report.class, Command.Report.of(List.copyOf(made)));
   }
 
   @Override
   public byte[] combine(byte[] report, byte[] other) {
     return Wire.combine(Command.Report.class, report, other, Command.Report::with);
+  }
+
+  private byte[] serve(Request.Fetch fetch) {
+    TaskThread timer = clock;
+    long startNanos = timer == null ? 0 : timer.nowNanos();
+    byte[] answer =
+        Transfer.answer(
+            fetch,
+            task -> select(fetch.stage(), task, fetch.selection()),
+            block -> trim(block, fetch.selection()));
+    costs.served(answer.length, timer == null ? 0 : timer.nowNanos() - startNanos);
+    return answer;
   }
 
   private List<Block> select(long stage, int task, Request.Selection selection) {
@@ -128,19 +147,10 @@ final class RunStep implements Step {
 
   private void runAll(Function<TaskThread, Optional<Backlog.Run>> source, TaskThread thread)
       throws IOException {
-    CompletableFuture<?> turn = CompletableFuture.completedFuture(true);
     for (var next = source.apply(thread); next.isPresent(); next = source.apply(thread)) {
-      Running task = new Running(next.get(), thread, turn);
-      if (fetchesAhead()) {
-        turn = CompletableFuture.allOf(turn, task.runUntilComputing());
-      } else {
-        task.runToEnd();
-      }
+      new Running(next.get(), thread).runUnlessCancelled();
+      backlog.ended(next.get(), thread);
     }
-  }
-
-  private boolean fetchesAhead() {
-    return works.stream().allMatch(Work::fetchesFirst);
   }
 
   private final class Running implements TaskThread {
@@ -155,14 +165,7 @@ final class RunStep implements Step {
     private @Nullable LocalFile sideFile;
     private Result.@Nullable Writer sideOutput;
 
-    /** Completes when its thread's earlier tasks have ended. */
-    private final CompletableFuture<?> turn;
-
-    /** Completes when it has its inputs and its turn, if another's would fit too; or at its end. */
-    private final CompletableFuture<Boolean> computing = new CompletableFuture<>();
-
-    Running(Backlog.Run run, TaskThread thread, CompletableFuture<?> turn) {
-      this.turn = turn;
+    Running(Backlog.Run run, TaskThread thread) {
       this.run = run;
       this.thread = thread;
       entry = run.entry;
@@ -171,32 +174,7 @@ final class RunStep implements Step {
       live = new LiveTasks.Live(part.stage(), entry);
     }
 
-    /** Leaves the rest of the task in the background, and returns its end. */
-    CompletableFuture<?> runUntilComputing() throws IOException {
-      CompletableFuture<Boolean> ended = new CompletableFuture<>();
-      thread.inBackground(
-          () -> {
-            ended.complete(true);
-            computing.complete(true);
-          },
-          () -> {
-            try {
-              runToEnd();
-            } catch (IOException e) {
-              throw new UncheckedIOException(e.getMessage(), e);
-            }
-          });
-      thread.awaitDetached(computing);
-      thread.checkAborted();
-      return ended;
-    }
-
-    void runToEnd() throws IOException {
-      runUnlessCancelled();
-      backlog.ended(run, thread);
-    }
-
-    private void runUnlessCancelled() throws IOException {
+    void runUnlessCancelled() throws IOException {
       try {
         run();
       } catch (Aborted aborted) {
@@ -215,7 +193,7 @@ final class RunStep implements Step {
       if (!liveTasks.awaitEarlier(live, this)
           || results.find(part.stage(), entry.task()).isEmpty()) {
         if (outlivesEpoch()) {
-          liveTasks.run(live, fetchesAhead() ? 2 * width : width, thread, this::make);
+          liveTasks.run(live, width, thread, this::make);
         } else {
           make();
         }
@@ -237,6 +215,7 @@ final class RunStep implements Step {
       try {
         Result result = entry.original() == Stages.NOBODY ? compute(file) : copy(file);
         results.put(part.stage(), entry.task(), result);
+        costs.finished(result, nowNanos());
       } finally {
         results.giveBack(part.stage(), file);
         Optional.ofNullable(sideFile).ifPresent(taken -> results.giveBack(side, taken));
@@ -249,7 +228,9 @@ final class RunStep implements Step {
       Result.Writer output = new Result.Writer(entry.task(), file, results::hasFile);
       byte[] summary = works.get(entry.part()).run(new View(output));
       if (sideOutput != null) {
-        results.put(side, entry.task(), sideOutput.finishBeside(output));
+        Result beside = sideOutput.finishBeside(output);
+        results.put(side, entry.task(), beside);
+        costs.written.add(beside.blocks());
       }
       return output.finish(summary, nowNanos() - startNanos);
     }
@@ -306,7 +287,10 @@ final class RunStep implements Step {
 
     @Override
     public <T> T await(CompletableFuture<T> answer) {
-      return thread.await(answer);
+      long startNanos = nowNanos();
+      T value = thread.await(answer);
+      costs.awaitedAnswer(nowNanos() - startNanos);
+      return value;
     }
 
     @Override
@@ -380,23 +364,13 @@ final class RunStep implements Step {
         for (int task : Objects.requireNonNullElse(tasks.remove(worker), new int[0])) {
           blocks.addAll(RunStep.this.select(source.stage(), task, selection));
         }
+        costs.readHere.add(blocks);
         if (!tasks.isEmpty()) {
-
+          int local = blocks.size();
           blocks.addAll(transfer().fetch(source.stage(), tasks, selection, temporaryFile()));
+          costs.fetched.add(blocks.subList(local, blocks.size()));
         }
         blocks.sort(Comparator.comparingInt(Block::task));
-        fetchedBytes +=
-            blocks.stream()
-                .filter(block -> block.bytes().file().equals(temporary))
-                .mapToLong(block -> block.bytes().length())
-                .sum();
-        if (fetchesAhead() && input == part.inputs().size() - 1) {
-          thread.awaitDetached(turn);
-          // Inputs that overflow to the disk cost more than waiting for them does.
-          if (2L * width * fetchedBytes < machine.heapBytes() / TEMPORARY_HEAP_FRACTION * 3 / 4) {
-            computing.complete(true);
-          }
-        }
         return blocks;
       }
 

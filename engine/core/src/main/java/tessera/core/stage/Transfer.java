@@ -32,7 +32,11 @@ import tessera.protocol.encoding.Bytes;
 final class Transfer {
   private static final int HEADER_BYTES = 3 * Integer.BYTES + 3 * Long.BYTES;
 
-  private static final int REQUESTS_AT_ONCE = 6;
+  /** So many answers of the largest size may be on their way. */
+  private static final int WINDOW_ANSWERS = 8;
+
+  /** Many holders have little each, so a first answer may be this fraction of the largest. */
+  private static final int MAX_FIRST_ANSWER_FRACTION = 8;
 
   /** Larger arrays would each take whole regions of a small heap. */
   private static final int MAX_ANSWER_BYTES = 384 << 10;
@@ -51,7 +55,7 @@ final class Transfer {
   Transfer(TaskThread thread, int self, Placement.Machine machine) {
     this.thread = thread;
     this.self = self;
-    long affordable = machine.heapBytes() / HEAP_FRACTION / machine.threads() / REQUESTS_AT_ONCE;
+    long affordable = machine.heapBytes() / HEAP_FRACTION / machine.threads() / WINDOW_ANSWERS;
     answerBytes = Math.clamp(affordable, 1, MAX_ANSWER_BYTES);
   }
 
@@ -61,6 +65,8 @@ final class Transfer {
       NavigableMap<Integer, int[]> tasksByHolder,
       Request.Selection selection,
       LocalFile into) {
+    int fraction = Math.clamp(tasksByHolder.size() / WINDOW_ANSWERS, 1, MAX_FIRST_ANSWER_FRACTION);
+    int firstBytes = Math.ceilDiv(answerBytes, fraction);
     // Each worker starts just past itself, so that they do not all turn to one holder at once.
     Queue<Wanted> unasked = new ArrayDeque<>();
     for (var half :
@@ -69,16 +75,20 @@ final class Transfer {
           (holder, tasks) ->
               unasked.add(
                   new Wanted(
-                      holder, new Request.Fetch(stage, tasks, selection, 0, answerBytes, true))));
+                      holder,
+                      new Request.Fetch(stage, tasks, selection, 0, firstBytes, answerBytes))));
     }
     Queue<Asked> open = new ArrayDeque<>();
     List<Block> blocks = new ArrayList<>();
+    int windowLeft = WINDOW_ANSWERS * answerBytes;
     while (!unasked.isEmpty() || !open.isEmpty()) {
-      while (!unasked.isEmpty() && open.size() < REQUESTS_AT_ONCE) {
+      while (!unasked.isEmpty() && windowLeft > 0) {
         Wanted next = unasked.remove();
+        windowLeft -= next.request.maxBytes();
         open.add(new Asked(next, thread.ask(next.holder, next.request.encode())));
       }
       Asked asked = open.remove();
+      windowLeft += asked.wanted.request.maxBytes();
       ByteBuffer answer = verified(thread.await(asked.answer));
       thread.checkAborted();
       unasked.addAll(rest(asked.wanted, answer));
@@ -98,8 +108,10 @@ final class Transfer {
     long filled = 0;
     for (int task = 0; task < request.tasks().length && (request.first() || !full); task++) {
       List<Block> blocks = selected.apply(request.tasks()[task]);
-      for (int at = task == 0 ? request.skipped() : 0; at < blocks.size(); at++) {
-        if (filled >= request.maxBytes()) {
+      for (int at = task == 0 ? request.skipped() : 0;
+          at < blocks.size() && (request.first() || !full);
+          at++) {
+        if (filled >= (full ? request.laterBytes() : request.maxBytes())) {
           starts.add(task).add(at);
           full = true;
           filled = 0;
@@ -155,7 +167,7 @@ final class Transfer {
       int[] tasks = Arrays.copyOfRange(all.tasks(), starts[at], end);
       var request =
           new Request.Fetch(
-              all.stage(), tasks, all.selection(), starts[at + 1], all.maxBytes(), false);
+              all.stage(), tasks, all.selection(), starts[at + 1], all.laterBytes(), 0);
       rest.add(new Wanted(first.holder, request));
     }
     return rest;

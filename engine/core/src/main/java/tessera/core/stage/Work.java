@@ -63,11 +63,6 @@ public interface Work {
       }
 
       @Override
-      public boolean fetchesFirst() {
-        return all.fetchesFirst();
-      }
-
-      @Override
       public int maxThreads() {
         return threads;
       }

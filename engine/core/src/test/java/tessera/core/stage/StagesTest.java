@@ -11,9 +11,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
@@ -339,43 +337,6 @@ class StagesTest {
 
     assertThat(sums(new Stages(inTurn(workers)))).isEqualTo(SUMS);
     assertThat(ran).hasSize(MAPS + BUCKETS + 1).filteredOn("map 0"::equals).hasSize(2);
-  }
-
-  @Test
-  void nextTaskFetchesWhileOneComputesAndThenWaitsForItsTurn() {
-    List<StageRunner> workers = workers(2);
-    CountDownLatch bothAsked = new CountDownLatch(2);
-    AtomicInteger computing = new AtomicInteger();
-    Work work =
-        new Work() {
-          @Override
-          public boolean fetchesFirst() {
-            return true;
-          }
-
-          @Override
-          public List<Block> select(Result result, byte[] question) {
-            bothAsked.countDown();
-            return result.blocks(0);
-          }
-
-          @Override
-          public byte[] run(Task task) throws IOException {
-            task.select(0, new byte[0]);
-            int others = computing.getAndIncrement();
-            try {
-              assertThat(bothAsked.await(1, TimeUnit.MINUTES)).isTrue();
-            } catch (InterruptedException e) {
-              throw new IOException(e);
-            }
-            return bytes(Math.max(others, computing.decrementAndGet()));
-          }
-        };
-    workers.forEach(each -> each.define("ahead", (_, _) -> work));
-    Stage ahead =
-        Stage.of("ahead", new byte[0], 2).reading(MAP, _ -> new int[] {0}).preferring(_ -> 1);
-
-    assertThat(epoch(workers).summaries(ahead)).map(StagesTest::number).containsExactly(0L, 0L);
   }
 
   @Test

@@ -92,11 +92,6 @@ final class MergeBuckets implements Work {
   }
 
   @Override
-  public boolean fetchesFirst() {
-    return true;
-  }
-
-  @Override
   public List<Block> select(Result result, byte[] question) {
     KeyRange range = Wire.decode(KeyRange.class, question);
     return Runs.select(result, indexes.computeIfAbsent(result, Runs::indexesIn), range);
