@@ -169,6 +169,11 @@
         <artifactId>jazzer-junit</artifactId>
         <version>0.30.0</version>
       </dependency>
+      <dependency>
+        <groupId>io.trino</groupId>
+        <artifactId>trino-parser</artifactId>
+        <version>484</version>
+      </dependency>
     </dependencies>
   </dependencyManagement>
 

@@ -130,7 +130,6 @@
     <dependency>
       <groupId>io.trino</groupId>
       <artifactId>trino-parser</artifactId>
-      <version>484</version>
       <optional>true</optional>
     </dependency>
     <dependency>

@@ -11,7 +11,7 @@ import java.math.BigInteger;
 public final class ExactTotal {
   /** For {@link Tables#aggregate}, with {@link #merge}. */
   public static final Codec<ExactTotal> CODEC =
-      Codec.LONGS.as(ExactTotal::new, total -> total.limbs);
+      Codec.LONGS.as(ExactTotal::new, total -> total.carry().limbs);
 
   private static final int FRACTION_BITS = 52;
   private static final int LIMB_BITS = 32;
@@ -22,8 +22,13 @@ public final class ExactTotal {
 
   private static final BigDecimal UNIT = new BigDecimal(Double.MIN_VALUE);
 
-  /** The least significant first, each under 2^32. */
+  /** No limb can overflow in so many terms. */
+  private static final int TERMS_BETWEEN_CARRIES = 1 << 10;
+
+  /** The least significant first. After a carry, all but the last are from 0 to 2^32 - 1. */
   private final long[] limbs;
+
+  private int termsSinceCarry;
 
   /** Zero. */
   public ExactTotal() {
@@ -34,25 +39,32 @@ public final class ExactTotal {
     this.limbs = limbs;
   }
 
-  /** Adds a finite number that is not negative. */
+  /** Adds a finite number. */
   public void add(double term) {
-    if (!(term >= 0 && term <= Double.MAX_VALUE)) {
+    if (!Double.isFinite(term)) {
       throw new IllegalArgumentException("an exact total cannot take " + term);
     }
     long bits = Double.doubleToRawLongBits(Math.abs(term));
     // A subnormal number has the place of the least normal one, but no leading bit.
     int place = Math.max(0, (int) (bits >>> FRACTION_BITS) - 1);
     long significand = bits - ((long) place << FRACTION_BITS);
-    addAt(place / LIMB_BITS, (significand & IN_LIMB) << (place % LIMB_BITS));
-    addAt(place / LIMB_BITS + 1, (significand >>> LIMB_BITS) << (place % LIMB_BITS));
+    long sign = Double.doubleToRawLongBits(term) >> (Long.SIZE - 1);
+    long signed = (significand ^ sign) - sign;
+    int shift = place % LIMB_BITS;
+    limbs[place / LIMB_BITS] += (signed << shift) & IN_LIMB;
+    limbs[place / LIMB_BITS + 1] += signed >> (LIMB_BITS - shift);
+    if (++termsSinceCarry == TERMS_BETWEEN_CARRIES) {
+      carry();
+    }
   }
 
   /** Adds the other to this one, and returns this. */
   public ExactTotal merge(ExactTotal other) {
+    carry();
     for (int limb = 0; limb < LIMBS; limb++) {
-      addAt(limb, other.limbs[limb]);
+      limbs[limb] += other.limbs[limb];
     }
-    return this;
+    return carry();
   }
 
   /** The double that is nearest to the sum. */
@@ -64,12 +76,12 @@ public final class ExactTotal {
     return new BigDecimal(units).multiply(UNIT).doubleValue();
   }
 
-  private void addAt(int first, long amount) {
-    long carry = amount;
-    for (int limb = first; carry != 0; limb++) {
-      carry += limbs[limb];
-      limbs[limb] = carry & IN_LIMB;
-      carry >>>= LIMB_BITS;
+  private ExactTotal carry() {
+    for (int limb = 0; limb < LIMBS - 1; limb++) {
+      limbs[limb + 1] += limbs[limb] >> LIMB_BITS;
+      limbs[limb] &= IN_LIMB;
     }
+    termsSinceCarry = 0;
+    return this;
   }
 }

@@ -11,6 +11,7 @@ import tessera.core.spi.JobLoader;
 import tessera.core.spi.JobLoader.Needs;
 import tessera.frontier.Frontier;
 import tessera.frontier.grpc.FrontierSidecar;
+import tessera.graph.formula.Iterate;
 import tessera.graph.saved.Import;
 import tessera.jobs.bfs.BreadthFirstSearch;
 import tessera.jobs.cdlp.LabelPropagation;
@@ -67,6 +68,10 @@ public final class BundledJobs {
               HarmonicCentrality::new,
               "Estimates each vertex's harmonic centrality by HyperBall."),
           new Entry("inlinks", Inlinks::new, "Lists the best of the pages that link to each page."),
+          new Entry(
+              "iterate",
+              Iterate::new,
+              "Computes numbers for each vertex by formulas, sending them along the edges."),
           new Entry(
               "import",
               Import::new,

@@ -104,7 +104,12 @@ public record Graph(int index, String name, GraphInput input, Reservation reserv
   /** One partition's vertices and their edges, as a kernel sees them. */
   public interface View {
     /** Visits this partition's vertices in the order of their ids. */
-    void forEachVertex(Consumer<Vertex> visitor);
+    default void forEachVertex(Consumer<Vertex> visitor) {
+      forEachVertex(Scope.ALL_VERTICES, visitor);
+    }
+
+    /** The same for only some of them. The others cost next to nothing. */
+    void forEachVertex(Scope scope, Consumer<Vertex> visitor);
 
     /** Whether the id is one of this partition's vertices. */
     default boolean hasVertex(long id) {

@@ -58,11 +58,16 @@ final class GraphView implements Graph.View, Import.Rows, ScratchSpace {
   }
 
   @Override
-  public void forEachVertex(Consumer<Graph.Vertex> visitor) {
+  public void forEachVertex(Graph.Scope scope, Consumer<Graph.Vertex> visitor) {
     try (VertexCursor cursor = cursor()) {
       for (int from = 0; from < vertices.count(); from += BATCH) {
         run.thread().checkAborted();
-        visit(cursor, visitor, from, Math.min(vertices.count(), from + BATCH));
+        int to = Math.min(vertices.count(), from + BATCH);
+        if (scope == Graph.Scope.SOURCES) {
+          visitSources(cursor, visitor, from, to);
+        } else {
+          visit(cursor, visitor, from, to);
+        }
       }
     }
   }
@@ -232,6 +237,14 @@ final class GraphView implements Graph.View, Import.Rows, ScratchSpace {
       }
     }
     return slot - firstSlot;
+  }
+
+  private void visitSources(VertexCursor cursor, Consumer<Graph.Vertex> visitor, int from, int to) {
+    for (int first = from & -Long.SIZE; first < to; first += Long.SIZE) {
+      for (long rest = vertices.withEdges(first, from, to); rest != 0; rest &= rest - 1) {
+        visitor.accept(cursor.atSource(first + Long.numberOfTrailingZeros(rest)));
+      }
+    }
   }
 
   /** Visited apart from the sources, so that a kernel's test for having edges is predictable. */
