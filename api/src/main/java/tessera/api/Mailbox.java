@@ -1,7 +1,7 @@
 package tessera.api;
 
 /**
- * A table of messages, which are sent to a key and never merged.
+ * A table of messages, which are sent to a key and never merged. Made by {@link Tables#mailbox}.
  *
  * <p>Each message arrives exactly once, at its key's partition, by the next round. Messages that do
  * not fit in memory wait in local files.

@@ -78,6 +78,17 @@ public interface Tables {
       String name, Keys keys, Codec<V> valueCodec, BinaryOperator<V> merge, Lifetime lifetime);
 
   /**
+   * A table of messages, each of a key and so many longs. With {@link Lifetime#JOB} they collect
+   * until it is cleared.
+   */
+  Mailbox mailbox(String name, Keys keys, int width, Lifetime lifetime);
+
+  /** A table of messages that the next round or pass reads, and no later one. */
+  default Mailbox mailbox(String name, Keys keys, int width) {
+    return mailbox(name, keys, width, Lifetime.ROUND);
+  }
+
+  /**
    * An input table of a kind that a library defines. A job calls the library, such as {@code
    * Graph.declare}, and the library calls this.
    *

@@ -40,6 +40,8 @@ public sealed interface EpochMessage {
     KEEP,
     /** Sets one shared value, which is too large to go with its round's command. */
     SHARE,
+    /** Makes the tables on the keys of an input that has just been built, or brought back. */
+    ATTACH,
     /** Parses a serving job's input, writes its parts, or opens them. */
     SAVE_INPUT,
     /** As {@link #RESTORE}, for the parts of a saved input that their owners lack. */

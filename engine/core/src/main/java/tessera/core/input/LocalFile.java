@@ -217,7 +217,7 @@ public final class LocalFile implements AutoCloseable {
   /** Deletes the file. Its blocks must not be read afterwards. */
   @Override
   public void close() {
-    owner.open.remove(this);
+    owner.forget(this);
     synchronized (this) {
       closed = true;
       heapBlocks.clear();

@@ -27,11 +27,12 @@ public final class LocalFiles implements AutoCloseable {
   /** The free space is looked at each time that so much more has been written. */
   private static final long CHECK_BYTES = 16 << 20;
 
-  private final PagePool pool = new PagePool();
+  private final PagePool pool;
+  private final @Nullable LocalFiles whole;
   private final AtomicLong writtenBytes = new AtomicLong();
   private final List<Runnable> users = new CopyOnWriteArrayList<>();
   final LocalDisk disk;
-  final Set<LocalFile> open = Collections.synchronizedSet(new LinkedHashSet<>());
+  private final Set<LocalFile> open = Collections.synchronizedSet(new LinkedHashSet<>());
   private volatile LocalFile.@Nullable DiskException failure;
 
   private final Optional<Environment> environment;
@@ -39,12 +40,28 @@ public final class LocalFiles implements AutoCloseable {
   public LocalFiles(LocalDisk disk) {
     this.disk = disk;
     environment = Optional.empty();
+    pool = new PagePool();
+    whole = null;
   }
 
   /** For files that may be copied to a store. */
   public LocalFiles(Environment environment) {
     disk = environment.disk();
     this.environment = Optional.of(environment);
+    pool = new PagePool();
+    whole = null;
+  }
+
+  private LocalFiles(LocalFiles whole) {
+    this.whole = whole;
+    disk = whole.disk;
+    pool = whole.pool;
+    environment = Optional.empty();
+  }
+
+  /** For some of these files, which are never copied to a store, and can be closed together. */
+  public LocalFiles section() {
+    return new LocalFiles(this);
   }
 
   /** What such copies are made with. */
@@ -89,7 +106,14 @@ public final class LocalFiles implements AutoCloseable {
 
   private LocalFile register(LocalFile file) {
     open.add(file);
-    return file;
+    return whole == null ? file : whole.register(file);
+  }
+
+  void forget(LocalFile file) {
+    open.remove(file);
+    if (whole != null) {
+      whole.forget(file);
+    }
   }
 
   /** The bytes of the blocks that open files keep on the heap. */
@@ -140,6 +164,9 @@ public final class LocalFiles implements AutoCloseable {
   LocalFile.DiskException failed(String action, IOException cause) {
     LocalFile.DiskException thrown = new LocalFile.DiskException(disk, action, cause);
     failure = thrown;
+    if (whole != null) {
+      whole.failure = thrown;
+    }
     return thrown;
   }
 }

@@ -28,6 +28,7 @@ import tessera.api.Keys;
 import tessera.api.Lifetime;
 import tessera.api.LongAggregate;
 import tessera.api.LongTable;
+import tessera.api.Mailbox;
 import tessera.api.Merge;
 import tessera.api.ObjectTable;
 import tessera.api.Options;
@@ -187,6 +188,11 @@ final class Declarer implements Tables {
         name,
         new ObjectTable<>(
             tables.size(), name, Codec.LONG, values, Long::longValue, keys, merge, lifetime));
+  }
+
+  @Override
+  public Mailbox mailbox(String name, Keys keys, int width, Lifetime lifetime) {
+    return add(tables, name, new Mailbox(tables.size(), name, keys, width, lifetime));
   }
 
   @Override

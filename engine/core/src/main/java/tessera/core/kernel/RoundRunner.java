@@ -35,6 +35,7 @@ import tessera.core.table.OwnedTable;
 import tessera.core.table.OwnedTables;
 import tessera.core.table.ShuffleMessages;
 import tessera.core.table.access.ThreadContext;
+import tessera.core.table.partition.Segment;
 import tessera.protocol.HotKey;
 import tessera.protocol.Placement;
 
@@ -65,6 +66,9 @@ public final class RoundRunner {
   private final Map<Integer, Object> shared = new ConcurrentHashMap<>();
   private final Map<DerivedAt, Object> derived = new ConcurrentHashMap<>();
   private final List<KernelInput> loaded;
+  private final int worker;
+  private final KeptTables kept;
+  private final BuiltTables built;
   private final AtomicLong rounds = new AtomicLong();
 
   private record DerivedAt(int index, int partition) {}
@@ -78,6 +82,29 @@ public final class RoundRunner {
       PartFactory parts,
       Optional<RowCollector> published,
       KeptTables kept) {
+    this(
+        job,
+        placement,
+        worker,
+        loaded,
+        parts,
+        published,
+        kept,
+        new BuiltTables(job.allTables(), loaded));
+  }
+
+  private RoundRunner(
+      Declarations job,
+      Placement placement,
+      int worker,
+      List<KernelInput> loaded,
+      PartFactory parts,
+      Optional<RowCollector> published,
+      KeptTables kept,
+      BuiltTables built) {
+    this.worker = worker;
+    this.kept = kept;
+    this.built = built;
     this.job = job;
     this.loaded = loaded;
     this.placement = placement;
@@ -95,6 +122,26 @@ public final class RoundRunner {
     exchanges = inputs.stream().flatMap(input -> input.exchange().stream()).toList();
   }
 
+  /**
+   * The runner that takes this one's place once a {@link BuiltInput} has other keys. It has the
+   * same partitions of all other tables.
+   *
+   * @param fresh whether the input was built anew, and not brought back after the restore
+   */
+  public RoundRunner attach(int input, boolean fresh) throws IOException {
+    derived.clear();
+    var next = new RoundRunner(job, placement, worker, loaded, parts, published, kept, built);
+    next.shared.putAll(shared);
+    next.kernelMicros.putAll(kernelMicros);
+    built.attached(input, fresh, next.tables, partitions);
+    return next;
+  }
+
+  /** Whether a table's segments are only held, until its input is attached. */
+  public boolean awaitsKeys(int table) {
+    return built.isWaiting(table);
+  }
+
   private KeyRanges keysOf(Input<?> input) {
     String refusal = "no table can be keyed by \"" + input.name() + "\"";
     return loaded
@@ -108,7 +155,11 @@ public final class RoundRunner {
    * round, on several at once but in order for each partition.
    */
   public void restore(int table, int partition, InputStream segment) throws IOException {
-    tables.all().get(table).partition(partition).restore(segment);
+    if (awaitsKeys(table)) {
+      built.hold(table, partition, segment);
+    } else {
+      tables.all().get(table).partition(partition).restore(segment);
+    }
   }
 
   /** Fails the job if a restored partition holds a key that belongs in another. */
@@ -162,7 +213,10 @@ public final class RoundRunner {
     List<Snapshot> snapshots = new ArrayList<>();
     for (OwnedTable<?> table : tables.all()) {
       for (int partition : partitions) {
-        snapshots.add(table.partition(partition).snapshot(table.index(), partition));
+        snapshots.addAll(
+            awaitsKeys(table.index())
+                ? built.snapshots(table.index(), partition)
+                : table.partition(partition).snapshots(table.index(), partition));
       }
     }
     return snapshots;
@@ -174,7 +228,9 @@ public final class RoundRunner {
    * empty, and the snapshot that follows replaces all its segments.
    */
   public Snapshot rewrite(int table, int partition, int position) {
-    return tables.all().get(table).partition(partition).renew(table, partition, position);
+    return awaitsKeys(table)
+        ? Segment.NONE.asSnapshot(table, partition)
+        : tables.all().get(table).partition(partition).renew(table, partition, position);
   }
 
   /** Only if the job leaves something of an input table in the cluster. */

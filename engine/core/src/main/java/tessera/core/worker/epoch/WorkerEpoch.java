@@ -386,6 +386,7 @@ public final class WorkerEpoch {
         }
         case ROUND, QUIET_ROUND -> runner().round(command.common(), own);
         case SHARE -> runner().share(command.input(), command.common());
+        case ATTACH -> attach(command.input(), Wire.decode(Boolean.class, command.common()));
         case SAVE_INPUT -> {
           Step step = parts().step(command.common(), own);
           loading = step;
@@ -427,7 +428,7 @@ public final class WorkerEpoch {
             case SEND_AHEAD -> "loading";
             case SAVE_INPUT -> "saving its input";
             case RESTORE, FETCH_INPUT -> "restoring";
-            case ROUND, QUIET_ROUND, SHARE -> "starting";
+            case ROUND, QUIET_ROUND, SHARE, ATTACH -> "starting";
             case COMPARE_VOLUMES -> "checking input";
             case KEEP -> "keeping";
             case FIND_SCHEMA, WRITE_TABLE -> "publishing";
@@ -440,7 +441,7 @@ public final class WorkerEpoch {
         return parts().answer(request);
       }
       RoundRunner restored = runner;
-      if (restored != null) {
+      if (restored != null && read.step() == 0) {
         return restored.answer(request);
       }
       Step step = loading;
@@ -486,7 +487,7 @@ public final class WorkerEpoch {
       return new RestoreStep.Target() {
         @Override
         public boolean lacks(int table, int partition) {
-          return kept().lacks(table, partition);
+          return kept().lacks(table, partition) || runner.awaitsKeys(table);
         }
 
         @Override
@@ -524,6 +525,13 @@ public final class WorkerEpoch {
       runner =
           new RoundRunner(job, placement, context.self(), held.inputs(), parts, published, kept());
       return runner();
+    }
+
+    private Step attach(int input, boolean fresh) throws IOException {
+      loading = null;
+      MemoryCheck.require(placement, context.self(), denseBytes(Objects.requireNonNull(cached)));
+      runner = runner().attach(input, fresh);
+      return Step.reporting(Boolean.class, true, Boolean::logicalAnd);
     }
 
     private long denseBytes(CachedInputs held) {
