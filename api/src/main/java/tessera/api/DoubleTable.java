@@ -24,6 +24,9 @@ public record DoubleTable(
 
     /** Visits this partition's entries that the previous round added or changed. */
     void forEachChanged(Visitor visitor);
+
+    /** The values of {@link #ownKeys}, to read and to change. */
+    double[] ownValues();
   }
 
   /** Takes one entry. */

@@ -29,4 +29,15 @@ public interface LongKeyed {
 
   /** How many entries this partition holds. */
   long size();
+
+  /**
+   * This partition's keys in unsigned order, which for a graph's vertices is that of their indexes.
+   *
+   * <p>A view's {@code ownValues} has their values in the same order, as the previous round left
+   * them. It is one array for as long as the kernel runs, so a kernel that changes it sees its own
+   * writes there. When the kernel returns, each value that it has changed is {@code put}, and a
+   * table of one round is {@linkplain Partition#keep kept}. It is fast for a table with {@link
+   * Keys.Dense} keys; any other must sort its keys first.
+   */
+  long[] ownKeys();
 }

@@ -24,6 +24,9 @@ public record LongTable(int index, String name, Keys keys, Merge.OfLongs merge, 
 
     /** Visits this partition's entries that the previous round added or changed. */
     void forEachChanged(Visitor visitor);
+
+    /** The values of {@link #ownKeys}, to read and to change. */
+    long[] ownValues();
   }
 
   /** Takes one entry. */

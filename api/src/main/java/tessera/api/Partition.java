@@ -32,6 +32,8 @@ public interface Partition {
 
   VectorTable.View of(VectorTable table);
 
+  <A> RowTable.View<A> of(RowTable<A> table);
+
   <K, V> ObjectTable.View<K, V> of(ObjectTable<K, V> table);
 
   Mailbox.View of(Mailbox mailbox);
@@ -60,6 +62,9 @@ public interface Partition {
   /** This partition's own value, which is built now if it has none. */
   <T> T get(Derived<T> derived);
 
+  /** This partition's own value, to read and to change. It is made now if it has none. */
+  <T> T get(State<T> state);
+
   /** Sends an update, which the program sees after the round. */
   void update(LongAggregate aggregate, long value);
 
@@ -79,4 +84,10 @@ public interface Partition {
    * updates of this round are merged into them, as in a table that lasts.
    */
   void keep(Table table);
+
+  /**
+   * Removes all the entries that this partition of a table had before this round, even if the table
+   * is kept. This round's writes still apply.
+   */
+  void clear(Table table);
 }

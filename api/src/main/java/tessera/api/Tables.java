@@ -39,6 +39,17 @@ public interface Tables {
   VectorTable vectors(String name, Keys keys, int length, Merge.OfDoubles merge, Lifetime lifetime);
 
   /**
+   * A table of long keys and rows of floats. With {@link Merge#sum}, {@link Merge#min} or {@link
+   * Merge#max} an element is held and sent in four bytes, and sums of {@code n} updates can differ
+   * between runs by {@code n * 2^-23} of their summed magnitudes. With any other merge, such as
+   * {@link Merge#exactSum}, it is held as in {@link #vectors} and rounded when it is read.
+   */
+  FloatRows floatRows(String name, Keys keys, int length, Merge.OfDoubles merge, Lifetime lifetime);
+
+  /** A table of long keys and rows of ints. Sums wrap around. */
+  IntRows intRows(String name, Keys keys, int length, Merge.Basic merge, Lifetime lifetime);
+
+  /**
    * A table of any keys and values, held encoded. Keys are equal when their encodings are.
    *
    * @param placement gives the number that the partitioner places a key by; keys with the same
@@ -146,6 +157,9 @@ public interface Tables {
 
   /** Something that a partition derives from its tables and keeps between rounds. */
   <T> Derived<T> derived(String name, Function<Partition, T> build);
+
+  /** Something that a partition keeps between rounds, and that is saved with the tables. */
+  <T> State<T> state(String name, Codec<T> codec, Function<Partition, T> initial);
 
   /** A kernel that is given one argument by the program. */
   <A> Kernel<A> kernel(String name, Codec<A> argument, Kernel.Body<A> body);

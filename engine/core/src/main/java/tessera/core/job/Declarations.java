@@ -1,5 +1,7 @@
 package tessera.core.job;
 
+import tessera.core.table.primitive.RowFormat;
+import tessera.api.RowTable;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -102,15 +104,19 @@ public record Declarations(
   public long denseBytesPerKey(Input<?> input) {
     Keys keys = new Keys.Dense(input);
     long elements = 0;
+ long sent = 0;
     long tables = 0;
     for (Table table : allTables()) {
-      if (table.keys().equals(keys) && !(table instanceof ObjectTable<?, ?>)) {
-        elements += table instanceof VectorTable vectors ? vectors.length() : 1;
+      Optional<RowFormat<?>> format = RowFormat.of(table);
+      if (table.keys().equals(keys) && format.isPresent()) {
+        elements += format.get().width();
+        sent += table instanceof RowTable<?> ? format.get().width() : 0;
         tables++;
       }
     }
-    // Two versions, and a packed copy while a checkpoint is written.
-    long bytes = elements * (2 * Long.BYTES + 5);
+    // Two versions, and a packed copy while a checkpoint is written. Rows have one more
+    // while they are sent along edges.
+ long bytes = elements * (2 * Long.BYTES + 5) + sent * Long.BYTES;
     // Values that do not pack take 3 more, and totals that wait to be merged up to 8. The heap's
     // reserve covers that for one table only.
     bytes += Math.max(0, tables - 1) * 11;

@@ -1,5 +1,9 @@
 package tessera.core.job;
 
+import tessera.api.FloatRows;
+import tessera.api.IntRows;
+import tessera.api.RowTable;
+import tessera.api.State;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -154,10 +158,30 @@ final class Declarer implements Tables {
   @Override
   public VectorTable vectors(
       String name, Keys keys, int length, Merge.OfDoubles merge, Lifetime lifetime) {
-    if (length < 1) {
-      throw new IllegalArgumentException("table " + name + " needs vectors of at least 1 element");
+    return addRows(new VectorTable(tables.size(), name, keys, length, merge, lifetime));
+  }
+
+  @Override
+  public FloatRows floatRows(String name, Keys keys, int length, Merge.OfDoubles merge, Lifetime lifetime) {
+    return addRows(new FloatRows(tables.size(), name, keys, length, merge, lifetime));
+  }
+
+  @Override
+  public IntRows intRows(String name, Keys keys, int length, Merge.Basic merge, Lifetime lifetime) {
+    return addRows(new IntRows(tables.size(), name, keys, length, merge, lifetime));
+  }
+
+  private <T extends RowTable<?>> T addRows(T table) {
+    if (table.length() < 1) {
+      throw new IllegalArgumentException("table " + table.name() + " needs vectors of at least 1 element");
     }
-    return add(tables, name, new VectorTable(tables.size(), name, keys, length, merge, lifetime));
+    return add(tables, table.name(), table);
+  }
+
+  @Override
+  public <T> State<T> state(String name, Codec<T> codec, Function<Partition, T> initial) {
+    Codec<T> kept = saved.applyTo(Schemas.valuesOf(name), codec);
+    return add(tables, name, new State<>(tables.size(), name, kept, initial));
   }
 
   @Override

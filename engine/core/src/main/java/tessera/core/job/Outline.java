@@ -1,5 +1,8 @@
 package tessera.core.job;
 
+import tessera.api.FloatRows;
+import tessera.api.IntRows;
+import tessera.api.State;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -157,7 +160,10 @@ public record Outline(Map<String, List<String>> handles) {
           case DoubleTable doubles -> "doubles, " + describeMerge(doubles.merge());
           case VectorTable vectors ->
               "vectors of " + vectors.length() + ", " + describeMerge(vectors.merge());
-          case ObjectTable<?, ?> _ -> "objects";
+          case FloatRows rows -> "rows of " + rows.length() + " floats, " + describeMerge(rows.merge());
+ case IntRows rows -> "rows of " + rows.length() + " ints, " + describeMerge(rows.merge());
+ case State<?> _ -> "state";
+ case ObjectTable<?, ?> _ -> "objects";
           case Mailbox mailbox -> "messages of " + mailbox.width();
         };
     String keys =

@@ -52,7 +52,7 @@ final class Accumulators {
         job.allLongAggregates().stream().map(RoundResults::mergerOf).toArray(Merger[]::new);
     doubleMergers =
         job.allDoubleAggregates().stream().map(RoundResults::mergerOf).toArray(Merger[]::new);
-    magnitudeCount = doubleMergers.length + job.allTables().size();
+    magnitudeCount = firstMagnitudeOf(job.allTables().size());
     longs = identities(longMergers);
     doubles = identities(doubleMergers);
     updated = new boolean[longMergers.length + doubleMergers.length + PADDING * Long.BYTES];
@@ -114,7 +114,10 @@ final class Accumulators {
     if (table instanceof NumberTable numbers) {
       numbers.merger().checkNoneRefused();
     }
-    addMagnitude(doubleMergers.length + table.index(), table.takeMagnitude());
+    int next = firstMagnitudeOf(table.index());
+    for (long magnitude : table.takeMagnitudes()) {
+      addMagnitude(next++, magnitude);
+    }
     if (table.hasManySingleReads()) {
       advice.add(
           "kernels call get on table \""
@@ -122,6 +125,14 @@ final class Accumulators {
               + "\" for many keys of other workers, and each call waits a network round trip;"
               + " read the keys together with prefetch or fetch");
     }
+  }
+
+  private int firstMagnitudeOf(int table) {
+    int place = doubleMergers.length;
+    for (int i = 0; i < table; i++) {
+      place += OwnedTable.magnitudesOf(job.allTables().get(i));
+    }
+    return place;
   }
 
   private void addMagnitude(int index, long magnitude) {

@@ -1,5 +1,8 @@
 package tessera.core.kernel;
 
+import tessera.api.RowTable;
+import tessera.core.kernel.view.RowView;
+import tessera.api.State;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Aggregate;
@@ -78,6 +81,15 @@ record KernelPartition(
 
   @Override
   @SuppressWarnings("unchecked") // It was made from this very handle.
+  public <A> RowTable.View<A> of(RowTable<A> table) {
+    if (table instanceof VectorTable vectors) {
+      return (RowTable.View<A>) of(vectors);
+    }
+    return views[table.index()] instanceof RowView<?> view ? (RowView<A>) view : keep(table.index(), new RowView<>(run, table));
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // It was made from this very handle.
   public <K, V> ObjectTable.View<K, V> of(ObjectTable<K, V> table) {
     return views[table.index()] instanceof ObjectView<?, ?> view
         ? (ObjectView<K, V>) view
@@ -136,6 +148,12 @@ record KernelPartition(
   }
 
   @Override
+  public <T> T get(State<T> state) {
+    run.beginEffect();
+    return runner.tables.state(state).partition(index()).get(this);
+  }
+
+  @Override
   public void update(LongAggregate aggregate, long value) {
     run.beginEffect();
     try {
@@ -169,5 +187,11 @@ record KernelPartition(
   public void keep(Table table) {
     run.checkRunning();
     runner.tables.all().get(table.index()).partition(index()).keep();
+  }
+
+  @Override
+  public void clear(Table table) {
+    run.beginEffect();
+    runner.tables.all().get(table.index()).partition(index()).clear();
   }
 }

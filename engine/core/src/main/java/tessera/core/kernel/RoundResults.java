@@ -1,5 +1,7 @@
 package tessera.core.kernel;
 
+import tessera.core.table.OwnedTable;
+import tessera.core.table.primitive.RowFormat;
 import java.util.List;
 import tessera.api.DoubleAggregate;
 import tessera.api.DoubleTable;
@@ -30,12 +32,14 @@ public final class RoundResults {
     for (DoubleAggregate aggregate : aggregates) {
       mergerOf(aggregate).check(report.magnitudes()[aggregate.index()]);
     }
+    int next = aggregates.size();
     for (Table table : job.allTables()) {
-      long magnitude = report.magnitudes()[aggregates.size() + table.index()];
-      if (table instanceof DoubleTable doubles) {
-        Merger.ofDoubles(table.name(), doubles.merge()).check(magnitude);
-      } else if (table instanceof VectorTable vectors) {
-        Merger.ofDoubles(table.name(), vectors.merge()).check(magnitude);
+      long greatest = 0;
+      for (int left = OwnedTable.magnitudesOf(table); left > 0; left--) {
+        greatest = Math.max(greatest, report.magnitudes()[next++]);
+      }
+      if (greatest > 0) {
+        RowFormat.of(table).orElseThrow().merger().check(greatest);
       }
     }
   }

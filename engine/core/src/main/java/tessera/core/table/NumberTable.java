@@ -1,5 +1,7 @@
 package tessera.core.table;
 
+import java.util.BitSet;
+import tessera.core.table.primitive.RowFormat;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.function.IntConsumer;
@@ -21,28 +23,39 @@ public final class NumberTable extends OwnedTable<NumberPartition> {
   /** How much of a message is unpacked at a time. */
   private static final int BATCH_LONGS = 1 << 10;
 
-  private final Merger merger;
+  private final RowFormat<?> format;
+private final Merger merger;
   private final int width;
 
   /** By partition, and guarded by it: the greatest value that this round has put at each key. */
   private final @Nullable LongMap[] puts;
 
+  /** What a kernel has put in its own dense partition: values by key index, and which of them. */
+  private record OwnPuts(long[] values, BitSet indexes) {}
+
+  /** By partition, and guarded by it. */
+  private final @Nullable OwnPuts[] ownPuts;
+
   NumberTable(
-      Table table,
-      Merger merger,
-      int width,
-      Partitioner partitioner,
+      Table table, RowFormat<?> format, Partitioner partitioner,
       Placement placement,
       int worker,
       IntFunction<NumberPartition> make) {
     super(table, partitioner, placement, worker, make);
-    this.merger = merger;
-    this.width = width;
+    this.format = format;
+ merger = format.merger();
+ width = format.width();
+ ownPuts = new OwnPuts[placement.partitions()];
     puts = new LongMap[placement.partitions()];
   }
 
   public Merger merger() {
     return merger;
+  }
+
+  @SuppressWarnings("unchecked") // The caller has the table's handle, which names the type.
+  public <A> RowFormat<A> format() {
+    return (RowFormat<A>) format;
   }
 
   /** How many longs a value has. */
@@ -67,8 +80,30 @@ public final class NumberTable extends OwnedTable<NumberPartition> {
   public boolean hasSingleWrites(int partition) {
     DensePartition dense = dense(partition);
     synchronized (dense) {
-      return puts[partition] != null || dense.hasSingleWrites();
+      return puts[partition] != null || ownPuts[partition] != null || dense.hasSingleWrites();
     }
+  }
+
+  /** Puts some values of a dense partition, by key index. Its kernel may do so once a round. */
+  public void putOwn(int partition, long[] values, BitSet indexes) {
+    synchronized (dense(partition)) {
+      ownPuts[partition] = new OwnPuts(values, indexes);
+    }
+  }
+
+  /** They need their keys only if there are other puts, which may beat them. */
+  private void applyOwnPuts(int partition, OwnPuts own) {
+    DensePartition dense = dense(partition);
+    if (puts[partition] == null) {
+      dense.replace(own.values, own.indexes);
+      return;
+    }
+    long[] entry = new long[1 + width];
+    own.indexes.stream().forEach(index -> {
+      entry[0] = dense.keyAt(index);
+      System.arraycopy(own.values, index * width, entry, 1, width);
+      put(partition, entry, 1);
+    });
   }
 
   /** How many longs an entry has in a message of this kind, its key included. */
@@ -136,6 +171,11 @@ public final class NumberTable extends OwnedTable<NumberPartition> {
   void beforeCommit(int index) {
     NumberPartition partition = partition(index);
     synchronized (partition) {
+      OwnPuts own = ownPuts[index];
+      ownPuts[index] = null;
+      if (own != null) {
+        applyOwnPuts(index, own);
+      }
       LongMap winners = puts[index];
       puts[index] = null;
       if (winners != null) {

@@ -1,5 +1,12 @@
 package tessera.core.table;
 
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLongArray;
+import tessera.api.FloatRows;
+import tessera.api.Keys;
+import tessera.api.Merge;
+import tessera.api.RowTable;
+import tessera.api.VectorTable;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,7 +26,7 @@ import tessera.protocol.WireException;
 
 /** The partitions of one table that a worker owns, and what other workers send to them. */
 public abstract sealed class OwnedTable<P extends TablePartition>
-    permits NumberTable, EncodedTable, MailTable {
+    permits NumberTable, StateTable, EncodedTable, MailTable {
   private static final int MANY_SINGLE_READS = 5000;
 
   private final Table table;
@@ -27,7 +34,8 @@ public abstract sealed class OwnedTable<P extends TablePartition>
   private final List<@Nullable P> partitions;
   private final int count;
   private final AtomicLong magnitude = new AtomicLong();
-  private final AtomicLong singleReads = new AtomicLong();
+  private final AtomicLongArray elementMagnitudes;
+private final AtomicLong singleReads = new AtomicLong();
   private final KeySample sample = new KeySample();
 
   OwnedTable(
@@ -35,6 +43,7 @@ public abstract sealed class OwnedTable<P extends TablePartition>
     this.table = table;
     this.partitioner = partitioner;
     count = placement.partitions();
+ elementMagnitudes = new AtomicLongArray(magnitudesOf(table));
     partitions = new ArrayList<>(Collections.nCopies(count, null));
     for (int partition : placement.partitionsOf(worker)) {
       partitions.set(partition, make.apply(partition));
@@ -109,9 +118,29 @@ public abstract sealed class OwnedTable<P extends TablePartition>
     magnitude.accumulateAndGet(sent, Merger::addMagnitudes);
   }
 
+  /** The same for what was sent to each element of the rows of a table with dense keys. */
+  public void addMagnitudes(long[] sent) {
+    for (int i = 0; i < sent.length; i++) {
+      elementMagnitudes.accumulateAndGet(i, sent[i], Merger::addMagnitudes);
+    }
+  }
+
+  /** How many totals of magnitudes a round reports for a table. */
+  public static int magnitudesOf(Table table) {
+    Object merge = switch (table) {
+      case VectorTable rows -> rows.merge();
+      case FloatRows rows -> rows.merge();
+      default -> null;
+    };
+    return merge instanceof Merge.ExactSum && table.keys() instanceof Keys.Dense ? ((RowTable<?>) table).length() : 1;
+  }
+
   /** What this worker sent in the round that is ending. */
-  public long takeMagnitude() {
-    return magnitude.getAndSet(0);
+  public long[] takeMagnitudes() {
+    long common = magnitude.getAndSet(0);
+    long[] taken = new long[elementMagnitudes.length()];
+    Arrays.setAll(taken, i -> Merger.addMagnitudes(common, elementMagnitudes.getAndSet(i, 0)));
+    return taken;
   }
 
   /** Counts a {@code get} that waits a round trip for one key. Callable from any thread. */

@@ -1,5 +1,8 @@
 package tessera.core.table;
 
+import tessera.core.table.primitive.RowFormat;
+import tessera.api.RowTable;
+import tessera.api.State;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -81,21 +84,25 @@ public final class OwnedTables {
     return (MailTable) tables.get(mailbox.index());
   }
 
+  @SuppressWarnings("unchecked") // It was made from this very handle.
+  public <T> StateTable<T> state(State<T> state) {
+    return (StateTable<T>) tables.get(state.index());
+  }
+
   private OwnedTable<?> hold(Table table) {
     return switch (table) {
       case Mailbox mailbox ->
           new MailTable(mailbox, partitionerOf(mailbox.keys()), placement, worker, kept);
-      case LongTable longs -> hold(table, Merger.ofLongs(table.name(), longs.merge()), 1);
-      case DoubleTable doubles -> hold(table, Merger.ofDoubles(table.name(), doubles.merge()), 1);
-      case VectorTable vectors ->
-          hold(table, Merger.ofDoubles(table.name(), vectors.merge()), vectors.length());
-
+      case LongTable _, DoubleTable _, RowTable<?> _ -> hold(table, RowFormat.of(table).orElseThrow());
+      case State<?> state -> new StateTable<>(state, placement, worker, kept);
       case ObjectTable<?, ?> objects ->
           new EncodedTable<>(objects, partitionerOf(objects.keys()), placement, worker, kept);
     };
   }
 
-  private NumberTable hold(Table table, Merger merger, int width) {
+  private NumberTable hold(Table table, RowFormat<?> format) {
+ Merger merger = format.merger();
+ int width = format.width();
     IntFunction<NumberPartition> make =
         partition -> {
           if (table.keys() instanceof Keys.Dense(Input<?> input)) {
@@ -115,7 +122,7 @@ public final class OwnedTables {
               () -> new HashedPartition(merger, width, table.lifetime()));
         };
     return new NumberTable(
-        table, merger, width, partitionerOf(table.keys()), placement, worker, make);
+        table, format, partitionerOf(table.keys()), placement, worker, make);
   }
 
   private Partitioner partitionerOf(Keys keys) {

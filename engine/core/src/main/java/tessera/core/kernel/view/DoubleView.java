@@ -5,7 +5,7 @@ import tessera.api.PendingRead;
 import tessera.core.table.partition.NumberPartition;
 
 /** A table of doubles, as one kernel sees it. */
-public final class DoubleView extends NumberView implements DoubleTable.View {
+public final class DoubleView extends NumberView<double[]> implements DoubleTable.View {
   public DoubleView(KernelRun run, DoubleTable table) {
     super(run, table);
   }

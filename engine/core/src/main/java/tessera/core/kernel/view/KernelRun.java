@@ -17,7 +17,8 @@ public final class KernelRun {
   final ThreadContext threadContext;
   private final IllegalCall illegalCall;
   private final List<Runnable> endActions = new ArrayList<>();
-  private int unfinishedFlushes;
+  private final List<Runnable> atReturn = new ArrayList<>(0);
+private int unfinishedFlushes;
   private boolean otherEffects;
   private @Nullable RuntimeException inputFailure;
   private @Nullable RuntimeException failure;
@@ -121,8 +122,14 @@ public final class KernelRun {
     return otherEffects;
   }
 
+  /** Leaves some of a view's work until the kernel has returned. */
+  void atReturn(Runnable work) {
+    atReturn.add(work);
+  }
+
   /** Called once the kernel has returned. */
   public void checkHandedOver() {
+  atReturn.forEach(Runnable::run);
     illegalCall.check();
     if (inputFailure != null) {
       throw inputFailure;

@@ -5,7 +5,7 @@ import tessera.api.PendingRead;
 import tessera.core.table.partition.NumberPartition;
 
 /** A table of longs, as one kernel sees it. */
-public final class LongView extends NumberView implements LongTable.View {
+public final class LongView extends NumberView<long[]> implements LongTable.View {
   public LongView(KernelRun run, LongTable table) {
     super(run, table);
   }

@@ -1,5 +1,7 @@
 package tessera.core.kernel.view;
 
+import org.jspecify.annotations.Nullable;
+import tessera.core.table.NumberTable;
 import java.util.function.Function;
 import tessera.api.LongKeyed;
 import tessera.api.PendingRead;
@@ -9,21 +11,23 @@ import tessera.core.table.access.NumberUpdates;
 import tessera.core.table.partition.NumberPartition;
 import tessera.core.table.primitive.Merger;
 
-/** What the views of longs, doubles and vectors share: all but turning values into bits. */
-abstract class NumberView implements LongKeyed {
+/** What the views of longs, doubles and rows share: all but turning values into bits. */
+abstract class NumberView<A> implements LongKeyed {
   private static final int VISITS_BETWEEN_CHECKS = 1 << 10;
 
   final Merger merger;
   private final KernelRun run;
+ private final NumberTable table;
   private final NumberPartition own;
   private final NumberUpdates updates;
   private final NumberReads reads;
-  private int visits;
+  private @Nullable OwnValues<A> ownValues;
+private int visits;
 
   NumberView(KernelRun run, Table table) {
     this.run = run;
-    merger = run.tables().numbers(table).merger();
-    own = run.tables().numbers(table).partition(run.partition());
+ this.table = run.tables().numbers(table);
+    merger = this.table.merger(); own = this.table.partition(run.partition());
     updates = run.threadContext.numberUpdates(table);
     updates.beginKernel(own);
     reads = run.threadContext.numberReads(table);
@@ -81,5 +85,21 @@ abstract class NumberView implements LongKeyed {
   @Override
   public final long size() {
     return own().size();
+  }
+
+  @Override
+  public final long[] ownKeys() {
+    return OwnValues.keysOf(own());
+  }
+
+  public final A ownValues() {
+    run.beginEffect();
+    if (ownValues == null) {
+      OwnValues<A> made = new OwnValues<>(table, run.partition());
+      own.keep();
+      run.atReturn(() -> made.putChanges(updates));
+      ownValues = made;
+    }
+    return ownValues.array;
   }
 }

@@ -1,5 +1,6 @@
 package tessera.core.table.access;
 
+import tessera.core.table.primitive.RowFormat;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -182,16 +183,9 @@ public final class NumberReads implements TableAccess {
       return Bytes.getLong(answerOf(wanted), offsetOf(wanted) + index * Long.BYTES);
     }
 
-    /** The whole value, in a table of vectors. */
-    public double[] vector(int wanted) {
-      byte[] answer = answerOf(wanted);
-      int offset = offsetOf(wanted);
-      Merger merger = table.merger();
-      double[] vector = new double[table.width()];
-      for (int i = 0; i < vector.length; i++) {
-        vector[i] = merger.toDouble(Bytes.getLong(answer, offset + i * Long.BYTES));
-      }
-      return vector;
+    /** Copies the whole value to one of an array's rows. */
+    public <A> void copyRow(int wanted, RowFormat<A> format, A into, int row) {
+      format.fromBytes(answerOf(wanted), offsetOf(wanted), into, row);
     }
 
     private byte[] answerOf(int wanted) {

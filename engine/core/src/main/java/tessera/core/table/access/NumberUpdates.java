@@ -1,5 +1,6 @@
 package tessera.core.table.access;
 
+import tessera.core.table.primitive.RowFormat;
 import tessera.core.table.NumberTable;
 import tessera.core.table.ShuffleMessages;
 import tessera.core.table.dense.DensePartition;
@@ -84,10 +85,10 @@ public final class NumberUpdates implements TableAccess {
     }
   }
 
-  /** Updates a vector, which has the table's width. */
-  public void update(long key, double[] value) {
+  /** Sends one of an array's rows. */
+ public <A> void update(long key, RowFormat<A> format, A rows, int row) {
     batch[batched] = key;
-    merger.toBits(value, batch, batched + 1);
+    format.toBits(rows, row, batch, batched + 1);
     batched += stride;
     if (batched == batch.length) {
       flushBatch();
@@ -111,7 +112,7 @@ public final class NumberUpdates implements TableAccess {
     if (puts.size() >= maxEntries) {
       puts.drain(outgoingPuts::accept);
     }
-    magnitude = Merger.addMagnitudes(magnitude, merger.isExact() ? magnitudeOf(entry, 0) : 0);
+    magnitude = Merger.addMagnitudes(magnitude, merger.magnitudeOf(entry, 1, stride - 1));
     puts.putIfGreater(entry, 0, merger);
     flushGuard.end();
   }
@@ -156,22 +157,13 @@ public final class NumberUpdates implements TableAccess {
     long upper = 0;
     long lower = 0;
     for (int i = 0; i < count; i++) {
-      long each = stride == 2 ? Math.abs(batch[2 * i + 1]) : magnitudeOf(batch, i * stride);
+      long each = stride == 2 ? Math.abs(batch[2 * i + 1]) : merger.magnitudeOf(batch, i * stride + 1, stride - 1);
       upper += each >>> Integer.SIZE;
       lower += each & 0xffff_ffffL;
     }
     return upper > Integer.MAX_VALUE
         ? Long.MAX_VALUE
         : Merger.addMagnitudes(upper << Integer.SIZE, lower);
-  }
-
-  /** A vector counts as its largest element. */
-  private long magnitudeOf(long[] entries, int entry) {
-    long largest = 0;
-    for (int i = 1; i < stride; i++) {
-      largest = Math.max(largest, Math.abs(entries[entry + i]));
-    }
-    return largest;
   }
 
   @Override

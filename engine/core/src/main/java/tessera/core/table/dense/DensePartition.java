@@ -1,5 +1,7 @@
 package tessera.core.table.dense;
 
+import java.util.BitSet;
+import tessera.core.table.primitive.RowMerger;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
@@ -27,7 +29,8 @@ public final class DensePartition implements NumberPartition {
   private final String name;
   private final DenseKeys ownKeys;
   private final Merger merger;
-  private final int width;
+  private final RowMerger rows;
+private final int width;
   private final Lifetime lifetime;
   private final DenseChain chain;
   private final long[] wanted = new long[BATCH];
@@ -48,6 +51,7 @@ public final class DensePartition implements NumberPartition {
   private long @Nullable [] removed;
   private boolean allTouched;
   private boolean keeping;
+ private boolean clearing;
 
   /** How many marks there have been since the last commit. It cannot return past one. */
   private int marks;
@@ -67,6 +71,7 @@ public final class DensePartition implements NumberPartition {
     this.ownKeys = ownKeys;
     this.merger = merger;
     this.width = width;
+ rows = new RowMerger(merger, width);
     this.lifetime = lifetime;
     if ((long) ownKeys.count() * width > MAX_ELEMENTS) {
       throw new IllegalArgumentException(
@@ -92,6 +97,10 @@ public final class DensePartition implements NumberPartition {
     return keySpan;
   }
 
+  public long keyAt(int index) {
+    return ownKeys.id(index);
+  }
+
   /** The frozen values by key index. Read only, and only until this round's commit. */
   public long[] frozen() {
     return frozen;
@@ -110,6 +119,29 @@ public final class DensePartition implements NumberPartition {
   public void mergeAt(int element, long bits) {
     pending[element] = merger.apply(pending[element], bits);
     touched[element >>> 6] |= 1L << element;
+  }
+
+  /** Merges an update to all of a key's elements. Hold this partition's monitor. */
+  public void mergeRow(int index, long[] bits, int from) {
+    rows.merge(pending, index * width, bits, from);
+    int end = (index + 1) * width;
+    for (int element = index * width; element < end; element = (element | 63) + 1) {
+      touched[element >>> 6] |= (-1L >>> Math.max(0, Long.SIZE - (end - element))) << element;
+    }
+  }
+
+  /** Removes and updates some keys, by index. Hold this partition's monitor. */
+  public void replace(long[] values, BitSet indexes) {
+    if (removed == null) {
+      removed = new long[touched.length];
+    }
+    for (int from = indexes.nextSetBit(0), to; from >= 0; from = indexes.nextSetBit(to)) {
+      to = indexes.nextClearBit(from);
+      for (int element = from * width; element < to * width; element++) {
+        removed[element >>> 6] |= 1L << element;
+        mergeAt(element, values[element]);
+      }
+    }
   }
 
   /** Whether this round has written to it other than through {@link #pendingForAll}. */
@@ -260,9 +292,7 @@ public final class DensePartition implements NumberPartition {
       return;
     }
     for (int i = 0; i < count; i++) {
-      for (int element = 0; element < width; element++) {
-        mergeAt(indexFound(i) * width + element, entries[positions[i] + 1 + element]);
-      }
+      mergeRow(indexFound(i), entries, positions[i] + 1);
     }
   }
 
@@ -335,13 +365,15 @@ public final class DensePartition implements NumberPartition {
     keeping = true;
   }
 
+ @Override
+ public synchronized void clear() { clearing = true; }
+
   @Override
   public synchronized boolean commit() {
     marks = 0;
-    if (allTouched && touched.length > 0) {
-      Arrays.fill(touched, -1);
-      touched[touched.length - 1] = -1L >>> -frozen.length;
-    }
+    if (allTouched) { setAll(touched); }
+    keeping &= !clearing;
+    if (clearing && lifetime == Lifetime.JOB) { removed = setAll(new long[touched.length]); }
     allTouched = false;
     chain.detach();
     exceptions =
@@ -353,10 +385,19 @@ public final class DensePartition implements NumberPartition {
       swapVersions();
     }
     keeping = false;
+ clearing = false;
     if (removed != null) {
       Arrays.fill(removed, 0);
     }
     return withinBound;
+  }
+
+  private long[] setAll(long[] elements) {
+    Arrays.fill(elements, -1);
+    if (elements.length > 0) {
+      elements[elements.length - 1] = -1L >>> -frozen.length;
+    }
+    return elements;
   }
 
   private boolean foldPending() {
@@ -444,6 +485,7 @@ public final class DensePartition implements NumberPartition {
     removed = null;
     allTouched = false;
     keeping = false;
+ clearing = false;
     chain.restart();
     return true;
   }

@@ -38,6 +38,7 @@ public final class HashedPartition implements NumberPartition {
   private final byte[] entry;
 
   private boolean keeping;
+ private boolean clearing;
 
   /** Whether the commit has so far left every exact sum within its bound. */
   private boolean withinBound;
@@ -178,11 +179,15 @@ public final class HashedPartition implements NumberPartition {
     keeping = true;
   }
 
+ @Override
+ public synchronized void clear() { clearing = true; }
+
   @Override
   public synchronized boolean commit() {
     marks.beforeCommit();
     changed.clear();
-    if (lifetime == Lifetime.ROUND && !keeping) {
+    keeping &= !clearing;
+ if (clearing || (lifetime == Lifetime.ROUND && !keeping)) {
       frozen.clear();
     } else if (lifetime == Lifetime.ROUND && width == 1) {
       changed.add(0);
@@ -201,6 +206,7 @@ public final class HashedPartition implements NumberPartition {
         LogMap::shardOf,
         (entries, from, to) -> commitUpdates(entries, from, to, allNew));
     keeping = false;
+ clearing = false;
     updates.endRound();
     removals.endRound();
     frozen.clean(chain.wantedTail());
@@ -268,6 +274,7 @@ public final class HashedPartition implements NumberPartition {
   @Override
   public synchronized boolean revert(int age) {
     keeping = false;
+ clearing = false;
     updates.endRound();
     removals.endRound();
     boolean reverted = marks.revert(age);

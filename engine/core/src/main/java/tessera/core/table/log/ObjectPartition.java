@@ -47,6 +47,7 @@ public final class ObjectPartition<K, V> implements TablePartition {
 
   private final int minBinBytes;
   private boolean keeping;
+ private boolean clearing;
 
   /** The bytes are this partition's share of its worker's heap. */
   public ObjectPartition(ObjectTable<K, V> table, long heapBytes) {
@@ -159,13 +160,17 @@ public final class ObjectPartition<K, V> implements TablePartition {
     keeping = true;
   }
 
+ @Override
+ public synchronized void clear() { clearing = true; }
+
   @Override
   public synchronized boolean commit() {
     marks.beforeCommit();
-    if (table.lifetime() == Lifetime.ROUND && !keeping) {
+    if (clearing || (table.lifetime() == Lifetime.ROUND && !keeping)) {
       frozen.clear();
     }
     keeping = false;
+ clearing = false;
     for (WriteBuffer bin : bins) {
       if (bin != null) {
         combiner.commit(bin, frozen);
@@ -206,6 +211,7 @@ public final class ObjectPartition<K, V> implements TablePartition {
   @Override
   public synchronized boolean revert(int age) {
     keeping = false;
+ clearing = false;
     Arrays.fill(bins, null);
     Arrays.fill(limits, 0);
     combiner = WriteCombiner.of(table);

@@ -84,7 +84,8 @@ public final class MailPartition implements TablePartition {
     keeping = true;
   }
 
-  public synchronized void clear() {
+  @Override
+public synchronized void clear() {
     clearing = true;
   }
 

@@ -16,6 +16,9 @@ public interface TablePartition {
   /** Makes the next commit keep the frozen entries, even in a table of one round. */
   void keep();
 
+  /** Makes the next commit drop the frozen entries, even if they are kept. */
+  void clear();
+
   /**
    * Makes the pending version the frozen one.
    *

@@ -1,5 +1,6 @@
 package tessera.core.table.primitive;
 
+import java.util.function.IntBinaryOperator;
 import java.util.function.LongBinaryOperator;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Merge;
@@ -7,7 +8,7 @@ import tessera.api.Merge;
 /**
  * A merge, on the 64 bits that a value is stored and sent as. Longs are their own bits. An exact
  * sum's are fixed point, and those of a least or greatest double are ordered as signed longs, so
- * most merges of doubles are merges of longs.
+ * most merges of doubles are merges of longs. Floats and ints lie in pairs, the first in the lower half.
  */
 public final class Merger {
   /** What {@link #apply} does, for loops that want to choose once. */
@@ -16,8 +17,13 @@ public final class Merger {
     MIN,
     MAX,
     ADD_DOUBLES,
-    CUSTOM
+ ADD_FLOATS,
+ ADD_INTS,
+ CUSTOM
   }
+
+  /** What the halves of the bits are, if they are two numbers. */
+  enum Pairs { NONE, FLOATS, INTS }
 
   /** An exact sum's unit is 2^-60 of its bound: twice the bound, held and sent, still fits. */
   private static final int EXACT_BITS = 60;
@@ -34,12 +40,15 @@ public final class Merger {
   /** Whether values are the raw bits of doubles, which are not ordered as longs are. */
   private final boolean rawDoubles;
 
+  private final Pairs pairs;
+
   private volatile @Nullable ArithmeticException refusal;
 
   private Merger(String name, Kind kind, long identity, LongBinaryOperator operator, Object merge) {
     rawDoubles = kind == Kind.ADD_DOUBLES || merge instanceof Merge.CustomDoubles;
     bound = merge instanceof Merge.ExactSum exact ? exact.bound() : 0;
-    this.name = name;
+    pairs = merge instanceof Pairs halves ? halves : Pairs.NONE;
+this.name = name;
     this.kind = kind;
     this.identity = identity;
     this.operator = operator;
@@ -79,6 +88,63 @@ public final class Merger {
     };
   }
 
+  static Merger ofFloats(String name, Merge.Basic merge) {
+    return switch (merge) {
+      case SUM -> inPairs(name, Kind.ADD_FLOATS, 0, Float::sum);
+      case MIN -> inPairs(name, Kind.CUSTOM, Float.POSITIVE_INFINITY, Math::min);
+      case MAX -> inPairs(name, Kind.CUSTOM, Float.NEGATIVE_INFINITY, Math::max);
+    };
+  }
+
+  static Merger ofInts(String name, Merge.Basic merge) {
+    return switch (merge) {
+      case SUM -> inPairs(name, Kind.ADD_INTS, 0, Integer::sum, Pairs.INTS);
+      case MIN -> inPairs(name, Kind.CUSTOM, Integer.MAX_VALUE, Math::min, Pairs.INTS);
+      case MAX -> inPairs(name, Kind.CUSTOM, Integer.MIN_VALUE, Math::max, Pairs.INTS);
+    };
+  }
+
+  private interface FloatOperator {
+    float apply(float one, float other);
+  }
+
+  private static Merger inPairs(String name, Kind kind, float identity, FloatOperator each) {
+    IntBinaryOperator onBits = (a, b) -> Float.floatToIntBits(each.apply(Float.intBitsToFloat(a), Float.intBitsToFloat(b)));
+    return inPairs(name, kind, Float.floatToIntBits(identity), onBits, Pairs.FLOATS);
+  }
+
+  private static Merger inPairs(String name, Kind kind, int identity, IntBinaryOperator each, Pairs pairs) {
+    LongBinaryOperator both = (a, b) -> pair(each.applyAsInt((int) a, (int) b), each.applyAsInt(upper(a), upper(b)));
+    return new Merger(name, kind, pair(identity, identity), both, pairs);
+  }
+
+  private static long pair(int lower, int upper) {
+    return ((long) upper << Integer.SIZE) | Integer.toUnsignedLong(lower);
+  }
+
+  private static int upper(long bits) {
+    return (int) (bits >> Integer.SIZE);
+  }
+
+  /** Whether the bits are two floats or two ints. */
+  public boolean hasPairs() {
+    return pairs != Pairs.NONE;
+  }
+
+  /** Whether the bits are those that an array of the elements has in memory. */
+  boolean isRaw() {
+    return rawDoubles || hasPairs();
+  }
+
+  /** The update that an edge makes of a pair of floats, or else of the raw bits of a double. */
+  long weigh(long value, double weight) {
+    return hasPairs() ? pair(times((int) value, weight), times(upper(value), weight)) : toBits(cooked(value) * weight);
+  }
+
+  private static int times(int floatBits, double weight) {
+    return Float.floatToIntBits((float) (Float.intBitsToFloat(floatBits) * weight));
+  }
+
   public Kind kind() {
     return kind;
   }
@@ -107,7 +173,18 @@ public final class Merger {
 
   /** Compares the numbers that two values stand for. */
   public int compare(long bits, long other) {
-    return rawDoubles ? Long.compare(ordered(bits), ordered(other)) : Long.compare(bits, other);
+    return Long.compare(rank(bits), rank(other));
+  }
+
+  private long rank(long bits) {
+    if (!hasPairs()) {
+      return rawDoubles ? ordered(bits) : bits;
+    }
+    return pair(rankOfHalf(upper(bits)) ^ Integer.MIN_VALUE, rankOfHalf((int) bits));
+  }
+
+  private int rankOfHalf(int bits) {
+    return pairs == Pairs.INTS ? bits : bits ^ ((bits >> 31) >>> 1);
   }
 
   /** The bits of an update to a merge of doubles. Throws if an exact sum cannot take it. */
@@ -128,13 +205,6 @@ public final class Merger {
         : ordered(raw(value));
   }
 
-  /** As {@link #toBits(double)} for each element. */
-  public void toBits(double[] vector, long[] into, int at) {
-    for (int i = 0; i < vector.length; i++) {
-      into[at + i] = rawDoubles ? raw(vector[i]) : toBits(vector[i]);
-    }
-  }
-
   public double toDouble(long bits) {
     if (isExact()) {
       return bits * unit;
@@ -150,6 +220,15 @@ public final class Merger {
   /** Whether a value, or a total of magnitudes, is more than an exact sum may reach. */
   public boolean exceeds(long bits) {
     return isExact() && (bits > (long) limit || bits < -(long) limit);
+  }
+
+  /** What an update counts towards the bound of an exact sum: its largest element. */
+  public long magnitudeOf(long[] bits, int from, int count) {
+    long largest = 0;
+    for (int i = 0; isExact() && i < count; i++) {
+      largest = Math.max(largest, Math.abs(bits[from + i]));
+    }
+    return largest;
   }
 
   /** Throws if a round's total of magnitudes is past the bound. */
