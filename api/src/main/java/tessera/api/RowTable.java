@@ -33,7 +33,8 @@ public sealed interface RowTable<A> extends Table permits VectorTable, FloatRows
     /**
      * Starts to read many keys, as {@link #get} would.
      *
-     * @param into must be left alone until {@code await} has returned it. The row of {@code keys[i]} then begins at {@code i * length}. It may be longer than needed
+     * @param into must be left alone until {@code await} has returned it. The row of {@code
+     *     keys[i]} then begins at {@code i * length}. It may be longer than needed
      */
     PendingRead<A> pull(long[] keys, A into);
 

@@ -1,6 +1,7 @@
 package tessera.api;
 
 import java.util.function.Function;
+
 /**
  * A value that belongs to one partition, which its kernels change in place and checkpoints save.
  * Made by {@link Tables#state}, and read with {@link Partition#get(State)}.
@@ -12,7 +13,8 @@ import java.util.function.Function;
  *
  * @param initial makes the value when a partition first asks for it
  */
-public record State<T>(int index, String name, Codec<T> codec, Function<Partition, T> initial) implements Table {
+public record State<T>(int index, String name, Codec<T> codec, Function<Partition, T> initial)
+    implements Table {
   /** As a table, it has the number of each partition as that partition's only key. */
   @Override
   public Keys keys() {

@@ -1,7 +1,9 @@
 package tessera.api;
 
 /** A table of long keys and rows of doubles. Made by {@link Tables#vectors}. */
-public record VectorTable(int index, String name, Keys keys, int length, Merge.OfDoubles merge, Lifetime lifetime) implements RowTable<double[]> {
+public record VectorTable(
+    int index, String name, Keys keys, int length, Merge.OfDoubles merge, Lifetime lifetime)
+    implements RowTable<double[]> {
   /** The table as one kernel sees it. */
   public interface View extends RowTable.View<double[]> {
     @Override

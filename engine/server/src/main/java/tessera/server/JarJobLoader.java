@@ -37,7 +37,12 @@ public record JarJobLoader(Map<String, Supplier<Job>> bundled, Map<String, Needs
     return jar.length == 0
         ? bundledNeeds.getOrDefault(name, new Needs(false, false))
         : new Needs(
-            new JarClassLoader(jar).mentions("jdk/incubator/vector", "jdk.incubator.vector", "tessera/api/FloatRows", "tessera/api/IntRows"),
+            new JarClassLoader(jar)
+                .mentions(
+                    "jdk/incubator/vector",
+                    "jdk.incubator.vector",
+                    "tessera/api/FloatRows",
+                    "tessera/api/IntRows"),
             false);
   }
 

@@ -1,7 +1,5 @@
 package tessera.core.job;
 
-import tessera.core.table.primitive.RowFormat;
-import tessera.api.RowTable;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -12,14 +10,14 @@ import tessera.api.Job;
 import tessera.api.Kernel;
 import tessera.api.Keys;
 import tessera.api.LongAggregate;
-import tessera.api.ObjectTable;
 import tessera.api.Output;
 import tessera.api.Program;
+import tessera.api.RowTable;
 import tessera.api.Service;
 import tessera.api.Shared;
 import tessera.api.Table;
-import tessera.api.VectorTable;
 import tessera.core.spi.JobLoader;
+import tessera.core.table.primitive.RowFormat;
 import tessera.protocol.EpochPlan;
 import tessera.protocol.Failure;
 import tessera.protocol.JobSpec;
@@ -104,7 +102,7 @@ public record Declarations(
   public long denseBytesPerKey(Input<?> input) {
     Keys keys = new Keys.Dense(input);
     long elements = 0;
- long sent = 0;
+    long sent = 0;
     long tables = 0;
     for (Table table : allTables()) {
       Optional<RowFormat<?>> format = RowFormat.of(table);
@@ -116,7 +114,7 @@ public record Declarations(
     }
     // Two versions, and a packed copy while a checkpoint is written. Rows have one more
     // while they are sent along edges.
- long bytes = elements * (2 * Long.BYTES + 5) + sent * Long.BYTES;
+    long bytes = elements * (2 * Long.BYTES + 5) + sent * Long.BYTES;
     // Values that do not pack take 3 more, and totals that wait to be merged up to 8. The heap's
     // reserve covers that for one table only.
     bytes += Math.max(0, tables - 1) * 11;

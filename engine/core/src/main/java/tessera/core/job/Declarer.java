@@ -1,9 +1,5 @@
 package tessera.core.job;
 
-import tessera.api.FloatRows;
-import tessera.api.IntRows;
-import tessera.api.RowTable;
-import tessera.api.State;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -24,7 +20,9 @@ import tessera.api.Column;
 import tessera.api.Derived;
 import tessera.api.DoubleAggregate;
 import tessera.api.DoubleTable;
+import tessera.api.FloatRows;
 import tessera.api.Input;
+import tessera.api.IntRows;
 import tessera.api.Job;
 import tessera.api.Kernel;
 import tessera.api.KeyHash;
@@ -44,8 +42,10 @@ import tessera.api.PublishedInput;
 import tessera.api.Records;
 import tessera.api.Replica;
 import tessera.api.Row;
+import tessera.api.RowTable;
 import tessera.api.Service;
 import tessera.api.Shared;
+import tessera.api.State;
 import tessera.api.Table;
 import tessera.api.Tables;
 import tessera.api.VectorTable;
@@ -162,7 +162,8 @@ final class Declarer implements Tables {
   }
 
   @Override
-  public FloatRows floatRows(String name, Keys keys, int length, Merge.OfDoubles merge, Lifetime lifetime) {
+  public FloatRows floatRows(
+      String name, Keys keys, int length, Merge.OfDoubles merge, Lifetime lifetime) {
     return addRows(new FloatRows(tables.size(), name, keys, length, merge, lifetime));
   }
 
@@ -173,7 +174,8 @@ final class Declarer implements Tables {
 
   private <T extends RowTable<?>> T addRows(T table) {
     if (table.length() < 1) {
-      throw new IllegalArgumentException("table " + table.name() + " needs vectors of at least 1 element");
+      throw new IllegalArgumentException(
+          "table " + table.name() + " needs vectors of at least 1 element");
     }
     return add(tables, table.name(), table);
   }

@@ -1,8 +1,5 @@
 package tessera.core.job;
 
-import tessera.api.FloatRows;
-import tessera.api.IntRows;
-import tessera.api.State;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +10,9 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import tessera.api.Aggregate;
 import tessera.api.DoubleTable;
+import tessera.api.FloatRows;
 import tessera.api.Input;
+import tessera.api.IntRows;
 import tessera.api.Kernel;
 import tessera.api.Keys;
 import tessera.api.LongTable;
@@ -23,6 +22,7 @@ import tessera.api.ObjectTable;
 import tessera.api.Partitioner;
 import tessera.api.Service;
 import tessera.api.Shared;
+import tessera.api.State;
 import tessera.api.Table;
 import tessera.api.VectorTable;
 import tessera.protocol.Failure;
@@ -160,10 +160,11 @@ public record Outline(Map<String, List<String>> handles) {
           case DoubleTable doubles -> "doubles, " + describeMerge(doubles.merge());
           case VectorTable vectors ->
               "vectors of " + vectors.length() + ", " + describeMerge(vectors.merge());
-          case FloatRows rows -> "rows of " + rows.length() + " floats, " + describeMerge(rows.merge());
- case IntRows rows -> "rows of " + rows.length() + " ints, " + describeMerge(rows.merge());
- case State<?> _ -> "state";
- case ObjectTable<?, ?> _ -> "objects";
+          case FloatRows rows ->
+              "rows of " + rows.length() + " floats, " + describeMerge(rows.merge());
+          case IntRows rows -> "rows of " + rows.length() + " ints, " + describeMerge(rows.merge());
+          case State<?> _ -> "state";
+          case ObjectTable<?, ?> _ -> "objects";
           case Mailbox mailbox -> "messages of " + mailbox.width();
         };
     String keys =

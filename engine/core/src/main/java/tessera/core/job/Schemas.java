@@ -1,11 +1,11 @@
 package tessera.core.job;
 
-import tessera.api.State;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import tessera.api.Codec;
 import tessera.api.ObjectTable;
+import tessera.api.State;
 import tessera.api.Table;
 import tessera.internal.Schema;
 import tessera.protocol.Failure;
@@ -28,7 +28,9 @@ public record Schemas(Map<String, Schema> byUse) {
       if (table instanceof ObjectTable<?, ?> objects) {
         all.put(keysOf(table.name()), Schema.of(objects.keyCodec()));
         all.put(valuesOf(table.name()), Schema.of(objects.valueCodec()));
-      } else if (table instanceof State<?> state) { all.put(valuesOf(table.name()), Schema.of(state.codec())); }
+      } else if (table instanceof State<?> state) {
+        all.put(valuesOf(table.name()), Schema.of(state.codec()));
+      }
     }
     job.allAggregates().forEach(each -> all.put(aggregate(each.index()), Schema.of(each.codec())));
     job.allShared().forEach(each -> all.put(shared(each.index()), Schema.of(each.codec())));

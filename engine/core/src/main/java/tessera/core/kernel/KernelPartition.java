@@ -1,8 +1,5 @@
 package tessera.core.kernel;
 
-import tessera.api.RowTable;
-import tessera.core.kernel.view.RowView;
-import tessera.api.State;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Aggregate;
@@ -18,7 +15,9 @@ import tessera.api.ObjectTable;
 import tessera.api.Output;
 import tessera.api.Partition;
 import tessera.api.Replica;
+import tessera.api.RowTable;
 import tessera.api.Shared;
+import tessera.api.State;
 import tessera.api.Table;
 import tessera.api.VectorTable;
 import tessera.core.kernel.view.DoubleView;
@@ -26,6 +25,7 @@ import tessera.core.kernel.view.KernelRun;
 import tessera.core.kernel.view.LongView;
 import tessera.core.kernel.view.MailView;
 import tessera.core.kernel.view.ObjectView;
+import tessera.core.kernel.view.RowView;
 import tessera.core.kernel.view.VectorView;
 
 /**
@@ -85,7 +85,9 @@ record KernelPartition(
     if (table instanceof VectorTable vectors) {
       return (RowTable.View<A>) of(vectors);
     }
-    return views[table.index()] instanceof RowView<?> view ? (RowView<A>) view : keep(table.index(), new RowView<>(run, table));
+    return views[table.index()] instanceof RowView<?> view
+        ? (RowView<A>) view
+        : keep(table.index(), new RowView<>(run, table));
   }
 
   @Override

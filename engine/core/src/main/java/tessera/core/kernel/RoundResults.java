@@ -1,16 +1,14 @@
 package tessera.core.kernel;
 
-import tessera.core.table.OwnedTable;
-import tessera.core.table.primitive.RowFormat;
 import java.util.List;
 import tessera.api.DoubleAggregate;
-import tessera.api.DoubleTable;
 import tessera.api.LongAggregate;
 import tessera.api.Table;
-import tessera.api.VectorTable;
 import tessera.core.job.Declarations;
 import tessera.core.job.RoundReport;
+import tessera.core.table.OwnedTable;
 import tessera.core.table.primitive.Merger;
+import tessera.core.table.primitive.RowFormat;
 
 /** Interprets a round's report in the driver. */
 public final class RoundResults {

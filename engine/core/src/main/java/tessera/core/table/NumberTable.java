@@ -1,9 +1,8 @@
 package tessera.core.table;
 
-import java.util.BitSet;
-import tessera.core.table.primitive.RowFormat;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.BitSet;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +12,7 @@ import tessera.core.table.dense.DensePartition;
 import tessera.core.table.partition.NumberPartition;
 import tessera.core.table.primitive.LongMap;
 import tessera.core.table.primitive.Merger;
+import tessera.core.table.primitive.RowFormat;
 import tessera.protocol.Placement;
 
 /** A table of longs, doubles or vectors: each value is stored as a fixed number of longs. */
@@ -24,7 +24,7 @@ public final class NumberTable extends OwnedTable<NumberPartition> {
   private static final int BATCH_LONGS = 1 << 10;
 
   private final RowFormat<?> format;
-private final Merger merger;
+  private final Merger merger;
   private final int width;
 
   /** By partition, and guarded by it: the greatest value that this round has put at each key. */
@@ -37,15 +37,17 @@ private final Merger merger;
   private final @Nullable OwnPuts[] ownPuts;
 
   NumberTable(
-      Table table, RowFormat<?> format, Partitioner partitioner,
+      Table table,
+      RowFormat<?> format,
+      Partitioner partitioner,
       Placement placement,
       int worker,
       IntFunction<NumberPartition> make) {
     super(table, partitioner, placement, worker, make);
     this.format = format;
- merger = format.merger();
- width = format.width();
- ownPuts = new OwnPuts[placement.partitions()];
+    merger = format.merger();
+    width = format.width();
+    ownPuts = new OwnPuts[placement.partitions()];
     puts = new LongMap[placement.partitions()];
   }
 
@@ -99,11 +101,13 @@ private final Merger merger;
       return;
     }
     long[] entry = new long[1 + width];
-    own.indexes.stream().forEach(index -> {
-      entry[0] = dense.keyAt(index);
-      System.arraycopy(own.values, index * width, entry, 1, width);
-      put(partition, entry, 1);
-    });
+    own.indexes.stream()
+        .forEach(
+            index -> {
+              entry[0] = dense.keyAt(index);
+              System.arraycopy(own.values, index * width, entry, 1, width);
+              put(partition, entry, 1);
+            });
   }
 
   /** How many longs an entry has in a message of this kind, its key included. */

@@ -1,22 +1,22 @@
 package tessera.core.table;
 
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLongArray;
-import tessera.api.FloatRows;
-import tessera.api.Keys;
-import tessera.api.Merge;
-import tessera.api.RowTable;
-import tessera.api.VectorTable;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import tessera.api.FloatRows;
+import tessera.api.Keys;
+import tessera.api.Merge;
 import tessera.api.Partitioner;
+import tessera.api.RowTable;
 import tessera.api.Table;
+import tessera.api.VectorTable;
 import tessera.core.step.TaskThread;
 import tessera.core.table.partition.TablePartition;
 import tessera.core.table.primitive.Merger;
@@ -35,7 +35,7 @@ public abstract sealed class OwnedTable<P extends TablePartition>
   private final int count;
   private final AtomicLong magnitude = new AtomicLong();
   private final AtomicLongArray elementMagnitudes;
-private final AtomicLong singleReads = new AtomicLong();
+  private final AtomicLong singleReads = new AtomicLong();
   private final KeySample sample = new KeySample();
 
   OwnedTable(
@@ -43,7 +43,7 @@ private final AtomicLong singleReads = new AtomicLong();
     this.table = table;
     this.partitioner = partitioner;
     count = placement.partitions();
- elementMagnitudes = new AtomicLongArray(magnitudesOf(table));
+    elementMagnitudes = new AtomicLongArray(magnitudesOf(table));
     partitions = new ArrayList<>(Collections.nCopies(count, null));
     for (int partition : placement.partitionsOf(worker)) {
       partitions.set(partition, make.apply(partition));
@@ -127,12 +127,15 @@ private final AtomicLong singleReads = new AtomicLong();
 
   /** How many totals of magnitudes a round reports for a table. */
   public static int magnitudesOf(Table table) {
-    Object merge = switch (table) {
-      case VectorTable rows -> rows.merge();
-      case FloatRows rows -> rows.merge();
-      default -> null;
-    };
-    return merge instanceof Merge.ExactSum && table.keys() instanceof Keys.Dense ? ((RowTable<?>) table).length() : 1;
+    Object merge =
+        switch (table) {
+          case VectorTable rows -> rows.merge();
+          case FloatRows rows -> rows.merge();
+          default -> null;
+        };
+    return merge instanceof Merge.ExactSum && table.keys() instanceof Keys.Dense
+        ? ((RowTable<?>) table).length()
+        : 1;
   }
 
   /** What this worker sent in the round that is ending. */

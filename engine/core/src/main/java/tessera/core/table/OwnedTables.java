@@ -1,9 +1,5 @@
 package tessera.core.table;
 
-import tessera.core.table.primitive.RowFormat;
-import tessera.api.RowTable;
-import tessera.api.State;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -14,21 +10,20 @@ import tessera.api.LongTable;
 import tessera.api.Mailbox;
 import tessera.api.ObjectTable;
 import tessera.api.Partitioner;
+import tessera.api.RowTable;
+import tessera.api.State;
 import tessera.api.Table;
-import tessera.api.VectorTable;
 import tessera.core.table.dense.DenseKeys;
 import tessera.core.table.dense.DensePartition;
 import tessera.core.table.log.HashedPartition;
 import tessera.core.table.partition.NumberPartition;
 import tessera.core.table.primitive.Merger;
+import tessera.core.table.primitive.RowFormat;
 import tessera.protocol.Placement;
 
 /** All of a job's changing tables on one worker, each held as its declaration calls for. */
 public final class OwnedTables {
   private static final int READS_HEAP_FRACTION = 16;
-
-  /** Dense tables within this part of the heap may take a quarter more, for smaller checkpoints. */
-  private static final int ROOMY_HEAP_FRACTION = 5;
 
   private final Placement placement;
   private final int worker;
@@ -36,7 +31,6 @@ public final class OwnedTables {
   private final List<OwnedTable<?>> tables;
   private final SharedReads sharedReads;
   private final KeptTables kept;
-  private final List<DensePartition> dense = new ArrayList<>();
 
   /** Empty tables. */
   public OwnedTables(
@@ -56,10 +50,8 @@ public final class OwnedTables {
     this.worker = worker;
     this.ranges = ranges;
     tables = declared.stream().<OwnedTable<?>>map(this::hold).toList();
-    long heapBytes = placement.machines().get(worker).heapBytes();
-    sharedReads = new SharedReads(heapBytes / READS_HEAP_FRACTION);
-    long denseBytes = dense.stream().mapToLong(DensePartition::bytes).sum();
-    dense.forEach(each -> each.allowDifferences(denseBytes <= heapBytes / ROOMY_HEAP_FRACTION));
+    sharedReads =
+        new SharedReads(placement.machines().get(worker).heapBytes() / READS_HEAP_FRACTION);
   }
 
   public SharedReads sharedReads() {
@@ -93,7 +85,8 @@ public final class OwnedTables {
     return switch (table) {
       case Mailbox mailbox ->
           new MailTable(mailbox, partitionerOf(mailbox.keys()), placement, worker, kept);
-      case LongTable _, DoubleTable _, RowTable<?> _ -> hold(table, RowFormat.of(table).orElseThrow());
+      case LongTable _, DoubleTable _, RowTable<?> _ ->
+          hold(table, RowFormat.of(table).orElseThrow());
       case State<?> state -> new StateTable<>(state, placement, worker, kept);
       case ObjectTable<?, ?> objects ->
           new EncodedTable<>(objects, partitionerOf(objects.keys()), placement, worker, kept);
@@ -101,19 +94,17 @@ public final class OwnedTables {
   }
 
   private NumberTable hold(Table table, RowFormat<?> format) {
- Merger merger = format.merger();
- int width = format.width();
+    Merger merger = format.merger();
+    int width = format.width();
     IntFunction<NumberPartition> make =
         partition -> {
           if (table.keys() instanceof Keys.Dense(Input<?> input)) {
             DenseKeys keys = ranges.apply(input).keysOf(partition);
-            dense.add(
-                kept.<DensePartition>take(
-                    table.index(),
-                    partition,
-                    held -> held.hasKeys(keys),
-                    () -> new DensePartition(table.name(), keys, merger, width, table.lifetime())));
-            return dense.getLast();
+            return kept.<DensePartition>take(
+                table.index(),
+                partition,
+                held -> held.hasKeys(keys),
+                () -> new DensePartition(table.name(), keys, merger, width, table.lifetime()));
           }
           return kept.take(
               table.index(),
@@ -121,8 +112,7 @@ public final class OwnedTables {
               _ -> true,
               () -> new HashedPartition(merger, width, table.lifetime()));
         };
-    return new NumberTable(
-        table, format, partitionerOf(table.keys()), placement, worker, make);
+    return new NumberTable(table, format, partitionerOf(table.keys()), placement, worker, make);
   }
 
   private Partitioner partitionerOf(Keys keys) {

@@ -1,20 +1,21 @@
 package tessera.core.table;
 
-import tessera.internal.ByteSink;
-import tessera.protocol.Failure;
 import java.io.IOException;
 import java.io.InputStream;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Partition;
-import tessera.core.table.partition.Segment;
-import tessera.core.step.Snapshot;
 import tessera.api.State;
+import tessera.core.step.Snapshot;
+import tessera.core.table.partition.Segment;
 import tessera.core.table.partition.TablePartition;
+import tessera.internal.ByteSink;
+import tessera.protocol.Failure;
+
 /**
  * One partition's value of a {@link State}. It has only one version, which its kernels change. No
- * kernel runs while a snapshot is taken, so a snapshot encodes it at once. Its chain is one segment,
- * or none before the value is made.
+ * kernel runs while a snapshot is taken, so a snapshot encodes it at once. Its chain is one
+ * segment, or none before the value is made.
  */
 public final class StatePartition<T> implements TablePartition {
   private final State<T> state;
@@ -27,7 +28,7 @@ public final class StatePartition<T> implements TablePartition {
   private int marks;
 
   private boolean clearing;
-private volatile long encodedBytes;
+  private volatile long encodedBytes;
 
   StatePartition(State<T> state) {
     this.state = state;
@@ -38,7 +39,10 @@ private volatile long encodedBytes;
     marks = 0;
     saved = false;
     if (value == null) {
-      value = Objects.requireNonNull(state.initial().apply(partition), () -> "making \"" + state.name() + "\" returned null");
+      value =
+          Objects.requireNonNull(
+              state.initial().apply(partition),
+              () -> "making \"" + state.name() + "\" returned null");
     }
     return value;
   }
@@ -52,26 +56,41 @@ private volatile long encodedBytes;
   public void keep() {}
 
   @Override
-  public void clear() { clearing = true; }
+  public void clear() {
+    clearing = true;
+  }
 
-@Override
-public boolean commit() { if (clearing) { value = null; saved = false; marks = 0; } clearing = false;
+  @Override
+  public boolean commit() {
+    if (clearing) {
+      value = null;
+      saved = false;
+      marks = 0;
+    }
+    clearing = false;
     return true;
   }
 
   @Override
   public Snapshot snapshot(int table, int partition) {
-    if (saved) { return Segment.NONE.asSnapshot(table, partition); }
+    if (saved) {
+      return Segment.NONE.asSnapshot(table, partition);
+    }
     ByteSink bytes = new ByteSink((int) encodedBytes);
-    try { if (value != null) {
-// An empty segment would not be saved.
- bytes.write(0); state.codec().write(value, bytes); }
+    try {
+      if (value != null) {
+        // An empty segment would not be saved.
+        bytes.write(0);
+        state.codec().write(value, bytes);
+      }
     } catch (IOException | RuntimeException e) {
       throw failure("encode", e);
     }
     saved = true;
     encodedBytes = bytes.length();
-    return new Segment(Integer.MAX_VALUE, 0, out -> out.write(bytes.array(), 0, bytes.length()), () -> {}).asSnapshot(table, partition);
+    return new Segment(
+            Integer.MAX_VALUE, 0, out -> out.write(bytes.array(), 0, bytes.length()), () -> {})
+        .asSnapshot(table, partition);
   }
 
   @Override
@@ -87,7 +106,9 @@ public boolean commit() { if (clearing) { value = null; saved = false; marks = 0
 
   /** It is a bug in the job, and no fault to recover from. */
   private RuntimeException failure(String action, Exception cause) {
-    return new Failure.Expected("the codec of \"%s\" could not %s a partition's state: %s".formatted(state.name(), action, cause));
+    return new Failure.Expected(
+        "the codec of \"%s\" could not %s a partition's state: %s"
+            .formatted(state.name(), action, cause));
   }
 
   @Override
@@ -111,6 +132,7 @@ public boolean commit() { if (clearing) { value = null; saved = false; marks = 0
     boolean unchanged = age < marks;
     marks = 0;
     saved = false;
-    clearing = false; return unchanged;
+    clearing = false;
+    return unchanged;
   }
 }

@@ -3,14 +3,20 @@ package tessera.core.table;
 import java.nio.ByteBuffer;
 import java.util.function.IntConsumer;
 import tessera.api.Partitioner;
-import tessera.protocol.Placement;
 import tessera.api.State;
+import tessera.protocol.Placement;
 import tessera.protocol.WireException;
+
 /** The values of a {@link State} on one worker. No other worker writes or reads them. */
 public final class StateTable<T> extends OwnedTable<StatePartition<T>> {
   StateTable(State<T> state, Placement placement, int worker, KeptTables kept) {
-    super(state, (Partitioner) state.keys(), placement, worker,
-        partition -> kept.take(state.index(), partition, _ -> true, () -> new StatePartition<>(state)));
+    super(
+        state,
+        (Partitioner) state.keys(),
+        placement,
+        worker,
+        partition ->
+            kept.take(state.index(), partition, _ -> true, () -> new StatePartition<>(state)));
   }
 
   @Override

@@ -178,64 +178,6 @@ class ChainTest {
     checkRestores(contents(partition), dense(100_000, Lifetime.JOB));
   }
 
-  private static DensePartition savingDifferences(int keys) {
-    DensePartition partition = (DensePartition) dense(keys, Lifetime.ROUND);
-    partition.allowDifferences(true);
-    return partition;
-  }
-
-  @Test
-  void convergingValuesSaveDifferencesInABoundedChain() throws IOException {
-    int keys = 40_001;
-    DensePartition partition = savingDifferences(keys);
-    long[] limits = random.longs(keys, 1L << 30, 1L << 34).toArray();
-    for (int round = 0; round < 14; round++) {
-      var limit = Arrays.stream(limits).iterator();
-      int bits = 8 * fill(partition, keys, () -> limit.nextLong() + random.nextInt(1024)) / keys;
-      assertThat(chain.segments).hasSize(round % 6 + 1);
-      assertThat(bits).isLessThan(round % 6 == 0 ? 37 : 14);
-      checkRestores(contents(partition), dense(keys, Lifetime.ROUND));
-    }
-  }
-
-  @Test
-  void differencesRestoreValuesThatJumpAppearAndVanish() throws IOException {
-    int keys = 40_001;
-    DensePartition partition = savingDifferences(keys);
-    long[] odd = {0, 1, -1, Long.MIN_VALUE, Long.MAX_VALUE};
-    for (int round = 0; round < 6; round++) {
-      for (int key = 0; key < keys; key++) {
-        long usual = (key - 20_000L) * (1L << 47) + ((long) random.nextInt(99) << round);
-        if (key / 1000 != round) {
-          update(partition, key, random.nextInt(50) == 0 ? odd[random.nextInt(5)] : usual);
-        }
-      }
-      partition.commit();
-      Map<Long, Long> expected = contents(partition);
-      Snapshot pinned = partition.snapshot(0, 0);
-      partition.commit();
-      chain.save(pinned);
-      assertThat(chain.segments).hasSize(round + 1);
-      checkRestores(expected, dense(keys, Lifetime.ROUND));
-    }
-  }
-
-  @Test
-  void aSegmentIsWholeIfValuesAreUnrelatedOrTheLastWasNotSaved() throws IOException {
-    int keys = 40_001;
-    DensePartition partition = savingDifferences(keys);
-    fill(partition, keys, random::nextLong);
-    fill(partition, keys, random::nextLong);
-    assertThat(chain.segments).hasSize(1);
-
-    partition.mark(false);
-    partition.snapshot(0, 0).unpin().run();
-    assertThat(partition.revert(0)).isTrue();
-    chain.segments.clear();
-    chain.save(partition.snapshot(0, 0));
-    checkRestores(contents(partition), dense(keys, Lifetime.ROUND));
-  }
-
   @Test
   void heavyTailedValuesCostLittleOverTheirOwnBits() {
     LongSupplier rank = () -> (long) (0x1p31 / random.nextDouble());

@@ -18,7 +18,7 @@ public final class KernelRun {
   private final IllegalCall illegalCall;
   private final List<Runnable> endActions = new ArrayList<>();
   private final List<Runnable> atReturn = new ArrayList<>(0);
-private int unfinishedFlushes;
+  private int unfinishedFlushes;
   private boolean otherEffects;
   private @Nullable RuntimeException inputFailure;
   private @Nullable RuntimeException failure;
@@ -129,7 +129,7 @@ private int unfinishedFlushes;
 
   /** Called once the kernel has returned. */
   public void checkHandedOver() {
-  atReturn.forEach(Runnable::run);
+    atReturn.forEach(Runnable::run);
     illegalCall.check();
     if (inputFailure != null) {
       throw inputFailure;

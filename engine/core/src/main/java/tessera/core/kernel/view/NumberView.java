@@ -1,11 +1,11 @@
 package tessera.core.kernel.view;
 
-import org.jspecify.annotations.Nullable;
-import tessera.core.table.NumberTable;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tessera.api.LongKeyed;
 import tessera.api.PendingRead;
 import tessera.api.Table;
+import tessera.core.table.NumberTable;
 import tessera.core.table.access.NumberReads;
 import tessera.core.table.access.NumberUpdates;
 import tessera.core.table.partition.NumberPartition;
@@ -17,17 +17,18 @@ abstract class NumberView<A> implements LongKeyed {
 
   final Merger merger;
   private final KernelRun run;
- private final NumberTable table;
+  private final NumberTable table;
   private final NumberPartition own;
   private final NumberUpdates updates;
   private final NumberReads reads;
   private @Nullable OwnValues<A> ownValues;
-private int visits;
+  private int visits;
 
   NumberView(KernelRun run, Table table) {
     this.run = run;
- this.table = run.tables().numbers(table);
-    merger = this.table.merger(); own = this.table.partition(run.partition());
+    this.table = run.tables().numbers(table);
+    merger = this.table.merger();
+    own = this.table.partition(run.partition());
     updates = run.threadContext.numberUpdates(table);
     updates.beginKernel(own);
     reads = run.threadContext.numberReads(table);

@@ -2,15 +2,16 @@ package tessera.core.kernel.view;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import tessera.core.table.dense.DensePartition;
-import tessera.api.LongKeyed;
-import tessera.core.table.primitive.LongList;
-import tessera.core.table.primitive.Merger;
 import org.jspecify.annotations.Nullable;
-import tessera.core.table.partition.NumberPartition;
+import tessera.api.LongKeyed;
 import tessera.core.table.NumberTable;
 import tessera.core.table.access.NumberUpdates;
+import tessera.core.table.dense.DensePartition;
+import tessera.core.table.partition.NumberPartition;
+import tessera.core.table.primitive.LongList;
+import tessera.core.table.primitive.Merger;
 import tessera.core.table.primitive.RowFormat;
+
 /** A copy of a partition's values that its kernel may change; see {@link LongKeyed#ownKeys}. */
 final class OwnValues<A> {
   /** The frozen values are converted again so many at a time, to be compared in the cache. */
@@ -70,7 +71,8 @@ final class OwnValues<A> {
       long magnitude = 0;
       for (int i = changed.nextSetBit(0); i >= 0; i = changed.nextSetBit(i + 1)) {
         format.toBits(array, i, bits, i * width);
-        magnitude = Merger.addMagnitudes(magnitude, format.merger().magnitudeOf(bits, i * width, width));
+        magnitude =
+            Merger.addMagnitudes(magnitude, format.merger().magnitudeOf(bits, i * width, width));
       }
       table.addMagnitude(magnitude);
       table.putOwn(partition, bits, changed);
@@ -85,7 +87,9 @@ final class OwnValues<A> {
     for (int first = 0; first < count; first += chunk) {
       int end = Math.min(count, first + chunk);
       format.fromBits(frozen, first * width, before, end - first);
-      for (int i = first; (i = format.firstDiffering(array, i, end, before, i - first)) < end; i++) {
+      for (int i = first;
+          (i = format.firstDiffering(array, i, end, before, i - first)) < end;
+          i++) {
         changed.set(i);
       }
     }

@@ -1,13 +1,14 @@
 package tessera.core.kernel.view;
 
-import tessera.core.table.access.NumberUpdates;
-import tessera.api.PendingRead;
-import tessera.core.table.primitive.RowFormat;
-import tessera.api.RowTable;
 import java.lang.reflect.Array;
+import tessera.api.PendingRead;
+import tessera.api.RowTable;
+import tessera.core.table.access.NumberUpdates;
+import tessera.core.table.primitive.RowFormat;
 
 /** A table of rows, as one kernel sees it. */
-public sealed class RowView<A> extends NumberView<A> implements RowTable.View<A> permits VectorView {
+public sealed class RowView<A> extends NumberView<A> implements RowTable.View<A>
+    permits VectorView {
   final RowTable<A> handle;
   final RowFormat<A> format;
 
@@ -46,12 +47,14 @@ public sealed class RowView<A> extends NumberView<A> implements RowTable.View<A>
   @Override
   public PendingRead<A> pull(long[] keys, A into) {
     checkRoom(keys, into);
-    return fetch(keys, batch -> {
-      for (int i = 0; i < batch.size(); i++) {
-        batch.copyRow(i, format, into, i);
-      }
-      return into;
-    });
+    return fetch(
+        keys,
+        batch -> {
+          for (int i = 0; i < batch.size(); i++) {
+            batch.copyRow(i, format, into, i);
+          }
+          return into;
+        });
   }
 
   @Override
@@ -66,18 +69,21 @@ public sealed class RowView<A> extends NumberView<A> implements RowTable.View<A>
   @Override
   public void forEach(RowTable.Visitor<A> visitor) {
     A row = format.newRows(1);
-    own().forEach((key, values, at) -> {
-      visited();
-      format.fromBits(values, at, row, 1);
-      visitor.visit(key, row);
-    });
+    own()
+        .forEach(
+            (key, values, at) -> {
+              visited();
+              format.fromBits(values, at, row, 1);
+              visitor.visit(key, row);
+            });
   }
 
   /** Throws unless the array is as long as one of the table's rows. */
   public static <A> void checkRow(RowTable<A> table, A row) {
     if (Array.getLength(row) != table.length()) {
       throw new IllegalArgumentException(
-          "table \"%s\" holds vectors of %d elements, not %d".formatted(table.name(), table.length(), Array.getLength(row)));
+          "table \"%s\" holds vectors of %d elements, not %d"
+              .formatted(table.name(), table.length(), Array.getLength(row)));
     }
   }
 
@@ -85,7 +91,8 @@ public sealed class RowView<A> extends NumberView<A> implements RowTable.View<A>
     long needed = (long) keys.length * handle.length();
     if (Array.getLength(rows) < needed) {
       throw new IllegalArgumentException(
-          "%d rows of table \"%s\" have %d elements, but the array has only %d".formatted(keys.length, handle.name(), needed, Array.getLength(rows)));
+          "%d rows of table \"%s\" have %d elements, but the array has only %d"
+              .formatted(keys.length, handle.name(), needed, Array.getLength(rows)));
     }
   }
 }

@@ -2,6 +2,7 @@ package tessera.core.kernel.view;
 
 import tessera.api.PendingRead;
 import tessera.api.VectorTable;
+
 /** A table of vectors, as one kernel sees it. */
 public final class VectorView extends RowView<double[]> implements VectorTable.View {
   public VectorView(KernelRun run, VectorTable table) {
@@ -20,13 +21,15 @@ public final class VectorView extends RowView<double[]> implements VectorTable.V
 
   @Override
   public PendingRead<double[][]> fetch(long... keys) {
-    return fetch(keys, batch -> {
-      double[][] vectors = new double[batch.size()][];
-      for (int i = 0; i < vectors.length; i++) {
-        vectors[i] = new double[format.length()];
-        batch.copyRow(i, format, vectors[i], 0);
-      }
-      return vectors;
-    });
+    return fetch(
+        keys,
+        batch -> {
+          double[][] vectors = new double[batch.size()][];
+          for (int i = 0; i < vectors.length; i++) {
+            vectors[i] = new double[format.length()];
+            batch.copyRow(i, format, vectors[i], 0);
+          }
+          return vectors;
+        });
   }
 }

@@ -1,6 +1,5 @@
 package tessera.core.table.access;
 
-import tessera.core.table.primitive.RowFormat;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,7 +8,7 @@ import tessera.core.table.NumberTable;
 import tessera.core.table.partition.NumberPartition;
 import tessera.core.table.primitive.LongList;
 import tessera.core.table.primitive.LongMap;
-import tessera.core.table.primitive.Merger;
+import tessera.core.table.primitive.RowFormat;
 import tessera.protocol.encoding.Bytes;
 
 /**

@@ -1,12 +1,12 @@
 package tessera.core.table.access;
 
-import tessera.core.table.primitive.RowFormat;
 import tessera.core.table.NumberTable;
 import tessera.core.table.ShuffleMessages;
 import tessera.core.table.dense.DensePartition;
 import tessera.core.table.partition.NumberPartition;
 import tessera.core.table.primitive.LongMap;
 import tessera.core.table.primitive.Merger;
+import tessera.core.table.primitive.RowFormat;
 
 /**
  * One thread's updates to a table of numbers. They gather in a small batch. Those for the kernel's
@@ -86,7 +86,7 @@ public final class NumberUpdates implements TableAccess {
   }
 
   /** Sends one of an array's rows. */
- public <A> void update(long key, RowFormat<A> format, A rows, int row) {
+  public <A> void update(long key, RowFormat<A> format, A rows, int row) {
     batch[batched] = key;
     format.toBits(rows, row, batch, batched + 1);
     batched += stride;
@@ -157,7 +157,10 @@ public final class NumberUpdates implements TableAccess {
     long upper = 0;
     long lower = 0;
     for (int i = 0; i < count; i++) {
-      long each = stride == 2 ? Math.abs(batch[2 * i + 1]) : merger.magnitudeOf(batch, i * stride + 1, stride - 1);
+      long each =
+          stride == 2
+              ? Math.abs(batch[2 * i + 1])
+              : merger.magnitudeOf(batch, i * stride + 1, stride - 1);
       upper += each >>> Integer.SIZE;
       lower += each & 0xffff_ffffL;
     }

@@ -1,10 +1,9 @@
 package tessera.core.table.dense;
 
-import java.util.BitSet;
-import tessera.core.table.primitive.RowMerger;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Lifetime;
@@ -12,6 +11,7 @@ import tessera.core.step.Snapshot;
 import tessera.core.table.partition.NumberPartition;
 import tessera.core.table.partition.Segment;
 import tessera.core.table.primitive.Merger;
+import tessera.core.table.primitive.RowMerger;
 import tessera.protocol.encoding.Bytes;
 
 /**
@@ -23,14 +23,11 @@ public final class DensePartition implements NumberPartition {
   private static final long[] NONE = {};
   private static final int MAX_ELEMENTS = Integer.MAX_VALUE - Long.SIZE;
 
-  /** Fewer take less time to save than a sync does, and are not worth a chain of files. */
-  private static final int MIN_ELEMENTS_FOR_DIFFERENCES = 1 << 15;
-
   private final String name;
   private final DenseKeys ownKeys;
   private final Merger merger;
   private final RowMerger rows;
-private final int width;
+  private final int width;
   private final Lifetime lifetime;
   private final DenseChain chain;
   private final long[] wanted = new long[BATCH];
@@ -51,7 +48,7 @@ private final int width;
   private long @Nullable [] removed;
   private boolean allTouched;
   private boolean keeping;
- private boolean clearing;
+  private boolean clearing;
 
   /** How many marks there have been since the last commit. It cannot return past one. */
   private int marks;
@@ -71,7 +68,7 @@ private final int width;
     this.ownKeys = ownKeys;
     this.merger = merger;
     this.width = width;
- rows = new RowMerger(merger, width);
+    rows = new RowMerger(merger, width);
     this.lifetime = lifetime;
     if ((long) ownKeys.count() * width > MAX_ELEMENTS) {
       throw new IllegalArgumentException(
@@ -365,15 +362,21 @@ private final int width;
     keeping = true;
   }
 
- @Override
- public synchronized void clear() { clearing = true; }
+  @Override
+  public synchronized void clear() {
+    clearing = true;
+  }
 
   @Override
   public synchronized boolean commit() {
     marks = 0;
-    if (allTouched) { setAll(touched); }
+    if (allTouched) {
+      setAll(touched);
+    }
     keeping &= !clearing;
-    if (clearing && lifetime == Lifetime.JOB) { removed = setAll(new long[touched.length]); }
+    if (clearing && lifetime == Lifetime.JOB) {
+      removed = setAll(new long[touched.length]);
+    }
     allTouched = false;
     chain.detach();
     exceptions =
@@ -385,7 +388,7 @@ private final int width;
       swapVersions();
     }
     keeping = false;
- clearing = false;
+    clearing = false;
     if (removed != null) {
       Arrays.fill(removed, 0);
     }
@@ -485,17 +488,9 @@ private final int width;
     removed = null;
     allTouched = false;
     keeping = false;
- clearing = false;
+    clearing = false;
     chain.restart();
     return true;
-  }
-
-  /**
-   * Says whether the heap has room for another four bytes an element, with which a table of one
-   * round saves differences from its last checkpoint.
-   */
-  public synchronized void allowDifferences(boolean room) {
-    chain.allowBaseline(room && frozen.length >= MIN_ELEMENTS_FOR_DIFFERENCES);
   }
 
   public boolean hasKeys(DenseKeys keys) {

@@ -38,7 +38,7 @@ public final class HashedPartition implements NumberPartition {
   private final byte[] entry;
 
   private boolean keeping;
- private boolean clearing;
+  private boolean clearing;
 
   /** Whether the commit has so far left every exact sum within its bound. */
   private boolean withinBound;
@@ -179,15 +179,17 @@ public final class HashedPartition implements NumberPartition {
     keeping = true;
   }
 
- @Override
- public synchronized void clear() { clearing = true; }
+  @Override
+  public synchronized void clear() {
+    clearing = true;
+  }
 
   @Override
   public synchronized boolean commit() {
     marks.beforeCommit();
     changed.clear();
     keeping &= !clearing;
- if (clearing || (lifetime == Lifetime.ROUND && !keeping)) {
+    if (clearing || (lifetime == Lifetime.ROUND && !keeping)) {
       frozen.clear();
     } else if (lifetime == Lifetime.ROUND && width == 1) {
       changed.add(0);
@@ -206,7 +208,7 @@ public final class HashedPartition implements NumberPartition {
         LogMap::shardOf,
         (entries, from, to) -> commitUpdates(entries, from, to, allNew));
     keeping = false;
- clearing = false;
+    clearing = false;
     updates.endRound();
     removals.endRound();
     frozen.clean(chain.wantedTail());
@@ -274,7 +276,7 @@ public final class HashedPartition implements NumberPartition {
   @Override
   public synchronized boolean revert(int age) {
     keeping = false;
- clearing = false;
+    clearing = false;
     updates.endRound();
     removals.endRound();
     boolean reverted = marks.revert(age);

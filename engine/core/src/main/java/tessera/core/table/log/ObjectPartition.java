@@ -47,7 +47,7 @@ public final class ObjectPartition<K, V> implements TablePartition {
 
   private final int minBinBytes;
   private boolean keeping;
- private boolean clearing;
+  private boolean clearing;
 
   /** The bytes are this partition's share of its worker's heap. */
   public ObjectPartition(ObjectTable<K, V> table, long heapBytes) {
@@ -160,8 +160,10 @@ public final class ObjectPartition<K, V> implements TablePartition {
     keeping = true;
   }
 
- @Override
- public synchronized void clear() { clearing = true; }
+  @Override
+  public synchronized void clear() {
+    clearing = true;
+  }
 
   @Override
   public synchronized boolean commit() {
@@ -170,7 +172,7 @@ public final class ObjectPartition<K, V> implements TablePartition {
       frozen.clear();
     }
     keeping = false;
- clearing = false;
+    clearing = false;
     for (WriteBuffer bin : bins) {
       if (bin != null) {
         combiner.commit(bin, frozen);
@@ -211,7 +213,7 @@ public final class ObjectPartition<K, V> implements TablePartition {
   @Override
   public synchronized boolean revert(int age) {
     keeping = false;
- clearing = false;
+    clearing = false;
     Arrays.fill(bins, null);
     Arrays.fill(limits, 0);
     combiner = WriteCombiner.of(table);

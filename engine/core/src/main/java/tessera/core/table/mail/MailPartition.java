@@ -85,7 +85,7 @@ public final class MailPartition implements TablePartition {
   }
 
   @Override
-public synchronized void clear() {
+  public synchronized void clear() {
     clearing = true;
   }
 

@@ -8,7 +8,8 @@ import tessera.api.Merge;
 /**
  * A merge, on the 64 bits that a value is stored and sent as. Longs are their own bits. An exact
  * sum's are fixed point, and those of a least or greatest double are ordered as signed longs, so
- * most merges of doubles are merges of longs. Floats and ints lie in pairs, the first in the lower half.
+ * most merges of doubles are merges of longs. Floats and ints lie in pairs, the first in the lower
+ * half.
  */
 public final class Merger {
   /** What {@link #apply} does, for loops that want to choose once. */
@@ -17,13 +18,17 @@ public final class Merger {
     MIN,
     MAX,
     ADD_DOUBLES,
- ADD_FLOATS,
- ADD_INTS,
- CUSTOM
+    ADD_FLOATS,
+    ADD_INTS,
+    CUSTOM
   }
 
   /** What the halves of the bits are, if they are two numbers. */
-  enum Pairs { NONE, FLOATS, INTS }
+  enum Pairs {
+    NONE,
+    FLOATS,
+    INTS
+  }
 
   /** An exact sum's unit is 2^-60 of its bound: twice the bound, held and sent, still fits. */
   private static final int EXACT_BITS = 60;
@@ -48,7 +53,7 @@ public final class Merger {
     rawDoubles = kind == Kind.ADD_DOUBLES || merge instanceof Merge.CustomDoubles;
     bound = merge instanceof Merge.ExactSum exact ? exact.bound() : 0;
     pairs = merge instanceof Pairs halves ? halves : Pairs.NONE;
-this.name = name;
+    this.name = name;
     this.kind = kind;
     this.identity = identity;
     this.operator = operator;
@@ -109,12 +114,16 @@ this.name = name;
   }
 
   private static Merger inPairs(String name, Kind kind, float identity, FloatOperator each) {
-    IntBinaryOperator onBits = (a, b) -> Float.floatToIntBits(each.apply(Float.intBitsToFloat(a), Float.intBitsToFloat(b)));
+    IntBinaryOperator onBits =
+        (a, b) ->
+            Float.floatToIntBits(each.apply(Float.intBitsToFloat(a), Float.intBitsToFloat(b)));
     return inPairs(name, kind, Float.floatToIntBits(identity), onBits, Pairs.FLOATS);
   }
 
-  private static Merger inPairs(String name, Kind kind, int identity, IntBinaryOperator each, Pairs pairs) {
-    LongBinaryOperator both = (a, b) -> pair(each.applyAsInt((int) a, (int) b), each.applyAsInt(upper(a), upper(b)));
+  private static Merger inPairs(
+      String name, Kind kind, int identity, IntBinaryOperator each, Pairs pairs) {
+    LongBinaryOperator both =
+        (a, b) -> pair(each.applyAsInt((int) a, (int) b), each.applyAsInt(upper(a), upper(b)));
     return new Merger(name, kind, pair(identity, identity), both, pairs);
   }
 
@@ -138,7 +147,9 @@ this.name = name;
 
   /** The update that an edge makes of a pair of floats, or else of the raw bits of a double. */
   long weigh(long value, double weight) {
-    return hasPairs() ? pair(times((int) value, weight), times(upper(value), weight)) : toBits(cooked(value) * weight);
+    return hasPairs()
+        ? pair(times((int) value, weight), times(upper(value), weight))
+        : toBits(cooked(value) * weight);
   }
 
   private static int times(int floatBits, double weight) {

@@ -1,17 +1,18 @@
 package tessera.core.table.primitive;
 
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
-import tessera.protocol.encoding.Bytes;
+import java.util.Optional;
+import java.util.function.IntFunction;
 import tessera.api.DoubleTable;
 import tessera.api.FloatRows;
-import java.util.function.IntFunction;
 import tessera.api.IntRows;
 import tessera.api.LongTable;
-import java.lang.foreign.MemorySegment;
 import tessera.api.Merge;
-import java.util.Optional;
 import tessera.api.Table;
 import tessera.api.VectorTable;
+import tessera.protocol.encoding.Bytes;
+
 /**
  * How the arrays in which kernels hold a table's values map to its {@link Merger}'s bits. A table
  * of single numbers has rows of one element.
@@ -40,16 +41,25 @@ public final class RowFormat<A> {
   /** That of a table, if it holds numbers. */
   public static Optional<RowFormat<?>> of(Table table) {
     String name = table.name();
-    return Optional.ofNullable(switch (table) {
-      case LongTable longs -> new RowFormat<>(Merger.ofLongs(name, longs.merge()), long[]::new, 1);
-      case DoubleTable doubles -> new RowFormat<>(Merger.ofDoubles(name, doubles.merge()), double[]::new, 1);
-      case VectorTable rows -> new RowFormat<>(Merger.ofDoubles(name, rows.merge()), double[]::new, rows.length());
-      case FloatRows rows -> new RowFormat<>(
-          rows.merge() instanceof Merge.Basic basic ? Merger.ofFloats(name, basic) : Merger.ofDoubles(name, rows.merge()),
-          float[]::new, rows.length());
-      case IntRows rows -> new RowFormat<>(Merger.ofInts(name, rows.merge()), int[]::new, rows.length());
-      default -> null;
-    });
+    return Optional.ofNullable(
+        switch (table) {
+          case LongTable longs ->
+              new RowFormat<>(Merger.ofLongs(name, longs.merge()), long[]::new, 1);
+          case DoubleTable doubles ->
+              new RowFormat<>(Merger.ofDoubles(name, doubles.merge()), double[]::new, 1);
+          case VectorTable rows ->
+              new RowFormat<>(Merger.ofDoubles(name, rows.merge()), double[]::new, rows.length());
+          case FloatRows rows ->
+              new RowFormat<>(
+                  rows.merge() instanceof Merge.Basic basic
+                      ? Merger.ofFloats(name, basic)
+                      : Merger.ofDoubles(name, rows.merge()),
+                  float[]::new,
+                  rows.length());
+          case IntRows rows ->
+              new RowFormat<>(Merger.ofInts(name, rows.merge()), int[]::new, rows.length());
+          default -> null;
+        });
   }
 
   public Merger merger() {
@@ -81,7 +91,12 @@ public final class RowFormat<A> {
     } else {
       // An odd length leaves half of the last long.
       into[at + width - 1] = merger.identity();
-      MemorySegment.copy(segmentOf(rows), row * rowBytes(), MemorySegment.ofArray(into), (long) at * Long.BYTES, rowBytes());
+      MemorySegment.copy(
+          segmentOf(rows),
+          row * rowBytes(),
+          MemorySegment.ofArray(into),
+          (long) at * Long.BYTES,
+          rowBytes());
     }
   }
 
@@ -106,14 +121,20 @@ public final class RowFormat<A> {
     }
     int together = rowBytes() % Long.BYTES == 0 ? count : 1;
     for (int row = 0; row < count; row += together) {
-      MemorySegment.copy(MemorySegment.ofArray(bits), (from + (long) row * width) * Long.BYTES, segmentOf(into), row * rowBytes(), together * rowBytes());
+      MemorySegment.copy(
+          MemorySegment.ofArray(bits),
+          (from + (long) row * width) * Long.BYTES,
+          segmentOf(into),
+          row * rowBytes(),
+          together * rowBytes());
     }
   }
 
   /** Converts the little-endian bytes of a row's bits to one of an array's rows. */
   public void fromBytes(byte[] bytes, int from, A into, int row) {
     if (raw) {
-      MemorySegment.copy(MemorySegment.ofArray(bytes), from, segmentOf(into), row * rowBytes(), rowBytes());
+      MemorySegment.copy(
+          MemorySegment.ofArray(bytes), from, segmentOf(into), row * rowBytes(), rowBytes());
       return;
     }
     for (int i = 0; i < length; i++) {
@@ -130,12 +151,13 @@ public final class RowFormat<A> {
     int end = to * length;
     int at = otherFrom * length;
     int stop = at + end - start;
-    int offset = switch (rows) {
-      case long[] longs -> Arrays.mismatch(longs, start, end, (long[]) other, at, stop);
-      case double[] doubles -> Arrays.mismatch(doubles, start, end, (double[]) other, at, stop);
-      case float[] floats -> Arrays.mismatch(floats, start, end, (float[]) other, at, stop);
-      default -> Arrays.mismatch((int[]) rows, start, end, (int[]) other, at, stop);
-    };
+    int offset =
+        switch (rows) {
+          case long[] longs -> Arrays.mismatch(longs, start, end, (long[]) other, at, stop);
+          case double[] doubles -> Arrays.mismatch(doubles, start, end, (double[]) other, at, stop);
+          case float[] floats -> Arrays.mismatch(floats, start, end, (float[]) other, at, stop);
+          default -> Arrays.mismatch((int[]) rows, start, end, (int[]) other, at, stop);
+        };
     return offset < 0 ? to : from + offset / length;
   }
 
@@ -161,6 +183,8 @@ public final class RowFormat<A> {
     } else if (rows instanceof double[] doubles) {
       return MemorySegment.ofArray(doubles);
     }
-    return rows instanceof int[] ints ? MemorySegment.ofArray(ints) : MemorySegment.ofArray((long[]) rows);
+    return rows instanceof int[] ints
+        ? MemorySegment.ofArray(ints)
+        : MemorySegment.ofArray((long[]) rows);
   }
 }

@@ -6,7 +6,8 @@ package tessera.core.table.primitive;
  * type, since they might overlap.
  */
 public final class RowMerger {
-  private static final boolean HAS_VECTOR_API = ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent();
+  private static final boolean HAS_VECTOR_API =
+      ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent();
 
   private final Merger merger;
   private final Merger.Kind kind;
@@ -19,7 +20,8 @@ public final class RowMerger {
     this.merger = merger;
     this.width = width;
     kind = merger.kind();
-    boolean isSum = kind != Merger.Kind.MIN && kind != Merger.Kind.MAX && kind != Merger.Kind.CUSTOM;
+    boolean isSum =
+        kind != Merger.Kind.MIN && kind != Merger.Kind.MAX && kind != Merger.Kind.CUSTOM;
     inVectors = isSum && width > 1 && HAS_VECTOR_API ? RowSums.wholeVectors(width) : 0;
   }
 
@@ -42,7 +44,8 @@ public final class RowMerger {
   /** Merges several rows into one. Their numbers are a range of an array. */
   public void mergeAll(long[] into, int at, long[] from, char[] rows, int first, int end) {
     int done = inVectors;
-    for (int i = first; done > 0 && i < end; i++) { RowSums.add(kind, into, at, from, rows[i] * width, done);
+    for (int i = first; done > 0 && i < end; i++) {
+      RowSums.add(kind, into, at, from, rows[i] * width, done);
     }
     for (; kind == Merger.Kind.ADD && done + 4 <= width; done += 4) {
       addFourColumns(into, at, from, rows, first, end, done);
@@ -53,7 +56,8 @@ public final class RowMerger {
   }
 
   /** Keeps the sums in registers. */
-  private void addFourColumns(long[] into, int at, long[] from, char[] rows, int first, int end, int column) {
+  private void addFourColumns(
+      long[] into, int at, long[] from, char[] rows, int first, int end, int column) {
     long a = 0;
     long b = 0;
     long c = 0;
@@ -74,7 +78,9 @@ public final class RowMerger {
   /** Merges a row of {@link RowFormat#toUnweighted}, multiplied by a weight. */
   public void mergeWeighted(long[] into, int at, long[] from, int start, double weight) {
     int done = 0;
-    if (inVectors > 0 && kind == Merger.Kind.ADD_FLOATS && Math.abs(Math.getExponent(weight)) < Float.MAX_EXPONENT) {
+    if (inVectors > 0
+        && kind == Merger.Kind.ADD_FLOATS
+        && Math.abs(Math.getExponent(weight)) < Float.MAX_EXPONENT) {
       RowSums.addMultiple(into, at, from, start, (float) weight, inVectors);
       done = inVectors;
     }

@@ -2,6 +2,7 @@ package tessera.core.table.primitive;
 
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorSpecies;
+
 /** The loops of a {@link RowMerger} that need the Vector API. */
 final class RowSums {
   private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
@@ -21,7 +22,12 @@ final class RowSums {
 
   static void addMultiple(long[] into, int at, long[] from, int start, float factor, int longs) {
     for (int i = 0; i < longs; i += LONGS.length()) {
-      load(from, start + i).reinterpretAsFloats().mul(factor).add(load(into, at + i).reinterpretAsFloats()).reinterpretAsLongs().intoArray(into, at + i);
+      load(from, start + i)
+          .reinterpretAsFloats()
+          .mul(factor)
+          .add(load(into, at + i).reinterpretAsFloats())
+          .reinterpretAsLongs()
+          .intoArray(into, at + i);
     }
   }
 
