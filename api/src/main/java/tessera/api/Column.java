@@ -29,15 +29,20 @@ public record Column(String name, Type type, boolean list) {
      * An integer or text, for ids that keep the type that they have in the input. In a list, they
      * have the type of the first column, which must be an id too.
      */
-    ID;
+    ID,
+    /** Any one type, for a job that learns it only when it runs. Not for a list. */
+    ANY;
 
-    /** The one type that the column's fields have; none for {@link #ID}. */
+    /** The one type that the column's fields have; none for {@link #ID} or {@link #ANY}. */
     public Optional<Row.Type> rowType() {
-      return this == ID ? Optional.empty() : Optional.of(Row.Type.valueOf(name()));
+      return this == ID || this == ANY ? Optional.empty() : Optional.of(Row.Type.valueOf(name()));
     }
   }
 
   public Column {
+    if (list && type == Type.ANY) {
+      throw new IllegalArgumentException(name + ": a list needs a type");
+    }
     if (!name.matches("[A-Za-z_][A-Za-z0-9_]*")) {
       throw new IllegalArgumentException(
           "a column's name is letters, digits and underscores, not \"" + name + "\"");

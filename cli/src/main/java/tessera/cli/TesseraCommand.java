@@ -16,6 +16,7 @@ import tessera.cli.generate.GenerateCommand;
 import tessera.cli.operate.BackupCommand;
 import tessera.cli.operate.CancelCommand;
 import tessera.cli.operate.DrainCommand;
+import tessera.cli.operate.GraphCommand;
 import tessera.cli.operate.LogsCommand;
 import tessera.cli.operate.ProfileCommand;
 import tessera.cli.operate.RestoreCommand;
@@ -76,6 +77,7 @@ final class TesseraCommand {
     commands.put("resume", ResumeCommand::new);
     commands.put("drain", DrainCommand::new);
     commands.put("table", TableCommand::new);
+    commands.put("graph", GraphCommand::parser);
     commands.put("backup", BackupCommand::new);
     commands.put("restore", RestoreCommand::parser);
     commands.put("train", TrainCommand::new);

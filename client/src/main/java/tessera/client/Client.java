@@ -3,6 +3,8 @@ package tessera.client;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import tessera.api.Codec;
@@ -59,6 +61,20 @@ public abstract class Client implements AutoCloseable {
 
   /** Removes a published table. Jobs and snapshots that are reading it can go on. */
   public abstract void dropTable(String name);
+
+  /** The graphs that the cluster keeps, in the order of their names. */
+  public abstract List<KeptGraph> graphs();
+
+  /** The kept graph of this name, if there is one. */
+  public final Optional<KeptGraph> graph(String name) {
+    return graphs().stream().filter(graph -> graph.name().equals(name)).findFirst();
+  }
+
+  /** Removes a kept graph with its columns. Jobs that are reading it can go on. */
+  public abstract void dropGraph(String name);
+
+  /** Removes some of a kept graph's columns, all at once. */
+  public abstract void dropColumns(String graph, List<String> columns);
 
   /** Waits for one of this client's futures, and throws its {@link RequestException} unwrapped. */
   public static <T> T await(CompletableFuture<T> future) {

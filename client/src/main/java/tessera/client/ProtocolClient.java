@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -29,6 +30,7 @@ import tessera.net.cluster.ClusterDirectory;
 import tessera.protocol.Identity;
 import tessera.protocol.JarPart;
 import tessera.protocol.JobSpec;
+import tessera.protocol.KeptInfo;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.protocol.Status;
@@ -201,6 +203,60 @@ public final class ProtocolClient extends Client {
   @Override
   public void dropTable(String name) {
     ask(new Request.DropTable(name, published(name).snapshot().version()));
+  }
+
+  @Override
+  public List<KeptGraph> graphs() {
+    return kept().stream().map(KeptGraph::of).toList();
+  }
+
+  /** All that the leader says of the kept graphs. */
+  public List<KeptInfo> kept() {
+    return ((Reply.KeptInputs) ask(new Request.ListKept())).inputs();
+  }
+
+  /** The same for one, which must exist. */
+  public KeptInfo kept(String name) {
+    return kept().stream()
+        .filter(each -> each.name().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new RequestException(
+                    RequestException.Reason.BAD_REQUEST, KeptInfo.noSuchGraph(name)));
+  }
+
+  @Override
+  public void dropGraph(String name) {
+    ask(new Request.DropKept(name, kept(name).versionsOf(piece -> true)));
+  }
+
+  @Override
+  public void dropColumns(String graph, List<String> columns) {
+    KeptInfo info = kept(graph);
+    Map<String, Long> present = info.versionsOf(info.columns()::contains);
+    for (String column : columns) {
+      if (!present.containsKey(column)) {
+        throw new RequestException(
+            RequestException.Reason.BAD_REQUEST,
+            KeptInfo.noSuchColumn(graph, column, present.keySet()));
+      }
+    }
+    ask(new Request.DropKept(graph, info.versionsOf(piece -> columns.contains(piece.name()))));
+  }
+
+  /** Replaces what a kept graph has lost by the older copy in its store, and returns the result. */
+  public KeptInfo rollBackGraph(String name) {
+    Map<String, Long> lost =
+        kept(name)
+            .versionsOf(piece -> piece.copies() == 0 && piece.inStore() != Status.InStore.CURRENT);
+    if (lost.isEmpty()) {
+      throw new RequestException(
+          RequestException.Reason.BAD_REQUEST,
+          name + " has lost nothing that its store lacks, so it does not go back");
+    }
+    ask(new Request.RollBackKept(name, lost));
+    return kept(name);
   }
 
   @Override

@@ -15,6 +15,8 @@ import tessera.graph.formula.Iterate;
 import tessera.graph.saved.Import;
 import tessera.jobs.bfs.BreadthFirstSearch;
 import tessera.jobs.cdlp.LabelPropagation;
+import tessera.jobs.columns.ExportColumns;
+import tessera.jobs.columns.LoadColumns;
 import tessera.jobs.components.Components;
 import tessera.jobs.counters.Counters;
 import tessera.jobs.harmonic.HarmonicCentrality;
@@ -33,7 +35,8 @@ public final class BundledJobs {
   /**
    * One job.
    *
-   * @param description empty for a self-test, which runs by name but is not listed
+   * @param description empty for a self-test or the job behind another command, which runs by name
+   *     but is not listed
    */
   public record Entry(String name, Supplier<Job> job, String description) {}
 
@@ -84,6 +87,8 @@ public final class BundledJobs {
               "wordcount",
               WordCount::new,
               "Counts the words of text, which are split at ASCII white space."),
+          new Entry("graph-export", ExportColumns::new, ""),
+          new Entry("graph-load", LoadColumns::new, ""),
           new Entry("ledger", Ledger::new, ""),
           new Entry("counters", Counters::new, ""),
           new Entry(

@@ -22,11 +22,11 @@ import tessera.protocol.Request.BackUp.Kind;
 @Command(
     name = "backup",
     description = {
-      "Copies a serving job, while it serves, or a published table to a new directory.",
+      "Copies a serving job, while it serves, a published table or a kept graph to a new directory.",
       "The backup holds every update that was acknowledged before this command began."
     },
     customSynopsis = {
-      "tessera backup NAME --to URI --cluster DIR [--kind job|table] [--timeout SECONDS]",
+      "tessera backup NAME --to URI --cluster DIR [--kind job|table|graph] [--timeout SECONDS]",
       "       tessera backup --verify URI"
     },
     footer = {
@@ -34,7 +34,7 @@ import tessera.protocol.Request.BackUp.Kind;
       "  tessera backup frontier --to hdfs://nn/backups/frontier/monday --cluster prod"
     })
 public final class BackupCommand implements Action {
-  @Parameters(paramLabel = "NAME", arity = "0..1", description = "The job or the table.")
+  @Parameters(paramLabel = "NAME", arity = "0..1", description = "The job, the table or the graph.")
   String name = "";
 
   @Option(
@@ -48,8 +48,8 @@ public final class BackupCommand implements Action {
 
   @Option(
       names = "--kind",
-      paramLabel = "job|table",
-      description = "Needed only if a job and a table have the same name.")
+      paramLabel = "job|table|graph",
+      description = "Needed only if two of those have the same name.")
   Kind kind = Kind.ANY;
 
   @Option(

@@ -31,7 +31,7 @@ import tessera.server.WorkerMemory;
 @Command(
     name = "restore",
     description = {
-      "Starts a job, or publishes a table, from a backup. The cluster may be of any size.",
+      "Starts a job, publishes a table or keeps a graph, from a backup. The cluster may be of any size.",
       "Returns once the cluster has its own copies and no longer needs the backup."
     },
     footer = {
@@ -43,7 +43,7 @@ public final class RestoreCommand implements Action {
   @Parameters(
       index = "0",
       paramLabel = "NAME",
-      description = "The name to give the job or table. It need not be the old one.")
+      description = "The name to give the job, table or graph. It need not be the old one.")
   String name;
 
   @Parameters(
@@ -60,7 +60,7 @@ public final class RestoreCommand implements Action {
 
   @Option(
       names = "--overwrite",
-      description = "For a table: publishes it as a new version if the name is in use.")
+      description = "For a table or a graph: makes it a new version if the name is in use.")
   boolean overwrite;
 
   @Option(
@@ -139,7 +139,8 @@ public final class RestoreCommand implements Action {
           || !(checkpoints + memory).isEmpty()
           || !arguments.isEmpty()
           || jar != null) {
-        throw new BadInputException(from + " holds a table, which takes none of a job's options");
+        throw new BadInputException(
+            from + " holds a table or a graph, which takes none of a job's options");
       } else {
         backups.restoreTable(id, name, stored, overwrite);
       }
@@ -149,7 +150,8 @@ public final class RestoreCommand implements Action {
 
   private BackupClient.JobSettings jobSettings(boolean frontier) throws IOException {
     if (overwrite) {
-      throw new BadInputException("--overwrite is for tables; to replace a job, cancel it first");
+      throw new BadInputException(
+          "--overwrite is for tables and graphs; to replace a job, cancel it first");
     }
     // Other options could declare other tables, which the saved data would not fit.
     if (!frontier && !arguments.isEmpty()) {

@@ -70,6 +70,12 @@ final class Progress {
           say("Version {live_version} stays live", event);
         }
       }
+      case "kept" ->
+          say(
+              event.get("columns").orElse("").isEmpty()
+                  ? "Kept the graph {graph}"
+                  : "Kept the graph {graph} with {columns}",
+              event);
       case "done" -> {
         say("Done in {seconds}", event);
         event.get("warning").ifPresent(warning -> lasting("Warning: " + warning));

@@ -117,6 +117,10 @@ public final class RunCommand implements Action {
         job.choice.arguments().stream().anyMatch(word -> word.matches("(?s)--publish(=.*)?")),
         "--publish needs --cluster DIR, which keeps the table; \"cluster up DIR\" starts one");
     refuseIf(
+        job.choice.code().equals("import")
+            && job.choice.arguments().stream().anyMatch(word -> word.matches("(?s)--keep(=.*)?")),
+        "--keep needs --cluster DIR, which keeps the graph; \"cluster up DIR\" starts one");
+    refuseIf(
         workers > 0 && job.minWorkers > workers,
         "--min-workers is more than --workers, so the job cannot start");
     refuseIf(

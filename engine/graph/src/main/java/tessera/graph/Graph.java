@@ -12,6 +12,7 @@ import tessera.api.Controller;
 import tessera.api.Derived;
 import tessera.api.DoubleTable;
 import tessera.api.Input;
+import tessera.api.Kept;
 import tessera.api.Keys;
 import tessera.api.LongTable;
 import tessera.api.Tables;
@@ -76,7 +77,8 @@ public record Graph(int index, String name, GraphInput input, Reservation reserv
 
   @Override
   public List<String> locations() {
-    List<String> all = new ArrayList<>(input.files().locations());
+    List<String> all =
+        new ArrayList<>(input.keptName().isPresent() ? List.of() : input.files().locations());
     input.vertices().ifPresent(all::add);
     input.edgeOptions().links().reading().redirects().ifPresent(all::add);
     all.addAll(input.changes().locations());
@@ -86,6 +88,11 @@ public record Graph(int index, String name, GraphInput input, Reservation reserv
   @Override
   public Optional<String> manifestName() {
     return Optional.of("graph.manifest");
+  }
+
+  @Override
+  public Kept kept() {
+    return input.kept();
   }
 
   /** Which vertices take part in {@link View#sendAlong}. */

@@ -10,6 +10,7 @@ import tessera.api.BadRecordException;
 import tessera.api.ByteSlice;
 import tessera.api.Fields;
 import tessera.api.FileInput;
+import tessera.api.Kept;
 import tessera.api.Options;
 import tessera.api.Output;
 import tessera.core.spi.InputRules;
@@ -27,6 +28,7 @@ import tessera.formats.edges.LinkRules;
  * @param weighted whether weights are kept; otherwise every edge weighs 1
  * @param edgeOptions for the engine: what {@code --rows}, {@link #filter} and {@link #groupBy} ask
  *     for
+ * @param kept for the engine: what {@link #kept(String, Use)} and {@link #into} ask for
  */
 public record GraphInput(
     FileInput files,
@@ -37,7 +39,11 @@ public record GraphInput(
     Use use,
     Ids ids,
     EdgeOptions edgeOptions,
-    Changes changes) {
+    Changes changes,
+    Kept kept) {
+  /** How the location of a kept graph begins, in its {@link #files} and in messages. */
+  private static final String KEPT = "kept:";
+
   /**
    * What has happened since the edges were written. It applies before grouping and reversing them.
    *
@@ -116,7 +122,9 @@ public record GraphInput(
     /** Both ways, for twice the memory. */
     BOTH,
     /** Neither way: the edges are only to be saved, by the job {@code import}. */
-    SAVE;
+    SAVE,
+    /** Not at all: kernels use only the vertices, with their degrees and columns. */
+    VERTICES;
 
     public boolean sendsAlong() {
       return this == SEND_ALONG || this == BOTH;
@@ -133,6 +141,41 @@ public record GraphInput(
           "--columns: expected source,target or source,target,weight, found \"%s\""
               .formatted(String.join(",", files.columns())));
     }
+    if (!kept.into().isEmpty() && kept.source().isEmpty()) {
+      throw new BadInputException(
+          "--into saves a column of a kept graph, so it needs --graph NAME in place of --input");
+    }
+    if (!kept.into().isEmpty()
+        && (edgeOptions.grouping().isPresent()
+            || vertices.isPresent()
+            || !changes.locations().isEmpty())) {
+      throw new BadInputException(
+          "--into needs the kept graph's own vertices, which --by, --vertices, --changes and --removed alter; keep the altered graph with \"run import\" first");
+    }
+  }
+
+  /** Of files, and not of a kept graph. */
+  public GraphInput(
+      FileInput files,
+      Optional<String> vertices,
+      Optional<String> vertexColumn,
+      boolean undirected,
+      boolean weighted,
+      Use use,
+      Ids ids,
+      EdgeOptions edgeOptions,
+      Changes changes) {
+    this(
+        files,
+        vertices,
+        vertexColumn,
+        undirected,
+        weighted,
+        use,
+        ids,
+        edgeOptions,
+        changes,
+        Kept.NONE);
   }
 
   /** With every record an edge. */
@@ -162,14 +205,22 @@ public record GraphInput(
   }
 
   /**
-   * Reads the options of {@link FileInput#from}, {@code --ids}, {@code --rows}, {@code --skip-if},
-   * {@code --by}, {@code --vertices}, {@code --vertices-column}, {@code --changes}, {@code
-   * --removed} and {@code --undirected}.
+   * Reads the options of {@link FileInput#from}, {@code --graph}, {@code --into}, {@code --ids},
+   * {@code --rows}, {@code --skip-if}, {@code --by}, {@code --vertices}, {@code --vertices-column},
+   * {@code --changes}, {@code --removed} and {@code --undirected}.
    */
   public static GraphInput from(Options options, Use use) {
+    options.describe("--graph", "A graph that the cluster keeps, in place of --input.");
+    Optional<String> source = options.optionalText("--graph");
+    if (source.isPresent() && !options.optionalLocations("--input").isEmpty()) {
+      throw new BadInputException(
+          "give --graph or --input, and not both; further links go in --changes");
+    }
     GraphInput input =
         new GraphInput(
-            FileInput.from(options),
+            source
+                .map(name -> FileInput.from(options, List.of(KEPT + name)))
+                .orElseGet(() -> FileInput.from(options)),
             options.optionalLocation("--vertices"),
             options.optionalText("--vertices-column"),
             options.flag("--undirected"),
@@ -180,7 +231,9 @@ public record GraphInput(
                 .withRows(options.flag("--rows"))
                 .withLinks(LinkRules.from(options))
                 .withNumericIds(options.optionalText("--ids").equals(Optional.of("numbers"))),
-            Changes.from(options));
+            Changes.from(options),
+            new Kept(
+                source, List.of(), use == Use.SAVE ? List.of() : into(options), Optional.empty()));
     options.describe(
         "--columns", "SOURCE,TARGET[,WEIGHT], by name or position from 0. TARGET may be a list.");
     options.describe("--vertices", "Further vertices, one id a line.");
@@ -199,6 +252,48 @@ public record GraphInput(
         .choice("--by", "host", "domain")
         .map(by -> by.equals("host") ? pages.byHost() : pages.byDomain())
         .orElse(pages);
+  }
+
+  private static List<String> into(Options options) {
+    options.describe(
+        "--into",
+        "Saves the result as this column of --graph, or as A,B. Then --output is optional.");
+    return options
+        .optionalText("--into")
+        .map(names -> List.of(names.split(",", -1)))
+        .orElse(List.of());
+  }
+
+  /**
+   * The graph that the cluster keeps under a name. A job reads it, and its columns, as they were
+   * when the job was submitted.
+   */
+  public static GraphInput kept(String name, Use use) {
+    return new GraphInput(KEPT + name, Optional.empty(), false, false, use)
+        .with(new Kept(Optional.of(name), List.of(), List.of(), Optional.empty()));
+  }
+
+  /** The name of the kept graph that this is, if it is one. */
+  public Optional<String> keptName() {
+    return kept.source();
+  }
+
+  /**
+   * Has the job's main output saved as columns of this kept graph, which all appear when the job
+   * ends. Each line is then one of the partition's own vertices, and a number or a vertex for each
+   * column. A vertex without a line gets NaN, or -1 in a column of integers, or itself in one of
+   * vertices.
+   *
+   * @param columns one name may stand for several: NAME_COLUMN if the output declares its columns,
+   *     and otherwise NAME, NAME2 and so on
+   */
+  public GraphInput into(List<String> columns) {
+    return with(new Kept(kept.source(), kept.columns(), columns, kept.target()));
+  }
+
+  /** For the engine: has the cluster keep the loaded graph under a name. */
+  public GraphInput keptAs(Optional<String> name) {
+    return with(new Kept(kept.source(), kept.columns(), kept.into(), name));
   }
 
   /** The graph of registered domains, by the public suffix list. */
@@ -365,6 +460,11 @@ public record GraphInput(
 
   private GraphInput with(boolean undirected, boolean weighted, Use use, EdgeOptions options) {
     return new GraphInput(
-        files, vertices, vertexColumn, undirected, weighted, use, ids, options, changes);
+        files, vertices, vertexColumn, undirected, weighted, use, ids, options, changes, kept);
+  }
+
+  private GraphInput with(Kept other) {
+    return new GraphInput(
+        files, vertices, vertexColumn, undirected, weighted, use, ids, edgeOptions, changes, other);
   }
 }

@@ -1,5 +1,7 @@
 package tessera.graph;
 
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.OptionalLong;
 import tessera.api.DoubleTable;
 import tessera.api.Output;
@@ -34,6 +36,14 @@ public interface VertexIds {
    * Graph.View#hasVertex} to learn whether this partition has the vertex.
    */
   OptionalLong parse(String id);
+
+  /**
+   * The same for many ids in UTF-8, which are looked up together. Vertices that a list has given
+   * names go by their numbers.
+   */
+  default List<OptionalLong> parseAll(List<byte[]> ids) {
+    return ids.stream().map(id -> parse(new String(id, StandardCharsets.UTF_8))).toList();
+  }
 
   /**
    * Visits this partition's share of a published table of ids and numbers, such as an earlier job's

@@ -1,7 +1,10 @@
 package tessera.protocol;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -36,8 +39,22 @@ public record KeptInfo(
       int copies,
       Status.InStore inStore) {}
 
-  /** The base, and then the columns. */
-  public Stream<Piece> pieces() {
-    return Stream.concat(Stream.of(base), columns.stream());
+  /** Of those among the base and the columns that pass a test, by name. */
+  public Map<String, Long> versionsOf(Predicate<Piece> which) {
+    return Stream.concat(Stream.of(base), columns.stream())
+        .filter(which)
+        .collect(Collectors.toMap(Piece::name, Piece::version));
+  }
+
+  /** The error for a name that nothing is kept by. */
+  public static String noSuchGraph(String name) {
+    return "there is no kept graph named " + name + "; \"graph list\" lists them";
+  }
+
+  /** The error for a column that is not among these pieces. */
+  public static String noSuchColumn(String name, String column, Collection<String> pieces) {
+    List<String> columns = pieces.stream().filter(each -> !each.equals(BASE)).sorted().toList();
+    return "the graph %s has no column %s; it has %s"
+        .formatted(name, column, columns.isEmpty() ? "none" : String.join(", ", columns));
   }
 }

@@ -322,7 +322,8 @@ public sealed interface Request {
     public enum Kind {
       ANY,
       JOB,
-      TABLE
+      TABLE,
+      GRAPH
     }
   }
 

@@ -12,7 +12,8 @@ import tessera.graph.VertexIds;
 
 /** Writes a line for each vertex: its id, and then its result. */
 public final class VertexOutput {
-  private static final int LABELS_PER_BATCH = 1 << 14;
+  /** How many ids are fetched from other workers at once. */
+  public static final int LABELS_PER_BATCH = 1 << 14;
 
   private VertexOutput() {}
 

@@ -190,7 +190,7 @@ public record BackupClient(BackupDirectory directory, Session session, Duration 
     throw new Failure.Expected("the leader does not have the job's jar; see whether the job runs");
   }
 
-  /** Returns once the table is published under the name. */
+  /** Returns once the table is published, or the graph is kept, under the name. */
   public void restoreTable(long id, String name, BackupDirectory.Stored stored, boolean overwrite) {
     PublishedInput.requireValidName(name);
     new Poller(id, restore(id, name, stored, overwrite, Optional.empty(), false), () -> {}).await();

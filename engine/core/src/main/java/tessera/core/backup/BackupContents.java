@@ -6,6 +6,7 @@ import tessera.core.job.Origin;
 import tessera.core.job.Outline;
 import tessera.core.job.Schemas;
 import tessera.core.metadata.JobMetadata;
+import tessera.core.published.StoredPiece;
 import tessera.core.store.Manifest;
 import tessera.core.upgrade.Format8;
 import tessera.protocol.JobSpec;
@@ -44,6 +45,9 @@ public record BackupContents(Subject subject, Optional<Manifest> data) {
   /** A version of a published table, with the files that its job's program wrote. */
   public record Table(TableInfo info, Map<String, byte[]> files) implements Subject {}
 
+  /** A kept graph with its columns, by the names of its pieces. */
+  public record Graph(String name, Map<String, StoredPiece> pieces) implements Subject {}
+
   /** The size of the data files. */
   public long bytes() {
     return manifest().files().stream().mapToLong(Manifest.SavedFile::bytes).sum();
@@ -72,6 +76,7 @@ public record BackupContents(Subject subject, Optional<Manifest> data) {
                   job.fixedTables,
                   job.schemas,
                   Format8.LAST_TABLE_VERSION);
+          case Graph graph -> graph;
           case Table table ->
               new Table(
                   Format8.withColumnsAmong(table.files, table.info),
@@ -84,6 +89,7 @@ public record BackupContents(Subject subject, Optional<Manifest> data) {
   public String describe() {
     return switch (subject) {
       case Job job -> "the job %s at round %d".formatted(job.spec.name(), manifest().round());
+      case Graph graph -> "the graph " + graph.name;
       case Table table ->
           "version %d of the table %s".formatted(table.info.version(), table.info.name());
     };

@@ -2,20 +2,26 @@ package tessera.core.coordinator;
 
 import static tessera.protocol.Request.OfBackups.PART_BYTES;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.core.backup.BackupContents;
 import tessera.core.coordinator.assignment.Assignment;
 import tessera.core.coordinator.catalog.Catalog;
+import tessera.core.coordinator.catalog.KeptBackup;
 import tessera.core.coordinator.checkpoint.SavedHistory;
 import tessera.core.coordinator.job.JobRun;
 import tessera.core.coordinator.job.Jobs;
@@ -39,6 +45,8 @@ import tessera.protocol.Fault;
 import tessera.protocol.JobSpec;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
+import tessera.protocol.Request.BackUp.Kind;
+import tessera.protocol.SavedFileName;
 import tessera.protocol.TableInfo;
 import tessera.protocol.Wire;
 import tessera.protocol.WireException;
@@ -239,7 +247,7 @@ final class BackupRequests {
 
     private Optional<JobRun> job() {
       return jobs.named(request.name())
-          .filter(each -> request.kind() != Request.BackUp.Kind.TABLE && each.canServe())
+          .filter(each -> mayBe(Kind.JOB) && each.canServe())
           .filter(
               each ->
                   request.submission().stream()
@@ -247,15 +255,31 @@ final class BackupRequests {
     }
 
     private Optional<TableInfo> table() {
-      return catalog.latest(request.name()).filter(_ -> request.kind() != Request.BackUp.Kind.JOB);
+      return catalog.latest(request.name()).filter(_ -> mayBe(Kind.TABLE));
+    }
+
+    private Optional<KeptBackup> graph() {
+      return catalog.keptInputs.backupOf(request.name()).filter(_ -> mayBe(Kind.GRAPH));
+    }
+
+    private boolean mayBe(Kind kind) {
+      return request.kind() == Kind.ANY || request.kind() == kind;
+    }
+
+    private List<Kind> kindsOfName() {
+      return Stream.of(
+              job().map(_ -> Kind.JOB), table().map(_ -> Kind.TABLE), graph().map(_ -> Kind.GRAPH))
+          .flatMap(Optional::stream)
+          .toList();
     }
 
     private void narrow() {
       Optional<Long> submission = job().map(each -> each.metadata().spec().submission());
-      if (submission.isPresent() != table().isPresent()) {
-        var kind = submission.isPresent() ? Request.BackUp.Kind.JOB : Request.BackUp.Kind.TABLE;
+      List<Kind> kinds = kindsOfName();
+      if (kinds.size() == 1) {
         request =
-            new Request.BackUp(request.id(), request.name(), kind, submission, request.location());
+            new Request.BackUp(
+                request.id(), request.name(), kinds.getFirst(), submission, request.location());
       }
     }
 
@@ -271,8 +295,17 @@ final class BackupRequests {
       String name = request.name();
       Optional<JobRun> job = job();
       Optional<TableInfo> table = table();
-      if (job.isPresent() && table.isPresent()) {
-        finish(Reply.badInput(name + " is both a job and a table; add --kind job or --kind table"));
+      Optional<KeptBackup> graph = graph();
+      List<String> kinds =
+          kindsOfName().stream().map(kind -> kind.name().toLowerCase(Locale.ROOT)).toList();
+      if (kinds.size() > 1) {
+        finish(
+            Reply.badInput(
+                "%s is both a %s; add --kind %s"
+                    .formatted(
+                        name, String.join(" and a ", kinds), String.join(" or --kind ", kinds))));
+      } else if (graph.isPresent()) {
+        takeGraph(graph.get());
       } else if (job.isPresent()) {
         takeJob(job.get());
       } else if (table.isPresent()) {
@@ -283,13 +316,14 @@ final class BackupRequests {
       } else {
         String what =
             switch (request.kind()) {
-              case ANY -> "serving job or published table";
+              case ANY -> "kept graph, serving job or published table";
               case JOB -> "serving job";
               case TABLE -> "published table";
+              case GRAPH -> "kept graph";
             };
         finish(
             Reply.badInput(
-                "there is no %s named %s; \"status\" and \"table list\" list them"
+                "there is no %s named %s; \"status\", \"table list\" and \"graph list\" list them"
                     .formatted(what, name)));
       }
     }
@@ -314,6 +348,21 @@ final class BackupRequests {
               metadata.schemas.get(),
               catalog.lastVersion() + pins.followedOffset());
       start(new BackupContents(subject, checkpoint), Place.ofJob(metadata.id, spec));
+    }
+
+    private void takeGraph(KeptBackup graph) {
+      state = Optional.of(graph.contents());
+      Map<SavedFileName, Place> places = new HashMap<>();
+      List<Runnable> unpins = new ArrayList<>();
+      for (Manifest source : graph.sources()) {
+        source.files().forEach(file -> places.put(file.name(), new Place(source.id(), "")));
+        unpins.add(store.dataset(source.id()).pin(source));
+      }
+      unpin = () -> unpins.forEach(Runnable::run);
+      copies.copy(
+          graph.contents().manifest(),
+          file -> Objects.requireNonNull(places.get(file)),
+          new Place(0, request.location()));
     }
 
     /** A table's shard is one file, so only a job's files are merged. */
@@ -426,7 +475,10 @@ final class BackupRequests {
       Optional<Reply> early =
           switch (backup.subject()) {
             case BackupContents.Job job -> checkJob(job);
-            case BackupContents.Table _ -> checkTable();
+            case BackupContents.Table _ ->
+                checkName("published table", catalog.isTaken(request.name()));
+            case BackupContents.Graph _ ->
+                checkName("kept graph", catalog.keptInputs.isTaken(request.name()));
           };
 
       pathCheck.ifPresent(check -> check.advance(clock.now()));
@@ -446,7 +498,23 @@ final class BackupRequests {
           case BackupContents.Job job ->
               copies.result(term.nextStamp()).ifPresent(saved -> recordJob(job, saved));
           case BackupContents.Table table ->
-              copies.result(dataset.id()).ifPresent(saved -> recordTable(table, saved));
+              copies
+                  .result(dataset.id())
+                  .ifPresent(
+                      saved ->
+                          record(
+                              changes ->
+                                  catalog.restore(
+                                      request.name(), origin(), table, saved, changes)));
+          case BackupContents.Graph graph ->
+              copies
+                  .result(dataset.id())
+                  .ifPresent(
+                      saved ->
+                          record(
+                              changes ->
+                                  catalog.keptInputs.add(
+                                      request.name(), graph.pieces(), saved, changes)));
         }
       }
     }
@@ -485,16 +553,16 @@ final class BackupRequests {
       return submissions.checkNameToRestore(job.spec()).or(() -> missingTable);
     }
 
-    private Optional<Reply> checkTable() {
+    private Optional<Reply> checkName(String kind, boolean taken) {
       String name = request.name();
       if (submissions.hasRestoredTable(name, request.id())) {
         return Optional.of(new Reply.Accepted());
       }
-      return catalog.isTaken(name) && !request.overwrite()
+      return taken && !request.overwrite()
           ? Optional.of(
               Reply.badInput(
-                  "there is a published table named %s already; add --overwrite, or choose another name"
-                      .formatted(name)))
+                  "there is a %s named %s already; add --overwrite, or choose another name"
+                      .formatted(kind, name)))
           : Optional.empty();
     }
 
@@ -572,10 +640,10 @@ final class BackupRequests {
       metadata.pins.set(new JobMetadata.Pins(versions, job.lastTableVersion()), changes);
     }
 
-    private void recordTable(BackupContents.Table table, Manifest manifest) {
+    private void record(Consumer<Term.Changes> toCatalog) {
       writing = true;
       Term.Changes changes = new Term.Changes();
-      catalog.restore(request.name(), origin(), table, manifest, changes);
+      toCatalog.accept(changes);
       submissions.recordRestoredTable(request.name(), request.id(), changes);
       term.write(changes, () -> finish(new Reply.Accepted()));
     }

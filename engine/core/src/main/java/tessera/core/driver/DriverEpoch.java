@@ -226,6 +226,10 @@ public final class DriverEpoch {
     return saving.parse(files, steps);
   }
 
+  KernelInput table(int input) {
+    return tables.get(input);
+  }
+
   /** Runs a round, with waiting outside requests if it is one of serving. */
   RoundReport.Outcome runRound(RoundCommand command, long expectedRounds) {
     List<Request.Call> calls = command.kernel() == RoundCommand.SERVE ? takeCalls() : List.of();
@@ -397,14 +401,14 @@ public final class DriverEpoch {
       }
 
       @Override
-      public Optional<KeptInput> openKept(String name) {
-        return KeptInput.Need.of(job.allInputs()).stream()
-            .filter(need -> need.name().equals(name))
-            .findFirst()
-            .flatMap(
-                need ->
-                    ((DriverMessage.KeptOpened) leader.ask(new DriverMessage.OpenKept(need)))
-                        .input());
+      public KeptInput openKept(String name) {
+        KeptInput.Need need =
+            KeptInput.Need.of(job.allInputs()).stream()
+                .filter(each -> each.name().equals(name))
+                .findFirst()
+                .orElseThrow();
+        return need.require(
+            ((DriverMessage.KeptOpened) leader.ask(new DriverMessage.OpenKept(need))).input());
       }
 
       @Override

@@ -2,10 +2,13 @@ package tessera.core.step;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import tessera.api.BadInputException;
 import tessera.api.Input;
 import tessera.api.Kept;
+import tessera.protocol.KeptInfo;
 
 /**
  * An input that the cluster keeps, as one job reads it.
@@ -45,6 +48,22 @@ public record KeptInput(Map<String, Piece> pieces) {
                         Need::with));
       }
       return List.copyOf(needs.values());
+    }
+
+    /** Returns what was found, or throws if that falls short. */
+    public KeptInput require(Optional<KeptInput> found) {
+      if (found.isEmpty()) {
+        throw new BadInputException(
+            KeptInfo.noSuchGraph(name)
+                + ". A job that is run without --cluster gets a new cluster, which keeps none");
+      }
+      for (String column : columns) {
+        if (!found.get().pieces.containsKey(column)) {
+          throw new BadInputException(
+              KeptInfo.noSuchColumn(name, column, found.get().pieces.keySet()));
+        }
+      }
+      return found.get();
     }
 
     private Need with(Need other) {

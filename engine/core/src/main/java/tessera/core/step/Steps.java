@@ -59,11 +59,11 @@ public interface Steps {
   }
 
   /**
-   * The version of a kept input that the job is to read, if there is one. It is then kept for the
-   * job.
+   * The version of a kept input that the job is to read, which is then kept for the job. Throws if
+   * it does not exist, or lacks a column that the job reads.
    */
-  default Optional<KeptInput> openKept(String name) {
-    return Optional.empty();
+  default KeptInput openKept(String name) {
+    throw new UnsupportedOperationException("only a cluster keeps inputs");
   }
 
   /** For a table that is made of several: the same steps, with a byte before each command. */
@@ -91,7 +91,7 @@ public interface Steps {
       }
 
       @Override
-      public Optional<KeptInput> openKept(String name) {
+      public KeptInput openKept(String name) {
         return all.openKept(name);
       }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import tessera.core.store.CopyScheduler.Copy;
 import tessera.core.store.FileCopier.Place;
@@ -49,10 +50,20 @@ public final class Transfer {
    * @param merge whether small files are to be merged into files of about the part size
    */
   public void copy(Manifest next, Place from, Place to, boolean merge) {
-    copy(next, next.files(), from, to, merge);
+    copy(next, next.files(), _ -> from, to, merge);
   }
 
-  private void copy(Manifest next, List<SavedFile> files, Place from, Place to, boolean merge) {
+  /** The same for files that lie in several places, and are not merged. */
+  public void copy(Manifest next, Function<SavedFileName, Place> from, Place to) {
+    copy(next, next.files(), from, to, false);
+  }
+
+  private void copy(
+      Manifest next,
+      List<SavedFile> files,
+      Function<SavedFileName, Place> from,
+      Place to,
+      boolean merge) {
     stop();
     manifest = next;
     toDisks = !to.isShared();
@@ -76,14 +87,19 @@ public final class Transfer {
       copies.add(
           store.scheduler
           .new Copy(
-              CopyScheduler.Kind.TRANSFER, from, sources, to, copy -> problem = copy.problem()));
+              CopyScheduler.Kind.TRANSFER,
+              from.apply(sources.getFirst().file().name()),
+              sources,
+              to,
+              copy -> problem = copy.problem()));
     }
   }
 
   /** The same for a manifest whose files in shared storage are at the destination already. */
   void copyRest(Manifest next, Place from, Place to) {
     inPlace = next.files().stream().filter(SavedFile::isShared).toList();
-    copy(next, next.files().stream().filter(file -> !file.isShared()).toList(), from, to, true);
+    copy(
+        next, next.files().stream().filter(file -> !file.isShared()).toList(), _ -> from, to, true);
   }
 
   /** Withdraws the tasks of all files that are not finished. */

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
 import tessera.core.input.BadRecords;
@@ -137,7 +138,9 @@ public final class AnyIdGraphTable implements KernelInput {
     if (common[0] == EDGES_STEP) {
       return edges.step(placement, worker, command, own);
     }
-    namedRows.release();
+    if (input.keptName().isEmpty()) {
+      namedRows.release();
+    }
     groups.release();
     return names.step(placement, worker, command);
   }
@@ -191,6 +194,14 @@ public final class AnyIdGraphTable implements KernelInput {
   @Override
   public long bytes() {
     return edges.bytes() + names.heapBytes();
+  }
+
+  /**
+   * On a worker, for a kept graph: each saved number's id in this load, if its names were numbered
+   * anew.
+   */
+  public Optional<LongUnaryOperator> renumbering() {
+    return namedRows.renumbering();
   }
 
   private GraphFiles filesOf(GraphInput read) {
@@ -334,6 +345,10 @@ public final class AnyIdGraphTable implements KernelInput {
           new NamedRows(input, files, localFiles, "")
               .number(stages, saved, recordedNames(Kind.TEXT));
       Loaded loaded = loadEdges(Kind.TEXT, Optional.of(rows.names), new WithHosts(rows));
+      if (input.keptName().isPresent()) {
+        // Columns are read through it, also in an epoch that has read no rows.
+        rows.distributeShifts(stages);
+      }
       announce(rows.names.numbering, rows.names, Optional.empty());
       return loaded;
     }

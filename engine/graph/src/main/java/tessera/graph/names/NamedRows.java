@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.core.input.LocalFiles;
@@ -104,6 +105,11 @@ final class NamedRows {
     savedRows(0).define(runner, outputs);
   }
 
+  /** On a worker, until it is released: the id of each of a saved graph's numbers. */
+  Optional<LongUnaryOperator> renumbering() {
+    return shifts.find().map(shift -> number -> number + shift.at(number));
+  }
+
   /** On a worker: frees what only a load needs. */
   void release() {
     shifts.release();
@@ -165,10 +171,17 @@ final class NamedRows {
     }
 
     private FileRows renumbered(Stages stages) throws IOException {
-      Stage buckets = names.numbering.buckets();
+      distributeShifts(stages);
+      return savedRows(names.numbering.buckets().version());
+    }
+
+    void distributeShifts(Stages stages) throws IOException {
       shifts.distribute(
-          stages, buckets, MergeBuckets.SHIFTS, names.numbering.firstIds(), saved.endOfNumbers());
-      return savedRows(buckets.version());
+          stages,
+          names.numbering.buckets(),
+          MergeBuckets.SHIFTS,
+          names.numbering.firstIds(),
+          saved.endOfNumbers());
     }
   }
 

@@ -3,6 +3,7 @@ package tessera.graph.names;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tessera.core.input.LocalFile;
 import tessera.core.input.LocalFiles;
@@ -56,6 +57,10 @@ final class SharedFunction {
 
   StepFunction get() {
     return Objects.requireNonNull(held).function;
+  }
+
+  Optional<StepFunction> find() {
+    return Optional.ofNullable(held).map(Held::function);
   }
 
   void release() {

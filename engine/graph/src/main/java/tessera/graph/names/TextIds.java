@@ -2,6 +2,7 @@ package tessera.graph.names;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,16 +16,19 @@ import tessera.api.DoubleTable;
 import tessera.api.KeyHash;
 import tessera.api.Output;
 import tessera.api.PublishedInput;
+import tessera.api.Row;
 import tessera.core.input.Split;
 import tessera.core.kernel.view.KernelRun;
 import tessera.core.table.dense.DenseKeys;
 import tessera.formats.edges.EdgeReader;
 import tessera.graph.VertexIds;
 import tessera.graph.VertexValues;
+import tessera.graph.ids.VertexLines;
 import tessera.graph.saved.Import;
 import tessera.graph.saved.UnwritableIds;
 import tessera.graph.values.ListedIds;
 import tessera.internal.Wtf8;
+import tessera.protocol.rows.KeyList;
 
 /** A graph's names, as one run of a kernel uses them. */
 public final class TextIds implements VertexIds, Import.Names {
@@ -48,6 +52,9 @@ public final class TextIds implements VertexIds, Import.Names {
 
   @Override
   public Output.Lines write(Output.Lines lines, long vertex) {
+    if (lines instanceof VertexLines columns) {
+      return columns.addVertex(vertex, this);
+    }
     ByteString name = find(vertex);
     return lines.add(name.array(), 0, name.length());
   }
@@ -80,6 +87,22 @@ public final class TextIds implements VertexIds, Import.Names {
             .mapToLong(own::id)
             .filter(vertex -> format(vertex).equals(id))
             .findFirst();
+  }
+
+  @Override
+  public List<OptionalLong> parseAll(List<byte[]> ids) {
+    run.checkRunning();
+    if (dictionary.layout.numbered()) {
+      return ids.stream()
+          .map(id -> KeyList.parse(Row.Type.UINT64, new String(id, StandardCharsets.UTF_8)))
+          .toList();
+    }
+    List<byte[]> keys = ids.stream().map(id -> keyOf(listed.name(id, 0, id.length))).toList();
+    return LongStream.of(dictionary.idsOf(keys))
+        .mapToObj(
+            vertex ->
+                vertex == DictionaryServer.ABSENT ? OptionalLong.empty() : OptionalLong.of(vertex))
+        .toList();
   }
 
   @Override

@@ -61,8 +61,20 @@ public final class Import implements Job {
   @Override
   public Program declare(Tables tables, Options options) {
     options.describe("--weighted", "Checks and scales weights as pagerank --weighted does.");
-    GraphInput input = GraphInput.from(options, GraphInput.Use.SAVE);
-    if (input.undirected() || input.edgeOptions().grouping().isPresent()) {
+    options.describe(
+        "--keep",
+        "Keeps the graph in the cluster, in place of any of this name. Then --output is optional.");
+    GraphInput read = GraphInput.from(options, GraphInput.Use.SAVE);
+    boolean hasOutput = options.optionalLocation("--output").isPresent();
+    boolean grouped = read.edgeOptions().grouping().isPresent();
+    GraphInput input =
+        read.keptAs(
+            options.optionalText("--keep").or(() -> read.keptName().filter(_ -> !hasOutput)));
+    if (grouped && !hasOutput && input.kept().target().equals(input.keptName())) {
+      throw new BadInputException(
+          "--by makes another graph, so give it a name of its own with --keep");
+    }
+    if (input.undirected() || (grouped && hasOutput)) {
       throw new BadInputException(
           "a saved graph holds pages and their links as they are; give --undirected and --by to the"
               + " job that reads it");
@@ -76,6 +88,11 @@ public final class Import implements Job {
             tables,
             "links",
             options.flag("--weighted") ? input.withRelativeWeights() : input.withWeightsToSave());
+    // The graph's own table keeps it, once the program has returned.
+    return input.kept().writes() && !hasOutput ? _ -> {} : saveToOutput(tables, graph);
+  }
+
+  private static Program saveToOutput(Tables tables, Graph graph) {
     Aggregate<GraphManifest> saved =
         tables.aggregate(
             "saved",

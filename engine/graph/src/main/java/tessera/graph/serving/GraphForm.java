@@ -25,6 +25,7 @@ import tessera.graph.GraphInput;
 import tessera.graph.ids.Partitioning;
 import tessera.graph.saved.GraphManifest;
 import tessera.graph.saved.Import;
+import tessera.graph.saved.PartFiles;
 import tessera.graph.upgrade.EarlierGraph;
 import tessera.graph.view.GraphProvider;
 import tessera.protocol.Placement;
@@ -172,18 +173,13 @@ final class GraphForm implements SavedForm {
       KernelRun run = KernelRun.withoutTables(partition, thread, placement, worker);
       Graph.View own = (Graph.View) table.attach(run.tables(), placement, worker).view(run);
       GraphManifest manifest =
-          Import.save(
+          PartFiles.write(
               own,
               graph.input().weighted(),
               () -> counted.isPresent() ? idsIn(counted.get(), partition) : Import.verticesOf(own),
-              new Import.File(GraphParts.rowsOf(partition), () -> part),
-              new Import.File(GraphParts.namesOf(partition), () -> part));
-      long rowBytes =
-          manifest.parts().stream()
-              .flatMap(each -> each.frames().stream())
-              .mapToLong(GraphManifest.Frame::bytes)
-              .sum();
-      return new Summary(rowBytes, manifest);
+              partition,
+              () -> part);
+      return new Summary(PartFiles.rowBytes(manifest), manifest);
     }
   }
 

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import tessera.api.Input;
+import tessera.api.Kept;
 import tessera.core.input.LocalFiles;
 import tessera.core.job.Declarations;
 import tessera.core.kernel.InputEstimate;
@@ -15,10 +16,13 @@ import tessera.core.spi.FileStore;
 import tessera.formats.Storage;
 import tessera.formats.edges.EdgeReader;
 import tessera.graph.Graph;
+import tessera.graph.GraphColumn;
 import tessera.graph.GraphInput;
 import tessera.graph.VertexValues;
 import tessera.graph.estimate.GraphEstimate;
 import tessera.graph.ids.Partitioning;
+import tessera.graph.kept.ColumnTable;
+import tessera.graph.kept.KeptGraphTable;
 import tessera.graph.layout.BlockSizes;
 import tessera.graph.load.GraphTable;
 import tessera.graph.load.RowSource;
@@ -37,12 +41,13 @@ public final class GraphProvider implements InputProvider {
     return switch (handle) {
       case Graph graph -> {
         // Workers would otherwise be idle while the driver lists the input.
-        environment.files().prepare(graph.input().files().locations().getFirst());
+        graph.locations().stream().findFirst().ifPresent(environment.files()::prepare);
         GraphInput input = graph.input().under(environment.files().rules());
         long tableBytes = job.denseBytesPerKey(graph);
         yield Optional.of(
             tableOf(graph, input, environment.files(), localFiles, tableBytes, Optional::empty));
       }
+      case GraphColumn column -> Optional.of(new ColumnTable(column));
       case VertexValues values -> Optional.of(new ValueTable(values, source, localFiles));
       default -> Optional.empty();
     };
@@ -64,7 +69,11 @@ public final class GraphProvider implements InputProvider {
         rows ->
             new GraphTable(graph, whole, rows, BlockSizes.DEFAULT, localFiles, tableBytesPerVertex)
                 .withRanges(fixedRanges);
-    return new AnyIdGraphTable(graph, whole, files, localFiles, numeric);
+    Function<FileStore, AnyIdGraphTable> table =
+        store -> new AnyIdGraphTable(graph, whole, store, localFiles, numeric);
+    return whole.kept().equals(Kept.NONE)
+        ? table.apply(files)
+        : new KeptGraphTable(whole, files, table);
   }
 
   @Override

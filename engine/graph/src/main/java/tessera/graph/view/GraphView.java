@@ -14,7 +14,6 @@ import tessera.core.input.LocalFile;
 import tessera.core.input.ScratchSpace;
 import tessera.core.kernel.view.KernelRun;
 import tessera.graph.Graph;
-import tessera.graph.GraphInput;
 import tessera.graph.VertexIds;
 import tessera.graph.exchange.Changes;
 import tessera.graph.exchange.Content;
@@ -191,7 +190,7 @@ final class GraphView implements Graph.View, Import.Rows, ScratchSpace {
       VertexCursor cursor,
       Evaluation sources,
       Consumer<Graph.Vertex> sinks) {
-    if (graph.input().use() == GraphInput.Use.FOLLOW) {
+    if (!graph.input().use().sendsAlong()) {
       throw new IllegalStateException(
           "sending along edges needs GraphInput.Use.SEND_ALONG or BOTH");
     }

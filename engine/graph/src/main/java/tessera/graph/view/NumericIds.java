@@ -7,6 +7,7 @@ import tessera.api.Output;
 import tessera.api.PublishedInput;
 import tessera.api.Row;
 import tessera.graph.VertexIds;
+import tessera.graph.ids.VertexLines;
 import tessera.graph.saved.Import;
 import tessera.protocol.rows.KeyList;
 import tessera.protocol.rows.TypedLines;
@@ -15,6 +16,9 @@ import tessera.protocol.rows.TypedLines;
 public record NumericIds(Row.Type type) implements VertexIds, Import.Numbers {
   @Override
   public Output.Lines write(Output.Lines lines, long vertex) {
+    if (lines instanceof VertexLines columns) {
+      return columns.addVertex(vertex, this);
+    }
     return TypedLines.addTo(lines, type, type == Row.Type.INT32 ? Math.toIntExact(vertex) : vertex);
   }
 

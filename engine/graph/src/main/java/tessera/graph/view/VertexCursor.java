@@ -13,7 +13,7 @@ import tessera.graph.layout.EdgePartition;
 import tessera.graph.layout.Vertices;
 
 /** The vertex that a visit of one partition has reached. Closing it merges the visit's updates. */
-final class VertexCursor implements Graph.Vertex, AutoCloseable {
+public final class VertexCursor implements Graph.Vertex, AutoCloseable {
   private final Graph graph;
   private final EdgePartition partition;
   private final Vertices vertices;
@@ -108,6 +108,14 @@ final class VertexCursor implements Graph.Vertex, AutoCloseable {
   @Override
   public void forEachEdge(Graph.EdgeVisitor visitor) {
     partition.forEachEdge(vertex, visitor);
+  }
+
+  /** The vertex's index in its partition, which must be one of that graph's. */
+  public int indexIn(Graph other) {
+    if (other.index() != graph.index()) {
+      throw new IllegalArgumentException("the vertex is not one of \"" + other.name() + "\"");
+    }
+    return vertex;
   }
 
   /** Throws if the table is not on this graph's vertices, or if the visit is over. */

@@ -258,9 +258,10 @@ public final class KeptInputs {
         piecesOf(older).stream().map(KeptPiece::describe).toList());
   }
 
-  /** The base and then the columns of the input that a reader who starts now gets; or nothing. */
-  List<KeptPiece> live(String name) {
-    return piecesOf(recorded.of(name).live);
+  /** An input as a reader who starts now gets it, with its files where they now are. */
+  public Optional<KeptBackup> backupOf(String name) {
+    return Optional.ofNullable(recorded.byName.get(name))
+        .map(entry -> KeptBackup.of(name, piecesOf(entry.live)));
   }
 
   /** Whether an input has the name, or is about to. */

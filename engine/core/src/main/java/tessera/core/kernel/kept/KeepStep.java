@@ -144,6 +144,7 @@ public final class KeepStep implements Step {
     private final TaskThread thread;
     private final List<Snapshot> written;
     private final ByteSink open = new ByteSink(0);
+    private long total;
 
     Part(int table, int partition, TaskThread thread, List<Snapshot> written) {
       this.table = table;
@@ -155,6 +156,11 @@ public final class KeepStep implements Step {
     @Override
     public int maxBytes() {
       return WriteStep.segmentBytes(context.plan());
+    }
+
+    @Override
+    public long length() {
+      return total;
     }
 
     @Override
@@ -173,6 +179,7 @@ public final class KeepStep implements Step {
         int piece = Math.min(length - done, maxBytes() - open.length());
         open.write(bytes, offset + done, piece);
         done += piece;
+        total += piece;
         if (open.length() == maxBytes()) {
           flush();
         }

@@ -24,6 +24,9 @@ public interface Keeper {
     /** The most that one segment should hold. */
     public abstract int maxBytes();
 
+    /** How many bytes have been written to this stream. */
+    public abstract long length();
+
     /** Adds a segment whose content stays in memory until the epoch ends. */
     public abstract void add(Snapshot.Content content);
   }
@@ -34,7 +37,9 @@ public interface Keeper {
    * @param declared the output's columns, if it has declared any
    * @param others is to get every line too
    */
-  Lines lines(KernelRun run, List<Column> declared, Optional<TypedLines> others);
+  default Lines lines(KernelRun run, List<Column> declared, Optional<TypedLines> others) {
+    throw new IllegalStateException("the job saves no column");
+  }
 
   /** The type of each piece by its name, or nothing if this worker cannot tell. */
   Map<String, String> pieces();

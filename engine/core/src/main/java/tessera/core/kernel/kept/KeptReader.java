@@ -78,7 +78,11 @@ public final class KeptReader {
           public InputStream nextElement() {
             return unread.next().get();
           }
-        });
+        }) {
+      /** They hold nothing, and closing them would open those that are left. */
+      @Override
+      public void close() {}
+    };
   }
 
   private RuntimeException unavailable() {

@@ -1,6 +1,7 @@
 package tessera.core.kernel.output;
 
 import org.jspecify.annotations.Nullable;
+import tessera.api.Column;
 import tessera.api.Output;
 import tessera.api.Row;
 import tessera.core.kernel.view.KernelRun;
@@ -13,7 +14,7 @@ final class CheckedLines extends TypedLines {
   private final TypedLines lines;
   private final KernelRun run;
 
-  /** By column; null for ids, which may be integers of any type or text. */
+  /** By column; null for ids, which may be integers of any type or text, and for any type. */
   private final Row.@Nullable Type[] types;
 
   private final boolean endsInList;
@@ -74,7 +75,9 @@ final class CheckedLines extends TypedLines {
       throw mismatch("a line has more fields");
     }
     int column = Math.min(fields, types.length - 1);
-    if (types[column] == null ? type == Row.Type.DOUBLE : type != types[column]) {
+    if (types[column] == null
+        ? type == Row.Type.DOUBLE && output.columns().get(column).type() == Column.Type.ID
+        : type != types[column]) {
       throw mismatch(output.columns().get(column).name() + " was written as " + type);
     }
     if (fields == 0 && endsInIds) {

@@ -1,0 +1,218 @@
+package tessera.graph.kept;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tessera.api.BadInputException;
+import tessera.api.Column;
+import tessera.api.Output;
+import tessera.api.Row;
+import tessera.core.kernel.kept.KeepStep;
+import tessera.core.kernel.kept.Keeper;
+import tessera.core.kernel.view.KernelRun;
+import tessera.core.step.TaskThread;
+import tessera.core.table.dense.DenseKeys;
+import tessera.graph.VertexIds;
+import tessera.graph.ids.VertexLines;
+import tessera.protocol.rows.TypedLines;
+
+/**
+ * Turns a job's main output into columns of its kept graph. They stay in memory until the program
+ * has returned.
+ */
+final class ColumnKeeper implements Keeper {
+  private static final Column.Type[] BY_ROW_TYPE =
+      Stream.of(Row.Type.values())
+          .map(type -> Column.Type.valueOf(type.name()))
+          .toArray(Column.Type[]::new);
+
+  /** What one partition has written. Its first line settles the types. */
+  private static final class Written {
+    final List<Column.Type> types = new ArrayList<>();
+    final List<long[]> values = new ArrayList<>();
+    final BitSet hasLine = new BitSet();
+    List<String> names = List.of();
+  }
+
+  private final KeptGraphTable.Attached graph;
+  private final Map<Integer, Written> byPartition = new ConcurrentSkipListMap<>();
+
+  ColumnKeeper(KeptGraphTable.Attached graph) {
+    this.graph = graph;
+  }
+
+  @Override
+  public Lines lines(KernelRun run, List<Column> declared, Optional<TypedLines> others) {
+    return new ColumnLines(run, declared, others.orElse(null));
+  }
+
+  @Override
+  public Map<String, String> pieces() {
+    KeepStep.Pieces all = new KeepStep.Pieces(Map.of());
+    for (Written written : byPartition.values()) {
+      Map<String, String> types = new TreeMap<>();
+      written.names.forEach(
+          name -> types.put(name, ColumnParts.nameOf(written.types.get(types.size()))));
+      all = all.with(new KeepStep.Pieces(types));
+    }
+    return all.types();
+  }
+
+  @Override
+  public byte[] write(String piece, String type, int partition, TaskThread thread, Segments part)
+      throws IOException {
+    DenseKeys vertices = graph.verticesOf(partition);
+    Written written = byPartition.getOrDefault(partition, new Written());
+    long[] values =
+        written.names.isEmpty()
+            ? new long[vertices.count()]
+            : written.values.get(written.names.indexOf(piece));
+    Column.Type kind = ColumnParts.typeOf(type);
+    long none = kind == Column.Type.DOUBLE ? Double.doubleToLongBits(Double.NaN) : -1;
+    for (int index = written.hasLine.nextClearBit(0);
+        index < values.length;
+        index = written.hasLine.nextClearBit(index + 1)) {
+      values[index] = kind == Column.Type.ID ? vertices.id(index) : none;
+    }
+    if (kind == Column.Type.ID && graph.renumbering.isPresent()) {
+      // Without changes, the load has numbered just the vertices, so an id is a position.
+      graph.source().order.toIds(values);
+    }
+    return ColumnParts.write(values, /* lasting= */ true, vertices, part);
+  }
+
+  private final class ColumnLines extends Lines implements VertexLines {
+    private final KernelRun run;
+    private final List<Column> declared;
+    private final @Nullable TypedLines others;
+    private final DenseKeys vertices;
+    private final Written written;
+    private int index = -1;
+    private int fields;
+    private long lines;
+
+    ColumnLines(KernelRun run, List<Column> declared, @Nullable TypedLines others) {
+      this.run = run;
+      this.declared = declared;
+      this.others = others;
+      vertices = graph.verticesOf(run.partition());
+      written = byPartition.computeIfAbsent(run.partition(), _ -> new Written());
+    }
+
+    @Override
+    public Output.Lines addVertex(long vertex, VertexIds ids) {
+      addField(Column.Type.ID, vertex);
+      if (others != null) {
+        ids.write(others, vertex);
+      }
+      return this;
+    }
+
+    @Override
+    public void addNumber(Row.Type type, long bits) {
+      addField(BY_ROW_TYPE[type.ordinal()], bits);
+      if (others != null) {
+        others.addNumber(type, bits);
+      }
+    }
+
+    @Override
+    public void addText(byte[] utf8, int offset, int length) {
+      throw refuse("a column holds numbers or vertices, and this job writes text");
+    }
+
+    private void addField(Column.Type type, long bits) {
+      run.beginEffect();
+      int column = fields++ - 1;
+      if (column < 0) {
+        begin(type, bits);
+        return;
+      }
+      if (written.names.isEmpty()) {
+        written.types.add(type);
+        written.values.add(new long[vertices.count()]);
+      } else if (column >= written.types.size() || written.types.get(column) != type) {
+        throw refuseOtherTypes();
+      }
+      written.values.get(column)[index] = bits;
+    }
+
+    private void begin(Column.Type type, long vertex) {
+      index =
+          index + 1 < vertices.count() && vertices.id(index + 1) == vertex
+              ? index + 1
+              : vertices.indexOf(vertex);
+      if (type == Column.Type.DOUBLE || index < 0) {
+        throw refuse("each line must begin with a vertex of the partition that writes it");
+      } else if (written.hasLine.get(index)) {
+        throw refuse(
+            "a vertex has one value in a column, and this job writes several lines for one");
+      }
+      written.hasLine.set(index);
+    }
+
+    @Override
+    public void endLine() {
+      run.checkRunning();
+      if (written.names.isEmpty()) {
+        written.names = namesFor(fields - 1);
+      } else if (fields - 1 != written.types.size()) {
+        throw refuseOtherTypes();
+      }
+      fields = 0;
+      lines++;
+      if (others != null) {
+        others.endLine();
+      }
+    }
+
+    private List<String> namesFor(int values) {
+      List<String> given = graph.input.kept().into();
+      if (given.size() == values) {
+        return given;
+      } else if (given.size() > 1 || values < 1) {
+        throw refuse(
+            "it names %d columns, and this job writes %d values for a vertex"
+                .formatted(given.size(), Math.max(0, values)));
+      }
+      return IntStream.rangeClosed(1, values)
+          .mapToObj(
+              field ->
+                  declared.size() == fields
+                      ? "_" + declared.get(field).name()
+                      : field == 1 ? "" : Integer.toString(field))
+          .map(given.getFirst()::concat)
+          .toList();
+    }
+
+    @Override
+    public long finish() {
+      if (fields > 0) {
+        endLine();
+      }
+      return lines;
+    }
+
+    @Override
+    protected RuntimeException refused(RuntimeException cause) {
+      return run.fail(cause);
+    }
+
+    private RuntimeException refuseOtherTypes() {
+      return refuse(
+          "every line needs values of the same types, and the first had " + written.types);
+    }
+
+    private RuntimeException refuse(String why) {
+      return run.fail(new BadInputException("--into: " + why));
+    }
+  }
+}

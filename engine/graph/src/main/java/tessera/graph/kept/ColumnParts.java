@@ -1,0 +1,155 @@
+package tessera.graph.kept;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.LongBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
+import tessera.api.Column;
+import tessera.core.kernel.kept.Keeper;
+import tessera.core.kernel.kept.KeptReader;
+import tessera.core.step.KeptInput;
+import tessera.core.step.TaskThread;
+import tessera.core.table.dense.DenseKeys;
+import tessera.protocol.Wire;
+
+/**
+ * Writes and reads one partition's values of a column. A part has 8 bytes for each of its vertices,
+ * little-endian: an integer, a double's encoding, or the id under which a vertex was saved.
+ */
+final class ColumnParts {
+  /**
+   * {@code first} is the id of its first vertex in the job that wrote it, by which the parts are
+   * ordered.
+   */
+  private record Summary(long first) {}
+
+  private ColumnParts() {}
+
+  static String nameOf(Column.Type type) {
+    return type.name().toLowerCase(Locale.ROOT);
+  }
+
+  static Column.Type typeOf(String name) {
+    return Column.Type.valueOf(name.toUpperCase(Locale.ROOT));
+  }
+
+  /**
+   * Returns the part's summary.
+   *
+   * @param lasting whether the values stay in memory anyway, so that they need no copy until the
+   *     file is written
+   */
+  static byte[] write(long[] values, boolean lasting, DenseKeys vertices, Keeper.Segments part)
+      throws IOException {
+    int perSegment = part.maxBytes() / Long.BYTES;
+    for (long at = 0; at < values.length; at += perSegment) {
+      LongBuffer some =
+          LongBuffer.wrap(values, (int) at, (int) Math.min(perSegment, values.length - at));
+      if (lasting) {
+        part.add(out -> encode(some.duplicate(), out));
+      } else {
+        encode(some, part);
+      }
+    }
+    return Wire.encode(Summary.class, new Summary(values.length == 0 ? 0 : vertices.id(0)));
+  }
+
+  private static void encode(LongBuffer values, OutputStream out) throws IOException {
+    ByteBuffer bytes =
+        ByteBuffer.allocate(Long.BYTES * Math.min(values.remaining(), 1 << 13))
+            .order(ByteOrder.LITTLE_ENDIAN);
+    for (int at = values.position(), count; at < values.limit(); at += count) {
+      count = Math.min(values.limit() - at, bytes.capacity() / Long.BYTES);
+      bytes.asLongBuffer().put(values.slice(at, count));
+      out.write(bytes.array(), 0, count * Long.BYTES);
+    }
+  }
+
+  /**
+   * The values of a partition's vertices. One that the kept graph lacks has 0, or in a column of
+   * vertices itself.
+   */
+  static long[] read(KeptGraphTable.Attached graph, String column, int partition, TaskThread thread)
+      throws IOException {
+    KeptGraph kept = graph.source();
+    DenseKeys vertices = graph.verticesOf(partition);
+    LongUnaryOperator idOf = graph.renumbering.orElse(LongUnaryOperator.identity());
+    long[] values = new long[vertices.count()];
+    BitSet found = new BitSet(values.length);
+    List<VertexOrder.Placed> blocks =
+        kept.order.blocks.stream()
+            .filter(
+                each ->
+                    values.length > 0
+                        && Long.compareUnsigned(
+                                idOf.applyAsLong(each.block().last()), vertices.id(0))
+                            >= 0
+                        && Long.compareUnsigned(
+                                idOf.applyAsLong(each.block().first()),
+                                vertices.id(values.length - 1))
+                            <= 0)
+            .toList();
+    var in =
+        new DataInputStream(
+            open(
+                kept,
+                column,
+                blocks.isEmpty() ? kept.order.count() : blocks.getFirst().position()));
+    for (VertexOrder.Placed block : blocks) {
+      thread.checkAborted();
+      long[] ids = kept.order.idsOf(block);
+      Arrays.setAll(ids, at -> idOf.applyAsLong(ids[at]));
+      int[] indexes = new int[ids.length];
+      vertices.indexesOf(ids, ids.length, indexes);
+      ByteBuffer bytes =
+          ByteBuffer.allocate(ids.length * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+      in.readFully(bytes.array());
+      for (int at = 0; at < ids.length; at++) {
+        if (indexes[at] >= 0) {
+          values[indexes[at]] = bytes.getLong(at * Long.BYTES);
+          found.set(indexes[at]);
+        }
+      }
+    }
+    if (typeOf(kept.piece(column).type()) == Column.Type.ID) {
+      if (kept.hasNames()) {
+        // A vertex that changes have dropped has lost its name, and its number means nothing now.
+        found.andNot(kept.order.missing(values));
+      }
+      Arrays.setAll(
+          values, index -> found.get(index) ? idOf.applyAsLong(values[index]) : vertices.id(index));
+    }
+    return values;
+  }
+
+  /** A column's bytes, from the value at a position on. */
+  private static InputStream open(KeptGraph kept, String column, long position) {
+    List<KeptInput.Part> parts = new ArrayList<>(kept.piece(column).parts());
+    parts.sort(
+        Comparator.comparing(
+            part -> Wire.decode(Summary.class, part.summary()).first, Long::compareUnsigned));
+    List<Supplier<InputStream>> streams = new ArrayList<>();
+    long start = 0;
+    for (KeptInput.Part part : parts) {
+      long skipped = Math.max(0, position * Long.BYTES - start);
+      streams.add(() -> kept.source.open(part, skipped));
+      start += part.bytes();
+    }
+    if (start != kept.order.count() * Long.BYTES) {
+      throw new IllegalStateException(
+          "the column " + column + " does not have a value for each vertex");
+    }
+    return KeptReader.oneAfterAnother(streams);
+  }
+}

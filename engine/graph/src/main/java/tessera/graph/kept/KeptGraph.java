@@ -1,0 +1,55 @@
+package tessera.graph.kept;
+
+import java.io.InputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import tessera.core.step.KeptInput;
+import tessera.graph.saved.PartFiles;
+import tessera.protocol.KeptInfo;
+import tessera.protocol.Wire;
+
+/** One version of a kept graph, with the columns that a job reads. */
+final class KeptGraph {
+  /**
+   * Gives a part's bytes from a position on. It may wait, and throws if no copy is within reach.
+   */
+  @FunctionalInterface
+  interface Source {
+    InputStream open(KeptInput.Part part, long position);
+  }
+
+  /** What is recorded of a part of the base. Its blocks of ids follow its names. */
+  record Summary(PartFiles.Part files, List<VertexOrder.Block> ids) {}
+
+  final KeptInput.Piece base;
+  final List<Summary> summaries;
+  final VertexOrder order;
+  final Source source;
+  private final KeptInput kept;
+
+  KeptGraph(KeptInput kept, Source source) {
+    this.kept = kept;
+    this.source = source;
+    base = piece(KeptInfo.BASE);
+    summaries =
+        base.parts().stream().map(part -> Wire.decode(Summary.class, part.summary())).toList();
+    order = new VertexOrder(base.parts(), summaries, source);
+  }
+
+  KeptInput.Piece piece(String name) {
+    return Objects.requireNonNull(kept.pieces().get(name));
+  }
+
+  /** The type of each piece. */
+  Map<String, String> types() {
+    Map<String, String> types = new TreeMap<>();
+    kept.pieces().forEach((name, piece) -> types.put(name, piece.type()));
+    return types;
+  }
+
+  boolean hasNames() {
+    return summaries.stream().anyMatch(each -> each.files.manifest().hasNames());
+  }
+}

@@ -1,0 +1,201 @@
+package tessera.graph.kept;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Kept;
+import tessera.core.kernel.KernelInput;
+import tessera.core.kernel.PreparedExchange;
+import tessera.core.kernel.kept.Keeper;
+import tessera.core.kernel.kept.KeptReader;
+import tessera.core.kernel.view.KernelRun;
+import tessera.core.published.ShardReader;
+import tessera.core.spi.FileStore;
+import tessera.core.step.Handover;
+import tessera.core.step.KeptInput;
+import tessera.core.step.Step;
+import tessera.core.step.Steps;
+import tessera.core.step.TaskThread;
+import tessera.core.step.TaskThreads;
+import tessera.core.table.KeyRanges;
+import tessera.core.table.OwnedTables;
+import tessera.core.table.dense.DenseKeys;
+import tessera.graph.Graph;
+import tessera.graph.GraphInput;
+import tessera.graph.names.AnyIdGraphTable;
+import tessera.protocol.HotKey;
+import tessera.protocol.Placement;
+import tessera.protocol.Wire;
+
+/**
+ * A graph that is read from the cluster's kept ones, or is to become one, or both. The table within
+ * loads it as it would a saved graph.
+ */
+public final class KeptGraphTable implements KernelInput {
+  // The first byte of each command.
+  private static final byte OPEN_STEP = 0;
+  private static final byte LOAD_STEP = 1;
+
+  private final GraphInput input;
+  private final KeptFiles files;
+  private final AnyIdGraphTable table;
+  private volatile ShardReader.@Nullable Nodes nodes;
+  private volatile @Nullable Attached attached;
+
+  /**
+   * @param tableOf makes the table within, for the store that it is to read
+   */
+  public KeptGraphTable(
+      GraphInput input, FileStore store, Function<FileStore, AnyIdGraphTable> tableOf) {
+    this.input = input;
+    files = new KeptFiles(input.location(), store);
+    table = tableOf.apply(input.keptName().isPresent() ? files : store);
+  }
+
+  @Override
+  public Loaded load(Steps steps, Optional<Loaded> recorded) throws IOException {
+    input.keptName().ifPresent(name -> open(name, steps));
+    return table.load(steps.tagged(LOAD_STEP), recorded);
+  }
+
+  private void open(String name, Steps steps) {
+    KeptInput kept = steps.openKept(name);
+    files.show(
+        new KeptGraph(
+            kept,
+            (_, _) -> {
+              throw new IllegalStateException("the driver reads no part of a kept graph");
+            }));
+    steps.tagged(OPEN_STEP).run(Wire.encode(KeptInput.class, kept), Map.of());
+  }
+
+  @Override
+  public void connect(ShardReader.Nodes epoch) {
+    nodes = epoch;
+  }
+
+  @Override
+  public Step step(Placement placement, int worker, byte[] common, byte[] own) throws IOException {
+    byte[] command = Arrays.copyOfRange(common, 1, common.length);
+    if (common[0] == LOAD_STEP) {
+      return table.step(placement, worker, command, own);
+    }
+    String outage =
+        "no good copy of part of the graph %s, or of a column, is within reach; \"graph list\" says which, and what the store has"
+            .formatted(input.keptName().orElseThrow());
+    KeptReader reader = new KeptReader(Objects.requireNonNull(nodes), outage);
+    files.show(new KeptGraph(Wire.decode(KeptInput.class, command), reader::open));
+    return Step.reporting(Boolean.class, true, Boolean::logicalAnd);
+  }
+
+  @Override
+  public Views attach(OwnedTables tables, Placement placement, int worker) {
+    Attached views = new Attached(table.attach(tables, placement, worker), placement, worker);
+    attached = views;
+    return views;
+  }
+
+  /** Of the present epoch. */
+  Attached attached() {
+    return Objects.requireNonNull(attached);
+  }
+
+  @Override
+  public boolean prepare(Handover handover, TaskThreads threads) throws IOException {
+    return table.prepare(handover, threads);
+  }
+
+  @Override
+  public byte[] handOver(byte[] request) {
+    return table.handOver(request);
+  }
+
+  @Override
+  public Optional<KeyRanges> keys() {
+    return table.keys();
+  }
+
+  @Override
+  public byte[] answer(ByteBuffer request) {
+    return table.answer(request);
+  }
+
+  @Override
+  public String name() {
+    return table.name();
+  }
+
+  @Override
+  public String nameOf(String key) {
+    return table.nameOf(key);
+  }
+
+  @Override
+  public List<HotKey> hotKeys() {
+    return table.hotKeys();
+  }
+
+  @Override
+  public long bytes() {
+    return table.bytes();
+  }
+
+  /** The loaded graph on one worker, for one epoch. */
+  final class Attached implements Views {
+    final GraphInput input = KeptGraphTable.this.input;
+
+    /** Present if the load has numbered a kept graph's names anew. */
+    final Optional<LongUnaryOperator> renumbering = table.renumbering();
+
+    private final Views views;
+    private final Placement placement;
+    private final int worker;
+    private final Optional<Keeper> keeper;
+
+    private Attached(Views views, Placement placement, int worker) {
+      this.views = views;
+      this.placement = placement;
+      this.worker = worker;
+      keeper =
+          Optional.of(input.kept())
+              .filter(Kept::writes)
+              .map(kept -> kept.into().isEmpty() ? new GraphKeeper(this) : new ColumnKeeper(this));
+    }
+
+    @Override
+    public Graph.View view(KernelRun run) {
+      return (Graph.View) views.view(run);
+    }
+
+    /** For use outside any kernel. */
+    Graph.View view(int partition, TaskThread thread) {
+      return view(KernelRun.withoutTables(partition, thread, placement, worker));
+    }
+
+    @Override
+    public Optional<PreparedExchange> exchange() {
+      return views.exchange();
+    }
+
+    @Override
+    public Optional<Keeper> keeper() {
+      return keeper;
+    }
+
+    DenseKeys verticesOf(int partition) {
+      return table.keys().orElseThrow().keysOf(partition);
+    }
+
+    /** Only if the graph was read from a kept one. */
+    KeptGraph source() {
+      return files.shown();
+    }
+  }
+}

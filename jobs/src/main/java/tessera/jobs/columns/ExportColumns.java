@@ -1,0 +1,76 @@
+package tessera.jobs.columns;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tessera.api.BadInputException;
+import tessera.api.Codec;
+import tessera.api.Column;
+import tessera.api.Job;
+import tessera.api.Kernel;
+import tessera.api.Options;
+import tessera.api.Output;
+import tessera.api.Program;
+import tessera.api.Tables;
+import tessera.graph.Graph;
+import tessera.graph.GraphColumn;
+import tessera.graph.GraphInput;
+import tessera.jobs.output.VertexOutput;
+
+/** Writes a line for each vertex of a kept graph: its id, and its values in some columns. */
+public final class ExportColumns implements Job {
+  @Override
+  public Program declare(Tables tables, Options options) {
+    options.describe("--graph", "The kept graph.");
+    options.describe("--columns", "Its columns, as A,B.");
+    Graph graph =
+        Graph.declare(
+            tables, "graph", GraphInput.kept(options.text("--graph"), GraphInput.Use.VERTICES));
+    List<String> names =
+        options.optionalText("--columns").map(all -> List.of(all.split(",", -1))).orElse(List.of());
+    if (names.stream().map(name -> name.toLowerCase(Locale.ROOT)).distinct().count()
+        < names.size()) {
+      throw new BadInputException("--columns names a column twice: " + String.join(",", names));
+    }
+    List<GraphColumn> columns =
+        names.stream().map(name -> GraphColumn.declare(tables, graph, name)).toList();
+    Output output =
+        tables.output(
+            Stream.concat(
+                    Stream.of(Column.id("id")),
+                    names.stream().map(name -> new Column(name, Column.Type.ANY)))
+                .toList());
+    Kernel<Codec.Nothing> write =
+        tables.kernel(
+            "write",
+            partition ->
+                write(
+                    partition.of(graph),
+                    columns.stream().map(partition::of).toList(),
+                    partition.of(output)));
+    return controller -> controller.pass(write);
+  }
+
+  private static void write(Graph.View own, List<GraphColumn.View> columns, Output.Lines lines) {
+    List<GraphColumn.View> labels =
+        columns.stream().filter(each -> each.type() == Column.Type.ID).toList();
+    int batch = Math.max(1, VertexOutput.LABELS_PER_BATCH / Math.max(1, labels.size()));
+    for (int first = 0; first < own.size(); first += batch) {
+      int from = first;
+      int end = Math.min(own.size(), first + batch);
+      long[] named =
+          labels.stream()
+              .flatMapToLong(each -> IntStream.range(from, end).mapToLong(each::getLong))
+              .toArray();
+      own.ids().prefetch(named, named.length);
+      for (int index = from; index < end; index++) {
+        own.ids().write(lines, own.idAt(index));
+        for (GraphColumn.View column : columns) {
+          column.write(lines, index);
+        }
+        lines.endLine();
+      }
+    }
+  }
+}

@@ -1,0 +1,282 @@
+package tessera.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.Job;
+import tessera.api.Options;
+import tessera.api.Output;
+import tessera.api.Program;
+import tessera.api.Tables;
+import tessera.graph.Graph;
+import tessera.graph.GraphInput;
+import tessera.protocol.KeptInfo;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.protocol.Status;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.Submission;
+import tessera.testkit.world.Machine;
+
+/** What kept graphs and their columns do without faults. Jobs on the files are the reference. */
+class KeptGraphsTest {
+  private static final String CHANGES = " --changes changes --removed removed";
+
+  private final KeptGraphs graphs = new KeptGraphs(1);
+  private String files = "";
+
+  @AfterEach
+  void close() {
+    graphs.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void columnsHaveTheBitsOfRunsFromFilesHoweverTheyAreCut(boolean urls) {
+    keep(urls);
+    String source = " --source " + KeptGraphs.idOf(10, urls);
+
+    for (String job :
+        List.of(
+            "pagerank",
+            "pagerank --reverse",
+            "pagerank --undirected",
+            "pagerank --weighted",
+            "components",
+            "bfs" + source)) {
+      Map<String, String> expected = graphs.outputOf(job + files);
+      assertThat(graphs.outputOf(job + " --graph web --into result")).isEqualTo(expected);
+      graphs.partitions += 3;
+      assertThat(graphs.export("result")).as(job).isEqualTo(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void changesCarryColumnsOver(boolean urls) {
+    keep(urls);
+    Map<String, String> ranks = graphs.outputOf("pagerank --graph web --into pr");
+    Map<String, String> labels = graphs.outputOf("components --graph web --into label");
+    Map<String, String> changed = graphs.outputOf("pagerank" + files + CHANGES);
+    assertThat(changed)
+        .containsKey(KeptGraphs.idOf(33, urls))
+        .doesNotContainKey(KeptGraphs.idOf(0, urls));
+    Map<String, String> expected = new TreeMap<>();
+    // The label is a page that has been dropped, and a name goes with its page.
+    changed
+        .keySet()
+        .forEach(
+            id ->
+                expected.put(
+                    id,
+                    ranks.getOrDefault(id, "0.0")
+                        + " "
+                        + (urls ? id : labels.getOrDefault(id, id))));
+
+    for (int partitions : new int[] {0, 7}) {
+      graphs.run("import --graph web" + CHANGES);
+      graphs.partitions = partitions;
+
+      assertThat(graphs.export("pr,label")).isEqualTo(expected);
+      assertThat(graphs.outputOf("pagerank --graph web")).isEqualTo(changed);
+    }
+  }
+
+  @Test
+  void labelsThatWereSavedAfterOneChangeSurviveTheNext() {
+    keep(true);
+    graphs.run("import --graph web" + CHANGES);
+    Map<String, String> labels = graphs.outputOf("components --graph web --into label");
+    assertThat(graphs.export("label")).isEqualTo(labels);
+    graphs.write("more", "http://a.example/ http://b.example/\n");
+
+    graphs.run("import --graph web --changes more");
+
+    assertThat(graphs.export("label"))
+        .containsAllEntriesOf(labels)
+        .containsEntry("http://a.example/", "http://a.example/");
+  }
+
+  @Test
+  void graphOfHostsIsBuiltFromTheStoredRowsAndCanBeKept() {
+    keep(true);
+    Map<String, String> expected = graphs.outputOf("pagerank --by host" + files);
+
+    graphs.run("import --graph web --by host --keep hosts");
+    graphs.run("pagerank --graph hosts --into pr");
+
+    assertThat(graphs.outputOf("pagerank --graph web --by host")).isEqualTo(expected);
+    assertThat(graphs.outputOf("export --graph hosts --columns pr")).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void columnsAreLoadedById(boolean urls) {
+    keep(urls);
+    IntFunction<String> id = page -> KeptGraphs.idOf(page, urls);
+    graphs.write(
+        "spam", "%s 0.5 7\n%s -1 8\n%s 2 9\n".formatted(id.apply(3), id.apply(10), id.apply(999)));
+    graphs.write("twice", "%s 1\n%s 1\n".formatted(id.apply(3), id.apply(3)));
+
+    Submission load = graphs.run("load --graph web --input spam --columns id,spam,age");
+
+    Map<String, String> loaded = graphs.export("spam,age");
+    loaded.values().removeIf("0.0 0.0"::equals);
+    assertThat(loaded).isEqualTo(Map.of(id.apply(3), "0.5 7.0", id.apply(10), "-1.0 8.0"));
+    assertThat(load.events().toString()).contains("Left out 1 of 3 records");
+    assertThat(failureOf("load --graph web --input twice --columns id,spam"))
+        .contains("2 records for " + id.apply(3));
+  }
+
+  @Test
+  void usersJobSavesSeveralColumnsForSomeVertices() {
+    keep(false);
+
+    graphs.cluster.offer("degrees", Degrees::new);
+    graphs.run("degrees --graph web --into d");
+
+    assertThat(graphs.export("d,d2")).containsEntry("3", "1 0.5").containsEntry("6", "-1 NaN");
+  }
+
+  @Test
+  void mistakesAreNamed() {
+    keep(true);
+    graphs.run("pagerank --graph web --into pr");
+
+    assertThat(failureOf("pagerank --graph other --into pr")).contains("no kept graph named other");
+    assertThat(failureOf("export --graph web --columns rank --output o"))
+        .contains("no column rank; it has pr");
+    assertThat(failureOf("pagerank --graph web")).contains("needs the option --output");
+    assertThat(failureOf("pagerank --into pr" + files)).contains("needs --graph");
+    assertThat(failureOf("pagerank --graph web --into pr" + files)).contains("not both");
+    assertThat(failureOf("pagerank --graph web --into pr --by host")).contains("own vertices");
+    assertThat(failureOf("pagerank --graph web --into pr" + CHANGES)).contains("own vertices");
+    assertThat(failureOf("pagerank --graph web --into a,b")).contains("names 2 columns");
+    assertThat(failureOf("import --graph web --by host")).contains("a name of its own");
+    assertThat(graphs.columns()).containsExactly("pr");
+  }
+
+  @Test
+  void runningJobKeepsItsVersionButSavesNothingToAnother() {
+    keep(true);
+    Map<String, String> expected = graphs.outputOf("pagerank --iterations 100" + files);
+    Submission reader = graphs.start("pagerank --graph web --iterations 100 --output old");
+    Submission writer = graphs.start("pagerank --graph web --iterations 100 --into pr");
+    graphs.await(() -> reader.accepted() && writer.accepted());
+
+    graphs.ask(graphs.drop(KeptInfo.BASE));
+    graphs.cluster.workers().forEach(Machine::kill);
+    graphs.runFor(60);
+    graphs.cluster.workers().forEach(graphs.cluster::start);
+
+    assertThat(graphs.failureOf(writer))
+        .contains("the graph web has been dropped since this job began");
+    graphs.requireDone(reader);
+    assertThat(graphs.read("old")).isEqualTo(expected);
+    assertThat(graphs.web()).isEmpty();
+  }
+
+  @Test
+  void changeAndColumnThatRaceNeverBothSucceedWithOneLost() {
+    keep(false);
+    Submission column = graphs.start("pagerank --graph web --iterations 1 --into pr");
+    Submission change = graphs.start("import --graph web" + CHANGES);
+
+    graphs.await(() -> column.state().stopped() && change.state().stopped());
+
+    assertThat(Stream.of(column, change).flatMap(job -> job.failure().stream()))
+        .singleElement()
+        .satisfies(failure -> assertThat(failure.message()).contains("since this job began"));
+    assertThat(graphs.columns()).hasSize(column.failure().isEmpty() ? 1 : 0);
+  }
+
+  @Test
+  void attachingNoticesThatTheGraphOrTheColumnHasChanged() {
+    keep(false);
+    Submission first = graphs.run("pagerank --graph web --into pr");
+    assertThat(outdated(first)).isEmpty();
+    Submission second = graphs.run("pagerank --graph web --into pr");
+    assertThat(outdated(first)).contains("the column pr of the graph web has been replaced");
+
+    Submission change = graphs.run("import --graph web" + CHANGES);
+    graphs.run("pagerank --graph web --into pr");
+
+    assertThat(outdated(second)).contains("the graph web has been replaced");
+    assertThat(outdated(change)).isEmpty();
+  }
+
+  @Test
+  void dropFreesTheDisksAndALateRepeatLeavesALaterGraphAlone() {
+    keep(false);
+    graphs.run("pagerank --graph web --into a");
+    graphs.run("pagerank --graph web --into b");
+    assertThat(((Reply.Described) graphs.ask(new Request.Describe())).status().saved())
+        .extracting(Status.Saved::owner)
+        .containsExactly(
+            "the column a of the graph web", "the column b of the graph web", "the graph web");
+    graphs.ask(graphs.drop("a"));
+    assertThat(graphs.columns()).containsExactly("b");
+    Request drop = graphs.drop(KeptInfo.BASE);
+
+    graphs.ask(drop);
+    graphs.runFor(90);
+
+    assertThat(graphs.cluster.workers())
+        .allMatch(
+            worker -> worker.disk().filesUnder(Cluster.STATE + "/checkpoint-files").isEmpty());
+    keep(false);
+    graphs.ask(drop);
+    assertThat(graphs.web()).isPresent();
+  }
+
+  private void keep(boolean urls) {
+    graphs.writeCrawl(urls);
+    files = " --input links" + (urls ? " --ids text" : "");
+    graphs.run("import --keep web" + files);
+  }
+
+  private String failureOf(String command) {
+    return graphs.failureOf(graphs.start(command));
+  }
+
+  private Optional<String> outdated(Submission job) {
+    Request check = new Request.CheckResult(job.spec().name(), job.spec().submission(), 0);
+    return ((Reply.ResultChecked) graphs.ask(check)).outdated();
+  }
+
+  /** Writes lines only for vertices with edges, and knows nothing of kept graphs. */
+  private static final class Degrees implements Job {
+    @Override
+    public Program declare(Tables tables, Options options) {
+      Output output = tables.output();
+      Graph graph = Graph.declare(tables, "graph", GraphInput.from(options, GraphInput.Use.FOLLOW));
+      var write =
+          tables.kernel(
+              "write",
+              partition ->
+                  partition
+                      .of(graph)
+                      .forEachVertex(
+                          vertex -> {
+                            if (vertex.outDegree() > 0) {
+                              partition
+                                  .of(output)
+                                  .addUnsigned(vertex.id())
+                                  .add(vertex.outDegree())
+                                  .add(0.5)
+                                  .endLine();
+                            }
+                          }));
+      return controller -> controller.pass(write);
+    }
+  }
+}
