@@ -87,7 +87,14 @@ public class EdgeRounds {
       var numbers = file.append(randomSlots(edges), 0, edges);
       targetBlocks.add(
           new TargetBlock(
-              List.of(), file.append(new int[0], 0, 0), numbers, numbers, null, List.of()));
+              List.of(),
+              0,
+              file.wrap(new long[0]),
+              file.wrap(new int[0]),
+              numbers,
+              numbers,
+              null,
+              List.of()));
     }
   }
 

@@ -11,6 +11,9 @@ sealed interface Command {
   /** Report all results and decisions that you hold. */
   record Survey() implements Command {}
 
+  /** Report the results that you hold of one stage. */
+  record Refresh(long stage) implements Command {}
+
   /** Keep a decision. */
   record Keep(long key, byte[] value) implements Command {}
 

@@ -88,7 +88,8 @@ final class Lineage {
       int worker = workerOfTask.applyAsInt(task);
       if (worker != Stages.NOBODY
           && !holdings.prefer(stage, task, worker)
-          && (holdings.of(stage, task).isPresent() || !download(stage, task, worker))) {
+          && (holdings.of(stage, task).isPresent()
+              || !(download(stage, task, worker) || stage.kind.equals(Stage.COPYING)))) {
         wanted.put(task, worker);
       }
     }

@@ -1,10 +1,17 @@
 package tessera.core.stage;
 
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.SequenceInputStream;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Enumeration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
 import tessera.core.input.LocalFile;
+import tessera.core.step.TaskThread;
 
 /**
  * What one task has made: an immutable sequence of checksummed blocks, indexed by section and by
@@ -67,6 +74,24 @@ public final class Result {
     return found;
   }
 
+  /** The bytes of a section's blocks, one after another. */
+  @SuppressWarnings("JdkObsolete") // SequenceInputStream takes nothing else.
+  public InputStream open(int section) {
+    Iterator<Block> unread = blocks(section).iterator();
+    return new SequenceInputStream(
+        new Enumeration<InputStream>() {
+          @Override
+          public boolean hasMoreElements() {
+            return unread.hasNext();
+          }
+
+          @Override
+          public InputStream nextElement() {
+            return new ByteArrayInputStream(unread.next().bytes().read(new byte[0]));
+          }
+        });
+  }
+
   /** All of it. These blocks are the whole result, so writing them elsewhere copies it. */
   List<Block> blocks() {
     return blocks;
@@ -111,6 +136,22 @@ public final class Result {
         buffer = buffer.length < bytes.length() ? new byte[bytes.length()] : buffer;
         add(section, first, last, tag, bytes.read(buffer), 0, bytes.length());
       }
+    }
+
+    /** Each write to it adds a block to the section, unless the thread has been aborted. */
+    public OutputStream stream(int section, TaskThread thread) {
+      return new OutputStream() {
+        @Override
+        public void write(int value) {
+          write(new byte[] {(byte) value}, 0, 1);
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) {
+          thread.checkAborted();
+          add(section, bytes, offset, length);
+        }
+      };
     }
 
     /** Whether the worker still had room in memory for the last block, if there is one. */

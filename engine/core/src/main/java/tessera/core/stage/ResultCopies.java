@@ -1,11 +1,15 @@
 package tessera.core.stage;
 
+import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import tessera.core.input.LocalFile;
@@ -20,6 +24,11 @@ import tessera.protocol.Wire;
 public final class ResultCopies {
   /** A copy is only a convenience, so it may take at most this fraction of a disk's free space. */
   private static final int DISK_FRACTION = 4;
+
+  private static final Duration POLL = Duration.ofMillis(20);
+
+  /** Begins a request for the stock. No {@link Request} begins so. */
+  private static final byte STOCK = -1;
 
   /** A result that a worker holds. */
   public record Offer(long stage, int task, long bytes) {}
@@ -44,8 +53,27 @@ public final class ResultCopies {
     return offers;
   }
 
-  /** Answers what {@link #fetch} asks; with nothing, if a step has dropped a result meanwhile. */
-  public byte[] answer(byte[] request) {
+  /** Asks a giver what it has for a move. */
+  public byte[] askStock(int giver, long move, TaskThread thread) {
+    return thread.await(
+        thread.ask(giver, ByteBuffer.allocate(1 + Long.BYTES).put(STOCK).putLong(move).array()));
+  }
+
+  /** Waits a little, before a giver that was not ready is asked again. */
+  public void pause(TaskThread thread) {
+    CompletableFuture<Boolean> over = new CompletableFuture<>();
+    runner.files.environment().orElseThrow().scheduler().schedule(POLL, () -> over.complete(true));
+    thread.await(over);
+  }
+
+  /**
+   * Answers {@link #askStock} by a function of the move, and {@link #fetch} itself; with nothing,
+   * if a step has dropped a result meanwhile.
+   */
+  public byte[] answer(byte[] request, LongFunction<byte[]> stock) {
+    if (request[0] == STOCK) {
+      return stock.apply(ByteBuffer.wrap(request).getLong(1));
+    }
     var fetch = (Request.Fetch) Wire.decode(Request.class, request);
     // No step can delete the blocks, or move them to the disk, while they are read.
     synchronized (results) {

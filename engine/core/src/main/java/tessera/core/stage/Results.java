@@ -55,13 +55,18 @@ final class Results {
     byStage.computeIfAbsent(stage, _ -> new TreeMap<>()).put(task, result);
   }
 
+  /** An earlier one stays, since another worker may be halfway through copying it. */
+  synchronized void putIfAbsent(long stage, int task, Result result) {
+    byStage.computeIfAbsent(stage, _ -> new TreeMap<>()).putIfAbsent(task, result);
+  }
+
   /** Takes copies of whole results, and the file that they are in. */
   synchronized void adopt(long stage, List<Block> blocks, LocalFile file) {
     files.add(file);
-    Map<Integer, Result> held = byStage.computeIfAbsent(stage, _ -> new TreeMap<>());
+
     blocks.stream()
         .collect(Collectors.groupingBy(Block::task))
-        .forEach((task, its) -> held.putIfAbsent(task, Result.Writer.copy(its)));
+        .forEach((task, its) -> putIfAbsent(stage, task, Result.Writer.copy(its)));
   }
 
   synchronized List<Holding> holdings(int worker) {

@@ -1,5 +1,6 @@
 package tessera.core.stage;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -10,6 +11,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
+import tessera.core.input.LocalFile;
 import tessera.core.input.LocalFiles;
 import tessera.core.step.Step;
 import tessera.protocol.Placement;
@@ -20,6 +22,12 @@ import tessera.protocol.Wire;
  * results and decisions from epoch to epoch. They go when the job's {@link LocalFiles} do.
  */
 public final class StageRunner {
+  /** Writes a result. */
+  @FunctionalInterface
+  public interface Content {
+    void writeTo(Result.Writer result) throws IOException;
+  }
+
   final LocalFiles files;
   final Results results;
   private final Optional<ResultStore> store;
@@ -41,6 +49,12 @@ public final class StageRunner {
     results = new Results(files);
     store = files.environment().map(each -> new ResultStore(each, files, results));
     files.beforeClosing(live::stopAll);
+    kinds.put(
+        Stage.COPYING,
+        (_, _) ->
+            _ -> {
+              throw new IllegalStateException("a given result cannot be computed");
+            });
   }
 
   /** Says how to make the work of a kind of stage, from its command and for this machine. */
@@ -62,6 +76,12 @@ public final class StageRunner {
         yield reporting(
             new Command.Report(results.holdings(worker), kept, List.of(), begun, room, recoveries));
       }
+      case Command.Refresh(long stage) ->
+          reporting(
+              Command.Report.of(
+                  results.holdings(worker).stream()
+                      .filter(each -> each.stage() == stage)
+                      .toList()));
       case Command.Keep(long key, byte[] value) -> {
         decisions.put(key, value);
         yield reporting(Command.Report.EMPTY);
@@ -98,6 +118,21 @@ public final class StageRunner {
         yield reporting(Command.Report.EMPTY);
       }
     };
+  }
+
+  /**
+   * Makes a result outside any task, on a worker with so much heap, unless there is one already.
+   * The driver learns of it from {@link Stages#refresh}, or in the next epoch.
+   */
+  public void put(long stage, int task, long heapBytes, Content content) throws IOException {
+    LocalFile file = results.takeFile(stage, heapBytes);
+    try {
+      Result.Writer writer = new Result.Writer(task, file, results::hasFile);
+      content.writeTo(writer);
+      results.putIfAbsent(stage, task, writer.finish(new byte[0], 0));
+    } finally {
+      results.giveBack(stage, file);
+    }
   }
 
   /** A result, if this worker holds it. Callable from any thread, and in rounds. */

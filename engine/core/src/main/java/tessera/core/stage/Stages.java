@@ -142,7 +142,7 @@ public final class Stages {
    */
   public void replicateUnderChurn(Stage stage) {
     int workers = placement().workers();
-    if (earlierRecoveries + (recovering ? 1 : 0) >= 2 && roomForCopies && workers > 1) {
+    if (replicates()) {
       run(
           lineage ->
               lineage.wantAt(
@@ -153,6 +153,19 @@ public final class Stages {
                           .map(holder -> (holder + 1 + task % (workers - 1)) % workers)
                           .orElse(NOBODY)));
     }
+  }
+
+  /** Learns which results workers have {@linkplain StageRunner#put put}, and has those stored. */
+  public void refresh(Stage stage) {
+    holdings.addAll(run(new Command.Refresh(stage.identity()), Map.of()).holdings());
+    run(_ -> {}, stage);
+  }
+
+  /** The results that are nowhere, but would be stored or replicated if a worker had them. */
+  public int[] wantedForCopies(Stage stage) {
+    return IntStream.range(0, replicates() || stored.isStored(stage) ? stage.tasks() : 0)
+        .filter(task -> holdings.of(stage, task).isEmpty() && !stored.has(stage, task))
+        .toArray();
   }
 
   /**
@@ -239,6 +252,12 @@ public final class Stages {
     if (used.put(stage.identity(), stage) == null) {
       stage.inputs.forEach(input -> use(input.stage()));
     }
+  }
+
+  private boolean replicates() {
+    return earlierRecoveries + (recovering ? 1 : 0) >= 2
+        && roomForCopies
+        && placement().workers() > 1;
   }
 
   private void drop(LongPredicate which) {

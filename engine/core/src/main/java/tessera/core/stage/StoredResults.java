@@ -74,6 +74,11 @@ final class StoredResults {
         .findFirst();
   }
 
+  /** Whether a result is in the store, or on its way there. */
+  boolean has(Stage stage, int task) {
+    return uploaded.contains(new Key(stage.identity(), task)) || find(stage, task).isPresent();
+  }
+
   /** Adds to the holdings those that could be read. */
   void download(Map<Integer, List<Name>> byWorker) {
     steps.doing("reading from the store");
@@ -118,7 +123,7 @@ final class StoredResults {
     }
   }
 
-  private boolean isStored(Stage stage) {
+  boolean isStored(Stage stage) {
     return stage.storing != Stage.Storing.NEVER && stage.canBeCopied && steps.store().isPresent();
   }
 

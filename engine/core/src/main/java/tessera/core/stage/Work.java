@@ -20,14 +20,6 @@ public interface Work {
   }
 
   /**
-   * Whether a task reads its inputs, in their order, before it takes any buffers. If so, a thread's
-   * next task fetches while the one before it computes.
-   */
-  default boolean fetchesFirst() {
-    return false;
-  }
-
-  /**
    * Chooses blocks of an input's result that this worker holds, for a task's {@link Task#select}.
    * Called on several threads at once, and again for the rest of a long answer.
    */

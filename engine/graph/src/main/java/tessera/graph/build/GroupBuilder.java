@@ -14,10 +14,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
-import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import tessera.core.input.LocalFile;
 import tessera.core.step.Aborted;
@@ -27,21 +25,16 @@ import tessera.core.task.Scope;
 import tessera.graph.GraphInput;
 import tessera.graph.ids.Bits;
 import tessera.graph.ids.Partitioning;
-import tessera.graph.ids.Ranges;
 import tessera.graph.layout.BlockSizes;
 import tessera.graph.layout.CsrEdges;
 import tessera.graph.layout.EdgePartition;
-import tessera.graph.layout.ExternalEdges;
 import tessera.graph.layout.GroupFiles;
 import tessera.graph.layout.GroupedRows;
 import tessera.graph.layout.IdBlock;
-import tessera.graph.layout.KeyBlock;
 import tessera.graph.layout.LocalGraph;
 import tessera.graph.layout.PartitionGroup;
 import tessera.graph.layout.PopularTarget;
-import tessera.graph.layout.Route;
 import tessera.graph.layout.SourceBlock;
-import tessera.graph.layout.TargetBlock;
 import tessera.graph.rows.StoredRows;
 
 /**
@@ -84,21 +77,12 @@ final class GroupBuilder {
 
   final LocalFile temporary;
   final List<PartitionDraft> partitions = new ArrayList<>();
-  final List<PopularTarget> popular = new ArrayList<>();
-  final List<List<Route>> popularRoutes = new ArrayList<>();
-  final AtomicInteger tiles = new AtomicInteger();
-  final AtomicInteger hubs = new AtomicInteger();
-  final AtomicInteger routes = new AtomicInteger();
+  final ExternalDraft external;
 
   /** The external edges, apart from those of mirrors and to popular targets. */
   final List<TargetBuckets.Run> runs = new ArrayList<>();
 
-  final List<KeyBlock> keys = new ArrayList<>();
-
   private final long[] degreeHistogram = new long[Sources.GREATEST_DEGREE + 1];
-
-  /** A sum, so that the order in which threads add keys does not matter. */
-  private long keyFingerprint;
 
   /** The partitions that the worker still owns. The others' edges are carried along. */
   final BitSet owned = new BitSet();
@@ -117,10 +101,9 @@ final class GroupBuilder {
   private @Nullable GroupFiles files;
   private @Nullable SecondPass secondPass;
   private boolean hasRuns;
-  private final Map<Integer, List<TargetBlock>> targetBlocks = new ConcurrentSkipListMap<>();
 
   /** The heap that its blocks are expected to take, which later drafts leave to it. */
-  private long claimedBytes;
+  long claimedBytes;
 
   /** The items that each loop has finished. */
   private final Map<Loop, Set<Integer>> finished = new EnumMap<>(Loop.class);
@@ -154,6 +137,7 @@ final class GroupBuilder {
     sendsAlong = input.use().sendsAlong();
     weighs = sendsAlong && hasWeights;
     needsTargets = sendsAlong || !input.undirected();
+    external = new ExternalDraft(sizes, graph.ranges(), this::files);
     temporary = graph.createTemporaryFile();
     sources = new Sources[rows.size()];
     rows.forEach(each -> owned.set(each.partition()));
@@ -183,7 +167,7 @@ final class GroupBuilder {
               Loop.KEYS,
               threads,
               runs.size(),
-              (thread, run) -> builderOf(thread, finders).findKeys(runs.get(run)));
+              (thread, run) -> builderOf(thread, finders).findKeys(runs.get(run), external));
         });
   }
 
@@ -245,7 +229,7 @@ final class GroupBuilder {
   }
 
   private TargetBlockBuilder builderOf(TaskThread thread, Map<Integer, TargetBlockBuilder> all) {
-    return all.computeIfAbsent(thread.index(), _ -> new TargetBlockBuilder(this));
+    return all.computeIfAbsent(thread.index(), _ -> new TargetBlockBuilder(sizes, weighs));
   }
 
   private Sources findSources(StoredRows partition, TaskThread thread) throws IOException {
@@ -272,10 +256,14 @@ final class GroupBuilder {
         Math.min(
             room, Math.max(besideSorting, (long) (MIN_LAYOUT_HEAP * graph.budget().heapBytes())));
     allowed = Math.max(0, allowed - others.stream().mapToLong(each -> each.claimedBytes).sum());
-    int forms = input.use() == GraphInput.Use.BOTH ? 2 : 1;
-    long expected = forms * edges() * (EDGE_BYTES + (hasWeights ? Double.BYTES : 0));
+    long expected = expectedBytes(input, hasWeights, edges());
     claimedBytes = Math.min(allowed, 2 * expected);
     return GroupFiles.create(graph.files(), expected, allowed);
+  }
+
+  static long expectedBytes(GraphInput input, boolean hasWeights, long edges) {
+    int forms = input.use() == GraphInput.Use.BOTH ? 2 : 1;
+    return forms * edges * (EDGE_BYTES + (hasWeights ? Double.BYTES : 0));
   }
 
   private void buildSourceBlocks(TaskThreads threads) throws IOException {
@@ -327,18 +315,19 @@ final class GroupBuilder {
     long[][] samples = new long[rows.size()][];
     threads.forEach(
         samples.length, (_, item) -> samples[item] = rows.get(item).sampleTargets(stride));
-    LongStream.Builder external = LongStream.builder();
+    LongStream.Builder leaving = LongStream.builder();
     for (int item = 0; item < samples.length; item++) {
       PartitionDraft own = partitions.get(item);
       for (long target : samples[item]) {
         if (Long.compareUnsigned(target - own.least(), own.most() - own.least()) > 0) {
-          external.add(target);
+          leaving.add(target);
         }
       }
     }
     long[] all = Bits.sortUnsigned(Arrays.stream(samples).flatMapToLong(Arrays::stream).toArray());
-    popular.addAll(PopularTarget.among(all, edges(), REPORTED_TARGETS));
-    return new TargetBuckets(this, Bits.sortUnsigned(external.build().toArray()), stride);
+    PopularTarget.among(all, edges(), REPORTED_TARGETS)
+        .forEach(each -> external.addPopular(each.id(), each.edges()));
+    return new TargetBuckets(this, Bits.sortUnsigned(leaving.build().toArray()), stride);
   }
 
   /** The least degree that no more sources reach than there may be hubs. */
@@ -354,43 +343,14 @@ final class GroupBuilder {
   }
 
   /** See {@link PartitionGroup#identity}. */
-  synchronized long identity() {
-    return partitions.stream()
-        .mapToLong(PartitionDraft::partition)
-        .reduce(keyFingerprint, Bits::fold);
+  long identity() {
+    return external.identity(partitions.stream().mapToLong(PartitionDraft::partition));
   }
 
   /** Deletes the files of a draft that will not be completed. */
   void discard() {
     temporary.close();
     Optional.ofNullable(files).ifPresent(GroupFiles::close);
-  }
-
-  /** Cuts ascending ids into blocks of keys, which become the group's, and returns those. */
-  List<KeyBlock> addKeys(long[] ids, int count, IntSupplier routeNumbers) {
-    Ranges ranges = graph.ranges();
-    int maxKeys = Math.min(KeyBlock.MAX_KEYS, sizes.blockVertices());
-    List<KeyBlock> blocks = new ArrayList<>();
-    long fingerprint = 0;
-    for (int first = 0, end = 0; first < count; first = end) {
-      int range = ranges.rangeOf(ids[first]);
-      long last = ranges.last(range);
-      int limit = Math.min(count, first + maxKeys);
-      while (end < limit && Long.compareUnsigned(ids[end], last) <= 0) {
-        end++;
-      }
-      IdBlock packed = IdBlock.write(ids, first, end, files().seldomRead());
-      int route = routeNumbers.getAsInt();
-      blocks.add(new KeyBlock(ranges.partition(range), route, packed));
-      CRC32C checksum = new CRC32C();
-      checksum.update(packed.encoded());
-      fingerprint += Bits.fold(Bits.fold(Bits.fold(route, ids[first]), end), checksum.getValue());
-    }
-    synchronized (this) {
-      keys.addAll(blocks);
-      keyFingerprint += fingerprint;
-    }
-    return blocks;
   }
 
   /** The last stage, once it has all sinks. */
@@ -401,19 +361,14 @@ final class GroupBuilder {
         threads,
         sendsAlong ? runs.size() : 0,
         (thread, run) ->
-            targetBlocks.put(run, builderOf(thread, builders).build(runs.get(run), sinks)));
+            external.targetBlocks.put(
+                run, builderOf(thread, builders).build(runs.get(run), sinks, external)));
   }
 
   /** What it has built. It cannot be used afterwards. */
   PartitionGroup complete() {
     temporary.close();
-    List<TargetBlock> blocks = targetBlocks.values().stream().flatMap(List::stream).toList();
-    return new PartitionGroup(
-        identity(),
-        members(),
-        edges(),
-        new ExternalEdges(tiles.get(), hubs.get(), blocks, popularRoutes, keys, popular),
-        files());
+    return new PartitionGroup(identity(), members(), edges(), external.complete(), files());
   }
 
   /**

@@ -11,7 +11,7 @@ import tessera.graph.ids.Bits;
  * How far some workers are with the layouts of their partitions.
  *
  * @param missing the partitions that are in no group or draft of their owners
- * @param unnumbered those in drafts that have yet to learn their vertices
+ * @param withoutKeys those in drafts or groups that have been sent no keys yet
  * @param groups the identities of the complete groups, and of drafts that have their keys
  * @param known the groups whose keys every numbered partition has, if there is such a partition
  * @param drafts how many groups are not complete
@@ -22,7 +22,7 @@ import tessera.graph.ids.Bits;
  */
 public record Inventory(
     int[] missing,
-    int[] unnumbered,
+    int[] withoutKeys,
     long[] groups,
     Optional<long[]> known,
     int drafts,
@@ -36,7 +36,7 @@ public record Inventory(
     allCosts.putAll(other.costs);
     return new Inventory(
         both(missing, other.missing),
-        both(unnumbered, other.unnumbered),
+        both(withoutKeys, other.withoutKeys),
         Bits.concatenate(groups, other.groups),
         known.isEmpty()
             ? other.known
@@ -51,7 +51,10 @@ public record Inventory(
 
   /** Whether rounds can run. */
   public boolean isComplete() {
-    return missing.length == 0 && drafts == 0 && Arrays.stream(groups).allMatch(this::isKnown);
+    return missing.length == 0
+        && withoutKeys.length == 0
+        && drafts == 0
+        && Arrays.stream(groups).allMatch(this::isKnown);
   }
 
   /** The work of each partition, once all are complete. */
@@ -63,7 +66,7 @@ public record Inventory(
   public KeyExchange.Command exchange() {
     long[] all = Arrays.stream(groups).sorted().toArray();
     return new KeyExchange.Command(
-        all, Arrays.stream(all).filter(group -> !isKnown(group)).toArray(), unnumbered);
+        all, Arrays.stream(all).filter(group -> !isKnown(group)).toArray(), withoutKeys);
   }
 
   private boolean isKnown(long group) {

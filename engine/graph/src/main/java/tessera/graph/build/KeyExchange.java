@@ -149,7 +149,7 @@ public final class KeyExchange {
         if (!draft.hasAllSinks) {
           draft.runs.forEach(run -> run.keys.forEach(block -> asked.set(block.route())));
         }
-        addWanted(draft.identity(), draft.keys, asked, newPartitions, wanted);
+        addWanted(draft.identity(), draft.external.keys, asked, newPartitions, wanted);
       }
       return wanted;
     }

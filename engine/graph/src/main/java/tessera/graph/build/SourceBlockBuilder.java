@@ -184,7 +184,7 @@ final class SourceBlockBuilder {
       var largest = sources.largestWeights();
       outWeights =
           largest == null ? null : new OutWeights(largest.read(new double[0]), relativeWeights);
-      int tile = group.tiles.getAndIncrement();
+      int tile = group.external.tiles.getAndIncrement();
       int firstHandle = TargetBuckets.handle(sizes.hubBlocks() + tile, 0);
       char[] hubSlots = new char[degrees.length];
       int hubs = 0;
@@ -194,10 +194,9 @@ final class SourceBlockBuilder {
         hubSlots[hubs] = (char) each;
         hubs += degrees[each] >= hubDegree ? 1 : 0;
       }
-      int firstHub = group.hubs.getAndAdd(hubs);
+      int firstHub = group.external.hubs.getAndAdd(hubs);
       for (int hub = firstHub; hub < firstHub + hubs; hub++) {
-        handles[hubSlots[hub - firstHub]] =
-            TargetBuckets.handle(hub / sizes.blockVertices(), hub % sizes.blockVertices());
+        handles[hubSlots[hub - firstHub]] = group.external.handleOfHub(hub);
       }
       hubSlots = Arrays.copyOf(hubSlots, hubs);
       built =
@@ -206,6 +205,7 @@ final class SourceBlockBuilder {
               degrees.length,
               hubSlots,
               firstHub,
+              /* firstPopular= */ 0,
               new ArrayList<>(),
               new ArrayList<>(),
               null,
@@ -446,12 +446,13 @@ final class SourceBlockBuilder {
   /** The external edges of a mirrored source, whose targets become keys as they are. */
   private final class MirrorKeys {
     final Edges edges = new Edges(Math.min(sizes.mirrorDegree(), MIRROR_TARGETS_SORTED));
-    final int route = group.routes.getAndIncrement();
+    final int route = group.external.routes.getAndIncrement();
     final BitSet partitions = new BitSet();
 
     void write() {
       Bits.sortUnsigned(edges.targets, edges.count);
       group
+          .external
           .addKeys(edges.targets, edges.count, () -> route)
           .forEach(keys -> partitions.set(keys.partition()));
       edges.count = 0;

@@ -6,12 +6,15 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import tessera.core.input.LocalFile;
 import tessera.graph.ids.Bits;
 import tessera.graph.ids.IdCounts;
 import tessera.graph.ids.RadixSort;
 import tessera.graph.layout.BlockSizes;
+import tessera.graph.layout.GroupFiles;
 import tessera.graph.layout.KeyBlock;
 import tessera.graph.layout.ReadBuffers;
 import tessera.graph.layout.Route;
@@ -33,7 +36,18 @@ final class TargetBlockBuilder {
 
   private static final int HUB_ROWS_STEP = 512;
 
-  private final GroupBuilder group;
+  /** Copies edges into columns. */
+  @FunctionalInterface
+  interface Reader {
+    void read(int[] handles, long[] targets, double[] weights, ReadBuffers buffers);
+  }
+
+  /** At least one edge, and bounds on the targets. */
+  record Edges(int count, long least, long most, Reader reader) {}
+
+  /** A target block's keys. See {@link TargetBlock}. */
+  private record Planned(List<Route> routes, long leastKey, LongStream.Builder chosenKeys) {}
+
   private final BlockSizes sizes;
   private final boolean weighted;
   private final IdCounts counts = new IdCounts();
@@ -42,7 +56,7 @@ final class TargetBlockBuilder {
   private final TargetSorter hubSorter;
 
   /** Those of hubs, and then the tiles. */
-  private final int sourceBlocks;
+  private int sourceBlocks;
 
   // The run's edges as they came.
   private int count;
@@ -64,46 +78,67 @@ final class TargetBlockBuilder {
   private char[] sortedTargets = new char[0];
   private double[] sortedWeights = new double[0];
 
-  TargetBlockBuilder(GroupBuilder group) {
-    this.group = group;
-    sizes = group.sizes;
-    weighted = group.weighs;
+  TargetBlockBuilder(BlockSizes sizes, boolean weighted) {
+    this.sizes = sizes;
+    this.weighted = weighted;
     hubSorter = new TargetSorter(weighted);
-    sourceBlocks = sizes.hubBlocks() + group.tiles.get();
   }
 
-  void findKeys(TargetBuckets.Run run) {
-    int distinct = rank(run);
-    run.keys.addAll(group.addKeys(keys, distinct, group.routes::getAndIncrement));
+  void findKeys(TargetBuckets.Run run, ExternalDraft into) {
+    run.keys.addAll(addKeys(run.edges(), into));
   }
 
   /** {@code sinks} has, by the number of a route, a bit for each of its keys. */
-  List<TargetBlock> build(TargetBuckets.Run run, Map<Integer, long[]> sinks) {
-    rank(run);
-    List<List<Route>> routes = new ArrayList<>();
-    numberKeys(run, sinks, false, routes);
-    numberKeys(run, sinks, true, routes);
+  List<TargetBlock> build(TargetBuckets.Run run, Map<Integer, long[]> sinks, ExternalDraft into) {
+    rank(run.edges());
+    return buildRanked(
+        run.keys, block -> BitSet.valueOf(Objects.requireNonNull(sinks.get(block.route()))), into);
+  }
+
+  /** Both at once, for edges that are known to lead only to sinks, or only to sources. */
+  List<TargetBlock> buildAlike(Edges edges, boolean toSinks, ExternalDraft into) {
+    return buildRanked(
+        addKeys(edges, into),
+        block -> {
+          BitSet sinks = new BitSet();
+          sinks.set(0, block.ids().count(), toSinks);
+          return sinks;
+        },
+        into);
+  }
+
+  private List<KeyBlock> addKeys(Edges edges, ExternalDraft into) {
+    int distinct = rank(edges);
+    return into.addKeys(keys, distinct, into.routes::getAndIncrement);
+  }
+
+  private List<TargetBlock> buildRanked(
+      List<KeyBlock> blocks, Function<KeyBlock, BitSet> sinks, ExternalDraft into) {
+    sourceBlocks = sizes.hubBlocks() + into.tiles.get();
+    List<Planned> planned = new ArrayList<>();
+    numberKeys(blocks, sinks, false, planned);
+    numberKeys(blocks, sinks, true, planned);
     for (int edge = 0; edge < count; edge++) {
       targets[edge] = scratch[targets[edge]];
     }
-    int[] starts = sort(routes.size());
-    return IntStream.range(0, routes.size())
-        .mapToObj(block -> write(routes.get(block), starts, block * sourceBlocks))
+    int[] starts = sort(planned.size());
+    return IntStream.range(0, planned.size())
+        .mapToObj(block -> write(planned.get(block), starts, block * sourceBlocks, into.files()))
         .toList();
   }
 
   /** Leaves each target's rank among the {@link #keys}, and returns how many those are. */
-  private int rank(TargetBuckets.Run run) {
-    count = run.edges;
+  private int rank(Edges run) {
+    count = run.count;
     reserve();
-    run.read(handles, targetIds, weights, buffers);
+    run.reader.read(handles, targetIds, weights, buffers);
     long maxSpan = (long) MAX_COUNTED_IDS_PER_EDGE * count;
     return Long.compareUnsigned(run.most - run.least, maxSpan) < 0
         ? rankByCounting(run)
         : rankBySorting();
   }
 
-  private int rankByCounting(TargetBuckets.Run run) {
+  private int rankByCounting(Edges run) {
     counts.reset(run.least, run.most, count);
     counts.add(targetIds, count, targets);
     int distinct = counts.rank();
@@ -136,24 +171,29 @@ final class TargetBlockBuilder {
 
   /** Puts the sinks, or the sources, of each block of keys in a target block, and numbers them. */
   private void numberKeys(
-      TargetBuckets.Run run,
-      Map<Integer, long[]> sinks,
+      List<KeyBlock> keyBlocks,
+      Function<KeyBlock, BitSet> sinks,
       boolean toSinks,
-      List<List<Route>> blocks) {
+      List<Planned> blocks) {
     int firstRank = 0;
     int inBlock = sizes.blockVertices();
-    for (KeyBlock block : run.keys) {
-      BitSet chosen = BitSet.valueOf(Objects.requireNonNull(sinks.get(block.route())));
+    for (KeyBlock block : keyBlocks) {
+      BitSet chosen = sinks.apply(block);
       if (!toSinks) {
         chosen.flip(0, block.ids().count());
       }
       int values = chosen.cardinality();
       if (values > 0) {
         if (inBlock + values > sizes.blockVertices()) {
-          blocks.add(new ArrayList<>());
+          blocks.add(
+              new Planned(
+                  new ArrayList<>(), keys[firstRank + chosen.nextSetBit(0)], LongStream.builder()));
           inBlock = 0;
         }
-        blocks.getLast().add(new Route(block.partition(), block.route(), toSinks, values));
+        Arrays.stream(
+                Arrays.copyOf(chosen.toLongArray(), Math.ceilDiv(block.ids().count(), Long.SIZE)))
+            .forEach(blocks.getLast().chosenKeys);
+        blocks.getLast().routes.add(new Route(block.partition(), block.route(), toSinks, values));
         number(chosen, firstRank, TargetBuckets.handle(blocks.size() - 1, inBlock));
         inBlock += values;
       }
@@ -196,16 +236,18 @@ final class TargetBlockBuilder {
     return (targets[edge] >>> Character.SIZE) * sourceBlocks + (handles[edge] >>> Character.SIZE);
   }
 
-  private TargetBlock write(List<Route> routes, int[] starts, int firstPair) {
-    LocalFile file = group.files().forEdges(routes.getFirst().toSinks());
+  private TargetBlock write(Planned planned, int[] starts, int firstPair, GroupFiles files) {
+    LocalFile file = files.forEdges(planned.routes.getFirst().toSinks());
     int firstTile = firstPair + sizes.hubBlocks();
     int from = starts[firstTile];
-    int[] tileStarts = new int[group.tiles.get() + 1];
+    int[] tileStarts = new int[sourceBlocks - sizes.hubBlocks() + 1];
     Arrays.setAll(tileStarts, tile -> starts[firstTile + tile] - from);
     int edges = tileStarts[tileStarts.length - 1];
     TargetBlock block =
         new TargetBlock(
-            routes,
+            planned.routes,
+            planned.leastKey,
+            files.seldomRead().adopt(planned.chosenKeys.build().toArray()),
             file.append(tileStarts, 0, tileStarts.length),
             file.append(sortedSlots, from, edges),
             file.append(sortedTargets, from, edges),

@@ -14,6 +14,7 @@ import tessera.graph.layout.KeyBlock;
 import tessera.graph.layout.PopularTarget;
 import tessera.graph.layout.ReadBuffers;
 import tessera.graph.layout.Route;
+import tessera.graph.layout.SourceBlock;
 
 /**
  * A group's external edges in the temporary file, in buckets by target that are each about as
@@ -33,7 +34,7 @@ final class TargetBuckets {
   /** A target is popular if at least one external edge in so many points at it. */
   private static final int POPULAR_ONE_IN = 128;
 
-  private static final int MAX_POPULAR = 63;
+  private static final int MAX_POPULAR = SourceBlock.POPULAR_ROWS - 1;
   private static final int POPULAR_HASH_BITS = 10;
 
   /**
@@ -61,7 +62,11 @@ final class TargetBuckets {
       most = most(bucket);
     }
 
-    void read(int[] handles, long[] targets, double[] weights, ReadBuffers buffers) {
+    TargetBlockBuilder.Edges edges() {
+      return new TargetBlockBuilder.Edges(edges, least, most, this::read);
+    }
+
+    private void read(int[] handles, long[] targets, double[] weights, ReadBuffers buffers) {
       int[] next = {0};
       chunks.forEach(
           chunk -> {
@@ -202,10 +207,11 @@ final class TargetBuckets {
   void addTo(GroupBuilder group) {
     runsByBucket.forEach(group.runs::addAll);
     for (int number = 0; number < popularIds.length; number++) {
-      int route = group.routes.getAndIncrement();
+      int route = group.external.routes.getAndIncrement();
       int used = (int) (popularUsed.get() >>> number) & 1;
-      List<KeyBlock> key = group.addKeys(new long[] {popularIds[number]}, used, () -> route);
-      group.popularRoutes.add(
+      List<KeyBlock> key =
+          group.external.addKeys(new long[] {popularIds[number]}, used, () -> route);
+      group.external.popularRoutes.add(
           Route.forSingleValue(route, key.stream().mapToInt(KeyBlock::partition)));
     }
   }

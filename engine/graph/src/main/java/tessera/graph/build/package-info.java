@@ -15,5 +15,8 @@
  *
  * <p>{@code GroupBuilder} drives the first three stages, and {@code KeyExchange} the other two.
  * {@code GraphBuilder} keeps what they have done from one epoch to the next.
+ *
+ * <p>A partition that has files needs none of this. {@code GroupReader} reads them, and {@code
+ * Regrouping} splits and joins groups.
  */
 package tessera.graph.build;

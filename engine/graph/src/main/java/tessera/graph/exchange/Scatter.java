@@ -174,10 +174,14 @@ public final class Scatter {
       sendSingle(mirror.routes(), own.values, mirror.slot(), thread);
     }
     for (GroupedRows rows : block.popularRows()) {
-      long[] sums = clearTotals(own, popularTotals.length);
+      int first = block.firstPopular();
+      int count = Math.min(SourceBlock.POPULAR_ROWS, popularTotals.length - first);
+      long[] sums = clearTotals(own, count);
       rows.mergeInto(sums, 0, own.values, merger, own.buffers);
       synchronized (popularTotals) {
-        Arrays.setAll(popularTotals, i -> merger.merger().apply(popularTotals[i], sums[i]));
+        for (int row = 0; row < count; row++) {
+          popularTotals[first + row] = merger.merger().apply(popularTotals[first + row], sums[row]);
+        }
       }
     }
   }

@@ -1,8 +1,11 @@
 package tessera.graph.ids;
 
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tessera.core.input.ArrayInput;
+import tessera.core.input.ArrayOutput;
 import tessera.core.table.dense.DenseKeys;
 import tessera.protocol.encoding.Bytes;
 
@@ -60,6 +63,18 @@ public class IdIndex implements DenseKeys {
     scale = (long) (0x1p62 * count / ((span >>> 1) + 1.0)) << 1;
   }
 
+  /** Reads what {@link #write} wrote. */
+  protected IdIndex(ArrayInput in) throws IOException {
+    count = in.integer();
+    gapBytes = in.integer();
+    gapMask = in.number();
+    first = in.number();
+    span = in.number();
+    scale = in.number();
+    frameIds = in.array(long[]::new);
+    gaps = in.array(byte[]::new);
+  }
+
   /** Shares the other's arrays. */
   protected IdIndex(IdIndex other) {
     count = other.count;
@@ -71,6 +86,13 @@ public class IdIndex implements DenseKeys {
     span = other.span;
     scale = other.scale;
     directory = other.directory;
+  }
+
+  /** Without the directory. */
+  public void write(ArrayOutput out) throws IOException {
+    out.numbers(count, gapBytes, gapMask, first, span, scale);
+    out.array(frameIds);
+    out.array(gaps);
   }
 
   @Override

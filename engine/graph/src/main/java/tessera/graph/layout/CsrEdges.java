@@ -1,10 +1,13 @@
 package tessera.graph.layout;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import tessera.core.input.ArrayInput;
+import tessera.core.input.ArrayOutput;
 import tessera.core.input.LocalFile;
 import tessera.graph.Graph;
 import tessera.graph.ids.Bits;
@@ -89,6 +92,18 @@ public final class CsrEdges {
 
   public void complete(Vertices vertices) {
     starts = new Starts(vertices.count(), vertices::outDegree);
+  }
+
+  /** Once it is complete. */
+  public void write(ArrayOutput out) throws IOException {
+    out.list(blocks, block -> out.block(block, NO_BUFFER));
+  }
+
+  /** Completes it with what another has written, in place of appending. */
+  public CsrEdges read(ArrayInput in, Vertices vertices) throws IOException {
+    blocks.addAll(in.list(() -> in.block(int[]::new, file)));
+    complete(vertices);
+    return this;
   }
 
   void forEachEdge(int vertex, Graph.EdgeVisitor visitor) {

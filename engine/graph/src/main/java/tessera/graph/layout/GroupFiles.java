@@ -23,6 +23,11 @@ public record GroupFiles(LocalFile routes, LocalFile edges, LocalFile seldomRead
     return new GroupFiles(shared.get(0), shared.get(1), shared.get(2));
   }
 
+  /** For blocks that are only on their way. */
+  public static GroupFiles allIn(LocalFile file) {
+    return new GroupFiles(file, file, file);
+  }
+
   public LocalFile forEdges(boolean toSinks) {
     return toSinks ? seldomRead : edges;
   }

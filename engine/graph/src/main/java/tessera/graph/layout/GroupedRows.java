@@ -19,6 +19,12 @@ public record GroupedRows(
     LocalFile.Block<char[]> pieces, int[] ends, LocalFile.@Nullable Block<double[]> weights) {
   private static final int MAX_LENGTH = 8;
 
+  /** Takes an edge. */
+  @FunctionalInterface
+  public interface EdgeVisitor {
+    void visit(int row, int slot, double weight);
+  }
+
   /** Converts compressed sparse rows (CSR). One thread uses an instance many times. */
   public static final class Writer {
     private char[] pieces = new char[0];
@@ -50,6 +56,26 @@ public record GroupedRows(
           file.append(pieces, 0, ends[MAX_LENGTH]),
           ends,
           grouped == null ? null : file.append(grouped, 0, grouped.length));
+    }
+  }
+
+  public int edges() {
+    int edges = 0;
+    for (int length = 1; length <= MAX_LENGTH; length++) {
+      edges += (ends[length] - ends[length - 1]) / (1 + length) * length;
+    }
+    return edges;
+  }
+
+  public void forEachEdge(ReadBuffers buffers, EdgeVisitor visitor) {
+    char[] p = buffers.chars(pieces);
+    double[] factors = weights == null ? null : buffers.doubles(weights);
+    for (int length = 1, edge = 0; length <= MAX_LENGTH; length++) {
+      for (int at = ends[length - 1]; at < ends[length]; at += 1 + length) {
+        for (int i = 1; i <= length; i++, edge++) {
+          visitor.visit(p[at], p[at + i], factors == null ? 1 : factors[edge]);
+        }
+      }
     }
   }
 

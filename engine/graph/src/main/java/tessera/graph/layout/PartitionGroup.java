@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import tessera.core.input.LocalFile;
 
 /**
  * Partitions that one worker loaded together, and whose external edges it combines. A worker that
@@ -51,20 +52,30 @@ public record PartitionGroup(
     return costs;
   }
 
-  PartitionGroup keeping(IntPredicate partitions) {
+  /** About how much of its files is for its members. */
+  public long bytesOfMembers() {
+    double share =
+        (double) members.stream().mapToLong(EdgePartition::edges).sum()
+            / (double) Math.max(1, edges);
+    return (long) (share * (double) files.all().stream().mapToLong(LocalFile::bytes).sum());
+  }
+
+  /** The same group, of whose members only these are left. */
+  public PartitionGroup keeping(IntPredicate partitions) {
     List<EdgePartition> kept =
         members.stream().filter(each -> partitions.test(each.partition())).toList();
     return new PartitionGroup(identity, kept, edges, external, files);
   }
 
-  boolean isWorthKeeping() {
+  public boolean isWorthKeeping() {
     return !members.isEmpty()
         && isWorthKeeping(members.stream().mapToLong(EdgePartition::edges).sum(), edges);
   }
 
   /**
-   * Whether carrying the edges of partitions that have left costs less than building the rest
-   * again. It takes most of them, so no two workers keep groups of one identity that have any keys.
+   * Whether carrying the edges of partitions that have left costs less than making a new group of
+   * the rest. It takes most of them, so no two workers keep groups of one identity that have any
+   * keys.
    */
   public static boolean isWorthKeeping(long keptEdges, long allEdges) {
     return 3 * keptEdges >= 2 * allEdges;

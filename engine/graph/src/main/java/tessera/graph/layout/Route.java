@@ -16,6 +16,10 @@ public record Route(int partition, int number, boolean toSinks, int values) {
     return group + 2L * number + (toSinks ? 1 : 0);
   }
 
+  static boolean leadsToSinks(long id, long group) {
+    return ((id - group) & 1) != 0;
+  }
+
   /** The routes on which a single value reaches all keys with a number, in these partitions. */
   public static List<Route> forSingleValue(int number, IntStream partitions) {
     return partitions

@@ -1,11 +1,14 @@
 package tessera.graph.layout;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import tessera.core.input.ArrayInput;
+import tessera.core.input.ArrayOutput;
 import tessera.core.input.LocalFile;
 
 /** Which of a partition's vertices the bare values on each {@link Route} are for. */
@@ -48,5 +51,30 @@ public final class RoutingTable {
         .values()
         .removeIf(each -> Arrays.binarySearch(ascendingLiveGroups, each.getFirst().group) < 0);
     groups = ascendingLiveGroups;
+  }
+
+  public void write(ArrayOutput out) throws IOException {
+    out.list(
+        byRoute.values().stream().flatMap(List::stream).toList(),
+        entry -> {
+          out.numbers(entry.group, entry.route);
+          out.block(entry.vertices, new int[0]);
+          out.flag(entry.sparse);
+        });
+    out.array(groups);
+  }
+
+  /** Reads what {@link #write} wrote. */
+  public static RoutingTable read(ArrayInput in, GroupFiles into) throws IOException {
+    RoutingTable table = new RoutingTable();
+    table.update(in.list(() -> readEntry(in, into)), in.array(long[]::new));
+    return table;
+  }
+
+  private static Entry readEntry(ArrayInput in, GroupFiles into) throws IOException {
+    long group = in.number();
+    long route = in.number();
+    LocalFile file = Route.leadsToSinks(route, group) ? into.seldomRead() : into.routes();
+    return new Entry(group, route, in.block(int[]::new, file), in.flag());
   }
 }

@@ -10,6 +10,9 @@ import tessera.core.input.LocalFile;
  * is in. A round gives the target block a <em>bin</em> with an entry for each edge.
  *
  * @param routes where the totals go; they are numbered from 0 in this order
+ * @param leastKey the key of total 0
+ * @param chosenKeys for each route, from a new word on, a bit for each id of its {@link KeyBlock}:
+ *     whether that has a total here
  * @param tileStarts where each tile's edges begin, and where the last one's end
  * @param slots each edge's source in its block
  * @param targets the number of each edge's total
@@ -17,6 +20,8 @@ import tessera.core.input.LocalFile;
  */
 public record TargetBlock(
     List<Route> routes,
+    long leastKey,
+    LocalFile.Block<long[]> chosenKeys,
     LocalFile.Block<int[]> tileStarts,
     LocalFile.Block<char[]> slots,
     LocalFile.Block<char[]> targets,
@@ -31,6 +36,10 @@ public record TargetBlock(
 
   public int binEntries() {
     return slots.length();
+  }
+
+  public int edges() {
+    return binEntries() + hubRows.stream().mapToInt(each -> each.rows.edges()).sum();
   }
 
   public int keyCount() {

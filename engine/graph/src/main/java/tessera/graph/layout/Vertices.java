@@ -1,9 +1,12 @@
 package tessera.graph.layout;
 
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import tessera.core.input.ArrayInput;
+import tessera.core.input.ArrayOutput;
 import tessera.graph.ids.IdIndex;
 
 /** One partition's vertices, with their degrees and the weights of their edges. Never changes. */
@@ -54,6 +57,28 @@ public final class Vertices extends IdIndex {
             .mapToLong(vertex -> hugeDegrees.getOrDefault(vertex, (long) outDegrees[vertex]))
             .toArray();
     greatestDegree = Arrays.stream(largeDegrees).max().orElse(greatest);
+  }
+
+  /** Reads what {@link #write} wrote. */
+  public Vertices(ArrayInput in) throws IOException {
+    super(in);
+    greatestDegree = in.number();
+    degrees = in.array(char[]::new);
+    sources = in.array(long[]::new);
+    largeVertices = in.array(int[]::new);
+    largeDegrees = in.array(long[]::new);
+    outWeights = in.nullable(() -> in.array(double[]::new));
+  }
+
+  @Override
+  public void write(ArrayOutput out) throws IOException {
+    super.write(out);
+    out.numbers(greatestDegree);
+    out.array(degrees);
+    out.array(sources);
+    out.array(largeVertices);
+    out.array(largeDegrees);
+    out.nullable(outWeights, out::array);
   }
 
   public long greatestDegree() {

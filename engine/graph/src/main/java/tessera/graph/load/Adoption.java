@@ -1,37 +1,39 @@
 package tessera.graph.load;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import tessera.core.stage.ResultCopies;
 import tessera.core.stage.ResultCopies.Offer;
+import tessera.core.stage.Stage;
 import tessera.core.stage.StageRunner;
 import tessera.core.step.Handover;
 import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
-import tessera.graph.load.Loader.Command.Draft;
 import tessera.protocol.Wire;
 
 /**
- * Ahead of a move, brings a worker the built partitions that it is to adopt, and its share of what
+ * Ahead of a move, brings a worker the partitions that it is to adopt, and its share of what
  * leaving workers hold.
  */
 final class Adoption {
-  /** What a giver holds, and by which command each of its partitions was laid out. */
-  private record Stock(List<Offer> results, Map<Integer, Draft> drafted) {
-    boolean isPartition(Offer offer) {
-      Draft draft = drafted.get(offer.task());
-      return draft != null && draft.built() == offer.stage();
-    }
-  }
+  /**
+   * What a giver holds.
+   *
+   * @param byPartition the stages whose tasks are partitions: their rows, or their files
+   * @param ready whether it has written the files for the move that was asked about
+   */
+  private record Stock(List<Offer> results, List<Long> byPartition, boolean ready) {}
 
-  /** By partition, for those that were laid out here, or that are being adopted. */
-  final Map<Integer, Draft> drafted = new ConcurrentSkipListMap<>();
+  /** See {@link Stock}. */
+  final Set<Long> byPartition = new ConcurrentSkipListSet<>();
 
+  private final Set<Long> readyMoves = new ConcurrentSkipListSet<>();
   private final ResultCopies copies;
 
   Adoption(StageRunner runner) {
@@ -39,39 +41,69 @@ final class Adoption {
   }
 
   /**
-   * {@code usedByRounds} says whether rounds read a result, other than a partition, from a worker.
+   * Called once this worker has written the files that it gives.
+   *
+   * @param usedByRounds whether rounds read a result, other than a partition, from a worker
    */
   void fetch(Handover handover, BiPredicate<Offer, Integer> usedByRounds, TaskThreads threads)
       throws IOException {
+    readyMoves.add(moveOf(handover));
     int[] givers = handover.givers();
     threads.forEach(
         givers.length, (thread, item) -> fetch(handover, givers[item], usedByRounds, thread));
   }
 
+  /** After rounds: the same move may be planned again, when its files are gone. */
+  void forgetMoves() {
+    readyMoves.removeIf(move -> move < 0);
+  }
+
+  /** A request is a move, to ask for the stock, or else one of {@link ResultCopies}. */
+  byte[] answer(byte[] request) {
+    return copies.answer(
+        request,
+        move -> {
+          boolean ready = readyMoves.contains(move);
+          return Wire.encode(
+              Stock.class,
+              new Stock(ready ? copies.offers() : List.of(), List.copyOf(byPartition), ready));
+        });
+  }
+
   private void fetch(
       Handover handover, int giver, BiPredicate<Offer, Integer> usedByRounds, TaskThread thread) {
-    Stock stock = Wire.decode(Stock.class, thread.await(thread.ask(giver, new byte[0])));
+    Stock stock = stockOf(giver, moveOf(handover), thread);
+    Predicate<Offer> isPartition = each -> stock.byPartition.contains(each.stage());
     List<Offer> partitions =
         stock.results.stream()
-            .filter(each -> stock.isPartition(each) && each.task() < handover.nextOwners().length)
+            .filter(each -> isPartition.test(each) && each.task() < handover.nextOwners().length)
             .filter(each -> handover.nextOwners()[each.task()] == handover.worker())
             .toList();
-    drafted.putAll(stock.drafted);
+    byPartition.addAll(stock.byPartition);
     copies.fetch(handover, giver, partitions, thread);
     IntPredicate share = handover.shareOf(giver);
     List<Offer> others =
         stock.results.stream()
             .filter(each -> share.test(each.task()))
-            .filter(each -> !stock.isPartition(each))
+            .filter(isPartition.negate())
             .filter(each -> !handover.loaded() || usedByRounds.test(each, giver))
             .toList();
     copies.fetch(handover, giver, others, thread);
   }
 
-  /** An empty request asks for the stock. */
-  byte[] answer(byte[] request) {
-    return request.length == 0
-        ? Wire.encode(Stock.class, new Stock(copies.offers(), new TreeMap<>(drafted)))
-        : copies.answer(request);
+  private Stock stockOf(int giver, long move, TaskThread thread) {
+    while (true) {
+      Stock stock = Wire.decode(Stock.class, copies.askStock(giver, move, thread));
+      if (stock.ready) {
+        return stock;
+      }
+      copies.pause(thread);
+    }
+  }
+
+  /** Negative if the epoch has loaded. */
+  private static long moveOf(Handover handover) {
+    long owners = Arrays.stream(handover.nextOwners()).asLongStream().reduce(0, Stage::hash) >>> 1;
+    return handover.loaded() ? ~owners : owners;
   }
 }

@@ -1,6 +1,7 @@
 package tessera.graph.load;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.LongToIntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -17,7 +19,6 @@ import tessera.api.Row;
 import tessera.core.input.LocalFiles;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.view.KernelRun;
-import tessera.core.stage.Result;
 import tessera.core.stage.ResultCopies;
 import tessera.core.stage.StageRunner;
 import tessera.core.stage.Stages;
@@ -34,8 +35,10 @@ import tessera.graph.VertexIds;
 import tessera.graph.build.GraphBuilder;
 import tessera.graph.build.Inventory;
 import tessera.graph.build.KeyExchange;
+import tessera.graph.files.PartitionFiles;
 import tessera.graph.ids.Partitioning;
 import tessera.graph.layout.BlockSizes;
+import tessera.graph.layout.EdgePartition;
 import tessera.graph.layout.LocalGraph;
 import tessera.graph.layout.Vertices;
 import tessera.graph.links.RowShaper;
@@ -72,6 +75,13 @@ public final class GraphTable implements KernelInput, KeyRanges {
   private Supplier<Optional<Partitioning>> fixedRanges = Optional::empty;
   private Supplier<LongToIntFunction> hosts = () -> _ -> -1;
   private volatile @Nullable GraphBuilder builder;
+  private volatile @Nullable LaidOutResults laidOut;
+  private volatile Optional<PartitionFiles.Source> outsideFiles = Optional.empty();
+  private volatile boolean hasWeights;
+
+  /** Whether this epoch's load is over, so that the groups stay as they are. */
+  private volatile boolean settled;
+
   private volatile Row.Type idType = Row.Type.UINT64;
   private final Map<Integer, StoredRows> rowsToSave = new ConcurrentHashMap<>();
   private @Nullable KeyExchange exchange;
@@ -145,14 +155,48 @@ public final class GraphTable implements KernelInput, KeyRanges {
   /** The same with other rows, whose stages the caller has defined in every {@link #runner}. */
   public Loaded load(Steps steps, Stages stages, RowSource rows, Optional<Loaded> recorded)
       throws IOException {
-    Loader loader =
-        new Loader(handle.reservation(), input, rows, steps, stages, tableBytesPerVertex);
+    Loader loader = loaderOf(steps, stages, rows);
     return recorded.isEmpty() ? loader.load(fixedRanges.get()) : loader.reload(recorded.get());
+  }
+
+  /**
+   * In the driver, in every epoch in place of {@code load}: has the workers read the graph that an
+   * earlier job built, from the source that each was given by {@link #adoptFrom}.
+   *
+   * @param built what that job's {@code load} returned. It had as many partitions as this one
+   */
+  public Loaded adopt(Steps steps, Stages stages, Loaded built) throws IOException {
+    return loaderOf(steps, stages, source).adopt(built);
+  }
+
+  /** On a worker: says where the files are that an earlier job's {@link #write} made. */
+  public void adoptFrom(PartitionFiles.Source written) {
+    outsideFiles = Optional.of(written);
+  }
+
+  /**
+   * On its owner, after the load: writes a file of a partition. All files of a graph must be
+   * written in one epoch.
+   */
+  public void write(int partition, PartitionFiles.Part part, OutputStream to) throws IOException {
+    builder().files().write(local().groupOf(partition), partition, part, to);
+  }
+
+  /** On its owner: the partitions that are adopted soonest if one worker is given them all. */
+  public int[] groupOf(int partition) {
+    return local().groupOf(partition).members().stream()
+        .mapToInt(EdgePartition::partition)
+        .sorted()
+        .toArray();
   }
 
   @Override
   public Step step(Placement placement, int worker, byte[] common, byte[] own) throws IOException {
     partitions = placement.partitions();
+    if (settled) {
+      settled = false;
+      adoption.forgetMoves();
+    }
     int[] owned = placement.partitionsOf(worker);
     return switch (Wire.decode(Command.class, common)) {
       case Command.OfStages(byte[] command) -> {
@@ -163,11 +207,25 @@ public final class GraphTable implements KernelInput, KeyRanges {
       }
       case Command.Survey survey -> {
         idType = survey.idType();
-        under(survey.partitioning(), placement.machines().get(worker))
-            .keepOnly(partition -> placement.ownerOf(partition) == worker);
-        yield Step.reporting(Inventory.class, inventory(owned), Inventory::with);
+        hasWeights = survey.hasWeights();
+        GraphBuilder held = under(survey.partitioning(), placement.machines().get(worker));
+        held.settle();
+        IntPredicate kept = partition -> placement.ownerOf(partition) == worker;
+        yield new BuildStep(
+            Loader.WRITING_FILES,
+            owned,
+            threads -> {
+              writeFiles(held.droppedKeeping(kept)::get, threads);
+              held.keepOnly(kept);
+            });
       }
-      case Command.Draft draft -> new DraftStep(draft, owned);
+      case Command.Draft(long built) ->
+          new BuildStep(Loader.LAYING_OUT, owned, threads -> draft(built, owned, threads));
+      case Command.WriteFiles(int[] wanted) ->
+          new BuildStep(
+              Loader.WRITING_FILES,
+              owned,
+              threads -> writeFiles(each -> Arrays.binarySearch(wanted, each) >= 0, threads));
       case Command.ExchangeKeys(KeyExchange.Command command) -> {
         exchange = new KeyExchange(builder(), placement, worker, command);
         yield exchange.keys();
@@ -189,20 +247,21 @@ public final class GraphTable implements KernelInput, KeyRanges {
   public boolean prepare(
       Handover handover, BiPredicate<ResultCopies.Offer, Integer> usedByRounds, TaskThreads threads)
       throws IOException {
+    boolean complete = handover.loaded() && settled;
+    if (complete) {
+      writeFiles(each -> handover.nextOwners()[each] != handover.worker(), threads);
+    }
     adoption.fetch(handover, usedByRounds, threads);
     int[] adopted = handover.adopted();
     for (int partition : adopted) {
-      Command.Draft command = adoption.drafted.get(partition);
-      if (command == null || runner.result(command.built(), partition).isEmpty()) {
+      if (adoption.byPartition.stream()
+          .allMatch(stage -> runner.result(stage, partition).isEmpty())) {
         return false;
       }
     }
-    // A draft may move other groups to the disk, so it must not run beside their rounds.
-    if (adopted.length > 0
-        && handover.loaded()
-        && !handover.spare()
-        && local().groups().isEmpty()) {
-      new DraftStep(Objects.requireNonNull(adoption.drafted.get(adopted[0])), adopted).run(threads);
+    // Adopting may move other groups to the disk, so it must not run beside their rounds.
+    if (complete && !handover.spare() && local().groups().isEmpty()) {
+      adoptResults(adopted, threads);
     }
     return true;
   }
@@ -225,6 +284,7 @@ public final class GraphTable implements KernelInput, KeyRanges {
   /** As the other {@code attach}, for a graph whose ids are spelt otherwise in its files. */
   public Views attach(
       OwnedTables tables, Placement placement, int worker, Function<KernelRun, VertexIds> ids) {
+    settled = true;
     return new GraphViews(handle, local(), sizes, ids, this::rowsOf, tables, placement, worker);
   }
 
@@ -260,6 +320,10 @@ public final class GraphTable implements KernelInput, KeyRanges {
   public long bytes() {
     GraphBuilder held = builder;
     return held == null ? 0 : held.graph().bytes();
+  }
+
+  private Loader loaderOf(Steps steps, Stages stages, RowSource rows) {
+    return new Loader(handle.reservation(), input, rows, steps, stages, tableBytesPerVertex);
   }
 
   private GraphBuilder builder() {
@@ -301,7 +365,7 @@ public final class GraphTable implements KernelInput, KeyRanges {
       return held;
     }
     builder = null;
-    adoption.drafted.clear();
+    adoption.byPartition.clear();
     if (held != null) {
       held.keepOnly(_ -> false);
     }
@@ -315,33 +379,66 @@ public final class GraphTable implements KernelInput, KeyRanges {
             handle.reservation(),
             tableBytesPerVertex);
     held = new GraphBuilder(input, sizes, graph);
+    LaidOutResults results = new LaidOutResults(runner, held, partitions);
+    adoption.byPartition.add(results.stage);
+    laidOut = results;
     builder = held;
     return held;
   }
 
-  private final class DraftStep implements Step {
-    private final Command.Draft command;
-    private final int[] owned;
+  private void writeFiles(IntPredicate wanted, TaskThreads threads) throws IOException {
+    if (!Loader.keepsRows(input)) {
+      Objects.requireNonNull(laidOut).write(wanted, threads);
+    }
+  }
 
-    DraftStep(Command.Draft command, int[] owned) {
-      this.command = command;
+  /** Adopts those of the partitions that are missing, and whose files are results here. */
+  private void adoptResults(int[] wanted, TaskThreads threads) throws IOException {
+    LaidOutResults results = Objects.requireNonNull(laidOut);
+    int[] here = Arrays.stream(builder().missing(wanted)).filter(results::has).toArray();
+    builder().adopt(here, results, hasWeights, threads);
+  }
+
+  private void draft(long built, int[] owned, TaskThreads threads) throws IOException {
+    adoptResults(owned, threads);
+    if (outsideFiles.isPresent()) {
+      builder().adopt(builder().missing(owned), outsideFiles.orElseThrow(), hasWeights, threads);
+    }
+    builder().settle();
+    List<StoredRows> added =
+        Arrays.stream(builder().missing(owned))
+            .mapToObj(
+                each ->
+                    new StoredRows(
+                        each, runner.result(built, each).orElseThrow(), input.weighted()))
+            .toList();
+    if (Loader.keepsRows(input)) {
+      added.forEach(rows -> rowsToSave.put(rows.partition(), rows));
+    }
+    adoption.byPartition.add(built);
+    builder().draft(added, hasWeights, threads);
+  }
+
+  @FunctionalInterface
+  private interface Building {
+    void run(TaskThreads threads) throws IOException;
+  }
+
+  /** A step that sends nothing, and reports an inventory. */
+  private final class BuildStep implements Step {
+    private final String activity;
+    private final int[] owned;
+    private final Building work;
+
+    BuildStep(String activity, int[] owned, Building work) {
+      this.activity = activity;
       this.owned = owned;
+      this.work = work;
     }
 
     @Override
     public void run(TaskThreads threads) throws IOException {
-      List<StoredRows> added =
-          Arrays.stream(builder().missing(owned)).mapToObj(this::rowsOf).toList();
-      if (input.use() == GraphInput.Use.SAVE) {
-        added.forEach(rows -> rowsToSave.put(rows.partition(), rows));
-      }
-      added.forEach(rows -> adoption.drafted.put(rows.partition(), command));
-      builder().draft(added, command.hasWeights(), threads);
-    }
-
-    private StoredRows rowsOf(int partition) {
-      Result built = runner.result(command.built(), partition).orElseThrow();
-      return new StoredRows(partition, built, input.weighted());
+      work.run(threads);
     }
 
     @Override
@@ -356,7 +453,7 @@ public final class GraphTable implements KernelInput, KeyRanges {
 
     @Override
     public Optional<Activity> activity() {
-      return Optional.of(Activity.of(Loader.LAYING_OUT));
+      return Optional.of(Activity.of(activity));
     }
   }
 }

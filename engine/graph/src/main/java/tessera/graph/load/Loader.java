@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import tessera.api.BadInputException;
 import tessera.api.Row;
@@ -43,6 +44,8 @@ import tessera.protocol.Wire;
  * steps, on the owners    the layout is drafted, keys are exchanged, and replies complete it
  * </pre>
  *
+ * <p>A partition that has files, on any worker or in the store, needs only the exchange of keys.
+ *
  * <p>{@link PartitionStages} has the tasks, and {@link GraphTable#step} shows which class carries
  * out each {@link Command}.
  *
@@ -53,6 +56,8 @@ import tessera.protocol.Wire;
 final class Loader {
   /** What users are told of the steps that follow the tasks. */
   static final String LAYING_OUT = "laying out edges";
+
+  static final String WRITING_FILES = "writing partitions";
 
   /** The name, among a load's counts, of the number of vertices. */
   private static final String VERTICES = "vertices";
@@ -93,6 +98,12 @@ final class Loader {
   /** {@code hasWeights} counts rows that changes replace. */
   private record Plan(RangePartitioner.Cut cut, boolean hasWeights) {}
 
+  /** Gives the stages of rows, which may mean listing the input. */
+  @FunctionalInterface
+  private interface Rows {
+    List<RowStage> get() throws IOException;
+  }
+
   private final GraphInput input;
   private final RowSource source;
   private final Steps steps;
@@ -100,6 +111,9 @@ final class Loader {
   private final Graph.Reservation reservation;
   private final long tableBytesPerVertex;
   private final Stages stages;
+
+  /** Those that the last partitions are built from, if this epoch has needed to know. */
+  private List<RowStage> finalRows = List.of();
 
   Loader(
       Graph.Reservation reservation,
@@ -132,15 +146,15 @@ final class Loader {
     Plan plan = plan(rows, speeds, true);
     RangePartitioner.Cut cut = fixedRanges.map(plan.cut::withRangesOf).orElse(plan.cut);
     Partitioning partitioning = cut.partitioning();
-    Stage built = PartitionStages.build(rows, partitioning, placement.partitions());
+    finalRows = rows;
+    Stage built = built(partitioning);
     stages.use(built);
     // Weighted sums are rounded differently, so weights that changes have replaced must not count.
     boolean hasWeights =
         plan.hasWeights && (input.changes().locations().isEmpty() || hasWeights(built));
     Layout layout = new Layout(partitioning, hasWeights, scanned.recorded(), beforeReversing);
 
-    Inventory held = survey(layout, scanned.counts());
-    Inventory complete = held.isComplete() ? held : finish(held, layout, rows, scanned.counts());
+    Inventory complete = finish(layout, scanned.counts(), () -> finalRows);
     Map<String, Long> counts = countsOf(complete);
     stages.dropUnused();
     if (counts.getOrDefault(VERTICES, 0L) == 0) {
@@ -154,24 +168,35 @@ final class Loader {
   /** Brings back what was lost of a recorded load. The input is listed only if rows are lacking. */
   InputTable.Loaded reload(InputTable.Loaded recorded) throws IOException {
     Layout layout = Wire.decode(Layout.class, recorded.layout());
-    Inventory held = survey(layout, recorded.counts());
-    if (held.isComplete()) {
-      return recorded;
-    }
-    List<RowStage> rows = List.of();
-    if (held.missing().length > 0) {
-      rows = source.again(stages, layout.source);
-      if (buildsTwice(input)) {
-        rows = shaped(rows, layout.beforeReversing.orElse(layout.partitioning));
-      }
-    }
-    if (!recorded
-        .counts()
-        .entrySet()
-        .containsAll(countsOf(finish(held, layout, rows, recorded.counts())).entrySet())) {
+    return repeat(
+        recorded,
+        () -> {
+          List<RowStage> rows = source.again(stages, layout.source);
+          return buildsTwice(input)
+              ? shaped(rows, layout.beforeReversing.orElse(layout.partitioning))
+              : rows;
+        });
+  }
+
+  /** The same for another job's load, whose files every worker can read. */
+  InputTable.Loaded adopt(InputTable.Loaded built) throws IOException {
+    return repeat(built, List::of);
+  }
+
+  private InputTable.Loaded repeat(InputTable.Loaded recorded, Rows rows) throws IOException {
+    Inventory complete =
+        finish(Wire.decode(Layout.class, recorded.layout()), recorded.counts(), rows);
+    if (!recorded.counts().entrySet().containsAll(countsOf(complete).entrySet())) {
       throw Scan.changed(input.location());
     }
     return recorded;
+  }
+
+  /**
+   * Whether kernels read the rows of partitions, which are then kept and moved in place of files.
+   */
+  static boolean keepsRows(GraphInput input) {
+    return input.use() == GraphInput.Use.SAVE;
   }
 
   /** Whether built partitions are shaped, or given their reverse edges, and then built again. */
@@ -307,7 +332,7 @@ final class Loader {
         input.edgeOptions().links().shaping().internalWeight() == 1
             ? 0
             : source.distributeHosts(stages);
-    Stage built = PartitionStages.build(rows, partitioning, placement.partitions());
+    Stage built = PartitionStages.build(rows, partitioning, placement.partitions()).stored();
     return List.of(PartitionStages.shape(built.preferring(placement::ownerOf), hosts, placement));
   }
 
@@ -338,40 +363,90 @@ final class Loader {
         });
   }
 
-  private static Command surveyOf(Layout layout, Map<String, Long> counts) {
-    return new Command.Survey(layout.partitioning, ReadSummary.idTypeIn(counts));
+  private Stage built(Partitioning partitioning) {
+    Stage built = PartitionStages.build(finalRows, partitioning, placement.partitions());
+    return keepsRows(input) ? built.stored() : built;
   }
 
-  private Inventory survey(Layout layout, Map<String, Long> counts) {
-    Inventory held = run(surveyOf(layout, counts));
+  /** Gives the owners all that they lack. */
+  private Inventory finish(Layout layout, Map<String, Long> counts, Rows rows) throws IOException {
+    Stage files = LaidOutResults.stageOf(layout.partitioning, placement.partitions());
+    stages.use(files);
+    Command survey =
+        new Command.Survey(layout.partitioning, layout.hasWeights, ReadSummary.idTypeIn(counts));
+    Inventory held = run(survey);
     steps.progressed(held.progress());
+    if (!held.isComplete()) {
+      steps.onOwners();
+      if (held.missing().length > 0) {
+        fetch(held.missing(), files, layout.partitioning, rows);
+      }
+      steps.doing(LAYING_OUT);
+      held = run(new Command.Draft(built(layout.partitioning).identity()));
+    }
+    if (!held.isComplete()) {
+      steps.run(encode(new Command.ExchangeKeys(held.exchange())), Map.of());
+      held = run(new Command.ReplyToKeys());
+    }
+    if (!keepsRows(input)) {
+      stages.drop(built(layout.partitioning));
+    }
+    if (keepCopies(files) || held.shortOfDisk()) {
+      makeRoom(survey, keepsRows(input) ? built(layout.partitioning) : files);
+    }
     return held;
   }
 
-  /** Builds all that the owners lack. The rows are needed only if a partition is missing. */
-  private Inventory finish(
-      Inventory held, Layout layout, List<RowStage> rows, Map<String, Long> counts) {
-    Stage built = PartitionStages.build(rows, layout.partitioning, placement.partitions());
+  /** Brings each missing partition's files to its owner, or else its rows. */
+  private void fetch(int[] partitions, Stage files, Partitioning partitioning, Rows rows)
+      throws IOException {
     BitSet missing = new BitSet();
-    Arrays.stream(held.missing()).forEach(missing::set);
-    steps.onOwners();
-    stages.place(built, each -> missing.get(each) ? placement.ownerOf(each) : Stages.NOBODY);
-    stages.replicateUnderChurn(built);
-    steps.doing(LAYING_OUT);
-    Inventory drafted = run(new Command.Draft(built.identity(), layout.hasWeights));
-    steps.run(encode(new Command.ExchangeKeys(drafted.exchange())), Map.of());
-    Inventory complete = run(new Command.ReplyToKeys());
-    // Built partitions go first. Without the rows, a death may have all of the input read again.
-    if (complete.shortOfDisk() && input.use() != GraphInput.Use.SAVE) {
-      stages.drop(built);
-      complete = run(surveyOf(layout, counts));
+    Arrays.stream(partitions).forEach(missing::set);
+    IntUnaryOperator owners = each -> missing.get(each) ? placement.ownerOf(each) : Stages.NOBODY;
+    stages.refresh(files);
+    stages.place(files, owners);
+    int[] holders = stages.holders(files);
+    Arrays.stream(partitions)
+        .filter(each -> holders[each] != Stages.NOBODY)
+        .forEach(missing::clear);
+    boolean firstLoad = !finalRows.isEmpty();
+    finalRows = missing.isEmpty() ? finalRows : rows.get();
+    if (!finalRows.isEmpty()) {
+      stages.place(built(partitioning), owners);
+      if (firstLoad || keepsRows(input)) {
+        stages.replicateUnderChurn(built(partitioning));
+      }
     }
-    if (complete.shortOfDisk()) {
-      steps.note(
-          "a worker is short of disk, so the parsed input is not kept; a recovery may read all of it again");
-      stages.drop(rows.stream().map(RowStage::stage).toArray(Stage[]::new));
+  }
+
+  /**
+   * If the job keeps copies, has those made that are lacking. Says whether any files were written.
+   */
+  private boolean keepCopies(Stage files) {
+    int[] wanted = keepsRows(input) ? new int[0] : stages.wantedForCopies(files);
+    if (wanted.length > 0) {
+      steps.doing(WRITING_FILES);
+      run(new Command.WriteFiles(wanted));
+      stages.refresh(files);
     }
-    return complete;
+    stages.replicateUnderChurn(files);
+    return wanted.length > 0;
+  }
+
+  /** Partitions go first. Without the rows, a death may have all of the input read again. */
+  private void makeRoom(Command survey, Stage partitions) {
+    if (run(survey).shortOfDisk()) {
+      stages.drop(partitions);
+      if (!finalRows.isEmpty() && run(survey).shortOfDisk()) {
+        steps.note(
+            "a worker is short of disk, so the parsed input is not kept; a recovery may read all of it again");
+        stages.drop(finalRows.stream().map(RowStage::stage).toArray(Stage[]::new));
+        // There may now be room for files on their way to the store.
+        if (keepCopies(partitions)) {
+          stages.drop(partitions);
+        }
+      }
+    }
   }
 
   private static Map<String, Long> countsOf(Inventory held) {
@@ -392,7 +467,7 @@ final class Loader {
     return Wire.encode(Command.class, command);
   }
 
-  /** What every worker is told about a step of loading. The last three report an inventory. */
+  /** What every worker is told about a step of loading. The last four report an inventory. */
   sealed interface Command {
     /** Do a step of the {@link Stages}. */
     record OfStages(byte[] command) implements Command {}
@@ -403,17 +478,22 @@ final class Loader {
     /**
      * Keep what you own of what was built under this partitioning.
      *
+     * @param hasWeights whether weights are wanted, and any is not 1
      * @param idType the type in which ids came, and are to be written
      */
-    record Survey(Partitioning partitioning, Row.Type idType) implements Command {}
+    record Survey(Partitioning partitioning, boolean hasWeights, Row.Type idType)
+        implements Command {}
 
     /**
-     * Go on with your drafts, and draft a group of the partitions that you lack.
+     * Go on with your drafts. Of the partitions that you lack, adopt those that have files, and
+     * draft a group of the others.
      *
-     * @param built the stage whose results those are
-     * @param hasWeights whether weights are wanted, and any is not 1
+     * @param built the stage whose results are their rows
      */
-    record Draft(long built, boolean hasWeights) implements Command {}
+    record Draft(long built) implements Command {}
+
+    /** Write the files of those that you own of these ascending partitions. */
+    record WriteFiles(int[] partitions) implements Command {}
 
     /** Reply to the keys, and complete your drafts. */
     record ReplyToKeys() implements Command {}

@@ -78,8 +78,7 @@ final class PartitionStages {
   /** A task for each partition, whose result is its {@link StoredRows}. */
   static Stage build(List<RowStage> rows, Partitioning partitioning, int partitions) {
     Stage stage =
-        Stage.of(BUILD, Wire.encode(Build.class, new Build(rows.size(), partitioning)), partitions)
-            .stored();
+        Stage.of(BUILD, Wire.encode(Build.class, new Build(rows.size(), partitioning)), partitions);
     for (RowStage each : rows) {
       stage = each.feed(stage, partitioning.ranges());
     }
@@ -148,11 +147,6 @@ final class PartitionStages {
           merger.merge(blocksOf(task, command.inputs, sources), sources, task);
         }
         return new byte[0];
-      }
-
-      @Override
-      public boolean fetchesFirst() {
-        return true;
       }
 
       @Override

@@ -26,7 +26,8 @@ public record RowStage(Stage stage, List<Extent> extents) {
    */
   public static Stage merged(List<RowStage> rows, long[] starts) {
     int[] tasks = IntStream.range(0, starts.length).toArray();
-    return PartitionStages.build(rows, new Partitioning(0, 0, -1, starts, tasks), tasks.length);
+    return PartitionStages.build(rows, new Partitioning(0, 0, -1, starts, tasks), tasks.length)
+        .stored();
   }
 
   /** Makes this an input of a stage that has a task for each partition. */

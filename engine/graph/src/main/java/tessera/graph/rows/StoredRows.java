@@ -7,8 +7,8 @@ import tessera.core.stage.Result;
 import tessera.core.step.TaskThread;
 
 /**
- * A built partition: all its rows, numbered, in the order of their sources and with changes
- * applied. It is a task's result, so any worker can adopt it. The layout is derived from it.
+ * All of a partition's rows: numbered, in the order of their sources and with changes applied. They
+ * are a task's result, and the layout is made from them.
  */
 public final class StoredRows {
   private final int partition;

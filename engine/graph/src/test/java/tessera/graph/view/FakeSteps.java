@@ -41,6 +41,9 @@ public final class FakeSteps implements Steps {
 
   long remoteBytes;
 
+  /** What the driver has said that it does. */
+  final List<String> activities = new ArrayList<>();
+
   /** Whether workers answer thieves. They run in turn, so the first steals all that it may. */
   public boolean stealing;
 
@@ -71,6 +74,11 @@ public final class FakeSteps implements Steps {
   public Placement placement() {
     Placement.Machine machine = new Placement.Machine("host", THREADS, heapBytes);
     return new Placement(owners, Collections.nCopies(participants.size(), machine));
+  }
+
+  @Override
+  public void doing(String activity) {
+    activities.add(activity);
   }
 
   @Override

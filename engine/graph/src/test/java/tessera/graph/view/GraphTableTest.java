@@ -4,12 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.LongUnaryOperator;
@@ -31,6 +36,7 @@ import tessera.formats.Storage;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
 import tessera.graph.GraphInput.Use;
+import tessera.graph.files.PartitionFiles;
 import tessera.graph.ids.Bits;
 import tessera.graph.layout.BlockSizes;
 import tessera.graph.layout.EdgePartition;
@@ -66,18 +72,7 @@ class GraphTableTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void anyHistoryOfEpochsLeavesEveryEdgeHeldOnce(int seed) throws IOException {
-    random = new Random(Bits.fold(0, seed));
-    drawGraph(seed);
-    if (random.nextInt(4) > 0) {
-      sizes =
-          new BlockSizes(
-              3 + random.nextInt(300),
-              20 + random.nextInt(3000),
-              random.nextInt(3),
-              4 + random.nextInt(20),
-              1);
-    }
-    tableBytesPerVertex = seed % 4 < 2 ? 0 : 1L << seed / 2;
+    drawGraphAndSizes(seed);
     Probe probe = new Probe(source, input);
     List<GraphTable> all = new ArrayList<>(workers(1 + random.nextInt(5)));
     GraphTable[] owners = new GraphTable[1 + random.nextInt(20)];
@@ -108,6 +103,74 @@ class GraphTableTest {
         // The next epoch must cope with whatever this one left.
       }
     }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void partitionsThatMoveAreNeverBuiltAgain(int seed) throws IOException {
+    drawGraphAndSizes(seed);
+    Probe probe = new Probe(source, input);
+    List<GraphTable> workers = workers(1 + random.nextInt(6));
+    int partitions = 1 + random.nextInt(20);
+    Loaded loaded = table().load(anyhow(workers, partitions), Optional.empty());
+    for (int epoch = 0; epoch < 5; epoch++) {
+      FakeSteps steps = anyhow(workers, partitions);
+      table().load(steps, Optional.of(loaded));
+      assertThat(steps.activities).doesNotContain("reading input", "building partitions");
+      probe.check(steps);
+    }
+
+    // Partitions that are built from rows learn their sinks from the keys of the adopted ones.
+    FakeSteps steps = anyhow(List.of(workers.getFirst(), table()), partitions);
+    table().load(steps, Optional.of(loaded));
+    probe.check(steps);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void laterJobAdoptsTheFilesOnAnyWorkers(int seed) throws IOException {
+    drawGraphAndSizes(seed);
+    Probe probe = new Probe(source, input);
+    int[] owners = random.ints(1 + random.nextInt(20), 0, 3).toArray();
+    List<GraphTable> builders = workers(3);
+    Loaded built = table().load(new FakeSteps(builders, owners, random), Optional.empty());
+    Map<String, byte[]> written = filesOf(builders, owners);
+    source.edgesRead = 0;
+
+    FakeSteps alike = new FakeSteps(adopters(3, written), owners, random);
+    table().adopt(alike, GraphTable.stagesOf(alike), built);
+    assertThat(alike.remoteBytes).isZero();
+    assertThat(alike.workers.get(owners[0]).local().groupOf(0).identity())
+        .isEqualTo(builders.get(owners[0]).local().groupOf(0).identity());
+    probe.check(alike);
+
+    FakeSteps otherwise = anyhow(adopters(1 + random.nextInt(6), written), owners.length);
+    table().adopt(otherwise, GraphTable.stagesOf(otherwise), built);
+    probe.check(otherwise);
+    assertThat(source.edgesRead).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"fails its checksum", "cut short", "another partition", "not written together"})
+  void filesThatAreNotAsWrittenAreRefused(String problem) throws IOException {
+    IntStream.range(0, 200_000).forEach(i -> source.add(i / 10, random.nextInt(30_000)));
+    List<GraphTable> builders = workers(2);
+    Loaded built = table().load(new FakeSteps(builders, evenly(4, 2), random), Optional.empty());
+    Map<String, byte[]> written = filesOf(builders, evenly(4, 2));
+    int[] moved = {0, 1, 0, 1};
+    table().load(new FakeSteps(builders, moved, random), Optional.of(built));
+    byte[] file = Objects.requireNonNull(written.get("EXTERNAL1"));
+    switch (problem) {
+      case "fails its checksum" -> file[file.length / 2] ^= 4;
+      case "cut short" -> written.put("EXTERNAL1", Arrays.copyOf(file, file.length - 1));
+      case "another partition" -> written.put("EXTERNAL0", file);
+      default -> written.put("EXTERNAL1", filesOf(builders, moved).get("EXTERNAL1"));
+    }
+
+    FakeSteps steps = new FakeSteps(adopters(2, written), evenly(4, 2), random);
+    assertThatThrownBy(() -> table().adopt(steps, GraphTable.stagesOf(steps), built))
+        .hasMessageContaining(problem);
   }
 
   /** No epoch is a twentieth as long as the load, so none of its stages could be done in one. */
@@ -588,6 +651,21 @@ class GraphTableTest {
         .hasMessage("links: holds no links");
   }
 
+  private void drawGraphAndSizes(int seed) {
+    random = new Random(Bits.fold(0, seed));
+    drawGraph(seed);
+    if (random.nextInt(4) > 0) {
+      sizes =
+          new BlockSizes(
+              3 + random.nextInt(300),
+              20 + random.nextInt(3000),
+              random.nextInt(3),
+              4 + random.nextInt(20),
+              1);
+    }
+    tableBytesPerVertex = seed % 4 < 2 ? 0 : 1L << seed / 2;
+  }
+
   private void drawGraph(int seed) {
     int vertices = 1 + random.nextInt(seed % 5 == 0 ? 6 : seed % 7 == 0 ? 20_000 : 1000);
     LongUnaryOperator idOf =
@@ -634,6 +712,33 @@ class GraphTableTest {
     }
     return new FakeSteps(
         present, Arrays.stream(owners).mapToInt(present::indexOf).toArray(), random);
+  }
+
+  private FakeSteps anyhow(List<GraphTable> workers, int partitions) {
+    return new FakeSteps(workers, random.ints(partitions, 0, workers.size()).toArray(), random);
+  }
+
+  private static Map<String, byte[]> filesOf(List<GraphTable> workers, int[] owners)
+      throws IOException {
+    Map<String, byte[]> written = new HashMap<>();
+    for (int partition = 0; partition < owners.length; partition++) {
+      for (PartitionFiles.Part part : PartitionFiles.Part.values()) {
+        ByteArrayOutputStream file = new ByteArrayOutputStream();
+        workers.get(owners[partition]).write(partition, part, file);
+        written.put(part.name() + partition, file.toByteArray());
+      }
+    }
+    return written;
+  }
+
+  private List<GraphTable> adopters(int count, Map<String, byte[]> written) {
+    List<GraphTable> adopters = workers(count);
+    adopters.forEach(
+        each ->
+            each.adoptFrom(
+                (partition, part, _) ->
+                    new ByteArrayInputStream(written.get(part.name() + partition))));
+    return adopters;
   }
 
   /** The driver's. It refuses nothing, so that workers can be given far too little memory. */
