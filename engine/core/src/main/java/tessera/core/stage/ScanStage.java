@@ -24,6 +24,11 @@ public final class ScanStage {
   /** More would not even out the threads any better, and each consumer reads from every task. */
   private static final int TASKS_PER_THREAD = 32;
 
+  /**
+   * Beyond so many, a thread gets down to half as many, or each consumer's pieces would be tiny.
+   */
+  private static final int MANY_TASKS = 1 << 13;
+
   /** Makes one task's result. */
   @FunctionalInterface
   public interface Reader {
@@ -228,7 +233,8 @@ public final class ScanStage {
   private static Sizes sizesOf(Scan scan, Placement placement) {
     long threads = placement.machines().stream().mapToInt(Placement.Machine::threads).sum();
     long bytes = scan.splits().stream().mapToLong(Split::bytes).sum();
-    return new Sizes(scan.splitBytes(), bytes / (TASKS_PER_THREAD * threads));
+    long tasks = Math.clamp(MANY_TASKS, TASKS_PER_THREAD * threads / 2, TASKS_PER_THREAD * threads);
+    return new Sizes(scan.splitBytes(), bytes / tasks);
   }
 
   private static int[] group(List<Split> splits, long taskBytes) {

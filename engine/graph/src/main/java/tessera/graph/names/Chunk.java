@@ -12,13 +12,6 @@ import tessera.graph.rows.RowBatch;
  * run stands for it. One thread uses an instance many times.
  */
 final class Chunk {
-  /**
-   * Takes ascending keys, each with the length of the prefix that it shares with the one before.
-   */
-  interface KeySink {
-    void add(byte[] text, int start, int end, int shared);
-  }
-
   // What it takes to hold and to sort them, in arrays that may have just grown.
   private static final int BYTES_PER_ROW = 20;
   private static final int BYTES_PER_EDGE = 8;
@@ -67,6 +60,11 @@ final class Chunk {
     return names.size();
   }
 
+  /** Holds the names, and later their keys. */
+  byte[] text() {
+    return names.text();
+  }
+
   /** The memory that it needs. It depends only on the edges so far, and not on their batches. */
   long bytes() {
     long edgeBytes = BYTES_PER_EDGE + (weighted ? BYTES_PER_WEIGHT : 0L);
@@ -93,7 +91,7 @@ final class Chunk {
    *
    * @param areKeys whether the names are keys already
    */
-  void writeKeys(boolean areKeys, KeySink run) {
+  void writeKeys(boolean areKeys, KeySorter.Visitor run) {
     byte[] text = names.text();
     sorter.begin(text, names.size());
     listKeys(areKeys);
@@ -107,7 +105,7 @@ final class Chunk {
           @Override
           public void visit(int start, int end, int shared) {
             positions[NameTable.numberAt(text, end)] = position++;
-            run.add(text, start, end, shared);
+            run.visit(start, end, shared);
           }
         });
   }

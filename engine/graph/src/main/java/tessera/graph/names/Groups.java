@@ -320,16 +320,20 @@ final class Groups {
   }
 
   private static byte[] match(Task task, long[] firstIds) {
-    MergeBuckets.Run run = Wire.decode(MergeBuckets.Run.class, task.argument());
-    long[] ids = MergeBuckets.idsOf(run, task, firstIds);
     StepFunction.Part part = new StepFunction.Part(task.output(), PARTS);
-    for (Block block : task.read(0, Runs.usesOf(run.index()))) {
-      long[] stretches = Wire.decode(long[].class, block.bytes().read(new byte[0]));
-      for (int i = 0; i < stretches.length; i += 2) {
-        part.add(
-            stretches[i], stretches[i + 1] == NO_GROUP ? NO_GROUP : ids[(int) stretches[i + 1]]);
-      }
-    }
+    MergeBuckets.forEachRun(
+        task,
+        firstIds,
+        (uses, ids) -> {
+          for (Block block : uses) {
+            long[] stretches = Wire.decode(long[].class, block.bytes().read(new byte[0]));
+            for (int i = 0; i < stretches.length; i += 2) {
+              part.add(
+                  stretches[i],
+                  stretches[i + 1] == NO_GROUP ? NO_GROUP : ids[(int) stretches[i + 1]]);
+            }
+          }
+        });
     part.flush();
     return new byte[0];
   }

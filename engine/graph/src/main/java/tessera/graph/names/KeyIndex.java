@@ -34,19 +34,31 @@ record KeyIndex(byte[] separators, int[] ends, long[] numbers) {
     return low;
   }
 
+  /** The last block that can hold a key below a bound, which is not empty. */
+  int lastBlockBelow(byte[] bound) {
+    int block = blockOf(bound);
+    return block > 0
+            && Arrays.equals(separators, ends[block - 1], ends[block], bound, 0, bound.length)
+        ? block - 1
+        : block;
+  }
+
   static final class Builder {
     private final ByteSink separators = new ByteSink(0);
     private int[] ends = {};
     private long[] numbers = {};
     private int blocks;
 
-    /** Adds a block, whose first key shares so many bytes with the key before. */
-    void add(long number, byte[] key, int start, int shared) {
+    /** Adds a block, whose first key follows a gap of this {@linkplain Cuts depth}. */
+    void add(long number, byte[] key, int start, int depth) {
       if (blocks == ends.length) {
         ends = Arrays.copyOf(ends, 2 * blocks + 1);
         numbers = Arrays.copyOf(numbers, ends.length);
       }
-      separators.write(key, start, blocks == 0 ? 0 : shared + 1);
+      if (blocks > 0) {
+        separators.write(key, start, Cuts.shared(depth));
+        separators.write(Cuts.lastByte(depth, key[start + Cuts.shared(depth)]));
+      }
       ends[blocks] = separators.length();
       numbers[blocks++] = number;
     }

@@ -1,20 +1,20 @@
 package tessera.graph.names;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import tessera.api.BadInputException;
 import tessera.core.spi.FileStore;
 import tessera.core.stage.Block;
 import tessera.core.stage.Result;
 import tessera.core.stage.Task;
 import tessera.core.stage.Work;
-import tessera.internal.ByteSink;
-import tessera.internal.Varints;
 import tessera.protocol.Wire;
 
 /**
@@ -26,7 +26,7 @@ import tessera.protocol.Wire;
  * <pre>
  * section KEYS       the bucket's part of the dictionary, in {@link NameBlock}s, by a {@link Packer}
  * section INDEX      their {@link KeyIndex}
- * section NUMBERS    under each run's {@link Run#key}, its keys' numbers, as varint differences
+ * section NUMBERS    under each run's {@link Run#key}, its keys' numbers: see {@link NumberLists}
  * section SHIFTS     a {@link StepFunction.Part}: each key's number less that in the saved graph
  * </pre>
  */
@@ -38,7 +38,6 @@ final class MergeBuckets implements Work {
   static final int SHIFTS = 3;
   private static final int NUMBERS = 2;
 
-  private static final int NUMBERS_BLOCK_BYTES = 32 << 10;
   private static final int KEYS_PER_ABORT_CHECK = 1 << 14;
 
   /**
@@ -52,6 +51,10 @@ final class MergeBuckets implements Work {
 
   /** One of the runs of a task, and how many keys it has. */
   record Run(int task, int index, int keys) {
+    long key() {
+      return key(task, index);
+    }
+
     static long key(int task, int index) {
       return (long) task << Integer.SIZE | index;
     }
@@ -66,29 +69,40 @@ final class MergeBuckets implements Work {
     this.store = store;
   }
 
+  /** The argument of a task of {@link Numbering#forEachRun}: some adjacent runs. */
+  record Batch(List<Run> runs) {
+    long keys() {
+      return runs.stream().mapToLong(Run::keys).sum();
+    }
+
+    int[] tasks() {
+      return runs.stream().mapToInt(Run::task).distinct().toArray();
+    }
+  }
+
   /**
-   * For a task of {@link Numbering#forEachRun}: the ids of its run's keys, by their positions.
+   * For a task of {@link Numbering#forEachRun}: visits each of its runs' uses, with the ids of the
+   * run's keys by their positions.
    *
    * @param firstIds those of the buckets
    */
-  static long[] idsOf(Run run, Task task, long[] firstIds) {
-    long[] ids = new long[run.keys];
-    long key = Run.key(run.task, run.index);
-    byte[] bytes = new byte[NUMBERS_BLOCK_BYTES + Varints.MAX_BYTES];
-    int count = 0;
-    for (Block block : task.read(1, NUMBERS, key, key)) {
-      ByteBuffer differences =
-          ByteBuffer.wrap(block.bytes().read(bytes), 0, block.bytes().length());
-      for (long id = firstIds[block.task()]; differences.hasRemaining(); ) {
-        id += Varints.read(differences);
-        ids[count++] = id;
+  static void forEachRun(Task task, long[] firstIds, BiConsumer<List<Block>, long[]> visitor) {
+    List<Run> runs = Wire.decode(Batch.class, task.argument()).runs;
+    Map<Long, List<Block>> numbers =
+        task.read(1, NUMBERS, runs.getFirst().key(), runs.getLast().key()).stream()
+            .collect(Collectors.groupingBy(Block::first));
+    Map<Integer, List<Block>> uses = new HashMap<>();
+    long[] ids = new long[runs.stream().mapToInt(Run::keys).max().orElseThrow()];
+    for (Run run : runs) {
+      int count = NumberLists.read(numbers.getOrDefault(run.key(), List.of()), firstIds, ids);
+      if (count != run.keys) {
+        throw new IllegalStateException(
+            "the buckets numbered %d of a run's %d names".formatted(count, run.keys));
       }
+      List<Block> ofAllTasks =
+          uses.computeIfAbsent(Runs.usesOf(run.index), section -> task.read(0, section));
+      visitor.accept(ofAllTasks.stream().filter(block -> block.task() == run.task).toList(), ids);
     }
-    if (count != run.keys) {
-      throw new IllegalStateException(
-          "the buckets numbered %d of a run's %d names".formatted(count, run.keys));
-    }
-    return ids;
   }
 
   @Override
@@ -113,10 +127,9 @@ final class MergeBuckets implements Work {
       SavedNames.Reader saved =
           new SavedNames.Reader(store, command.location, argument.saved, argument.range);
       runs.add(saved);
-      Numbers[] lists =
-          byRun.keySet().stream()
-              .map(key -> new Numbers(key, task.output()))
-              .toArray(Numbers[]::new);
+      NumberLists lists =
+          new NumberLists(
+              byRun.keySet().stream().mapToLong(Long::longValue).toArray(), task.output(), NUMBERS);
       var keys =
           new NameBlock.Writer(
               packer, new Packer.Section(task.output(), KEYS, argument.oneMachine));
@@ -126,7 +139,7 @@ final class MergeBuckets implements Work {
   }
 
   private long merge(
-      KeyMerge merge, Numbers[] lists, SavedNames.Reader saved, NameBlock.Writer keys, Task task)
+      KeyMerge merge, NumberLists lists, SavedNames.Reader saved, NameBlock.Writer keys, Task task)
       throws IOException {
     StepFunction.Part shifts = new StepFunction.Part(task.output(), SHIFTS);
     long count = 0;
@@ -137,8 +150,8 @@ final class MergeBuckets implements Work {
       }
       if (command.numbered) {
         // The rows have their numbers already.
-      } else if (merge.run() < lists.length) {
-        lists[merge.run()].add(count - 1);
+      } else if (merge.run() < lists.count()) {
+        lists.add(merge.run(), count - 1);
       } else {
         long before = saved.nextNumber();
         shifts.add(before, count - 1 - before);
@@ -150,9 +163,7 @@ final class MergeBuckets implements Work {
     keys.flush();
     keys.index.addTo(task.output(), INDEX);
     shifts.flush();
-    for (Numbers list : lists) {
-      list.flush();
-    }
+    lists.flush();
     return count;
   }
 
@@ -164,37 +175,5 @@ final class MergeBuckets implements Work {
               .formatted(command.location, Long.toUnsignedString(number)));
     }
     return number;
-  }
-
-  /** The numbers of one run's keys. */
-  private static final class Numbers {
-    private final long key;
-    private final Result.Writer output;
-
-    /** Grows as needed: a merge has thousands of runs, and most have few keys in the bucket. */
-    private final ByteSink pending = new ByteSink(0);
-
-    private long last;
-
-    Numbers(long key, Result.Writer output) {
-      this.key = key;
-      this.output = output;
-    }
-
-    void add(long number) {
-      pending.writeVarint(number - last);
-      last = number;
-      if (pending.length() >= NUMBERS_BLOCK_BYTES) {
-        flush();
-      }
-    }
-
-    void flush() {
-      if (pending.length() > 0) {
-        output.add(NUMBERS, key, key, 0, pending.array(), 0, pending.length());
-        pending.clear();
-        last = 0;
-      }
-    }
   }
 }

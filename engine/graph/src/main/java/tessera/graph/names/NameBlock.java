@@ -129,7 +129,7 @@ final class NameBlock {
         }
         if (pending.count() == 0) {
           first = number;
-          index.add(number, key.array(), 0, shared);
+          index.add(number, key.array(), 0, Cuts.deepest(shared));
         }
         offsets.writeInt(Integer.reverseBytes(pending.bytes.length()));
       }

@@ -228,21 +228,26 @@ final class NamedRows {
   private static Work translating(long[] firstIds, RowOutput output) {
     Work work =
         task -> {
-          MergeBuckets.Run run = Wire.decode(MergeBuckets.Run.class, task.argument());
-          long[] ids = MergeBuckets.idsOf(run, task, firstIds);
           RowWriter writer = output.writer(task);
           RowBlocks coding = new RowBlocks();
           RowBatch rows = new RowBatch(output.weighted());
-          for (Block block : task.read(0, Runs.usesOf(run.index()))) {
-            task.thread().checkAborted();
-            int length = block.bytes().length();
-            coding.decode(
-                block.bytes().read(coding.buffer(length)), length - RowBlocks.PADDING, true, rows);
-            replace(rows.sources, rows.rows, ids);
-            replace(rows.targets, rows.edges(), ids);
-            writer.precedence((int) block.tag());
-            writer.addRows(rows);
-          }
+          MergeBuckets.forEachRun(
+              task,
+              firstIds,
+              (uses, ids) -> {
+                for (Block block : uses) {
+                  int length = block.bytes().length();
+                  coding.decode(
+                      block.bytes().read(coding.buffer(length)),
+                      length - RowBlocks.PADDING,
+                      true,
+                      rows);
+                  replace(rows.sources, rows.rows, ids);
+                  replace(rows.targets, rows.edges(), ids);
+                  writer.precedence((int) block.tag());
+                  writer.addSorted(rows);
+                }
+              });
           // Ranges then go to the workers in order, as the buckets did, so most names are spelt
           // locally.
           writer.finishScattered();

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import tessera.core.stage.Stage;
 import tessera.core.stage.Stages;
+import tessera.graph.names.MergeBuckets.Batch;
 import tessera.graph.names.MergeBuckets.Run;
 import tessera.protocol.Wire;
 
@@ -24,7 +25,7 @@ final class Numbering {
     List<byte[]> summaries() throws IOException;
   }
 
-  private record Cut(long source, List<Run> runs, Buckets buckets) {}
+  private record Cut(long source, List<Batch> batches, Buckets buckets, long[] costs) {}
 
   private final Stages stages;
   private final Source source;
@@ -64,10 +65,6 @@ final class Numbering {
     return keysBefore[cut.buckets.count()];
   }
 
-  List<Run> runs() {
-    return cut.runs;
-  }
-
   /** No id in each bucket is less. */
   long[] firstIds() {
     return command.numbered()
@@ -77,19 +74,24 @@ final class Numbering {
 
   /** That of {@link MergeBuckets}. */
   Stage buckets() throws IOException {
-    return withoutInput().withArguments(this::argumentOf).reading(source.stage()).stored();
+    return withoutInput()
+        .withArguments(this::argumentOf)
+        .withCosts(bucket -> cut.costs[bucket])
+        .reading(source.stage())
+        .stored();
   }
 
   /**
-   * A stage with a task for each run, whose inputs are the run's uses and the buckets.
+   * A stage whose tasks call {@link MergeBuckets#forEachRun}. Its inputs are the runs' uses and the
+   * buckets.
    *
    * @param withUses gives the stage that has the uses, from that of the runs
    */
   Stage forEachRun(String kind, UnaryOperator<Stage> withUses) throws IOException {
-    return Stage.of(kind, Wire.encode(long[].class, firstIds()), cut.runs.size())
-        .withArguments(run -> Wire.encode(Run.class, cut.runs.get(run)))
-        .withCosts(run -> cut.runs.get(run).keys())
-        .reading(withUses.apply(source.stage()), run -> new int[] {cut.runs.get(run).task()})
+    return Stage.of(kind, Wire.encode(long[].class, firstIds()), cut.batches.size())
+        .withArguments(task -> Wire.encode(Batch.class, cut.batches.get(task)))
+        .withCosts(task -> cut.batches.get(task).keys())
+        .reading(withUses.apply(source.stage()), task -> cut.batches.get(task).tasks())
         .reading(buckets());
   }
 
@@ -115,7 +117,28 @@ final class Numbering {
       }
       samples.addAll(summary.samples());
     }
-    return new Cut(source.stage().version(), runs, Buckets.cut(samples, sizes.threads()));
+    Buckets.Weighed cut = Buckets.cut(samples, sizes.buckets(), runs.size());
+    return new Cut(source.stage().version(), inBatches(runs), cut.buckets(), cut.keys());
+  }
+
+  /** A batch asks every worker for its ids, so there are about as few of them as buckets. */
+  private List<Batch> inBatches(List<Run> runs) throws IOException {
+    int[] holders = stages.holders(source.stage());
+    long keysEach = new Batch(runs).keys() / sizes.buckets();
+    List<Batch> batches = new ArrayList<>();
+    for (int from = 0, to; from < runs.size(); from = to) {
+      int holder = holders[runs.get(from).task()];
+      long keys = runs.get(from).keys();
+      for (to = from + 1;
+          to < runs.size()
+              && holders[runs.get(to).task()] == holder
+              && keys + runs.get(to).keys() / 2 < keysEach;
+          to++) {
+        keys += runs.get(to).keys();
+      }
+      batches.add(new Batch(runs.subList(from, to)));
+    }
+    return batches;
   }
 
   private long[] countKeys() throws IOException {

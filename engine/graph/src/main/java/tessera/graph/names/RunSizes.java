@@ -23,20 +23,24 @@ record RunSizes(int chunkBytes, int threads, boolean oneMachine) {
   private static final int USUAL_CHUNK_BYTES = 128 << 20;
 
   private static final int MAX_CHUNK_BYTES = 512 << 20;
-  private static final int CHUNK_BYTES_PER_THREAD = 4 << 20;
+  private static final int CHUNK_BYTES_PER_THREAD = 8 << 20;
 
   /** About how many runs each thread writes in a large load. A merge holds a block of each. */
-  private static final int RUNS_PER_THREAD = 64;
+  private static final int RUNS_PER_THREAD = 32;
 
-  private static final int MIN_BLOCK_BYTES = 2 << 10;
+  private static final int MIN_BLOCK_BYTES = 3 << 10;
   private static final int MAX_BLOCK_BYTES = 32 << 10;
 
-  /**
-   * A bucket reads a block of each run in vain, so even a short run has several for each bucket.
-   */
-  private static final int BLOCKS_PER_THREAD = 16;
+  /** A run's blocks are at most half of what it has for a bucket, or few would end with one. */
+  private static final int BLOCKS_PER_BUCKET = 2;
 
-  private static final int USUAL_ENTRY_BYTES = 32;
+  private static final int USUAL_ENTRY_BYTES = 48;
+
+  /** Small buckets stay in memory, end together, and let one thread fetch while others merge. */
+  private static final int MAX_BUCKETS_PER_THREAD = 16;
+
+  /** But each reads a piece of every run from a disk, so beyond so many a thread gets only two. */
+  private static final int MANY_BUCKETS = 4096;
 
   static RunSizes decide(Stages stages) throws IOException {
     return stages.decide("sizes of runs", 0, RunSizes.class, () -> of(stages.placement()));
@@ -56,11 +60,16 @@ record RunSizes(int chunkBytes, int threads, boolean oneMachine) {
     return (int) Math.clamp(machine.heapBytes() / HEAP_SHARES / chunkBytes, 1, machine.threads());
   }
 
-  /** The size of the blocks of a run that has so many keys. */
+  /** How many buckets a large input gets. */
+  int buckets() {
+    return threads * Math.clamp(MANY_BUCKETS / threads, 2, MAX_BUCKETS_PER_THREAD);
+  }
+
+  /** The most bytes in a block of a run that has so many keys. */
   int blockBytes(int keys) {
-    int mergeable =
-        Math.clamp(chunkBytes / 2 / RUNS_PER_THREAD / threads, MIN_BLOCK_BYTES, MAX_BLOCK_BYTES);
-    return (int) Math.min(mergeable, (long) USUAL_ENTRY_BYTES * keys / BLOCKS_PER_THREAD / threads);
+    long mergeable = chunkBytes / 2 / RUNS_PER_THREAD / threads;
+    long wanted = (long) USUAL_ENTRY_BYTES * keys / BLOCKS_PER_BUCKET / buckets();
+    return Math.clamp(Math.min(mergeable, wanted), MIN_BLOCK_BYTES, MAX_BLOCK_BYTES);
   }
 
   /** How many keys of each run are sampled. A large cluster has many more runs than buckets. */

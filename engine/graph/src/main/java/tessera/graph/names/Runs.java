@@ -46,7 +46,7 @@ final class Runs {
     List<Block> found = new ArrayList<>();
     for (int run = 0; run < indexes.size(); run++) {
       KeyIndex index = indexes.get(run);
-      long last = range.hasEnd() ? index.blockOf(range.upper()) : -1;
+      long last = range.hasEnd() ? index.lastBlockBelow(range.upper()) : -1;
       found.addAll(result.blocks(keysOf(run), index.blockOf(range.lower()), last));
     }
     return found;
@@ -75,6 +75,9 @@ final class Runs {
     /** So that the index stays small even if the keys are very long. */
     private static final int MIN_BLOCK_KEYS = 16;
 
+    /** A block has at least this fraction of the keys that it could hold. */
+    private static final int MIN_BLOCK_FRACTION = 6;
+
     private static final int MAX_SAMPLE_BYTES = 256;
 
     private final Result.Writer output;
@@ -98,9 +101,9 @@ final class Runs {
       int run = summary.keys.size();
       summary.keys.add(chunk.names());
       try (Packer packer = new Packer()) {
-        Keys keys = new Keys(run, chunk.names(), packer, thread);
+        Keys keys = new Keys(run, chunk, packer, thread);
         chunk.writeKeys(numbered, keys);
-        keys.flush();
+        keys.finish();
         keys.index.addTo(output, INDEXES);
       }
       return usesOf(run);
@@ -111,18 +114,31 @@ final class Runs {
       return Wire.encode(Summary.class, summary);
     }
 
-    private final class Keys implements Chunk.KeySink {
+    private final class Keys implements KeySorter.Visitor {
       private final Packer.Section section;
       private final Packer packer;
       private final TaskThread thread;
       private final int blockBytes;
       private final int stride;
-      private final FrontCoder pending = new FrontCoder();
+      private final FrontCoder block = new FrontCoder();
       private final KeyIndex.Builder index = new KeyIndex.Builder();
+      private final byte[] text;
       private int blocks;
+
+      // The keys that are in no block yet, the gap before each, and about their size in one.
+      private int[] starts = new int[MIN_BLOCK_KEYS];
+      private int[] ends = new int[MIN_BLOCK_KEYS];
+      private int[] depths = new int[MIN_BLOCK_KEYS];
+      private int count;
+      private int bytes;
+
+      private int lastStart;
+      private int lastEnd;
       private int untilSample;
 
-      Keys(int run, int keys, Packer packer, TaskThread thread) {
+      Keys(int run, Chunk chunk, Packer packer, TaskThread thread) {
+        int keys = chunk.names();
+        text = chunk.text();
         section = new Packer.Section(output, keysOf(run), sizes.oneMachine());
         this.packer = packer;
         this.thread = thread;
@@ -133,29 +149,63 @@ final class Runs {
       }
 
       @Override
-      public void add(byte[] text, int start, int end, int shared) {
+      public void visit(int start, int end, int shared) {
         if (untilSample-- == 0) {
-          untilSample = stride - 1;
-          // All names of one number must be in one bucket.
-          int length = numbered ? Long.BYTES : Math.min(shared + 1, MAX_SAMPLE_BYTES);
-          summary.samples.add(
-              new Buckets.Sample(Arrays.copyOfRange(text, start, start + length), stride));
+          sample(start, shared);
         }
-        if (pending.count() == 0) {
-          index.add(blocks, text, start, shared);
+        if (count == starts.length) {
+          grow();
         }
-        pending.add(text, start, end, pending.count() == 0 ? 0 : shared);
-        if (pending.bytes.length() >= blockBytes && pending.count() >= MIN_BLOCK_KEYS) {
-          flush();
+        starts[count] = start;
+        ends[count] = end;
+        depths[count++] =
+            Cuts.depth(
+                shared,
+                Cuts.byteAt(text, lastStart + shared, lastEnd),
+                text[start + shared] & 0xff);
+        lastStart = start;
+        lastEnd = end;
+        bytes += 2 + end - start - shared;
+        if (bytes >= blockBytes && count > MIN_BLOCK_KEYS) {
+          writeBlock(
+              Cuts.shallowest(depths, Math.max(MIN_BLOCK_KEYS, count / MIN_BLOCK_FRACTION), count));
         }
       }
 
-      void flush() {
+      void finish() {
+        if (count > 0) {
+          writeBlock(count);
+        }
+      }
+
+      private void sample(int start, int shared) {
+        untilSample = stride - 1;
+        // All names of one number must be in one bucket.
+        int length = numbered ? Long.BYTES : Math.min(shared + 1, MAX_SAMPLE_BYTES);
+        summary.samples.add(
+            new Buckets.Sample(Arrays.copyOfRange(text, start, start + length), stride));
+      }
+
+      private void grow() {
+        starts = Arrays.copyOf(starts, 2 * count);
+        ends = Arrays.copyOf(ends, 2 * count);
+        depths = Arrays.copyOf(depths, 2 * count);
+      }
+
+      private void writeBlock(int keys) {
         thread.checkAborted();
-        if (pending.count() > 0) {
-          packer.write(pending.bytes, blocks, blocks, section);
-          blocks++;
-          pending.clear();
+        index.add(blocks, text, starts[0], depths[0]);
+        block.clear();
+        for (int i = 0; i < keys; i++) {
+          int shared = Cuts.shared(depths[i]);
+          block.add(text, starts[i], ends[i], i == 0 ? 0 : shared);
+          bytes -= 2 + ends[i] - starts[i] - shared;
+        }
+        packer.write(block.bytes, blocks, blocks, section);
+        blocks++;
+        count -= keys;
+        for (int[] column : List.of(starts, ends, depths)) {
+          System.arraycopy(column, keys, column, 0, count);
         }
       }
     }

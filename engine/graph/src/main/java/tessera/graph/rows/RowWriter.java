@@ -87,6 +87,17 @@ public final class RowWriter {
   /** Rows in any order, of any size. */
   public void addRows(RowBatch rows) {
     add(rows, buffers.forward, toForward);
+    addReverses(rows);
+  }
+
+  /** Rows whose sources ascend strictly. They are stored at once, apart from any others. */
+  public void addSorted(RowBatch rows) {
+    task.thread().checkAborted();
+    buffers.forward.passOn(rows, toForward);
+    addReverses(rows);
+  }
+
+  private void addReverses(RowBatch rows) {
     if (addsReverses) {
       reverse(rows, buffers.reversed);
       add(buffers.reversed, buffers.backward, toBackward);

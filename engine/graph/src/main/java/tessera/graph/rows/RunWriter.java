@@ -49,17 +49,25 @@ final class RunWriter {
     }
   }
 
+  /** Passes on one or more sorted rows, past the buffer. */
+  void passOn(RowBatch sorted, Consumer<RowBatch> blocks) {
+    int maxSize = 2 * SORTED_INPUT_BLOCKS * limits.blockSize();
+    if (sorted.size() > maxSize) {
+      sorted.cut(0, sorted.rows, maxSize, block, blocks);
+    } else {
+      blocks.accept(sorted);
+    }
+  }
+
   /** Passes on all that the buffer holds. */
   void flush(Consumer<RowBatch> blocks) {
-    int maxSize = 2 * SORTED_INPUT_BLOCKS * limits.blockSize();
+
     if (!ascending && buffer.rows > 0) {
       RowBatch sorted = sorter.sort(buffer);
       int size = Math.max(MIN_BLOCK_SIZE, sorted.size() / partitions / BLOCKS_PER_PARTITION);
       sorted.cut(0, sorted.rows, Math.min(size, limits.blockSize()), block, blocks);
-    } else if (buffer.size() > maxSize) {
-      buffer.cut(0, buffer.rows, maxSize, block, blocks);
     } else if (buffer.rows > 0) {
-      blocks.accept(buffer);
+      passOn(buffer, blocks);
     }
     buffer.clear();
     ascending = true;
