@@ -127,7 +127,7 @@ public final class Merger {
     return new Merger(name, kind, pair(identity, identity), both, pairs);
   }
 
-  private static long pair(int lower, int upper) {
+  static long pair(int lower, int upper) {
     return ((long) upper << Integer.SIZE) | Integer.toUnsignedLong(lower);
   }
 
@@ -138,11 +138,6 @@ public final class Merger {
   /** Whether the bits are two floats or two ints. */
   public boolean hasPairs() {
     return pairs != Pairs.NONE;
-  }
-
-  /** Whether the bits are those that an array of the elements has in memory. */
-  boolean isRaw() {
-    return rawDoubles || hasPairs();
   }
 
   /** The update that an edge makes of a pair of floats, or else of the raw bits of a double. */

@@ -1,5 +1,7 @@
 package tessera.core.table.primitive;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.Optional;
@@ -24,18 +26,16 @@ public final class RowFormat<A> {
   private final IntFunction<A> allocate;
   private final int length;
   private final int width;
-  private final long elementBytes;
 
-  /** Whether rows are copied as they are, which takes a little-endian processor. */
-  private final boolean raw;
+  /** How many longs of a row are left to {@link RowLanes}. */
+  private final int inVectors;
 
   private RowFormat(Merger merger, IntFunction<A> allocate, int length) {
     this.merger = merger;
     this.allocate = allocate;
     this.length = length;
     width = merger.hasPairs() ? Math.ceilDiv(length, 2) : length;
-    elementBytes = merger.hasPairs() ? Integer.BYTES : Long.BYTES;
-    raw = merger.isRaw() || allocate.apply(0) instanceof long[];
+inVectors = merger.hasPairs() && allocate.apply(0) instanceof float[] ? RowMerger.wholeVectors(length / 2) : 0;
   }
 
   /** That of a table, if it holds numbers. */
@@ -82,21 +82,21 @@ public final class RowFormat<A> {
 
   /** Converts one of an array's rows. Throws if an exact sum cannot take it. */
   public void toBits(A rows, int row, long[] into, int at) {
-    if (!raw) {
+    int from = row * length;
+    if (rows instanceof long[] longs) {
+      into[at] = longs[from];
+    } else if (!merger.hasPairs()) {
       for (int i = 0; i < length; i++) {
-        into[at + i] = merger.toBits(element(rows, row * length + i));
+        into[at + i] = merger.toBits(element(rows, from + i));
       }
-    } else if (rows instanceof long[] longs) {
-      into[at] = longs[row];
     } else {
-      // An odd length leaves half of the last long.
-      into[at + width - 1] = merger.identity();
-      MemorySegment.copy(
-          segmentOf(rows),
-          row * rowBytes(),
-          MemorySegment.ofArray(into),
-          (long) at * Long.BYTES,
-          rowBytes());
+      if (inVectors > 0) {
+        RowLanes.pack((float[]) rows, from, into, at, inVectors);
+      }
+      for (int i = inVectors; i < width; i++) {
+        int upper = 2 * i + 1 < length ? half(rows, from + 2 * i + 1) : (int) merger.identity();
+        into[at + i] = Merger.pair(half(rows, from + 2 * i), upper);
+      }
     }
   }
 
@@ -113,32 +113,33 @@ public final class RowFormat<A> {
 
   /** Converts so many rows, to the front of an array. */
   public void fromBits(long[] bits, int from, A into, int count) {
-    if (!raw) {
-      for (int i = 0; i < count * length; i++) {
-        setElement(into, i, bits[from + i]);
-      }
+    if (into instanceof long[] longs) {
+      System.arraycopy(bits, from, longs, 0, count);
       return;
     }
-    int together = rowBytes() % Long.BYTES == 0 ? count : 1;
-    for (int row = 0; row < count; row += together) {
-      MemorySegment.copy(
-          MemorySegment.ofArray(bits),
-          (from + (long) row * width) * Long.BYTES,
-          segmentOf(into),
-          row * rowBytes(),
-          together * rowBytes());
+    for (int row = 0, at = from; row < count; row++, at += width) {
+      if (inVectors > 0) {
+        RowLanes.unpack(bits, at, (float[]) into, row * length, inVectors);
+      }
+      for (int i = inVectors; i < width; i++) {
+        set(into, row, i, bits[at + i]);
+      }
     }
   }
 
   /** Converts the little-endian bytes of a row's bits to one of an array's rows. */
   public void fromBytes(byte[] bytes, int from, A into, int row) {
-    if (raw) {
-      MemorySegment.copy(
-          MemorySegment.ofArray(bytes), from, segmentOf(into), row * rowBytes(), rowBytes());
+    if (merger.hasPairs()) {
+      ByteBuffer in = ByteBuffer.wrap(bytes, from, width * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+      if (into instanceof float[] floats) {
+        in.asFloatBuffer().get(floats, row * length, length);
+      } else {
+        in.asIntBuffer().get((int[]) into, row * length, length);
+      }
       return;
     }
-    for (int i = 0; i < length; i++) {
-      setElement(into, row * length + i, Bytes.getLong(bytes, from + i * Long.BYTES));
+    for (int i = 0; i < width; i++) {
+      set(into, row, i, Bytes.getLong(bytes, from + i * Long.BYTES));
     }
   }
 
@@ -161,30 +162,36 @@ public final class RowFormat<A> {
     return offset < 0 ? to : from + offset / length;
   }
 
-  private long rowBytes() {
-    return length * elementBytes;
-  }
-
   private double element(A rows, int index) {
     return rows instanceof double[] doubles ? doubles[index] : ((float[]) rows)[index];
   }
 
-  private void setElement(A rows, int index, long bits) {
+  private int half(A rows, int index) {
+    return rows instanceof int[] ints ? ints[index] : Float.floatToRawIntBits(((float[]) rows)[index]);
+  }
+
+  /** Sets the one or two elements that a row's long with this number stands for. */
+  private void set(A rows, int row, int number, long bits) {
+    int first = row * length;
     if (rows instanceof double[] doubles) {
-      doubles[index] = merger.toDouble(bits);
+      doubles[first + number] = merger.toDouble(bits);
+    } else if (rows instanceof long[] longs) {
+      longs[first] = bits;
+    } else if (!merger.hasPairs()) {
+      ((float[]) rows)[first + number] = (float) merger.toDouble(bits);
     } else {
-      ((float[]) rows)[index] = (float) merger.toDouble(bits);
+      setHalf(rows, first + 2 * number, (int) bits);
+      if (2 * number + 1 < length) {
+        setHalf(rows, first + 2 * number + 1, (int) (bits >> Integer.SIZE));
+      }
     }
   }
 
-  private MemorySegment segmentOf(A rows) {
-    if (rows instanceof float[] floats) {
-      return MemorySegment.ofArray(floats);
-    } else if (rows instanceof double[] doubles) {
-      return MemorySegment.ofArray(doubles);
+  private void setHalf(A rows, int index, int bits) {
+    if (rows instanceof int[] ints) {
+      ints[index] = bits;
+    } else {
+      ((float[]) rows)[index] = Float.intBitsToFloat(bits);
     }
-    return rows instanceof int[] ints
-        ? MemorySegment.ofArray(ints)
-        : MemorySegment.ofArray((long[]) rows);
   }
 }

@@ -13,7 +13,7 @@ public final class RowMerger {
   private final Merger.Kind kind;
   private final int width;
 
-  /** How many longs of a row are left to {@link RowSums}. */
+  /** How many longs of a row are left to {@link RowLanes}. */
   private final int inVectors;
 
   public RowMerger(Merger merger, int width) {
@@ -22,7 +22,11 @@ public final class RowMerger {
     kind = merger.kind();
     boolean isSum =
         kind != Merger.Kind.MIN && kind != Merger.Kind.MAX && kind != Merger.Kind.CUSTOM;
-    inVectors = isSum && width > 1 && HAS_VECTOR_API ? RowSums.wholeVectors(width) : 0;
+    inVectors = isSum ? wholeVectors(width) : 0; }
+
+  /** How many of so many longs fill whole vectors. */
+  static int wholeVectors(int longs) {
+    return longs > 1 && HAS_VECTOR_API ? RowLanes.wholeVectors(longs) : 0;
   }
 
   public Merger merger() {
@@ -36,7 +40,7 @@ public final class RowMerger {
   /** Merges the row that begins at {@code start} into the one that begins at {@code at}. */
   public void merge(long[] into, int at, long[] from, int start) {
     if (inVectors > 0) {
-      RowSums.add(kind, into, at, from, start, inVectors);
+      RowLanes.add(kind, into, at, from, start, inVectors);
     }
     merger.mergeInto(into, at + inVectors, from, start + inVectors, width - inVectors);
   }
@@ -45,7 +49,7 @@ public final class RowMerger {
   public void mergeAll(long[] into, int at, long[] from, char[] rows, int first, int end) {
     int done = inVectors;
     for (int i = first; done > 0 && i < end; i++) {
-      RowSums.add(kind, into, at, from, rows[i] * width, done);
+      RowLanes.add(kind, into, at, from, rows[i] * width, done);
     }
     for (; kind == Merger.Kind.ADD && done + 4 <= width; done += 4) {
       addFourColumns(into, at, from, rows, first, end, done);
@@ -81,7 +85,7 @@ public final class RowMerger {
     if (inVectors > 0
         && kind == Merger.Kind.ADD_FLOATS
         && Math.abs(Math.getExponent(weight)) < Float.MAX_EXPONENT) {
-      RowSums.addMultiple(into, at, from, start, (float) weight, inVectors);
+      RowLanes.addMultiple(into, at, from, start, (float) weight, inVectors);
       done = inVectors;
     }
     for (int i = done; i < width; i++) {

@@ -1,15 +1,17 @@
 package tessera.core.table.primitive;
 
+import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorSpecies;
 
-/** The loops of a {@link RowMerger} that need the Vector API. */
-final class RowSums {
+/** The loops over rows that need the Vector API. */
+final class RowLanes {
   private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
 
-  private RowSums() {}
+  private RowLanes() {}
 
-  /** How many of so many longs fill whole vectors. */
+  
   static int wholeVectors(int longs) {
     return LONGS.loopBound(longs);
   }
@@ -28,6 +30,18 @@ final class RowSums {
           .add(load(into, at + i).reinterpretAsFloats())
           .reinterpretAsLongs()
           .intoArray(into, at + i);
+    }
+  }
+
+  static void pack(float[] floats, int from, long[] into, int at, int longs) {
+    for (int i = 0; i < longs; i += LONGS.length()) {
+      FloatVector.fromArray(FloatVector.SPECIES_PREFERRED, floats, from + 2 * i).reinterpretAsLongs().intoArray(into, at + i);
+    }
+  }
+
+  static void unpack(long[] bits, int from, float[] into, int at, int longs) {
+    for (int i = 0; i < longs; i += LONGS.length()) {
+      load(bits, from + i).reinterpretAsFloats().intoArray(into, at + 2 * i);
     }
   }
 
