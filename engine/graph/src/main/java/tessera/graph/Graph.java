@@ -3,6 +3,7 @@ package tessera.graph;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 import java.util.function.ToDoubleFunction;
@@ -15,6 +16,7 @@ import tessera.api.Input;
 import tessera.api.Kept;
 import tessera.api.Keys;
 import tessera.api.LongTable;
+import tessera.api.RowTable;
 import tessera.api.Tables;
 
 /**
@@ -168,6 +170,25 @@ public record Graph(int index, String name, GraphInput input, Reservation reserv
     void sendAlong(LongTable table, Scope scope, ToLongFunction<Vertex> value);
 
     /**
+     * As for single numbers, but sends a whole row in one pass over the edges. Each element gets
+     * what it would in a table of its own, and the bound of an exact sum holds for each apart.
+     * Weights play no part for ints. A row may have up to 4,096 elements.
+     *
+     * @param value is given a vertex and a row of zeros, and fills in what the vertex sends
+     */
+    default <A> void sendAlong(RowTable<A> table, BiConsumer<Vertex, A> value) {
+      sendAlong(table, Scope.ALL_VERTICES, value, _ -> {});
+    }
+
+    /**
+     * The same, among only some of the vertices.
+     *
+     * @param sent as for doubles, with a number for each element
+     */
+    <A> void sendAlong(
+        RowTable<A> table, Scope scope, BiConsumer<Vertex, A> value, Consumer<double[]> sent);
+
+    /**
      * As {@link #sendAlong(DoubleTable, ToDoubleFunction)}, and with the same bits, for an
      * iteration that converges. When consecutive rounds call it, only the change in each value
      * travels between machines, which takes far fewer bytes. Along weighted edges, values travel
@@ -208,6 +229,12 @@ public record Graph(int index, String name, GraphInput input, Reservation reserv
 
     /** The vertex's value, as the previous round left it. */
     double get(DoubleTable table);
+
+    /** Fills the array with the vertex's row, as the previous round left it. */
+    <A> void get(RowTable<A> table, A into);
+
+    /** Sends an update to this vertex itself. The array may be reused at once. */
+    <A> void update(RowTable<A> table, A row);
 
     /** Sends an update to this vertex itself. */
     void update(LongTable table, long value);

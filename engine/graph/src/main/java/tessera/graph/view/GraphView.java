@@ -1,14 +1,17 @@
 package tessera.graph.view;
 
 import java.io.IOException;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import tessera.api.DoubleTable;
+import tessera.api.IntRows;
 import tessera.api.Lifetime;
 import tessera.api.LongTable;
 import tessera.api.Merge;
+import tessera.api.RowTable;
 import tessera.api.Table;
 import tessera.core.input.LocalFile;
 import tessera.core.input.ScratchSpace;
@@ -143,6 +146,34 @@ final class GraphView implements Graph.View, Import.Rows, ScratchSpace {
   }
 
   @Override
+  public <A> void sendAlong(
+      RowTable<A> table,
+      Graph.Scope scope,
+      BiConsumer<Graph.Vertex, A> value,
+      Consumer<double[]> sent) {
+    try (VertexCursor cursor = cursor()) {
+      boolean weighted = vertices.hasWeights() && !(table instanceof IntRows);
+      VertexRows<A>.Sending rows = cursor.rows(table).new Sending(value, weighted);
+      Scatter.Evaluation evaluation =
+          inBatches(
+              scope,
+              cursor,
+              (from, to, values, firstSlot) -> {
+                int[] slot = {firstSlot};
+                visitSources(cursor, source -> rows.evaluate(source, values, slot[0]++), from, to);
+                return slot[0] - firstSlot;
+              },
+              rows::visit);
+      run.beginFlush();
+      views
+          .rowScatter(table, sendsByTable[table.index()]++, scope, partition, weighted)
+          .scatter(partition, evaluation, run.thread());
+      rows.finish(sent);
+      run.endFlush();
+    }
+  }
+
+  @Override
   public void sendChanges(
       DoubleTable table,
       Graph.Scope scope,
@@ -183,6 +214,26 @@ final class GraphView implements Graph.View, Import.Rows, ScratchSpace {
     }
   }
 
+  private Scatter.Evaluation inBatches(
+      Graph.Scope scope, VertexCursor cursor, Evaluation sources, Consumer<Graph.Vertex> sinks) {
+    if (!graph.input().use().sendsAlong()) {
+      throw new IllegalStateException(
+          "sending along edges needs GraphInput.Use.SEND_ALONG or BOTH");
+    }
+    return (_, first, end, values) -> {
+      int slot = 0;
+      for (int from = first; from < end; from += BATCH) {
+        run.thread().checkAborted();
+        int to = Math.min(end, from + BATCH);
+        slot += sources.evaluate(from, to, values, slot);
+        if (scope == Graph.Scope.ALL_VERTICES) {
+          visitWithoutEdges(cursor, sinks, from, to);
+        }
+      }
+      return slot;
+    };
+  }
+
   private void send(
       Table table,
       Graph.Scope scope,
@@ -190,23 +241,7 @@ final class GraphView implements Graph.View, Import.Rows, ScratchSpace {
       VertexCursor cursor,
       Evaluation sources,
       Consumer<Graph.Vertex> sinks) {
-    if (!graph.input().use().sendsAlong()) {
-      throw new IllegalStateException(
-          "sending along edges needs GraphInput.Use.SEND_ALONG or BOTH");
-    }
-    Scatter.Evaluation evaluation =
-        (_, first, end, values) -> {
-          int slot = 0;
-          for (int from = first; from < end; from += BATCH) {
-            run.thread().checkAborted();
-            int to = Math.min(end, from + BATCH);
-            slot += sources.evaluate(from, to, values, slot);
-            if (scope == Graph.Scope.ALL_VERTICES) {
-              visitWithoutEdges(cursor, sinks, from, to);
-            }
-          }
-          return slot;
-        };
+    Scatter.Evaluation evaluation = inBatches(scope, cursor, sources, sinks);
     run.beginFlush();
     int earlier = sendsByTable[table.index()]++;
     Content content = Content.UPDATES;

@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import tessera.api.DoubleTable;
+import tessera.api.RowTable;
 import tessera.api.Table;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.PreparedExchange;
@@ -27,6 +28,8 @@ import tessera.graph.exchange.Changes;
 import tessera.graph.exchange.Inbound;
 import tessera.graph.exchange.Outbound;
 import tessera.graph.exchange.RoundMemory;
+import tessera.graph.exchange.RowRoutes;
+import tessera.graph.exchange.RowScatter;
 import tessera.graph.exchange.Scatter;
 import tessera.graph.layout.BlockSizes;
 import tessera.graph.layout.EdgeMerger;
@@ -39,7 +42,13 @@ import tessera.protocol.Placement;
 /** A loaded graph, joined to the tables on its vertices for one epoch. */
 public final class GraphViews implements KernelInput.Views, PreparedExchange {
   /** One of the times that a group's kernels send to a table in a round. */
-  private record Sending(int table, int ordinal, Graph.Scope scope, long group) {}
+  private record Sending(int table, int ordinal, Graph.Scope scope, long group) {
+    static final Comparator<Sending> ORDER =
+        Comparator.comparingInt(Sending::table)
+            .thenComparingInt(Sending::ordinal)
+            .thenComparing(Sending::scope)
+            .thenComparingLong(Sending::group);
+  }
 
   private final Graph graph;
   final LocalGraph local;
@@ -52,17 +61,13 @@ public final class GraphViews implements KernelInput.Views, PreparedExchange {
   private final RoundMemory memory;
   private final boolean sendsChanges;
 
-  private final Map<Sending, Scatter> scatters =
-      new TreeMap<>(
-          Comparator.comparingInt(Sending::table)
-              .thenComparingInt(Sending::ordinal)
-              .thenComparing(Sending::scope)
-              .thenComparingLong(Sending::group));
-
+  private final Map<Sending, Scatter> scatters = new TreeMap<>(Sending.ORDER);
+  private final Map<Sending, RowScatter> rowScatters = new ConcurrentSkipListMap<>(Sending.ORDER);
   private final AtomicLong bytesInScatters = new AtomicLong();
 
   // By table.
   private final Map<Integer, Inbound> inbounds = new ConcurrentSkipListMap<>();
+  private final Map<Integer, RowRoutes> rowRoutes = new ConcurrentSkipListMap<>();
   private final Map<Integer, Changes> changes = new ConcurrentSkipListMap<>();
 
   public GraphViews(
@@ -104,6 +109,7 @@ public final class GraphViews implements KernelInput.Views, PreparedExchange {
   public long bytes() {
     return bytesInScatters.get()
         + memory.bytes()
+        + rowScatters.values().stream().mapToLong(RowScatter::bytes).sum()
         + inbounds.values().stream().mapToLong(Inbound::bytes).sum();
   }
 
@@ -147,10 +153,27 @@ public final class GraphViews implements KernelInput.Views, PreparedExchange {
         });
   }
 
+  /** The same for a table of rows. */
+  synchronized RowScatter rowScatter(
+      Table table, int earlier, Graph.Scope scope, EdgePartition partition, boolean weighted) {
+    PartitionGroup group = local.groupOf(partition.partition());
+    return rowScatters.computeIfAbsent(
+        new Sending(table.index(), earlier, scope, group.identity()),
+        _ -> new RowScatter(group, scope, sizes, weighted, rowRoutes(table.index())));
+  }
+
+  private RowRoutes rowRoutes(int table) {
+    return rowRoutes.computeIfAbsent(
+        table, _ -> new RowRoutes(local, numbers(table), placement, worker, prefix(table)));
+  }
+
   @Override
   public void send(TaskThreads threads) throws IOException {
     changes.values().forEach(Changes::endRound);
     for (Scatter scatter : scatters.values()) {
+      scatter.send(threads);
+    }
+    for (RowScatter scatter : rowScatters.values()) {
       scatter.send(threads);
     }
     local.deleteRoundFiles();
@@ -158,7 +181,12 @@ public final class GraphViews implements KernelInput.Views, PreparedExchange {
 
   @Override
   public void receive(ByteBuffer message) {
-    inbound(ShuffleMessages.readBelow(message, tables.all().size())).receive(message);
+    int table = ShuffleMessages.readBelow(message, tables.all().size());
+    if (numbers(table).declaration() instanceof RowTable<?>) {
+      rowRoutes(table).receive(message);
+    } else {
+      inbound(table).receive(message);
+    }
   }
 
   @Override

@@ -129,11 +129,15 @@ final class SourceBatch {
       long bits = merger.toBits(sent[i]);
       long degree = (long) outWeights[i];
       values[first + i] = bits;
-      long product = Math.abs(bits) * degree;
-      boolean overflows = Math.multiplyHigh(Math.abs(bits), degree) != 0 || product < 0;
-      sum = Merger.addMagnitudes(sum, overflows ? Long.MAX_VALUE : product);
+      sum = Merger.addMagnitudes(sum, magnitudeOf(bits, degree));
     }
     return sum;
+  }
+
+  /** That of so many equal updates to an exact sum, or the greatest long. */
+  static long magnitudeOf(long bits, long degree) {
+    long product = Math.abs(bits) * degree;
+    return Math.multiplyHigh(Math.abs(bits), degree) != 0 || product < 0 ? Long.MAX_VALUE : product;
   }
 
   private long copyChecked(long[] values, int first) {

@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.DoubleTable;
 import tessera.api.Keys;
 import tessera.api.LongTable;
+import tessera.api.RowTable;
 import tessera.api.Table;
 import tessera.core.kernel.view.KernelRun;
 import tessera.core.table.NumberTable;
@@ -19,6 +20,7 @@ public final class VertexCursor implements Graph.Vertex, AutoCloseable {
   private final Vertices vertices;
   private final KernelRun run;
   private final @Nullable VertexColumn[] byTable;
+  private final @Nullable VertexRows<?>[] rowsByTable;
   private int vertex;
   private long outDegree;
   private boolean closed;
@@ -29,11 +31,17 @@ public final class VertexCursor implements Graph.Vertex, AutoCloseable {
     this.run = run;
     vertices = partition.vertices();
     byTable = new VertexColumn[run.tables().all().size()];
+    rowsByTable = new VertexRows<?>[byTable.length];
     // Opening a table on its first use would put a call in the kernel's loop, and the compiler
     // could then move no look-up out of that loop.
     for (OwnedTable<?> table : run.tables().all()) {
-      if (isOnVertices(table.declaration())) {
-        byTable[table.index()] = new VertexColumn((NumberTable) table, run);
+      if (!(table instanceof NumberTable numbers) || !isOnVertices(table.declaration())) {
+        continue;
+      }
+      if (table.declaration() instanceof RowTable<?> rows) {
+        rowsByTable[table.index()] = new VertexRows<>(rows, run);
+      } else {
+        byTable[table.index()] = new VertexColumn(numbers, run);
       }
     }
   }
@@ -88,6 +96,16 @@ public final class VertexCursor implements Graph.Vertex, AutoCloseable {
   }
 
   @Override
+  public <A> void get(RowTable<A> table, A into) {
+    rows(table).get(vertex, into);
+  }
+
+  @Override
+  public <A> void update(RowTable<A> table, A row) {
+    rows(table).update(vertex, row);
+  }
+
+  @Override
   public void update(LongTable table, long value) {
     column(table).update(vertex, value);
   }
@@ -128,6 +146,17 @@ public final class VertexCursor implements Graph.Vertex, AutoCloseable {
     return column;
   }
 
+  /** As {@link #column}. */
+  @SuppressWarnings("unchecked") // It was made from this very handle.
+  <A> VertexRows<A> rows(RowTable<A> table) {
+    run.checkRunning();
+    VertexRows<?> rows = rowsByTable[table.index()];
+    if (rows == null) {
+      throw refusal(table);
+    }
+    return (VertexRows<A>) rows;
+  }
+
   private RuntimeException refusal(Table table) {
     return closed
         ? run.misuse("a vertex can be used only while it is visited; keep its id instead")
@@ -137,9 +166,7 @@ public final class VertexCursor implements Graph.Vertex, AutoCloseable {
   }
 
   private boolean isOnVertices(Table table) {
-    return (table instanceof LongTable || table instanceof DoubleTable)
-        && table.keys() instanceof Keys.Dense(Graph owner)
-        && owner.index() == graph.index();
+    return table.keys() instanceof Keys.Dense(Graph owner) && owner.index() == graph.index();
   }
 
   @Override
@@ -150,6 +177,11 @@ public final class VertexCursor implements Graph.Vertex, AutoCloseable {
       byTable[table] = null;
       if (column != null) {
         column.flush();
+      }
+      VertexRows<?> rows = rowsByTable[table];
+      rowsByTable[table] = null;
+      if (rows != null) {
+        rows.close();
       }
     }
   }

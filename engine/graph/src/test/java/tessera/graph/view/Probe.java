@@ -2,6 +2,8 @@ package tessera.graph.view;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -10,11 +12,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import tessera.api.DoubleTable;
+import tessera.api.FloatRows;
+import tessera.api.IntRows;
 import tessera.api.Keys;
 import tessera.api.Lifetime;
 import tessera.api.LongTable;
 import tessera.api.Merge;
+import tessera.api.RowTable;
 import tessera.api.Table;
+import tessera.api.VectorTable;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.PreparedExchange;
 import tessera.core.kernel.view.IllegalCall;
@@ -25,6 +31,7 @@ import tessera.core.step.TaskThreads;
 import tessera.core.table.OwnedTables;
 import tessera.core.table.ShuffleMessages;
 import tessera.core.table.access.ThreadContext;
+import tessera.core.table.primitive.RowFormat;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
 import tessera.graph.ids.Bits;
@@ -63,7 +70,11 @@ final class Probe {
   private final DoubleTable exact;
   private final DoubleTable least;
   private final DoubleTable changing;
+  private final VectorTable exactRows;
+  private final FloatRows leastRows;
+  private final IntRows sumRows;
   private long sentUnits;
+  private long sentRowUnits;
 
   Probe(ListedEdges source, GraphInput input) {
     this.input = input;
@@ -86,6 +97,9 @@ final class Probe {
     exact = new DoubleTable(1, "exact", keys, Merge.exactSum(BOUND), Lifetime.ROUND);
     least = new DoubleTable(2, "least", keys, Merge.min(), Lifetime.ROUND);
     changing = new DoubleTable(3, "changing", keys, Merge.exactSum(BOUND), Lifetime.ROUND);
+    exactRows = new VectorTable(4, "exactRows", keys, 5, Merge.exactSum(BOUND), Lifetime.ROUND);
+    leastRows = new FloatRows(5, "leastRows", keys, 1, Merge.min(), Lifetime.ROUND);
+    sumRows = new IntRows(6, "sumRows", keys, 35, Merge.sum(), Lifetime.ROUND);
   }
 
   long vertices() {
@@ -104,13 +118,18 @@ final class Probe {
     for (int worker = 0; worker < placement.workers(); worker++) {
       GraphTable graph = steps.workers.get(worker);
       tables.add(
-          new OwnedTables(List.of(sums, exact, least, changing), placement, worker, _ -> graph));
+          new OwnedTables(
+              List.of(sums, exact, least, changing, exactRows, leastRows, sumRows),
+              placement,
+              worker,
+              _ -> graph));
       views.add(graph.attach(tables.getLast(), onSeparateHosts(placement), worker));
     }
     List<Long> bytes = new ArrayList<>();
     for (int round = 1; round <= 6; round++) {
       long before = steps.remoteBytes;
       sentUnits = 0;
+      sentRowUnits = 0;
       int number = round;
       steps.run(
           worker -> new Round(number, placement, worker, tables.get(worker), views.get(worker)));
@@ -122,6 +141,8 @@ final class Probe {
         if (round > 3) {
           assertThat(tables.get(owner).numbers(changing).dense(partition).frozen())
               .isEqualTo(tables.get(owner).numbers(exact).dense(partition).frozen());
+        } else {
+          checkRows(tables.get(owner), partition);
         }
       }
       assertThat(seen).isEqualTo(vertices());
@@ -134,10 +155,43 @@ final class Probe {
                     .sum());
       }
       if (round <= 3) {
+        assertThat(sentRowUnits).isEqualTo(sentUnits);
         bytes.add(steps.remoteBytes - before);
       }
     }
     return bytes;
+  }
+
+  /** The first and the last element of each row get what a table of single numbers does. */
+  private void checkRows(OwnedTables tables, int partition) {
+    int count = (int) tables.numbers(sums).dense(partition).size();
+    long[] units = new long[5 * count];
+    float[] floats = new float[count];
+    int[] ints = new int[35 * count];
+    for (int i = 0; i < count; i++) {
+      units[5 * i] = -bits(tables, exact, partition, i);
+      units[5 * i + 4] = -units[5 * i];
+      floats[i] =
+          (float) tables.numbers(least).merger().toDouble(bits(tables, least, partition, i));
+      ints[35 * i] = (int) bits(tables, sums, partition, i);
+      ints[35 * i + 34] = -ints[35 * i];
+    }
+    assertArrayEquals(units, tables.numbers(exactRows).dense(partition).frozen());
+    assertArrayEquals(ints, rowsOf(tables, sumRows, partition, count));
+    float[] found = rowsOf(tables, leastRows, partition, count);
+    for (int i = 0; i < count; i++) {
+      assertEquals(
+          floats[i],
+          found[i],
+          input.weighted() && Float.isFinite(floats[i]) ? 2 * Math.ulp(floats[i]) : 0);
+    }
+  }
+
+  private static <A> A rowsOf(OwnedTables tables, RowTable<A> table, int partition, int count) {
+    RowFormat<A> format = tables.numbers(table).format();
+    A rows = format.newRows(count);
+    format.fromBits(tables.numbers(table).dense(partition).frozen(), 0, rows, count);
+    return rows;
   }
 
   private static Placement onSeparateHosts(Placement placement) {
@@ -261,8 +315,34 @@ final class Probe {
         if (number > 3) {
           view.sendChanges(
               changing, scopeOf(number), vertex -> value(vertex.id(), number), _ -> {});
+        } else {
+          sendRows(view);
         }
       }
+    }
+
+    private void sendRows(Graph.View view) {
+      view.sendAlong(
+          exactRows,
+          scopeOf(number),
+          (vertex, row) -> {
+            row[4] = value(vertex.id(), number);
+            row[0] -= row[4];
+          },
+          sent -> sentRowUnits += (long) (sent[4] * SCALE));
+      view.sendAlong(
+          leastRows,
+          scopeOf(number),
+          (vertex, row) -> row[0] = (float) value(vertex.id(), number),
+          _ -> {});
+      view.sendAlong(
+          sumRows,
+          scopeOf(number),
+          (vertex, row) -> {
+            row[0] = (int) Bits.fold(number, vertex.id());
+            row[34] = -row[0];
+          },
+          _ -> {});
     }
 
     @Override

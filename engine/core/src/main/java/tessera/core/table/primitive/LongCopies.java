@@ -3,6 +3,7 @@ package tessera.core.table.primitive;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.LongBuffer;
+
 /** Copies longs in bulk to and from their little-endian bytes. */
 public final class LongCopies {
   private LongCopies() {}
@@ -16,6 +17,8 @@ public final class LongCopies {
   }
 
   private static LongBuffer view(byte[] bytes, int from, int longs) {
-    return ByteBuffer.wrap(bytes, from, longs * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer();
+    return ByteBuffer.wrap(bytes, from, longs * Long.BYTES)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .asLongBuffer();
   }
 }

@@ -2,7 +2,6 @@ package tessera.core.table.primitive;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.IntFunction;
@@ -35,7 +34,10 @@ public final class RowFormat<A> {
     this.allocate = allocate;
     this.length = length;
     width = merger.hasPairs() ? Math.ceilDiv(length, 2) : length;
-inVectors = merger.hasPairs() && allocate.apply(0) instanceof float[] ? RowMerger.wholeVectors(length / 2) : 0;
+    inVectors =
+        merger.hasPairs() && allocate.apply(0) instanceof float[]
+            ? RowMerger.wholeVectors(length / 2)
+            : 0;
   }
 
   /** That of a table, if it holds numbers. */
@@ -130,7 +132,8 @@ inVectors = merger.hasPairs() && allocate.apply(0) instanceof float[] ? RowMerge
   /** Converts the little-endian bytes of a row's bits to one of an array's rows. */
   public void fromBytes(byte[] bytes, int from, A into, int row) {
     if (merger.hasPairs()) {
-      ByteBuffer in = ByteBuffer.wrap(bytes, from, width * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+      ByteBuffer in =
+          ByteBuffer.wrap(bytes, from, width * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
       if (into instanceof float[] floats) {
         in.asFloatBuffer().get(floats, row * length, length);
       } else {
@@ -167,7 +170,9 @@ inVectors = merger.hasPairs() && allocate.apply(0) instanceof float[] ? RowMerge
   }
 
   private int half(A rows, int index) {
-    return rows instanceof int[] ints ? ints[index] : Float.floatToRawIntBits(((float[]) rows)[index]);
+    return rows instanceof int[] ints
+        ? ints[index]
+        : Float.floatToRawIntBits(((float[]) rows)[index]);
   }
 
   /** Sets the one or two elements that a row's long with this number stands for. */

@@ -1,7 +1,6 @@
 package tessera.core.table.primitive;
 
 import jdk.incubator.vector.FloatVector;
-import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorSpecies;
 
@@ -11,7 +10,6 @@ final class RowLanes {
 
   private RowLanes() {}
 
-  
   static int wholeVectors(int longs) {
     return LONGS.loopBound(longs);
   }
@@ -35,7 +33,9 @@ final class RowLanes {
 
   static void pack(float[] floats, int from, long[] into, int at, int longs) {
     for (int i = 0; i < longs; i += LONGS.length()) {
-      FloatVector.fromArray(FloatVector.SPECIES_PREFERRED, floats, from + 2 * i).reinterpretAsLongs().intoArray(into, at + i);
+      FloatVector.fromArray(FloatVector.SPECIES_PREFERRED, floats, from + 2 * i)
+          .reinterpretAsLongs()
+          .intoArray(into, at + i);
     }
   }
 

@@ -22,7 +22,8 @@ public final class RowMerger {
     kind = merger.kind();
     boolean isSum =
         kind != Merger.Kind.MIN && kind != Merger.Kind.MAX && kind != Merger.Kind.CUSTOM;
-    inVectors = isSum ? wholeVectors(width) : 0; }
+    inVectors = isSum ? wholeVectors(width) : 0;
+  }
 
   /** How many of so many longs fill whole vectors. */
   static int wholeVectors(int longs) {

@@ -1,0 +1,111 @@
+package tessera.graph.view;
+
+import java.util.Arrays;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import tessera.api.RowTable;
+import tessera.core.kernel.view.KernelRun;
+import tessera.core.kernel.view.RowView;
+import tessera.core.table.NumberTable;
+import tessera.core.table.dense.DensePartition;
+import tessera.core.table.primitive.Merger;
+import tessera.core.table.primitive.RowFormat;
+import tessera.graph.Graph;
+
+/** One partition of a table of rows on vertices, as a kernel uses it by vertex index. */
+final class VertexRows<A> {
+  private final RowTable<A> handle;
+  private final KernelRun run;
+  private final NumberTable table;
+  private final DensePartition dense;
+  private final RowFormat<A> format;
+  private final Merger merger;
+  private final long[] bits;
+
+  /** By element, in an exact sum: the summed magnitudes of the updates to own vertices. */
+  private final long[] magnitudes;
+
+  VertexRows(RowTable<A> handle, KernelRun run) {
+    this.handle = handle;
+    this.run = run;
+    table = run.tables().numbers(handle);
+    dense = table.dense(run.partition());
+    format = table.format();
+    merger = format.merger();
+    bits = new long[format.width()];
+    magnitudes = new long[merger.isExact() ? bits.length : 0];
+  }
+
+  void get(int vertex, A into) {
+    RowView.checkRow(handle, into);
+    format.fromBits(dense.frozen(), vertex * bits.length, into, 1);
+  }
+
+  void update(int vertex, A row) {
+    RowView.checkRow(handle, row);
+    format.toBits(row, 0, bits, 0);
+    for (int i = 0; i < magnitudes.length; i++) {
+      magnitudes[i] = Merger.addMagnitudes(magnitudes[i], Math.abs(bits[i]));
+    }
+    run.beginFlush();
+    synchronized (dense) {
+      dense.mergeRow(vertex, bits, 0);
+    }
+    run.endFlush();
+  }
+
+  void close() {
+    table.addMagnitudes(magnitudes);
+  }
+
+  /** The rows that one call of {@code sendAlong} sends. */
+  final class Sending {
+    private final BiConsumer<Graph.Vertex, A> value;
+    private final boolean weighted;
+    private final A zeros = format.newRows(1);
+    private final A row = format.newRows(1);
+
+    /** By element, in an exact sum: the summed magnitudes of what the edges carry. */
+    private final long[] carried = new long[magnitudes.length];
+
+    Sending(BiConsumer<Graph.Vertex, A> value, boolean weighted) {
+      this.value = value;
+      this.weighted = weighted;
+    }
+
+    void visit(Graph.Vertex vertex) {
+      System.arraycopy(zeros, 0, row, 0, format.length());
+      value.accept(vertex, row);
+    }
+
+    void evaluate(Graph.Vertex source, long[] values, int slot) {
+      visit(source);
+      int at = slot * bits.length;
+      if (weighted) {
+        format.toUnweighted(row, values, at);
+        for (int i = 0; i < carried.length; i++) {
+          long units = merger.toBits(Double.longBitsToDouble(values[at + i]) * source.outWeight());
+          carried[i] = Merger.addMagnitudes(carried[i], Math.abs(units));
+        }
+      } else {
+        format.toBits(row, 0, values, at);
+        long degree = source.outDegree();
+        for (int i = 0; i < carried.length; i++) {
+          carried[i] =
+              Merger.addMagnitudes(carried[i], SourceBatch.magnitudeOf(values[at + i], degree));
+        }
+      }
+    }
+
+    /** Counts what was carried towards the bound, and reports it as {@link SourceBatch} does. */
+    void finish(Consumer<double[]> sent) {
+      table.addMagnitudes(carried);
+      if (merger.isExact() && Arrays.stream(carried).noneMatch(merger::exceeds)) {
+        for (long half : new long[] {-1L << Integer.SIZE, -1L >>> Integer.SIZE}) {
+          sent.accept(
+              Arrays.stream(carried).mapToDouble(each -> merger.toDouble(each & half)).toArray());
+        }
+      }
+    }
+  }
+}
