@@ -12,9 +12,14 @@ import java.util.Set;
  * @param columns those of its columns that the table reads
  * @param into the columns of the source that the job's main output becomes
  * @param target the name under which the table itself is kept, with its source's columns
+ * @param mention where the user named the columns, for the error if one is missing; or empty
  */
 public record Kept(
-    Optional<String> source, List<String> columns, List<String> into, Optional<String> target) {
+    Optional<String> source,
+    List<String> columns,
+    List<String> into,
+    Optional<String> target,
+    String mention) {
   public static final Kept NONE =
       new Kept(Optional.empty(), List.of(), List.of(), Optional.empty());
 
@@ -28,6 +33,11 @@ public record Kept(
     }
     columns = List.copyOf(columns);
     into = List.copyOf(into);
+  }
+
+  public Kept(
+      Optional<String> source, List<String> columns, List<String> into, Optional<String> target) {
+    this(source, columns, into, target, "");
   }
 
   /** Whether the job leaves anything in the cluster. */

@@ -2,6 +2,7 @@ package tessera.api;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * A job's own command-line options, written {@code --name value} or {@code --name=value}. One that
@@ -22,6 +23,15 @@ public interface Options {
   /** As {@link #optionalText}, for an option that may be given several times. */
   default List<String> optionalTexts(String name) {
     return optionalText(name).stream().toList();
+  }
+
+  /**
+   * As {@link #optionalTexts}, for what declarations must know of a file, such as how many columns
+   * the result has. If the option is not given, its values are found once, when the cluster admits
+   * the job, and are recorded with it. A declaration before that gets none.
+   */
+  default List<String> inferredTexts(String name, Function<Records.Reader, List<String>> infer) {
+    return optionalTexts(name);
   }
 
   /** An option's value, which must be one of the choices, if it was given. */

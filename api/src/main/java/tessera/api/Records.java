@@ -85,6 +85,12 @@ public record Records<T>(int index, String name, Source<T> source)
     }
   }
 
+  /** Reads records in one process, for {@link Options#inferredTexts}. */
+  public interface Reader {
+    /** Visits them in the order of the files, or throws {@link BadInputException}. */
+    <T> void forEach(Source<T> source, Consumer<? super T> visitor);
+  }
+
   /** One partition's records, as a kernel sees them. */
   public interface View<T> {
     /** Visits them, in the same order every time. */

@@ -226,7 +226,7 @@ class IterateTest {
       quoteCharacter = '`',
       textBlock =
           """
-      --state r=1 / vertex_cuont | r = "1 / vertex_cuont", at character 5: nothing is named vertex_cuont
+      --state r=1 / vertex_cuont | r = "1 / vertex_cuont", at character 5: only a kept graph has columns
       --state r=1 + received | at character 5: received has no value here
       --state r=2 * weight | at character 5: weight belongs to an edge
       --state r=id + 1 | at character 1: id can only be tested

@@ -60,6 +60,10 @@ record Router(ProtocolClient leader, Identity peer, Credentials credentials, Fai
               LIGHT,
               ServedTableEndpoints::update,
               "submission"),
+          new HttpRoute("GET", "/v1/graphs", READ, LIGHT, GraphEndpoints::list),
+          new HttpRoute("GET", "/v1/graphs/*", READ, LIGHT, GraphEndpoints::describe),
+          new HttpRoute(
+              "DELETE", "/v1/graphs/*", SUBMIT, LIGHT, GraphEndpoints::drop, "version", "columns"),
           new HttpRoute("GET", "/v1/tables", READ, LIGHT, PublishedTableEndpoints::list),
           new HttpRoute(
               "GET",

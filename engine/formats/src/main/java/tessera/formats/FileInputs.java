@@ -2,6 +2,7 @@ package tessera.formats;
 
 import java.io.IOException;
 import java.util.Optional;
+import java.util.function.Consumer;
 import tessera.api.Input;
 import tessera.api.Points;
 import tessera.api.Records;
@@ -40,6 +41,12 @@ public final class FileInputs implements InputProvider, SavedForm.Provider {
       case Points points -> Optional.of(PointTable.estimate(points, store));
       default -> Optional.empty();
     };
+  }
+
+  @Override
+  public <T> void read(Records.Source<T> source, FileStore store, Consumer<? super T> visitor)
+      throws IOException {
+    RecordTable.read(source, new RecordFiles(store), visitor);
   }
 
   @Override

@@ -22,22 +22,31 @@ import tessera.api.Tables;
  * partition.of(links).forEachVertex(page -> partition.update(sum, ranks.getDouble(page)));
  * }</pre>
  */
-public record GraphColumn(int index, Graph graph, String column)
+public record GraphColumn(int index, Graph graph, String column, String mention)
     implements Input<GraphColumn.View> {
   /**
    * Adds a column to a job's tables. If the graph lacks it, the job fails before it loads anything.
    */
   public static GraphColumn declare(Tables tables, Graph graph, String column) {
+    return declare(tables, graph, column, "");
+  }
+
+  /** The same, with text for the start of that error, which says where the user named it. */
+  public static GraphColumn declare(Tables tables, Graph graph, String column, String mention) {
     if (graph.input().keptName().isEmpty()) {
       throw new BadInputException(
-          "only a kept graph has columns such as "
+          mention
+              + "only a kept graph has columns such as "
               + column
               + "; give --graph NAME in place of --input");
     } else if (graph.input().edgeOptions().grouping().isPresent()) {
       throw new BadInputException(
-          "the column " + column + " is of the graph's own vertices, and --by replaces those");
+          mention
+              + "the column "
+              + column
+              + " is of the graph's own vertices, and --by replaces those");
     }
-    GraphColumn declared = tables.input(index -> new GraphColumn(index, graph, column));
+    GraphColumn declared = tables.input(index -> new GraphColumn(index, graph, column, mention));
     // It refuses a name that no column can have.
     var _ = declared.kept();
     return declared;
@@ -55,7 +64,8 @@ public record GraphColumn(int index, Graph graph, String column)
 
   @Override
   public Kept kept() {
-    return new Kept(graph.input().keptName(), List.of(column), List.of(), Optional.empty());
+    return new Kept(
+        graph.input().keptName(), List.of(column), List.of(), Optional.empty(), mention);
   }
 
   /** The values of one partition's vertices. An index is one of {@link Graph.View#indexOf}. */

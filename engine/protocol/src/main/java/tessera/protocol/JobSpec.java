@@ -4,6 +4,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import tessera.protocol.encoding.Bytes;
 
@@ -23,6 +24,7 @@ import tessera.protocol.encoding.Bytes;
  * @param volumes the file systems at its paths: as its client saw them, and once it is admitted, as
  *     the leader did
  * @param store an absolute path or URI to which what it saves is also copied, or empty
+ * @param inferred further arguments, which were found in its files when it was admitted
  */
 public record JobSpec(
     String name,
@@ -37,7 +39,8 @@ public record JobSpec(
     int partitions,
     long memoryBytes,
     @Since(9) Volumes volumes,
-    @Since(9) String store) {
+    @Since(9) String store,
+    @Since(9) List<String> inferred) {
   public static final int NEVER = 0;
   public static final int AUTOMATIC = -1;
 
@@ -76,7 +79,8 @@ public record JobSpec(
         partitions,
         memoryBytes,
         Volumes.NONE,
-        "");
+        "",
+        List.of());
   }
 
   /** What to call a job that is given no name: a bundled job's name, or its class's. */
@@ -97,7 +101,7 @@ public record JobSpec(
   }
 
   public JobSpec withPartitions(int count) {
-    return with(jar, count, volumes);
+    return with(jar, arguments, count, volumes, store, inferred);
   }
 
   /** The digest that stands in place of a jar, in hexadecimal. */
@@ -120,27 +124,43 @@ public record JobSpec(
   }
 
   public JobSpec withJar(byte[] other) {
-    return with(other, partitions, volumes);
+    return with(other, arguments, partitions, volumes, store, inferred);
   }
 
   public JobSpec withArguments(List<String> others) {
-    return new JobSpec(
-        name,
-        submission,
-        code,
-        jar,
-        others,
-        directory,
-        minWorkers,
-        checkpointEvery,
-        checkpoints,
-        partitions,
-        memoryBytes,
-        volumes,
-        store);
+    return with(jar, others, partitions, volumes, store, inferred);
   }
 
   public JobSpec withStore(String other) {
+    return with(jar, arguments, partitions, volumes, other, inferred);
+  }
+
+  public JobSpec withVolumes(Volumes other) {
+    return with(jar, arguments, partitions, other, store, inferred);
+  }
+
+  public JobSpec plusInferred(List<String> more) {
+    return with(
+        jar,
+        arguments,
+        partitions,
+        volumes,
+        store,
+        Stream.concat(inferred.stream(), more.stream()).toList());
+  }
+
+  /** Those that its declarations see. */
+  public List<String> allArguments() {
+    return Stream.concat(arguments.stream(), inferred.stream()).toList();
+  }
+
+  private JobSpec with(
+      byte[] jar,
+      List<String> arguments,
+      int partitions,
+      Volumes volumes,
+      String store,
+      List<String> inferred) {
     return new JobSpec(
         name,
         submission,
@@ -154,27 +174,7 @@ public record JobSpec(
         partitions,
         memoryBytes,
         volumes,
-        other);
-  }
-
-  public JobSpec withVolumes(Volumes other) {
-    return with(jar, partitions, other);
-  }
-
-  private JobSpec with(byte[] otherJar, int otherPartitions, Volumes otherVolumes) {
-    return new JobSpec(
-        name,
-        submission,
-        code,
-        otherJar,
-        arguments,
-        directory,
-        minWorkers,
-        checkpointEvery,
-        checkpoints,
-        otherPartitions,
-        memoryBytes,
-        otherVolumes,
-        store);
+        store,
+        inferred);
   }
 }

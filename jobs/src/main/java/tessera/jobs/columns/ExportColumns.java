@@ -2,6 +2,8 @@ package tessera.jobs.columns;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.api.BadInputException;
@@ -41,30 +43,50 @@ public final class ExportColumns implements Job {
                     Stream.of(Column.id("id")),
                     names.stream().map(name -> new Column(name, Column.Type.ANY)))
                 .toList());
-    Kernel<Codec.Nothing> write =
+    options.describe(
+        "--top", "Only so many vertices, with the greatest values in the first column.");
+    options.describe("--ascending", "Has --top take the least values.");
+    long count = options.integer("--top", 1, Long.MAX_VALUE, 0);
+    boolean ascending = options.flag("--ascending");
+    if (count == 0 ? ascending : columns.isEmpty()) {
+      throw new BadInputException(count == 0 ? "--ascending needs --top" : "--top needs --columns");
+    }
+    Optional<Top> top =
+        count == 0
+            ? Optional.empty()
+            : Optional.of(new Top(tables, columns.getFirst(), count, ascending));
+    Kernel<Top.Key> write =
         tables.kernel(
             "write",
-            partition ->
+            Codec.ofRecord(Top.Key.class),
+            (partition, last) ->
                 write(
                     partition.of(graph),
+                    top.map(some -> some.upTo(last, partition)),
                     columns.stream().map(partition::of).toList(),
                     partition.of(output)));
-    return controller -> controller.pass(write);
+    return controller ->
+        controller.pass(write, top.map(some -> some.findLast(controller)).orElse(Top.Key.LAST));
   }
 
-  private static void write(Graph.View own, List<GraphColumn.View> columns, Output.Lines lines) {
+  private static void write(
+      Graph.View own, Optional<int[]> chosen, List<GraphColumn.View> columns, Output.Lines lines) {
+    int count = chosen.map(some -> some.length).orElse(own.size());
+    IntUnaryOperator indexAt = chosen.isPresent() ? at -> chosen.get()[at] : at -> at;
     List<GraphColumn.View> labels =
         columns.stream().filter(each -> each.type() == Column.Type.ID).toList();
     int batch = Math.max(1, VertexOutput.LABELS_PER_BATCH / Math.max(1, labels.size()));
-    for (int first = 0; first < own.size(); first += batch) {
+    for (int first = 0; first < count; first += batch) {
       int from = first;
-      int end = Math.min(own.size(), first + batch);
+      int end = Math.min(count, first + batch);
       long[] named =
           labels.stream()
-              .flatMapToLong(each -> IntStream.range(from, end).mapToLong(each::getLong))
+              .flatMapToLong(
+                  each -> IntStream.range(from, end).map(indexAt).mapToLong(each::getLong))
               .toArray();
       own.ids().prefetch(named, named.length);
-      for (int index = from; index < end; index++) {
+      for (int at = from; at < end; at++) {
+        int index = indexAt.applyAsInt(at);
         own.ids().write(lines, own.idAt(index));
         for (GraphColumn.View column : columns) {
           column.write(lines, index);

@@ -2,6 +2,8 @@ package tessera.jobs.inlinks;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.api.Codec;
 import tessera.api.Controller;
@@ -16,6 +18,7 @@ import tessera.api.PublishedInput;
 import tessera.api.Row;
 import tessera.api.Tables;
 import tessera.graph.Graph;
+import tessera.graph.GraphColumn;
 import tessera.graph.VertexIds;
 import tessera.graph.VertexValues;
 import tessera.jobs.input.PageValues;
@@ -39,8 +42,14 @@ final class Scores {
     options.describe("--order-by-file", "The same, from a job's output.");
     Optional<String> name = options.optionalText("--order-by");
     Optional<String> location = options.optionalLocation("--order-by-file");
-    if (name.isPresent() && location.isPresent()) {
-      throw new BadInputException("give either --order-by or --order-by-file, and not both");
+    options.describe("--order-by-column", "The same, from a column of --graph.");
+    Optional<GraphColumn> column =
+        options
+            .optionalText("--order-by-column")
+            .map(each -> GraphColumn.declare(tables, reversed, each));
+    if (Stream.of(name, location, column).filter(Optional::isPresent).count() > 1) {
+      throw new BadInputException(
+          "give only one of --order-by, --order-by-file and --order-by-column");
     }
     published =
         name.map(
@@ -50,7 +59,7 @@ final class Scores {
     unscored = tables.longAggregate("unscored", Merge.sum());
     passes =
         name.isEmpty() && location.isEmpty()
-            ? List.of(tables.kernel("count", this::countLinks))
+            ? List.of(tables.kernel("score", partition -> score(partition, column)))
             : List.of(
                 tables.kernel("mark", partition -> PageValues.mark(partition.of(reversed), table)),
                 tables.kernel("read", this::read),
@@ -68,8 +77,18 @@ final class Scores {
     }
   }
 
-  private void countLinks(Partition partition) {
-    partition.of(reversed).forEachVertex(page -> page.update(table, (double) page.outDegree()));
+  private void score(Partition partition, Optional<GraphColumn> column) {
+    ToDoubleFunction<Graph.Vertex> score =
+        column.isPresent()
+            ? partition.of(column.get())::getDouble
+            : page -> (double) page.outDegree();
+    partition
+        .of(reversed)
+        .forEachVertex(
+            page -> {
+              double value = score.applyAsDouble(page);
+              page.update(table, Double.isNaN(value) ? Double.NEGATIVE_INFINITY : value);
+            });
   }
 
   private void read(Partition partition) {

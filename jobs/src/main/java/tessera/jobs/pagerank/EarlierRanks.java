@@ -2,6 +2,7 @@ package tessera.jobs.pagerank;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.api.Codec;
 import tessera.api.Controller;
@@ -17,6 +18,7 @@ import tessera.api.PublishedInput;
 import tessera.api.Row;
 import tessera.api.Tables;
 import tessera.graph.Graph;
+import tessera.graph.GraphColumn;
 import tessera.graph.VertexIds;
 import tessera.graph.VertexValues;
 import tessera.jobs.input.PageValues;
@@ -40,6 +42,7 @@ final class EarlierRanks {
   // The ranks are in one of these.
   private final Optional<PublishedInput> table;
   private final Optional<VertexValues> files;
+  private final Optional<GraphColumn> column;
 
   private final Graph links;
   private final DoubleTable start;
@@ -63,8 +66,12 @@ final class EarlierRanks {
     options.describe("--start-table", "The same, from a published table.");
     Optional<String> files = options.optionalLocation("--start");
     Optional<String> name = options.optionalText("--start-table");
-    if (files.isPresent() && name.isPresent()) {
-      throw new BadInputException("give either --start or --start-table, and not both");
+    options.describe(
+        "--start-column", "The same, from a column of --graph, which is read at next to no cost.");
+    Optional<String> column = options.optionalText("--start-column");
+    if (Stream.of(files, name, column).filter(Optional::isPresent).count() > 1) {
+      throw new BadInputException(
+          "give either --start or --start-table or --start-column, and not several");
     }
     // A job that starts from the table that it publishes finds none on its first night.
     PublishedInput.Mode mode =
@@ -75,7 +82,16 @@ final class EarlierRanks {
         name.map(each -> PublishedInput.declare(tables, "results", each, mode));
     return files
         .or(() -> name)
-        .map(location -> new EarlierRanks(tables, links, location, table, received));
+        .or(() -> column)
+        .map(
+            location ->
+                new EarlierRanks(
+                    tables,
+                    links,
+                    location,
+                    table,
+                    column.map(each -> GraphColumn.declare(tables, links, each)),
+                    received));
   }
 
   private EarlierRanks(
@@ -83,12 +99,14 @@ final class EarlierRanks {
       Graph links,
       String location,
       Optional<PublishedInput> table,
+      Optional<GraphColumn> column,
       DoubleTable received) {
+    this.column = column;
     this.table = table;
     this.location = location;
     this.links = links;
     files =
-        table.isPresent()
+        table.isPresent() || column.isPresent()
             ? Optional.empty()
             : Optional.of(VertexValues.declare(tables, "results", location));
     start = tables.doubles("start", links.vertices(), Merge.max(), Lifetime.ROUND);
@@ -133,24 +151,35 @@ final class EarlierRanks {
           "%s: the earlier ranks of tonight's pages sum to %s, which is too little to scale; run without them"
               .formatted(location, (float) controller.get(kept)));
     }
-    controller.note("Starting from earlier ranks; " + fresh + " of " + pages + " pages are new");
+    if (column.isEmpty()) {
+      controller.note("Starting from earlier ranks; " + fresh + " of " + pages + " pages are new");
+    }
     controller.pass(normalise, 1 / controller.get(kept));
     return Optional.of(new Ranks(0, 1));
   }
 
+  private double offer(Partition partition, long id, double rank) {
+    if (!(rank >= 0 && rank <= GREATEST_TOTAL)) {
+      throw new BadInputException(
+          "%s: expected ranks from 0 to 1, found %s for page %s"
+              .formatted(location, rank, partition.of(links).ids().format(id)));
+    }
+    partition.update(offered, Math.rint(rank / OFFERED_UNIT) * OFFERED_UNIT);
+    return rank;
+  }
+
   private void read(Partition partition) {
+    if (column.isPresent()) {
+      GraphColumn.View own = partition.of(column.get());
+      partition
+          .of(links)
+          .forEachVertex(
+              page -> page.update(start, offer(partition, page.id(), own.getDouble(page))));
+      return;
+    }
     PageValues ranks = new PageValues(partition.of(start));
     VertexIds ids = partition.of(links).ids();
-    DoubleTable.Visitor take =
-        (id, rank) -> {
-          if (!(rank >= 0 && rank <= GREATEST_TOTAL)) {
-            throw new BadInputException(
-                "%s: expected ranks from 0 to 1, found %s for page %s"
-                    .formatted(location, rank, ids.format(id)));
-          }
-          ranks.add(id, rank);
-          partition.update(offered, Math.rint(rank / OFFERED_UNIT) * OFFERED_UNIT);
-        };
+    DoubleTable.Visitor take = (id, rank) -> ranks.add(id, offer(partition, id, rank));
     if (table.isEmpty()) {
       partition.of(files.orElseThrow()).forEach(ids, take);
       ranks.flush();

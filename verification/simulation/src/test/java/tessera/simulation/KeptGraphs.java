@@ -19,6 +19,7 @@ import tessera.jobs.bfs.BreadthFirstSearch;
 import tessera.jobs.columns.ExportColumns;
 import tessera.jobs.columns.LoadColumns;
 import tessera.jobs.components.Components;
+import tessera.jobs.inlinks.Inlinks;
 import tessera.jobs.pagerank.PageRank;
 import tessera.jobs.paths.Paths;
 import tessera.protocol.JobSpec;
@@ -48,6 +49,8 @@ final class KeptGraphs implements AutoCloseable {
           Paths::new,
           "bfs",
           BreadthFirstSearch::new,
+          "inlinks",
+          Inlinks::new,
           "export",
           ExportColumns::new,
           "load",

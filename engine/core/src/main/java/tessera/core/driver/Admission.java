@@ -22,6 +22,7 @@ import tessera.core.job.Arguments;
 import tessera.core.job.Declarations;
 import tessera.core.job.Glob;
 import tessera.core.job.Schemas;
+import tessera.core.kernel.InputProvider;
 import tessera.core.listing.InputVolumes;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.output.Claims;
@@ -78,13 +79,18 @@ public record Admission(Environment environment) {
       DriverMessage.Admit request, Claims claims, LeaderProxy leader, int attempt)
       throws IOException {
     Arguments arguments = argumentsOf(request);
-    Declarations job = declare(request.spec(), arguments);
-    List<String> inputs = job.allInputs().stream().flatMap(in -> in.locations().stream()).toList();
-    JobSpec spec =
+    Declarations given = declare(request.spec(), arguments);
+    List<String> inputs =
+        given.allInputs().stream().flatMap(in -> in.locations().stream()).toList();
+    JobSpec located =
         request
             .spec()
             .withVolumes(request.spec().volumes().expectedOf(environment.files().mounts(), inputs));
-    checkFiles(spec, job, arguments, request, leader);
+    checkFiles(located, given, arguments, request, leader);
+    List<String> inferred =
+        request.hasSaved() ? List.of() : arguments.infer(InputProvider.reader(environment.files()));
+    JobSpec spec = located.plusInferred(inferred);
+    Declarations job = inferred.isEmpty() ? given : Declarations.of(spec, environment.jobs());
     Schemas schemas =
         request
             .restored()
@@ -156,7 +162,7 @@ public record Admission(Environment environment) {
 
   private static Arguments argumentsOf(DriverMessage.Admit request) {
     JobSpec spec = request.spec();
-    return new Arguments(spec.arguments(), spec.directory(), request.input().pathsByName());
+    return new Arguments(spec.allArguments(), spec.directory(), request.input().pathsByName());
   }
 
   /** Checks that a failed job can go on with the files that it has staged, or has published. */

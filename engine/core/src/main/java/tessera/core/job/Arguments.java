@@ -12,14 +12,18 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.api.Options;
+import tessera.api.Records;
 import tessera.core.spi.FileStore;
 import tessera.protocol.JobSpec;
 
@@ -57,6 +61,7 @@ public final class Arguments implements Options {
   private final BitSet used = new BitSet();
   private final Set<String> known = new TreeSet<>();
   private final Set<String> withFinalSlash = new TreeSet<>();
+  private final Map<String, Function<Records.Reader, List<String>>> toInfer = new TreeMap<>();
   private boolean hasRelativePaths;
 
   public Arguments(List<String> words, String directory) {
@@ -91,6 +96,23 @@ public final class Arguments implements Options {
   @Override
   public List<String> optionalTexts(String name) {
     return values(name, Integer.MAX_VALUE);
+  }
+
+  @Override
+  public List<String> inferredTexts(String name, Function<Records.Reader, List<String>> infer) {
+    List<String> given = optionalTexts(name);
+    if (given.isEmpty()) {
+      toInfer.put(name, infer);
+    }
+    return given;
+  }
+
+  /** The further arguments that the job wanted to have found in its files. May block. */
+  public List<String> infer(Records.Reader reader) {
+    List<String> found = new ArrayList<>();
+    toInfer.forEach(
+        (name, infer) -> infer.apply(reader).forEach(value -> found.add(name + "=" + value)));
+    return found;
   }
 
   @Override

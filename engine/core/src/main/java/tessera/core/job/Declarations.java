@@ -62,7 +62,7 @@ public record Declarations(
 
   /** Loads a submitted job and runs its declarations. May block. */
   public static Declarations of(JobSpec spec, JobLoader loader) {
-    return of(spec, loader, new Arguments(spec.arguments(), spec.directory()));
+    return of(spec, loader, new Arguments(spec.allArguments(), spec.directory()));
   }
 
   /** The same for the job of an epoch. */
@@ -71,7 +71,7 @@ public record Declarations(
     return of(
         spec,
         loader,
-        new Arguments(spec.arguments(), spec.directory(), plan.pathsByName()),
+        new Arguments(spec.allArguments(), spec.directory(), plan.pathsByName()),
         new Schemas(plan.schemas()));
   }
 

@@ -1,9 +1,12 @@
 package tessera.core.kernel;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.ServiceLoader;
+import java.util.function.Consumer;
 import tessera.api.Input;
+import tessera.api.Records;
 import tessera.core.input.LocalFiles;
 import tessera.core.job.Declarations;
 import tessera.core.spi.Environment;
@@ -20,6 +23,26 @@ public interface InputProvider {
    */
   default Optional<InputEstimate> estimate(Input<?> handle, FileStore files) throws IOException {
     return Optional.empty();
+  }
+
+  /** Reads records in this process, if this provider implements them. */
+  default <T> void read(Records.Source<T> source, FileStore files, Consumer<? super T> visitor)
+      throws IOException {}
+
+  /** For files in that store. It throws {@link UncheckedIOException} if the store fails. */
+  static Records.Reader reader(FileStore files) {
+    return new Records.Reader() {
+      @Override
+      public <T> void forEach(Records.Source<T> source, Consumer<? super T> visitor) {
+        try {
+          for (InputProvider provider : installed()) {
+            provider.read(source, files, visitor);
+          }
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+    };
   }
 
   /** Those of all installed libraries. */

@@ -1,5 +1,6 @@
 package tessera.core.step;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,8 +33,11 @@ public record KeptInput(Map<String, Piece> pieces) {
    */
   public record Part(long version, int shard, long bytes, byte[] summary, List<String> hosts) {}
 
-  /** What a job reads of a kept input: the base, and either all columns or those listed. */
-  public record Need(String name, List<String> columns, boolean allColumns) {
+  /**
+   * What a job reads of a kept input: the base, and either all columns or those listed, each with
+   * its {@link Kept#mention}.
+   */
+  public record Need(String name, List<String> columns, boolean allColumns, List<String> mentions) {
     /** One for each kept input that these tables read. */
     public static List<Need> of(List<Input<?>> inputs) {
       Map<String, Need> needs = new TreeMap<>();
@@ -44,7 +48,11 @@ public record KeptInput(Map<String, Piece> pieces) {
                 name ->
                     needs.merge(
                         name,
-                        new Need(name, kept.columns(), kept.target().isPresent()),
+                        new Need(
+                            name,
+                            kept.columns(),
+                            kept.target().isPresent(),
+                            Collections.nCopies(kept.columns().size(), kept.mention())),
                         Need::with));
       }
       return List.copyOf(needs.values());
@@ -60,7 +68,8 @@ public record KeptInput(Map<String, Piece> pieces) {
       for (String column : columns) {
         if (!found.get().pieces.containsKey(column)) {
           throw new BadInputException(
-              KeptInfo.noSuchColumn(name, column, found.get().pieces.keySet()));
+              mentions.get(columns.indexOf(column))
+                  + KeptInfo.noSuchColumn(name, column, found.get().pieces.keySet()));
         }
       }
       return found.get();
@@ -70,7 +79,8 @@ public record KeptInput(Map<String, Piece> pieces) {
       return new Need(
           name,
           Stream.concat(columns.stream(), other.columns.stream()).toList(),
-          allColumns || other.allColumns);
+          allColumns || other.allColumns,
+          Stream.concat(mentions.stream(), other.mentions.stream()).toList());
     }
   }
 }

@@ -133,6 +133,14 @@ public final class RecordTable<T> implements KernelInput {
     return new InputEstimate(counts, Math.round(count * sizes.getAverage()), 0, 0);
   }
 
+  /** Visits all records, without a table. */
+  public static <T> void read(
+      Records.Source<T> source, RecordFiles files, Consumer<? super T> visitor) throws IOException {
+    for (Split split : files.split(source.files(), Scan.MAX_SPLIT_BYTES)) {
+      files.read(split, new ParsingSink<>(source, () -> {}, visitor));
+    }
+  }
+
   /** The counts that are known without opening a file. */
   private static Map<String, Long> sizesOf(List<Split> splits) {
     Map<String, Long> counts = new LinkedHashMap<>();

@@ -4,7 +4,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import tessera.formats.expressions.Expression;
 import tessera.formats.expressions.Expression.Mistake;
 import tessera.formats.expressions.Operator;
@@ -17,10 +16,15 @@ import tessera.graph.formula.Node.Source;
  *
  * @param names those that the job's options define here. They hide columns
  * @param widest what the result may differ by
- * @param columns is told of every other name, and may refuse it
+ * @param columns gets every other name, with where it was first found
+ * @param formula the one that is being bound, as errors show it
  */
 record Binder(
-    Formulas formulas, Map<String, Node> names, Extent widest, Consumer<Expression.Name> columns) {
+    Formulas formulas,
+    Map<String, Node> names,
+    Extent widest,
+    Map<String, String> columns,
+    String formula) {
   private static final Map<String, Source> BUILT_IN =
       Map.of(
           "vertex_count", Source.VERTEX_COUNT,
@@ -37,15 +41,19 @@ record Binder(
   Binder with(Map<String, Node> more) {
     Map<String, Node> all = new HashMap<>(names);
     all.putAll(more);
-    return new Binder(formulas, all, widest, columns);
+    return new Binder(formulas, all, widest, columns, formula);
   }
 
   Binder upTo(Extent extent) {
-    return new Binder(formulas, names, extent, columns);
+    return new Binder(formulas, names, extent, columns, formula);
+  }
+
+  private Binder within(String option, String text) {
+    return new Binder(formulas, names, widest, columns, option + " \"" + text + "\"");
   }
 
   Node number(String option, String text) {
-    return Expression.parse(option, text, this::bind);
+    return Expression.parse(option, text, within(option, text)::bind);
   }
 
   Node condition(String option, String text) {
@@ -55,7 +63,7 @@ record Binder(
         parsed -> {
           if (parsed instanceof Expression.Call call
               && call.operator().gives == Values.Type.BOOLEAN) {
-            return bind(parsed);
+            return within(option, text).bind(parsed);
           }
           throw new Mistake(parsed.position(), "expected a condition, such as a comparison");
         });
@@ -95,7 +103,7 @@ record Binder(
               : "; these have: " + String.join(", ", new TreeSet<>(names.keySet()));
       throw new Mistake(name.position(), word + " has no value here" + others);
     } else {
-      columns.accept(name);
+      columns.putIfAbsent(word, "%s, at character %d: ".formatted(formula, name.position()));
       node = formulas.variable(Source.COLUMN, word);
     }
     if (node.extent.compareTo(widest) > 0) {

@@ -12,7 +12,6 @@ import tessera.api.Output;
 import tessera.api.Program;
 import tessera.api.Tables;
 import tessera.formats.expressions.Arithmetic;
-import tessera.formats.expressions.Expression.Mistake;
 import tessera.formats.expressions.Operator;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
@@ -28,15 +27,7 @@ public final class Iterate implements Job {
   @Override
   public Program declare(Tables tables, Options options) {
     Iteration iteration = Iteration.from(options);
-    Plan plan =
-        new Plan(
-            iteration,
-            name -> {
-              throw new Mistake(
-                  name.position(),
-                  "nothing is named %s, and only a kept graph has columns"
-                      .formatted(name.column()));
-            });
+    Plan plan = new Plan(iteration);
     List<Column> columns = new ArrayList<>(List.of(Column.id("id")));
     iteration.state().keySet().forEach(name -> columns.add(Column.float64(name)));
     Output output = tables.output(columns);

@@ -24,6 +24,7 @@ import tessera.api.Output;
 import tessera.api.Partition;
 import tessera.api.Tables;
 import tessera.graph.Graph;
+import tessera.graph.GraphColumn;
 import tessera.graph.VertexIds;
 import tessera.graph.formula.Node.Extent;
 import tessera.graph.formula.Node.Source;
@@ -41,6 +42,7 @@ final class Kernels {
   /** By their variables. */
   private final Map<Node.Kind, DoubleTable> tables = new HashMap<>();
 
+  private final Map<String, GraphColumn> columns = new HashMap<>();
   private final Map<List<Node>, Routine> routines = new ConcurrentHashMap<>();
   private final @Nullable LongTable inDegrees;
   private final Optional<Kernel<Codec.Nothing>> countInDegrees;
@@ -52,6 +54,8 @@ final class Kernels {
   Kernels(Tables job, Plan plan, Graph graph, Output output) {
     this.plan = plan;
     this.graph = graph;
+    plan.columns.forEach(
+        (name, mention) -> columns.put(name, GraphColumn.declare(job, graph, name, mention)));
     for (Plan.Message message : plan.later.messages()) {
       Merge.OfDoubles merge =
           switch (message.merge()) {
@@ -194,14 +198,14 @@ final class Kernels {
   }
 
   private void write(Partition partition, Step step, Output.Lines lines) {
-    List<Node> columns = (step.first ? plan.first : plan.later).state();
-    Evaluation state = new Evaluation(partition, step.values, columns);
+    List<Node> fields = (step.first ? plan.first : plan.later).state();
+    Evaluation state = new Evaluation(partition, step.values, fields);
     VertexIds ids = partition.of(graph).ids();
     Consumer<Graph.Vertex> writeLine =
         vertex -> {
           state.at(vertex);
           ids.write(lines, vertex.id());
-          for (int at = 0; at < columns.size(); at++) {
+          for (int at = 0; at < fields.size(); at++) {
             lines.add(state.get(at));
           }
           lines.endLine();
@@ -218,6 +222,7 @@ final class Kernels {
       case OUT_DEGREE -> vertex -> (double) vertex.outDegree();
       case OUT_WEIGHT -> Graph.Vertex::outWeight;
       case IN_DEGREE -> vertex -> (double) vertex.get(Objects.requireNonNull(inDegrees));
+      case COLUMN -> partition.of(Objects.requireNonNull(columns.get(variable.name())))::getDouble;
       case HAS_ID -> {
         OptionalLong id = partition.of(graph).ids().parse(variable.name());
         yield vertex -> id.isPresent() && id.getAsLong() == vertex.id() ? 1 : 0;

@@ -17,9 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import tessera.formats.expressions.Expression;
 import tessera.formats.expressions.Operator;
 import tessera.graph.formula.Node.Extent;
 import tessera.graph.formula.Node.Source;
@@ -72,6 +70,9 @@ final class Plan {
   final Optional<Node> until;
   final boolean weighted;
 
+  /** The names that must be columns, each with where it is first used. */
+  final Map<String, String> columns = new LinkedHashMap<>();
+
   /** For each id that a formula tests, how many vertices have it. */
   final Map<String, Node> idCounts = new LinkedHashMap<>();
 
@@ -85,9 +86,8 @@ final class Plan {
 
   private final List<Node> used;
 
-  /** The consumer is told of each name that must be a column. */
-  Plan(Iteration given, Consumer<Expression.Name> columns) {
-    Binder plain = new Binder(formulas, Map.of(), Extent.VERTEX, columns);
+  Plan(Iteration given) {
+    Binder plain = new Binder(formulas, Map.of(), Extent.VERTEX, columns, "");
     Map<String, Node> initial = new LinkedHashMap<>();
     given
         .state()
