@@ -1,11 +1,11 @@
-"""PageRank's checkpoints are differences from earlier ones. Faults strike at any link of that chain."""
+"""PageRank saves large partitions after every round. Faults strike at any link of that chain of checkpoints."""
 
 import random
 
 from ..faults import Faults, hold
 from ..references import undisturbed
 
-# Only partitions of at least 32,768 pages are saved as differences.
+# Few, so that each is large enough to be packed in several pieces.
 PARTITIONS = 5
 LONGEST_CHAIN = 6
 ROUNDS = ("--damping", 0.998, "--iterations", 700)
@@ -55,9 +55,6 @@ def _strike(cluster, job, strikes, draw):
         raise RuntimeError(f"{job.name} ended before any fault")
     kept = "checkpoint_lost" not in job.events.seen
     claim("saved-means-saved", kept, f"{job.name} never starts again")
-    sizes = [event["bytes"] for event in job.events.of("checkpoint")]
-    chained = any(0 < later < 0.9 * earlier for earlier, later in zip(sizes, sizes[1:]))
-    claim("check", chained, f"some checkpoints are differences: {sizes[:20]}")
 
 
 def _await_checkpoints(job, count):

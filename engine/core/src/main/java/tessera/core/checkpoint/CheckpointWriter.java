@@ -66,7 +66,13 @@ final class CheckpointWriter {
 
   private static final Duration POLL = Duration.ofMillis(20);
 
-  /** Appends that may be unanswered: 12 MiB, to all holders together. */
+  /**
+   * The writer pauses while most holders have more appends than this unanswered. Further ones would
+   * only wait in memory, which is slow to touch for the first time.
+   */
+  private static final int CHUNKS_TO_KEEP_BUSY = 8;
+
+  /** Appends that may be unanswered because a few holders lag: 12 MiB, to all of them together. */
   private static final int CHUNKS_AHEAD = 96;
 
   /** Stripes may be up to 48 MiB ahead, so that one busy holder does not stop the others. */
@@ -105,7 +111,12 @@ final class CheckpointWriter {
     }
 
     Optional<Upload> winner() {
-      return uploads.stream().filter(Upload::isDurable).findFirst();
+      for (Upload upload : uploads) {
+        if (upload.isDurable()) {
+          return Optional.of(upload);
+        }
+      }
+      return Optional.empty();
     }
 
     boolean isDone() {
@@ -198,8 +209,21 @@ final class CheckpointWriter {
       await(
           slot ->
               sending.contains(slot.latest())
-                  && slot.latest().unanswered() > rowsAhead * chunksPerRow(slot));
+                  && (slot.latest().unanswered() > rowsAhead * chunksPerRow(slot)
+                      || (isBusy(slot) && mostAreBusy())));
     }
+  }
+
+  private boolean isBusy(Slot slot) {
+    return sending.contains(slot.latest()) && slot.latest().unanswered() > CHUNKS_TO_KEEP_BUSY;
+  }
+
+  private boolean mostAreBusy() {
+    int busy = 0;
+    for (Slot slot : slots) {
+      busy += isBusy(slot) ? 1 : 0;
+    }
+    return 2 * busy > slots.size();
   }
 
   private void layOut(boolean asStripes) {
@@ -237,12 +261,17 @@ final class CheckpointWriter {
       for (Slot slot : List.copyOf(slots)) {
         review(slot);
       }
-      List<Upload> awaited = slots.stream().filter(blocking).map(Slot::latest).toList();
+      List<Upload> awaited = new ArrayList<>();
+      int idle = 0;
+      for (Slot slot : slots) {
+        if (blocking.test(slot)) {
+          awaited.add(slot.latest());
+        }
+        idle += slot.isDone() || slot.latest().unanswered() == 0 ? 1 : 0;
+      }
       if (awaited.isEmpty()) {
         return;
       }
-      long idle =
-          slots.stream().filter(slot -> slot.isDone() || slot.latest().unanswered() == 0).count();
       boolean heldUp = 2 * idle >= slots.size();
       awaitNews(awaited, heldUp);
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -23,6 +24,7 @@ import tessera.core.table.log.HashedPartition;
 import tessera.core.table.partition.NumberPartition;
 import tessera.core.table.primitive.Merger;
 import tessera.protocol.WireException;
+import tessera.protocol.encoding.ByteWriter;
 
 /** What checkpoints of one partition cost, and that they restore it. */
 class ChainTest {
@@ -161,6 +163,42 @@ class ChainTest {
     chain.save(pinned);
     checkRestores(expected, dense(keys, lifetime));
     assertThat(partition.bytes()).isEqualTo(unpinned);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Lifetime.class)
+  void denseSnapshotPinsNothingUntilARoundEndsAmidItsWriting(Lifetime lifetime) throws IOException {
+    int keys = 400_000;
+    NumberPartition partition = dense(keys, lifetime);
+    long unpinned = partition.bytes();
+    Runnable round =
+        () -> {
+          LongStream.range(0, keys).forEach(key -> update(partition, key, random.nextInt(1 << 28)));
+          partition.commit();
+        };
+    round.run();
+    Map<Long, Long> expected = contents(partition);
+    Snapshot pinned = partition.snapshot(0, 0);
+    byte[] undisturbed = SavedChain.bytesOf(pinned);
+    assertThat(partition.bytes()).isEqualTo(unpinned);
+
+    ByteArrayOutputStream disturbed = new ByteArrayOutputStream();
+    pinned
+        .content()
+        .writeTo(
+            ByteWriter.streamTo(
+                (bytes, offset, length) -> {
+                  boolean early = disturbed.size() < undisturbed.length / 2;
+                  disturbed.write(bytes, offset, length);
+                  if (early && disturbed.size() >= undisturbed.length / 2) {
+                    round.run();
+                    round.run();
+                  }
+                }));
+
+    assertThat(disturbed.toByteArray()).isEqualTo(undisturbed);
+    chain.save(pinned);
+    checkRestores(expected, dense(keys, lifetime));
   }
 
   @Test

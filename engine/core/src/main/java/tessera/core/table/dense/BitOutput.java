@@ -5,17 +5,16 @@ import java.io.OutputStream;
 import tessera.protocol.encoding.Bytes;
 
 /**
- * Writes numbers of any width to a stream, low bits first, in whole 64-bit words. Each write stores
+ * Writes numbers of any width to a buffer, low bits first, in whole 64-bit words. Each write stores
  * eight bytes and advances by those that it filled, so no branch depends on the widths.
  */
 final class BitOutput {
   /** The most bits that fit one store, beside the seven that may be left over from the last. */
   static final int MOST_BITS_AT_ONCE = 56;
 
-  /** The most that is written between two calls of {@link #makeRoom}, and a store besides. */
+  /** The most that is written between two calls of {@link #hasRoom}, and a store besides. */
   static final int BLOCK_BYTES = 640;
 
-  private final OutputStream out;
   private final byte[] buffer;
   private long drained;
   private int length;
@@ -23,16 +22,13 @@ final class BitOutput {
   private int filled;
 
   /** Allocates for about this many words, as most segments are tiny. */
-  BitOutput(OutputStream out, long expectedWords) {
-    this.out = out;
+  BitOutput(long expectedWords) {
     buffer = new byte[Math.clamp(expectedWords, 8, 4096) * Long.BYTES + 2 * BLOCK_BYTES];
   }
 
-  /** Must be called before each block. */
-  void makeRoom() throws IOException {
-    if (length > buffer.length - BLOCK_BYTES) {
-      drain();
-    }
+  /** Whether another block fits. If not, the buffer must be drained first. */
+  boolean hasRoom() {
+    return length <= buffer.length - BLOCK_BYTES;
   }
 
   /** Writes 0 to 64 bits. The value has none set above them. */
@@ -85,15 +81,16 @@ final class BitOutput {
     write(value, bits);
   }
 
-  void finish() throws IOException {
-    makeRoom();
+  /** Fills the last word. It needs the room of a block. */
+  void finish() {
     write(0, (int) -(Byte.SIZE * (drained + length) + filled) & 63);
-    drain();
   }
 
-  private void drain() throws IOException {
+  /** Returns how many bytes have been drained in all. */
+  long drainTo(OutputStream out) throws IOException {
     out.write(buffer, 0, length);
     drained += length;
     length = 0;
+    return drained;
   }
 }

@@ -2,17 +2,14 @@ package tessera.core.table.dense;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import tessera.core.step.Snapshot;
 import tessera.core.table.partition.Segment;
 import tessera.protocol.WireException;
 
 /**
  * The saved form of a {@link DensePartition}: one whole segment, then deltas until they add up to
- * half of it or grow too many. In a table of one round every segment names all values, and those
- * after the first hold them as differences from a {@link Baseline}.
+ * half of it or grow too many.
  *
  * <p>A segment is the number of elements, a list of blocks with values, and a list of blocks that
  * only name what the last round changed. A block is a bitmap word's place, the word, and a {@link
@@ -21,20 +18,10 @@ import tessera.protocol.WireException;
 final class DenseChain {
   private static final int MAX_SEGMENTS = 128;
 
-  /** Each is nearly a pass over the partition for a restore, and stays on the disks till then. */
-  private static final int MAX_ROUND_SEGMENTS = 6;
-
-  /** Added to a segment's number of elements if it holds differences. */
-  private static final long DIFFERENCES = 1L << Integer.SIZE;
-
   private final long identity;
   private final long[] unsaved;
   private int segments;
   private long deltaElements;
-  private boolean baselineAllowed;
-
-  /** Belongs to the latest segment until that is packed. */
-  private volatile @Nullable Baseline baseline;
 
   /** Whether the newest segment names changes, which a quiet round must then take back. */
   private boolean savedChanges;
@@ -63,13 +50,6 @@ final class DenseChain {
     }
   }
 
-  void allowBaseline(boolean allowed) {
-    baselineAllowed = allowed;
-    if (!allowed) {
-      baseline = null;
-    }
-  }
-
   /** Makes the next segment a whole one. */
   void restart() {
     segments = 0;
@@ -93,82 +73,101 @@ final class DenseChain {
     }
     Arrays.fill(unsaved, 0);
     segments = whole ? 1 : segments + 1;
-    return segmentOf(whole, out -> write(values, whole, null, pinnedChanges, out));
+    return segmentOf(values, whole, pinnedChanges);
   }
 
   /**
-   * The next segment of a table of one round. The exceptions take the place of the changes, and
+   * The only segment of a table of one round. The exceptions take the place of the changes, and
    * must not change.
    */
   Segment replaceWith(long[] values, long[] elements, long[] exceptions) {
-    // An ended epoch's writer may still be packing the last one.
-    detach();
     System.arraycopy(elements, 0, pinnedElements, 0, elements.length);
-    Baseline last = baseline;
-    Baseline from =
-        last != null && segments % MAX_ROUND_SEGMENTS != 0 && last.isCloseTo(values, identity)
-            ? last
-            : null;
-    // A quiet round must not cost a pass over all values.
-    boolean keeps =
-        baselineAllowed && 2 * Arrays.stream(elements).map(Long::bitCount).sum() > values.length;
-    Baseline next = !keeps ? null : last == null ? new Baseline(values.length) : last;
-    baseline = next;
-    segments = from == null ? 1 : segments + 1;
-    return segmentOf(
-        from == null,
-        out -> {
-          write(values, true, from, exceptions, out);
-          if (next != null) {
-            next.remember(values);
-          }
-        });
+    return segmentOf(values, true, exceptions);
   }
 
-  private Segment segmentOf(boolean whole, Snapshot.Content content) {
-    PackedSegment segment = new PackedSegment(content);
+  private Segment segmentOf(long[] values, boolean whole, long[] changes) {
+    PackedSegment segment = new PackedSegment(() -> new Packer(values, whole, changes), whole);
     latest = segment;
     return new Segment(whole ? Integer.MAX_VALUE : 0, 0, segment, segment::release);
   }
 
   long bytes() {
     PackedSegment segment = latest;
-    Baseline kept = baseline;
-    return 5L * Long.BYTES * unsaved.length
-        + (kept == null ? 0 : kept.bytes())
-        + (segment == null ? 0 : segment.bytes());
+    return 5L * Long.BYTES * unsaved.length + (segment == null ? 0 : segment.bytes());
   }
 
-  private void write(
-      long[] values, boolean whole, @Nullable Baseline from, long[] changes, OutputStream stream)
-      throws IOException {
-    BitOutput out = new BitOutput(stream, whole ? values.length : 256);
-    out.writeSized(values.length + (from == null ? 0 : DIFFERENCES));
-    long[] block = new long[Long.SIZE];
-    for (int word = 0, previous = -1; word < pinnedElements.length; word++) {
-      if (pinnedElements[word] == 0) {
-        continue;
+  /** One pass over a segment's two lists. */
+  private final class Packer implements PackedSegment.Packer {
+    private final long[] values;
+    private final boolean whole;
+    private final long[] changes;
+    private final long[] block = new long[Long.SIZE];
+    private final BitOutput out;
+    private int listsDone;
+    private int word;
+    private int previous = -1;
+
+    Packer(long[] values, boolean whole, long[] changes) {
+      this.values = values;
+      this.whole = whole;
+      this.changes = changes;
+      out = new BitOutput(whole ? values.length : 256);
+      out.writeSized(values.length);
+    }
+
+    @Override
+    public BitOutput output() {
+      return out;
+    }
+
+    @Override
+    public boolean fill() {
+      while (out.hasRoom()) {
+        if (listsDone == 2) {
+          out.finish();
+          return false;
+        }
+        long[] words = listsDone == 0 ? pinnedElements : changes;
+        word = nextNonZero(words, word);
+        if (word < words.length) {
+          writeBlock();
+          word++;
+        } else {
+          out.writeFlag(false);
+          listsDone++;
+          word = 0;
+          previous = -1;
+        }
       }
-      long elements = whole ? gatherPresent(values, word, block) : gather(values, word, block);
+      return true;
+    }
+
+    private void writeBlock() {
+      boolean withValues = listsDone == 0;
+      long elements = changesOrValues(withValues);
       if (elements != 0) {
         writeWord(word - previous - 1, elements, out);
-        if (from == null) {
+        if (withValues) {
           PackedBlock.write(block, Long.bitCount(elements), out);
-        } else {
-          from.write(block, word, elements, out);
         }
         previous = word;
       }
     }
-    out.writeFlag(false);
-    for (int word = 0, previous = -1; word < changes.length; word++) {
-      if (changes[word] != 0) {
-        writeWord(word - previous - 1, changes[word], out);
-        previous = word;
+
+    private long changesOrValues(boolean withValues) {
+      if (!withValues) {
+        return changes[word];
       }
+      return whole ? gatherPresent(values, word, block) : gather(values, word, block);
     }
-    out.writeFlag(false);
-    out.finish();
+  }
+
+  private static int nextNonZero(long[] words, int from) {
+    int at = from;
+    while (at < words.length && words[at] == 0) {
+      at++;
+    }
+    return at;
   }
 
   private long gatherPresent(long[] values, int word, long[] block) {
@@ -193,8 +192,7 @@ final class DenseChain {
     return pinnedElements[word];
   }
 
-  private static void writeWord(int skipped, long elements, BitOutput out) throws IOException {
-    out.makeRoom();
+  private static void writeWord(int skipped, long elements, BitOutput out) {
     out.writeFlag(true);
     out.writeSized(skipped);
     out.writeFlag(elements == -1);
@@ -208,8 +206,7 @@ final class DenseChain {
     BitInput in = new BitInput(segment);
     in.refill();
     long length = in.readSized();
-    boolean differences = length == values.length + DIFFERENCES;
-    if (length != values.length && !differences) {
+    if (length != values.length) {
       throw new WireException("a segment holds " + length + " values, not " + values.length);
     }
     Arrays.fill(saved, 0);
@@ -219,20 +216,13 @@ final class DenseChain {
         in,
         values.length,
         (word, elements) -> {
-          saved[word] = elements;
-          if (differences) {
-            Baseline.read(in, block, word, elements, values);
-            return;
-          }
           PackedBlock.read(in, block, Long.bitCount(elements));
           int next = 0;
           for (long rest = elements; rest != 0; rest &= rest - 1) {
             values[word * Long.SIZE + Long.numberOfTrailingZeros(rest)] = block[next++];
           }
+          saved[word] = elements;
         });
-    for (int at = 0; differences && at < values.length; at++) {
-      values[at] = (saved[at >>> 6] & (1L << at)) == 0 ? identity : values[at];
-    }
     readBlocks(in, values.length, (word, elements) -> changed[word] = elements);
     in.refill();
   }

@@ -5,24 +5,35 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.core.step.Snapshot;
 import tessera.protocol.Payload;
 import tessera.protocol.encoding.ByteWriter;
 
 /**
- * A segment that is packed straight from a partition's live array, once, by whoever needs that
- * first: the checkpoint's writer, or a round that is about to overwrite the array. So a checkpoint
- * pins only its packed bytes, in pooled buffers, and only until it is durable.
+ * A segment that is packed straight from a partition's live array. A large one goes to the
+ * checkpoint's writer a buffer at a time, and takes no memory. Only a round that is about to
+ * overwrite the array before the checkpoint is durable has the packed bytes kept, in pooled
+ * buffers.
  */
 final class PackedSegment implements Snapshot.Content {
+  /** One pass over the array. It only computes, and runs under a lock. */
+  interface Packer {
+    /** Packs until its output must be drained. Returns whether there is more. */
+    boolean fill();
+
+    BitOutput output();
+  }
+
   private final List<Payload> chunks = new ArrayList<>();
-  private Snapshot.@Nullable Content source;
+  private final boolean large;
+  private @Nullable Supplier<Packer> source;
   private volatile long bytes;
 
-  /** The source only computes. It must not wait, since it runs under a lock. */
-  PackedSegment(Snapshot.Content source) {
+  PackedSegment(Supplier<Packer> source, boolean large) {
     this.source = source;
+    this.large = large;
   }
 
   /** After this the source's arrays may change. */
@@ -33,7 +44,12 @@ final class PackedSegment implements Snapshot.Content {
     }
     try {
       chunks.clear();
-      source.writeTo(ByteWriter.streamTo(this::append));
+      Packer packer = source.get();
+      OutputStream kept = ByteWriter.streamTo(this::append);
+      for (boolean more = true; more; ) {
+        more = packer.fill();
+        packer.output().drainTo(kept);
+      }
       source = null;
       bytes = chunks.stream().mapToLong(chunk -> chunk.array().length).sum();
     } catch (IOException e) {
@@ -43,9 +59,35 @@ final class PackedSegment implements Snapshot.Content {
 
   @Override
   public void writeTo(OutputStream out) throws IOException {
-    prepare();
+    if (!large) {
+      prepare();
+    }
+    long written = 0;
+    Packer packer = null;
+    while (true) {
+      boolean more;
+      synchronized (this) {
+        if (source == null) {
+          break;
+        }
+        packer = packer == null ? source.get() : packer;
+        more = packer.fill();
+      }
+      written = packer.output().drainTo(out);
+      if (!more) {
+        return;
+      }
+    }
+    writeKept(written, out);
+  }
+
+  /** The kept bytes are those that the interrupted pass would have given. */
+  private void writeKept(long from, OutputStream out) throws IOException {
+    long skipped = from;
     for (Payload chunk : chunks) {
-      out.write(chunk.array(), 0, chunk.length());
+      int start = (int) Math.min(skipped, chunk.length());
+      out.write(chunk.array(), start, chunk.length() - start);
+      skipped -= start;
     }
   }
 
