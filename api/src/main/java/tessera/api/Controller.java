@@ -33,6 +33,12 @@ public interface Controller {
   }
 
   /**
+   * Runs a pass, and then makes an input table anew from the job's tables, with no checkpoint in
+   * between. A job calls a library, such as {@code BuiltGraph.build}, and the library calls this.
+   */
+  void build(Input<?> input, Kernel<Codec.Nothing> pass);
+
+  /**
    * Waits for outside requests, then runs a round in which each {@link Service} handles those that
    * have arrived. Their replies are held back until the round is saved.
    */

@@ -19,13 +19,17 @@ import tessera.jobs.columns.ExportColumns;
 import tessera.jobs.columns.LoadColumns;
 import tessera.jobs.components.Components;
 import tessera.jobs.counters.Counters;
+import tessera.jobs.dedup.Dedup;
 import tessera.jobs.harmonic.HarmonicCentrality;
 import tessera.jobs.inlinks.Inlinks;
+import tessera.jobs.kcore.KCore;
 import tessera.jobs.kmeans.KMeans;
 import tessera.jobs.lcc.ClusteringCoefficient;
 import tessera.jobs.ledger.Ledger;
+import tessera.jobs.leiden.Leiden;
 import tessera.jobs.pagerank.PageRank;
 import tessera.jobs.paths.Paths;
+import tessera.jobs.walks.RandomWalks;
 import tessera.jobs.wordcount.WordCount;
 import tessera.server.JarJobLoader;
 import tessera.server.Sidecar;
@@ -75,6 +79,14 @@ public final class BundledJobs {
               "iterate",
               Iterate::new,
               "Computes numbers for each vertex by formulas, sending them along the edges."),
+          new Entry(
+              "leiden",
+              Leiden::new,
+              "Finds connected communities of high modularity, by the Leiden algorithm."),
+          new Entry("kcore", KCore::new, "Finds each vertex's core number."),
+          new Entry("walks", RandomWalks::new, "Takes random walks from every vertex."),
+          new Entry(
+              "dedup", Dedup::new, "Groups documents whose texts are nearly equal, by MinHash."),
           new Entry(
               "import",
               Import::new,

@@ -20,12 +20,24 @@ import tessera.api.RowTable;
 import tessera.api.Tables;
 
 /**
- * A directed graph that is loaded before the program starts and never changes. Its vertices are
- * range-partitioned by id, and an edge lives with its source. Ids are ordered as unsigned numbers,
- * whatever their type in the files, and no value is reserved.
+ * A directed graph that is loaded before the program starts and never changes, or that of a {@link
+ * BuiltGraph}. Its vertices are range-partitioned by id, and an edge lives with its source. Ids are
+ * ordered as unsigned numbers, whatever their type in the files, and no value is reserved.
+ *
+ * @param builtFrom for the engine: what a built graph is loaded from
  */
-public record Graph(int index, String name, GraphInput input, Reservation reservation)
+public record Graph(
+    int index,
+    String name,
+    GraphInput input,
+    Reservation reservation,
+    Optional<BuiltGraph.Messages> builtFrom)
     implements Input<Graph.View> {
+  /** One that is read from files. */
+  public Graph(int index, String name, GraphInput input, Reservation reservation) {
+    this(index, name, input, reservation, Optional.empty());
+  }
+
   /**
    * The memory that a job needs for a partition besides its tables of numbers on the vertices: for
    * {@link Derived} values, tables of objects and its kernels' arrays. Edges leave so much of the
@@ -79,6 +91,9 @@ public record Graph(int index, String name, GraphInput input, Reservation reserv
 
   @Override
   public List<String> locations() {
+    if (builtFrom.isPresent()) {
+      return List.of();
+    }
     List<String> all =
         new ArrayList<>(input.keptName().isPresent() ? List.of() : input.files().locations());
     input.vertices().ifPresent(all::add);
@@ -209,9 +224,25 @@ public record Graph(int index, String name, GraphInput input, Reservation reserv
         DoubleTable table, Scope scope, ToDoubleFunction<Vertex> value, DoubleConsumer sent);
 
     /**
-     * Visits the edges of one of this partition's vertices. Needs {@link GraphInput.Use#FOLLOW}.
+     * Visits the edges of one of this partition's vertices. They ascend by target, and then by
+     * weight, in every run. Needs {@link GraphInput.Use#FOLLOW}.
      */
     void forEachEdge(long vertex, EdgeVisitor visitor);
+
+    /** How many edges leave the vertex at an index. */
+    long outDegreeAt(int index);
+
+    /**
+     * The target of one edge of the vertex at an index, counting from 0 in the order of {@link
+     * #forEachEdge}.
+     */
+    long targetAt(int index, long position);
+
+    /** The weight of that edge. */
+    double weightAt(int index, long position);
+
+    /** Copies all edges of the vertex at an index, in that order, into arrays from a place on. */
+    void copyEdges(int index, long[] targets, double[] weights, int at);
   }
 
   /** A vertex being visited. Valid only during the call, and only with tables on its own graph. */
@@ -245,7 +276,9 @@ public record Graph(int index, String name, GraphInput input, Reservation reserv
     /** Sends the first {@code count} values as updates to this vertex, faster than one by one. */
     void update(DoubleTable table, double[] values, int count);
 
-    /** Visits the vertex's edges, in no particular order. Needs {@link GraphInput.Use#FOLLOW}. */
+    /**
+     * Visits the vertex's edges, by target and then weight. Needs {@link GraphInput.Use#FOLLOW}.
+     */
     void forEachEdge(EdgeVisitor visitor);
   }
 

@@ -33,7 +33,7 @@ final class LocalComponents {
   private final long smallestKey;
 
   /** A vertex of the greatest degree. Without vertices, one that loses to any other. */
-  Components.Pivot pivot = new Components.Pivot(Components.NO_LABEL, -1);
+  Multistep.Pivot pivot = new Multistep.Pivot(Multistep.NO_LABEL, -1);
 
   LocalComponents(Graph.View graph) {
     int size = graph.size();
@@ -62,7 +62,7 @@ final class LocalComponents {
   private void survey(Graph.View graph, Graph.Vertex vertex) {
     int index = graph.indexOf(vertex.id());
     if (vertex.outDegree() > pivot.degree()) {
-      pivot = new Components.Pivot(keyOf(vertex.id()), vertex.outDegree());
+      pivot = new Multistep.Pivot(keyOf(vertex.id()), vertex.outDegree());
     }
     vertex.forEachEdge(
         (neighbour, _) -> {

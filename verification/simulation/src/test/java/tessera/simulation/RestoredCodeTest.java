@@ -148,8 +148,9 @@ class RestoredCodeTest extends ServingCluster {
     List<byte[]> entries = new ArrayList<>();
     for (byte[] encoded : History.decode(history).entries()) {
       History.Entry entry = Wire.decode(History.Entry.class, encoded);
-      if (entry instanceof History.Looped(var state, _, var round, var shared, var products)) {
-        entry = new History.Looped(state, Optional.empty(), round, shared, products);
+      if (entry
+          instanceof History.Looped(var state, _, var round, var shared, var products, var built)) {
+        entry = new History.Looped(state, Optional.empty(), round, shared, products, built);
       }
       entries.add(Wire.encode(History.Entry.class, entry));
     }

@@ -1,5 +1,6 @@
 package tessera.core.driver;
 
+import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.Locale;
 import java.util.Map;
@@ -47,6 +48,7 @@ final class ProgramRun implements Controller {
   private final DriverEpoch epoch;
 
   private final HistoryProxy history;
+  private final BuiltInputs built;
 
   private final Map<Integer, byte[]> shared = new TreeMap<>();
 
@@ -69,6 +71,7 @@ final class ProgramRun implements Controller {
     this.epoch = epoch;
     job = epoch.job;
     this.history = history;
+    built = new BuiltInputs(epoch);
     sharedChecksums = new long[job.allShared().size()];
     nothing = RoundResults.empty(job);
     last = nothing;
@@ -100,6 +103,11 @@ final class ProgramRun implements Controller {
   @Override
   public <A> void pass(Kernel<A> kernel, A argument) {
     step(kernel.name(), kernel.index(), kernel.argument().encode(argument), false);
+  }
+
+  @Override
+  public void build(Input<?> input, Kernel<Codec.Nothing> pass) {
+    step(pass.name(), pass.index(), new byte[0], false, Optional.of(input));
   }
 
   @Override
@@ -175,7 +183,8 @@ final class ProgramRun implements Controller {
   @Override
   public long count(Input<?> input, Input.Count count) {
     String name = count.name().toLowerCase(Locale.ROOT);
-    Long value = epoch.inputs.get(input.index()).counts().get(name);
+    Long value =
+        built.count(input, name).orElse(epoch.inputs.get(input.index()).counts().get(name));
     return Objects.requireNonNull(value, "the input has no count of " + name);
   }
 
@@ -246,26 +255,38 @@ final class ProgramRun implements Controller {
     return new Aborted();
   }
 
-  /** Runs a round or a pass, unless the history already says what came of it. */
   private void step(String name, int kernel, byte[] argument, boolean numbered) {
+    step(name, kernel, argument, numbered, Optional.empty());
+  }
+
+  /** Runs a round or a pass, unless the history already says what came of it. */
+  private void step(
+      String name, int kernel, byte[] argument, boolean numbered, Optional<Input<?>> toBuild) {
     checkThread();
     try {
-      runOrReplay(name, kernel, argument, numbered);
-    } catch (RuntimeException | Error e) {
+      runOrReplay(name, kernel, argument, numbered, toBuild);
+    } catch (IOException | RuntimeException | Error e) {
       throw fail(e);
     }
   }
 
-  private void runOrReplay(String name, int kernel, byte[] argument, boolean numbered) {
+  private void runOrReplay(
+      String name, int kernel, byte[] argument, boolean numbered, Optional<Input<?>> toBuild)
+      throws IOException {
     SmallValues.check("the argument of", name, argument.length);
     round += numbered ? 1 : 0;
     long fingerprint = fingerprint(kernel, argument);
     if (!history.isReplaying()) {
+      built.beforeRound();
       RoundCommand command = command(kernel, argument, numbered);
       RoundReport.Outcome outcome = epoch.runRound(command, expectedRounds);
       unsent.clear();
       Ran ran =
-          new Ran(fingerprint, outcome, outcome.parts().length == 0 ? "" : command.partSuffix());
+          new Ran(
+              fingerprint,
+              outcome,
+              outcome.parts().length == 0 ? "" : command.partSuffix(),
+              toBuild.isEmpty() ? Map.of() : built.build(toBuild.get()));
       history.add(ran);
       observe(ran);
       epoch.reached(round, numbered, history.takeDelta());
@@ -294,6 +315,7 @@ final class ProgramRun implements Controller {
 
   private void observe(Ran ran) {
     last = ran.outcome();
+    built.replayed(ran.built());
     if (last.parts().length > 0) {
       products = products.withRound(partsOf(ran));
     }
@@ -327,7 +349,9 @@ final class ProgramRun implements Controller {
 
   /** Records the start of a loop's step, and returns its encoded state. */
   private byte[] beginStep(byte[] state, Schema schema) {
-    history.add(new Looped(state, Optional.of(schema), round, new TreeMap<>(shared), products));
+    history.add(
+        new Looped(
+            state, Optional.of(schema), round, new TreeMap<>(shared), products, built.latest()));
     return state;
   }
 
@@ -338,6 +362,7 @@ final class ProgramRun implements Controller {
     }
     round = looped.round();
     products = looped.products();
+    built.replayed(looped.built());
     looped.shared().forEach(this::share);
     return looped;
   }

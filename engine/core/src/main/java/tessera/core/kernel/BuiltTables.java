@@ -78,7 +78,7 @@ final class BuiltTables {
       for (int index : partitions) {
         TablePartition partition = tables.all().get(table.index()).partition(index);
         if (fresh) {
-          // CLEAR
+          partition.clear();
           partition.commit();
         } else {
           for (byte[] segment : held.getOrDefault(index, List.of())) {

@@ -25,7 +25,8 @@ public final class MailTable extends OwnedTable<MailPartition> {
 
   MailTable(
       Mailbox mailbox, Partitioner partitioner, Placement placement, int worker, KeptTables kept) {
-    MailStorage storage = new MailStorage(kept.files(), placement.machines().get(worker));
+    Placement.Machine machine = placement.machines().get(worker);
+    MailStorage storage = new MailStorage(kept.files(), machine.heapBytes(), machine.threads());
     super(
         mailbox,
         partitioner,
@@ -38,7 +39,7 @@ public final class MailTable extends OwnedTable<MailPartition> {
     this.storage = storage;
     this.placement = placement;
     this.worker = worker;
-    senders = new MailSender[storage.machine().threads()];
+    senders = new MailSender[machine.threads()];
   }
 
   /** What the thread with this index sends through. */

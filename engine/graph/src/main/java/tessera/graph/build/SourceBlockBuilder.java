@@ -262,7 +262,7 @@ final class SourceBlockBuilder {
         outWeights.add(slot, weights, first, end);
       }
       if (partition.adjacency() != null) {
-        partition.adjacency().append(batch.targets, weights, first, end);
+        partition.adjacency().append(source, batch.targets, weights, first, end);
       }
       if (group.needsTargets) {
         collect(slot, batch.targets, weights, unshared, end);

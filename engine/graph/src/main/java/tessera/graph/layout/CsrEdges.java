@@ -3,12 +3,15 @@ package tessera.graph.layout;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tessera.core.input.ArrayInput;
 import tessera.core.input.ArrayOutput;
 import tessera.core.input.LocalFile;
+import tessera.core.table.mail.MailStorage;
 import tessera.graph.Graph;
 import tessera.graph.ids.Bits;
 
@@ -45,14 +48,22 @@ public final class CsrEdges {
   private final LocalFile file;
   private int[] unwritten = NO_BUFFER;
   private int unwrittenLength;
+  private final MailStorage sorting;
+  private @Nullable EdgeOrder order;
 
   private Starts starts = new Starts(0, _ -> 0);
 
   /** No edges yet: {@link #append} them, {@link #flush}, and then {@link #complete} it. */
   CsrEdges(
-      LocalFile file, boolean wideIds, boolean weighted, @Nullable Cached[] cache, int partition) {
+      LocalFile file,
+      boolean wideIds,
+      boolean weighted,
+      @Nullable Cached[] cache,
+      int partition,
+      MailStorage sorting) {
+    this.sorting = sorting;
     this.cache = cache;
-    firstEntry = Math.floorMod(partition * Bits.GOLDEN >>> Integer.SIZE, cache.length);
+    firstEntry = Math.floorMod((partition * Bits.GOLDEN) >>> Integer.SIZE, cache.length);
     this.file = file;
     this.wideIds = wideIds;
     this.weighted = weighted;
@@ -63,20 +74,25 @@ public final class CsrEdges {
     return new Cached[Math.clamp(heapBytes / HEAP_BYTES_PER_ENTRY, 16, 1 << 16)];
   }
 
-  /** Adds the next edges in the order of their sources. */
-  public void append(long[] targets, double[] weights, int from, int to) {
-    if (unwritten.length == 0) {
+  /** Adds some of a source's edges. Sources ascend. */
+  public void append(long source, long[] targets, double[] weights, int from, int to) {
+    if (order == null) {
+      order = new EdgeOrder(sorting, weighted, this::appendSorted);
       unwritten = new int[stride << BLOCK_BITS];
     }
-    for (int edge = from; edge < to; edge++) {
+    order.add(source, targets, weights, from, to);
+  }
+
+  private void appendSorted(long[] edges, int longs) {
+    for (int at = 0; at < longs; ) {
       if (wideIds) {
-        Bits.split(targets[edge], unwritten, unwrittenLength);
+        Bits.split(edges[at++], unwritten, unwrittenLength);
       } else {
-        unwritten[unwrittenLength] = (int) targets[edge];
+        unwritten[unwrittenLength] = (int) edges[at++];
       }
       unwrittenLength += stride;
       if (weighted) {
-        Bits.split(Double.doubleToRawLongBits(weights[edge]), unwritten, unwrittenLength - 2);
+        Bits.split(edges[at++], unwritten, unwrittenLength - 2);
       }
       if (unwrittenLength == unwritten.length) {
         writeBlock();
@@ -86,6 +102,8 @@ public final class CsrEdges {
 
   /** After the last edge: gives up the buffer, since a worker may have thousands of partitions. */
   public void flush() {
+    Optional.ofNullable(order).ifPresent(EdgeOrder::endRow);
+    order = null;
     writeBlock();
     unwritten = NO_BUFFER;
   }
@@ -113,11 +131,48 @@ public final class CsrEdges {
       int count = (int) Math.min(end - edge, IN_BLOCK + 1 - first);
       edge += count;
       for (int at = first * stride; count > 0; count--, at += stride) {
-        visitor.visit(
-            wideIds ? Bits.join(block, at) : Integer.toUnsignedLong(block[at]),
-            weighted ? Double.longBitsToDouble(Bits.join(block, at + stride - 2)) : 1);
+        visitor.visit(targetIn(block, at), weightIn(block, at));
       }
     }
+  }
+
+  /** See {@link Graph.View#copyEdges}. */
+  public void copyEdges(int vertex, long[] targets, double[] weights, int into) {
+    int next = into;
+    for (long edge = starts.of(vertex), end = starts.of(vertex + 1); edge < end; ) {
+      int[] block = block((int) (edge >>> BLOCK_BITS));
+      int first = (int) edge & IN_BLOCK;
+      int count = (int) Math.min(end - edge, IN_BLOCK + 1 - first);
+      for (int i = 0; i < count; i++) {
+        targets[next + i] = targetIn(block, (first + i) * stride);
+        weights[next + i] = weightIn(block, (first + i) * stride);
+      }
+      edge += count;
+      next += count;
+    }
+  }
+
+  public long target(int vertex, long position) {
+    long edge = edgeAt(vertex, position);
+    return targetIn(block((int) (edge >>> BLOCK_BITS)), ((int) edge & IN_BLOCK) * stride);
+  }
+
+  public double weight(int vertex, long position) {
+    long edge = edgeAt(vertex, position);
+    return weightIn(block((int) (edge >>> BLOCK_BITS)), ((int) edge & IN_BLOCK) * stride);
+  }
+
+  private long edgeAt(int vertex, long position) {
+    long start = starts.of(vertex);
+    return start + Objects.checkIndex(position, starts.of(vertex + 1) - start);
+  }
+
+  private long targetIn(int[] block, int at) {
+    return wideIds ? Bits.join(block, at) : Integer.toUnsignedLong(block[at]);
+  }
+
+  private double weightIn(int[] block, int at) {
+    return weighted ? Double.longBitsToDouble(Bits.join(block, at + stride - 2)) : 1;
   }
 
   private void writeBlock() {

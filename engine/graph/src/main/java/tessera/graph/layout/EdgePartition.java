@@ -41,10 +41,15 @@ public record EdgePartition(
   }
 
   public void forEachEdge(int vertex, Graph.EdgeVisitor visitor) {
+    followed().forEachEdge(vertex, visitor);
+  }
+
+  /** The adjacency, for a kernel that needs it. */
+  public CsrEdges followed() {
     if (adjacency == null) {
       throw new IllegalStateException("following edges needs GraphInput.Use.FOLLOW or BOTH");
     }
-    adjacency.forEachEdge(vertex, visitor);
+    return adjacency;
   }
 
   /** What it holds outside its group's files. Kernels that follow edges also look up ids. */

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.core.input.LocalFile;
 import tessera.core.input.LocalFiles;
 import tessera.core.stage.StageRunner;
+import tessera.core.table.mail.MailStorage;
 import tessera.graph.Graph;
 import tessera.graph.ids.Bits;
 import tessera.graph.ids.Partitioning;
@@ -89,7 +90,12 @@ public final class LocalGraph {
   /** An empty partition's edges, to be appended to the file. */
   public CsrEdges createCsrEdges(int partition, LocalFile file, boolean weighted) {
     return new CsrEdges(
-        file, Bits.toHold(partitioning.most()) > Integer.SIZE, weighted, edgeCache, partition);
+        file,
+        Bits.toHold(partitioning.most()) > Integer.SIZE,
+        weighted,
+        edgeCache,
+        partition,
+        new MailStorage(files, heapBytes, MemoryBudget.loadingThreads(heapBytes)));
   }
 
   /**

@@ -12,7 +12,8 @@ public final class GraphForms implements SavedForm.Provider {
   @Override
   public Optional<SavedForm> formOf(Input<?> handle, Declarations job) {
     return switch (handle) {
-      case Graph graph -> Optional.of(new GraphForm(graph, job.denseBytesPerKey(graph)));
+      case Graph graph when graph.builtFrom().isEmpty() ->
+          Optional.of(new GraphForm(graph, job.denseBytesPerKey(graph)));
       case VertexValues values -> Optional.of(new ValueForm(values, job));
       default -> Optional.empty();
     };

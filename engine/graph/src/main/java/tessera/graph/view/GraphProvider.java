@@ -19,6 +19,7 @@ import tessera.graph.Graph;
 import tessera.graph.GraphColumn;
 import tessera.graph.GraphInput;
 import tessera.graph.VertexValues;
+import tessera.graph.built.BuiltGraphTable;
 import tessera.graph.estimate.GraphEstimate;
 import tessera.graph.ids.Partitioning;
 import tessera.graph.kept.ColumnTable;
@@ -39,6 +40,8 @@ public final class GraphProvider implements InputProvider {
       Input<?> handle, Declarations job, Environment environment, LocalFiles localFiles) {
     EdgeReader source = Storage.links(environment.files());
     return switch (handle) {
+      case Graph graph when graph.builtFrom().isPresent() ->
+          Optional.of(new BuiltGraphTable(graph, localFiles, job.denseBytesPerKey(graph)));
       case Graph graph -> {
         // Workers would otherwise be idle while the driver lists the input.
         graph.locations().stream().findFirst().ifPresent(environment.files()::prepare);
@@ -78,7 +81,7 @@ public final class GraphProvider implements InputProvider {
 
   @Override
   public Optional<InputEstimate> estimate(Input<?> handle, FileStore files) throws IOException {
-    return handle instanceof Graph graph
+    return handle instanceof Graph graph && graph.builtFrom().isEmpty()
         ? Optional.of(
             GraphEstimate.of(
                 AnyIdGraphTable.edgesOf(graph.input(), files), graph.reservation(), files))

@@ -120,6 +120,27 @@ final class GraphView implements Graph.View, Import.Rows, ScratchSpace {
   }
 
   @Override
+  public long outDegreeAt(int index) {
+    return vertices.outDegree(index);
+  }
+
+  @Override
+  public long targetAt(int index, long position) {
+    return partition.followed().target(index, position);
+  }
+
+  @Override
+  public double weightAt(int index, long position) {
+    return partition.followed().weight(index, position);
+  }
+
+  @Override
+  public void copyEdges(int index, long[] targets, double[] weights, int at) {
+    run.thread().checkAborted();
+    partition.followed().copyEdges(index, targets, weights, at);
+  }
+
+  @Override
   public void sendAlong(LongTable table, Graph.Scope scope, ToLongFunction<Graph.Vertex> value) {
     try (VertexCursor cursor = cursor()) {
       var _ = cursor.column(table);

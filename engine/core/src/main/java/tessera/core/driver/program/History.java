@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tessera.core.job.RoundReport;
+import tessera.core.step.InputTable;
 import tessera.internal.Schema;
 import tessera.protocol.Since;
 import tessera.protocol.Wire;
@@ -24,8 +25,16 @@ public final class History {
 
   public sealed interface Entry {}
 
-  /** A round that ran. The fingerprint covers all that its kernels were told. */
-  public record Ran(long fingerprint, RoundReport.Outcome outcome, String partSuffix)
+  /**
+   * A round that ran. The fingerprint covers all that its kernels were told.
+   *
+   * @param built the input that was built after it, if any, by index
+   */
+  public record Ran(
+      long fingerprint,
+      RoundReport.Outcome outcome,
+      String partSuffix,
+      @Since(9) Map<Integer, InputTable.Loaded> built)
       implements Entry {}
 
   /** The state at the start of a loop iteration. It replaces the entries of earlier iterations. */
@@ -34,7 +43,8 @@ public final class History {
       @Since(9) Optional<Schema> schema,
       long round,
       Map<Integer, byte[]> shared,
-      Products products)
+      Products products,
+      @Since(9) Map<Integer, InputTable.Loaded> built)
       implements Entry {}
 
   /**

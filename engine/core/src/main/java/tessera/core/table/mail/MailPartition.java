@@ -66,7 +66,7 @@ public final class MailPartition implements TablePartition {
 
   /** Sorts the frozen messages. The next commit closes the result, if the caller has not. */
   public SortedMessages sort(TaskThread thread) {
-    SortedMessages messages = new SortedMessages(storage, stride, thread);
+    SortedMessages messages = new SortedMessages(storage, stride, thread::checkAborted);
     synchronized (this) {
       sorted.add(messages);
     }
@@ -175,8 +175,9 @@ public final class MailPartition implements TablePartition {
 
   @Override
   public synchronized void restore(InputStream segment) throws IOException {
-    byte[] header;
-    while ((header = segment.readNBytes(Integer.BYTES)).length > 0) {
+    for (byte[] header = segment.readNBytes(Integer.BYTES);
+        header.length > 0;
+        header = segment.readNBytes(Integer.BYTES)) {
       int length = header.length < Integer.BYTES ? 0 : ByteBuffer.wrap(header).getInt();
       byte[] runs = segment.readNBytes(Math.clamp(length, 0, Spool.BLOCK_BYTES));
       if (length == 0 || runs.length != length) {

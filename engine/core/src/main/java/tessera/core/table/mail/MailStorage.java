@@ -1,10 +1,9 @@
 package tessera.core.table.mail;
 
 import tessera.core.input.LocalFiles;
-import tessera.protocol.Placement;
 
 /** Where a worker's mailboxes keep messages, and how much of its heap they may take. */
-public record MailStorage(LocalFiles files, Placement.Machine machine) {
+public record MailStorage(LocalFiles files, long heapBytes, int threads) {
   /** All spools together stay in memory up to this fraction of the heap. */
   private static final int SPOOL_FRACTION = 6;
 
@@ -17,11 +16,11 @@ public record MailStorage(LocalFiles files, Placement.Machine machine) {
   private static final int MAX_SORT_LONGS = 1 << 25;
 
   Spool newSpool(int stride) {
-    return new Spool(files.createTemporary(machine.heapBytes() / SPOOL_FRACTION), stride);
+    return new Spool(files.createTemporary(heapBytes / SPOOL_FRACTION), stride);
   }
 
   /** How many longs one thread sorts at once. */
-  int sortLongs(int stride) {
+  public int sortLongs(int stride) {
     return Math.clamp(longsOfThread() / SORT_FRACTION, RunPacking.maxLongs(stride), MAX_SORT_LONGS);
   }
 
@@ -32,6 +31,6 @@ public record MailStorage(LocalFiles files, Placement.Machine machine) {
   }
 
   private long longsOfThread() {
-    return machine.heapBytes() / machine.threads() / Long.BYTES;
+    return heapBytes / threads / Long.BYTES;
   }
 }

@@ -87,7 +87,7 @@ final class RunPacking {
       long least = Bytes.getLong(in, at);
       int shift = in[at + Long.BYTES];
       int bytes = in[at + Long.BYTES + 1];
-      long mask = bytes == 0 ? 0 : -1L >>> -bytes * Byte.SIZE;
+      long mask = bytes == 0 ? 0 : -1L >>> (-bytes * Byte.SIZE);
       at += COLUMN_HEADER_BYTES;
       for (int i = from + column; i < to; i += stride, at += bytes) {
         messages[i] = least + ((Bytes.getLong(in, at) & mask) << shift);

@@ -3,7 +3,6 @@ package tessera.core.table.mail;
 import java.util.ArrayList;
 import java.util.List;
 import tessera.api.Mailbox;
-import tessera.core.step.TaskThread;
 
 /**
  * A partition's messages in order, for one thread: in an array if they fit, and otherwise as the
@@ -20,25 +19,28 @@ public final class SortedMessages implements AutoCloseable {
 
   private final MailStorage storage;
   private final int stride;
-  private final TaskThread thread;
+  private final Runnable checkAborted;
   private final List<Spool> spools = new ArrayList<>();
   private long[] inMemory = {};
 
-  SortedMessages(MailStorage storage, int stride, TaskThread thread) {
+  private int spills;
+
+  /** No messages yet. */
+  public SortedMessages(MailStorage storage, int stride, Runnable checkAborted) {
     this.storage = storage;
     this.stride = stride;
-    this.thread = thread;
+    this.checkAborted = checkAborted;
   }
 
   void fill(Spool unsorted) {
     long[] buffer = new long[(int) Math.min(unsorted.size() * stride, storage.sortLongs(stride))];
-    int fanIn = Math.clamp(buffer.length / LONGS_PER_SPOOL, MIN_FAN_IN, MAX_FAN_IN);
+
     MessageSort sort = new MessageSort(stride);
     MessageBatches batches = unsorted.read();
-    for (int longs = batches.next(), written = 1; longs > 0; written++) {
+    for (int longs = batches.next(); longs > 0; ) {
       int length = 0;
       for (; longs > 0 && length + longs <= buffer.length; longs = batches.next()) {
-        thread.checkAborted();
+        checkAborted.run();
         System.arraycopy(batches.messages(), 0, buffer, length, longs);
         length += longs;
       }
@@ -47,14 +49,26 @@ public final class SortedMessages implements AutoCloseable {
         inMemory = buffer;
         return;
       }
-      spools.add(storage.newSpool(stride));
-      spools.getLast().addMessages(buffer, length);
-      spools.getLast().flush();
-      // Spools of one size are merged whenever there are enough, as a counter carries.
-      for (int carry = written; longs > 0 && carry % fanIn == 0; carry /= fanIn) {
-        mergeLast(fanIn);
-      }
+      spill(buffer, length);
     }
+  }
+
+  /** Adds one or more sorted messages, which take so many longs. */
+  public void spill(long[] sorted, int longs) {
+    int fanIn = Math.clamp(storage.sortLongs(stride) / LONGS_PER_SPOOL, MIN_FAN_IN, MAX_FAN_IN);
+    // Spools of one size are merged whenever there are enough, as a counter carries.
+    for (int carry = spills; carry > 0 && carry % fanIn == 0; carry /= fanIn) {
+      mergeLast(fanIn);
+    }
+    spills++;
+    spools.add(storage.newSpool(stride));
+    spools.getLast().addMessages(sorted, longs);
+    spools.getLast().flush();
+  }
+
+  /** All that was spilled, in order. */
+  public MessageBatches merged() {
+    return new MessageMerge(spools, stride);
   }
 
   private void mergeLast(int count) {
@@ -63,7 +77,7 @@ public final class SortedMessages implements AutoCloseable {
     List<Spool> parts = spools.subList(spools.size() - 1 - count, spools.size() - 1);
     MessageBatches batches = new MessageMerge(parts, stride);
     for (int longs; (longs = batches.next()) > 0; ) {
-      thread.checkAborted();
+      checkAborted.run();
       merged.addMessages(batches.messages(), longs);
     }
     merged.flush();
@@ -73,7 +87,7 @@ public final class SortedMessages implements AutoCloseable {
 
   /** A reader from the start. It runs the check now and then, which may throw. */
   public Mailbox.Reader reader(Runnable check) {
-    return new MessageReader(inMemory, new MessageMerge(spools, stride), stride, check);
+    return new MessageReader(inMemory, merged(), stride, check);
   }
 
   @Override

@@ -1,0 +1,45 @@
+package tessera.jobs.dedup;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import tessera.api.BadRecordException;
+import tessera.api.ByteSlice;
+import tessera.api.Fields;
+import tessera.api.Output;
+import tessera.graph.GraphInput;
+
+/** One record. A numeric id is held as bytes that are in the order of the numbers. */
+final class Document {
+  final byte[] id;
+  final byte[] text;
+
+  /** A null text is an empty one. */
+  Document(Fields fields, GraphInput.Ids ids) {
+    id = ids == GraphInput.Ids.TEXT ? bytesOf(fields, 0) : numberOf(fields);
+    text = fields.isNull(1) ? new byte[0] : bytesOf(fields, 1);
+    if (id.length == 0) {
+      throw new BadRecordException("a document's id is empty");
+    }
+  }
+
+  static Output.Lines write(Output.Lines lines, byte[] id, GraphInput.Ids ids) {
+    return ids == GraphInput.Ids.TEXT
+        ? lines.add(id, 0, id.length)
+        : lines.add(ByteBuffer.wrap(id).getLong() ^ Long.MIN_VALUE);
+  }
+
+  private static byte[] numberOf(Fields fields) {
+    try {
+      return ByteBuffer.allocate(Long.BYTES).putLong(fields.getLong(0) ^ Long.MIN_VALUE).array();
+    } catch (BadRecordException e) {
+      throw fields.isNull(0)
+          ? e
+          : new BadRecordException(e.getMessage() + "; --ids text accepts any id");
+    }
+  }
+
+  private static byte[] bytesOf(Fields fields, int column) {
+    ByteSlice slice = fields.getBytes(column);
+    return Arrays.copyOfRange(slice.array(), slice.offset(), slice.offset() + slice.length());
+  }
+}

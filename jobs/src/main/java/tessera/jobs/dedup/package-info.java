@@ -1,0 +1,2 @@
+/** Groups of nearly equal documents, by MinHash. */
+package tessera.jobs.dedup;

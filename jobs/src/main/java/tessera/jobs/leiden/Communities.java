@@ -1,0 +1,228 @@
+package tessera.jobs.leiden;
+
+import tessera.api.Aggregate;
+import tessera.api.BadInputException;
+import tessera.api.Codec;
+import tessera.api.Controller;
+import tessera.api.ExactTotal;
+import tessera.api.Kernel;
+import tessera.api.LongTable;
+import tessera.api.Merge;
+import tessera.api.Options;
+import tessera.api.Partition;
+import tessera.api.Partitioner;
+import tessera.api.Tables;
+import tessera.graph.Graph;
+
+/**
+ * The Leiden algorithm (Traag, Waltman and van Eck, 2019), for a job to call on any undirected
+ * graph whose edges can be followed. It repeats three phases on ever smaller {@link Level}s:
+ *
+ * <ol>
+ *   <li>Vertices move to the neighbouring community that raises the modularity most.
+ *   <li>Within each community, single vertices join into connected <em>groups</em>.
+ *   <li>Each group becomes a vertex of the next level, where it starts in its community.
+ * </ol>
+ *
+ * <p>It ends when no vertex joins another. The result is the vertices of that last level, so every
+ * community is connected. Vertices take {@link Turn}s by a hash of their ids, and weights are whole
+ * numbers, so the result does not depend on the partitions.
+ */
+public final class Communities {
+  /** What to declare the graph with. */
+  public static final Graph.Reservation MEMORY = new Graph.Reservation(48, 0, 128);
+
+  /** Vertices stop moving when a sweep adds less than this to the modularity. */
+  private static final double MIN_SWEEP_GAIN = 1e-4;
+
+  private static final int MAX_SWEEPS = 16;
+
+  /** Two vertices cannot join in a turn that they share, which they seldom do so many times. */
+  private static final int MAX_JOINING_SWEEPS = 8;
+
+  /** Weights add up to about 2 to this power at most, so that doubles hold all sums exactly. */
+  private static final int WEIGHT_BITS = 50;
+
+  /**
+   * What a user may choose.
+   *
+   * @param resolution a greater one gives smaller communities
+   * @param iterations how often the whole algorithm runs, each time from the communities so far
+   */
+  public record Settings(double resolution, int iterations, long seed) {
+    public static final Settings DEFAULT = new Settings(1, 2, 0);
+
+    public Settings {
+      if (!(resolution >= 0 && Double.isFinite(resolution)) || iterations < 1) {
+        throw new IllegalArgumentException("Leiden needs a resolution from 0, and an iteration");
+      }
+    }
+
+    /** Reads {@code --resolution}, {@code --iterations} and {@code --seed}. */
+    public static Settings from(Options options) {
+      options.describe("--resolution", "A greater one gives smaller communities.");
+      options.describe("--iterations", "How often to run, each time from the communities so far.");
+      options.describe("--seed", "Chooses the order in which vertices move.");
+      return new Settings(
+          options.number("--resolution", 0, 1e9, DEFAULT.resolution),
+          (int) options.integer("--iterations", 1, 100, DEFAULT.iterations),
+          options.integer("--seed", 0, Long.MAX_VALUE, DEFAULT.seed));
+    }
+  }
+
+  /** How many communities there are, and their modularity at the chosen resolution. */
+  public record Result(long count, double modularity) {
+    Result plus(Result other) {
+      return new Result(count + other.count, modularity + other.modularity);
+    }
+  }
+
+  private final Graph graph;
+  private final Settings settings;
+  private final Hierarchy hierarchy;
+  private final Level first;
+  private final Level later;
+  private final LongTable labels;
+  private final Aggregate<ExactTotal> weight;
+  private final Kernel<Codec.Nothing> weigh;
+  private final Kernel<Codec.Nothing> findSmallest;
+  private final Kernel<Codec.Nothing> label;
+
+  private Communities(Tables tables, Graph graph, Settings settings) {
+    this.graph = graph;
+    this.settings = settings;
+    String name = graph.name();
+    hierarchy = Hierarchy.declare(tables, graph);
+    first = new Level(tables, graph, hierarchy);
+    later = new Level(tables, hierarchy.coarse().graph(), hierarchy);
+    labels = tables.longs(name + "-community-labels", graph.vertices(), Merge.max());
+    weight = tables.aggregate(name + "-weight", ExactTotal.CODEC, ExactTotal::merge);
+    weigh = tables.kernel(name + "-weigh", this::weigh);
+    findSmallest = tables.kernel(name + "-find-smallest", this::findSmallest);
+    label = tables.kernel(name + "-label-communities", this::label);
+  }
+
+  /** Adds its tables and kernels to a job's. */
+  public static Communities declare(Tables tables, Graph graph, Settings settings) {
+    if (!graph.input().undirected() || !graph.input().use().follows()) {
+      throw new IllegalArgumentException(
+          "Leiden needs edges that lead bothWays(), and GraphInput.Use.FOLLOW or BOTH");
+    }
+    return new Communities(tables, graph, settings);
+  }
+
+  /** After {@link #run}: for each vertex, the smallest id in its community. */
+  public LongTable labels() {
+    return labels;
+  }
+
+  /** Finds the communities of the graph as it is now. */
+  public Result run(Controller controller) {
+    double scale = graph.input().weighted() ? scale(controller) : 1;
+    Result result = new Result(0, 0);
+    for (int iteration = 0; iteration < settings.iterations; iteration++) {
+      result = iterate(controller, scale, iteration);
+    }
+    controller.pass(findSmallest);
+    controller.pass(label);
+    return result;
+  }
+
+  /** The power of two that weights are multiplied by before they are rounded. */
+  private double scale(Controller controller) {
+    controller.pass(weigh);
+    double total = controller.get(weight).orElseThrow().value();
+    if (total >= Double.MAX_VALUE) {
+      throw new BadInputException(
+          "the edges' weights add up to more than a double holds; scale them down");
+    }
+    return Math.scalb(
+        1.0, Math.min(Double.MAX_EXPONENT, WEIGHT_BITS - 1 - Math.getExponent(total)));
+  }
+
+  private Result iterate(Controller controller, double scale, int iteration) {
+    controller.pass(first.start, scale);
+    long volume = Math.max(1, controller.get(hierarchy.volume()));
+    Result result = new Result(0, 0);
+    long salt = Partitioner.mix(settings.seed) + iteration;
+    for (Level level = first; ; level = later) {
+      salt = Partitioner.mix(salt + 1);
+      var objective = new Objective(settings.resolution, volume, level.isFirst() ? scale : 1);
+      move(controller, level, objective, salt, level.isFirst() && iteration == 0);
+      boolean isLast = !join(controller, level, objective, ~salt);
+      controller.pass(level.retire, new Level.Retiring(objective, isLast));
+      double inside = (double) controller.get(hierarchy.volume()) / volume;
+      double expected = settings.resolution * controller.get(hierarchy.gain());
+      result = result.plus(new Result(controller.get(hierarchy.vertices()), inside - expected));
+      if (isLast) {
+        return result;
+      }
+      controller.round(level.contract, objective);
+      hierarchy.coarse().build(controller);
+      controller.pass(later.start, 1.0);
+    }
+  }
+
+  /**
+   * From singletons nearly all vertices move, so the second sweep visits all without being told.
+   */
+  private void move(
+      Controller controller, Level level, Objective objective, long salt, boolean fromSingletons) {
+    double gain = 1;
+    for (int sweep = 0; sweep < MAX_SWEEPS && gain >= MIN_SWEEP_GAIN; sweep++) {
+      gain = 0;
+      for (int turn = 0; turn < Turn.PER_SWEEP; turn++) {
+        controller.round(
+            level.move, new Turn(objective, salt, sweep, turn, fromSingletons ? 2 : 1));
+        gain += controller.get(hierarchy.gain()) * objective.maxGain();
+      }
+    }
+  }
+
+  /** Returns whether any vertex joined another. */
+  private boolean join(Controller controller, Level level, Objective objective, long salt) {
+    long joined = 0;
+    long blocked = 1;
+    for (int sweep = 0; sweep < MAX_JOINING_SWEEPS && blocked > joined; sweep++) {
+      blocked = 0;
+      for (int turn = 0; turn < Turn.PER_SWEEP; turn++) {
+        controller.round(level.join, new Turn(objective, salt, sweep, turn, 0));
+        joined += controller.get(hierarchy.vertices());
+        blocked += controller.get(hierarchy.blocked());
+      }
+    }
+    return joined > 0;
+  }
+
+  private void weigh(Partition partition) {
+    ExactTotal total = new ExactTotal();
+    partition
+        .of(graph)
+        .forEachVertex(vertex -> total.add(Math.min(vertex.outWeight(), Double.MAX_VALUE)));
+    partition.update(weight, total);
+  }
+
+  private void findSmallest(Partition partition) {
+    long signFlip = signFlip(partition);
+    LongTable.View smallest = partition.of(first.smallest);
+    partition
+        .of(hierarchy.tops())
+        .forEach((id, offset) -> smallest.update(id + offset, id ^ signFlip));
+  }
+
+  private void label(Partition partition) {
+    long signFlip = signFlip(partition);
+    long[] smallest = partition.of(first.smallest).fetch(hierarchy.topsOf(partition)).await();
+    int[] index = {0};
+    partition.clear(labels);
+    partition.clear(hierarchy.tops());
+    partition
+        .of(graph)
+        .forEachVertex(vertex -> vertex.update(labels, smallest[index[0]++] ^ signFlip));
+  }
+
+  /** Makes the signed order of longs that of the ids. */
+  private long signFlip(Partition partition) {
+    return partition.of(graph).ids().areSigned() ? 0 : Long.MIN_VALUE;
+  }
+}

@@ -1,0 +1,29 @@
+package tessera.jobs.leiden;
+
+/**
+ * Modularity, in whole units of weight. The <em>volume</em> of some vertices is the summed weight
+ * of the edges that leave each.
+ *
+ * @param volume that of the whole graph
+ * @param scale how many units a weight of 1 has in this level's graph
+ */
+record Objective(double resolution, long volume, double scale) {
+  double unitsOf(double weight) {
+    return Math.rint(weight * scale);
+  }
+
+  /** What a vertex adds by being with others, to which its edges have so much weight. */
+  double score(double weight, long ownVolume, long othersVolume) {
+    return weight - resolution / volume * ownVolume * othersVolume;
+  }
+
+  /** No round's moves expect to add more than this to the modularity. */
+  double maxGain() {
+    return 2 * (1 + resolution);
+  }
+
+  /** A rise in a score, as a part of {@link #maxGain}. */
+  double gainOf(double rise) {
+    return 2 * rise / volume / maxGain();
+  }
+}

@@ -1,0 +1,2 @@
+/** Communities of high modularity, by the Leiden algorithm. */
+package tessera.jobs.leiden;

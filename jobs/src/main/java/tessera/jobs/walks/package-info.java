@@ -1,0 +1,2 @@
+/** Random walks, as an example of messages. */
+package tessera.jobs.walks;

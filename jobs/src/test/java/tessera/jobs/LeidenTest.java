@@ -1,0 +1,146 @@
+package tessera.jobs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jgrapht.Graph;
+import org.jgrapht.Graphs;
+import org.jgrapht.alg.connectivity.ConnectivityInspector;
+import org.jgrapht.graph.AsSubgraph;
+import org.jgrapht.graph.DefaultWeightedEdge;
+import org.jgrapht.graph.WeightedPseudograph;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tessera.api.Partitioner;
+import tessera.jobs.leiden.Leiden;
+import tessera.testkit.JobResult;
+import tessera.testkit.JobTester;
+import tessera.testkit.TesseraExtension;
+
+@ExtendWith(TesseraExtension.class)
+class LeidenTest {
+  /** The last column is the mean of igraph's community_leiden over 20 runs on the same edges. */
+  @ParameterizedTest
+  @CsvSource({"false, 1, 0.6505", "true, 1, 0.6509", "false, 4, 0.5856"})
+  void communitiesAreConnectedAndAsGoodAsIgraphs(
+      boolean weighted, double resolution, double ofIgraph, JobTester tester) {
+    Stream<String> options = Stream.of("--input=links", "--resolution=" + resolution, "--weighted");
+    JobResult result =
+        tester
+            .file("links", planted(3000, ""))
+            .crashRuns(0)
+            .run(Leiden::new, options.limit(weighted ? 3 : 2).toArray(String[]::new));
+    Map<String, String> labels = result.byKey();
+    Graph<String, DefaultWeightedEdge> graph = new WeightedPseudograph<>(DefaultWeightedEdge.class);
+    Map<String, Double> volumes = new HashMap<>();
+    double inside = 0;
+    double total = 0;
+    for (String[] edge : planted(3000, "").lines().map(line -> line.split(" ")).toList()) {
+      double weight = weighted ? Double.parseDouble(edge[2]) : 1;
+      Graphs.addEdgeWithVertices(graph, edge[0], edge[1], weight);
+      volumes.merge(labels.get(edge[0]), weight, Double::sum);
+      volumes.merge(labels.get(edge[1]), weight, Double::sum);
+      inside += labels.get(edge[0]).equals(labels.get(edge[1])) ? 2 * weight : 0;
+      total += 2 * weight;
+    }
+    double modularity =
+        (inside
+                - resolution
+                    * volumes.values().stream().mapToDouble(each -> each * each).sum()
+                    / total)
+            / total;
+
+    assertThat(labels.keySet()).isEqualTo(graph.vertexSet());
+    assertThat(modularity).isGreaterThan(0.99 * ofIgraph);
+    assertThat(result.notes())
+        .contains(
+            "Found %d communities, with a modularity of %.6f"
+                .formatted(volumes.size(), modularity));
+    labels.keySet().stream()
+        .collect(Collectors.groupingBy(labels::get, Collectors.toSet()))
+        .forEach(
+            (label, members) -> {
+              assertThat(
+                      new ConnectivityInspector<>(new AsSubgraph<>(graph, members)).isConnected())
+                  .isTrue();
+              assertThat(members.stream().min(Comparator.comparing(Long::parseLong)))
+                  .contains(label);
+            });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"numbers, ''", "text, page-"})
+  void anyClusterAndAnyCrashesGiveTheSameCommunities(String ids, String prefix, JobTester tester) {
+    String[] options = {"--input=links", "--weighted", "--ids=" + ids};
+    List<String> alone =
+        tester
+            .file("links", planted(400, prefix))
+            .workers(1)
+            .partitions(1)
+            .crashRuns(0)
+            .run(Leiden::new, options)
+            .lines();
+    assertThat(tester.workers(4).partitions(7).crashRuns(4).run(Leiden::new, options).lines())
+        .isEqualTo(alone);
+  }
+
+  @Test
+  void weightsOfAnyMagnitudeDecideAndThoseOfZeroJoinNothing(JobTester tester) {
+    for (String unit : List.of("e-300", "", "e300")) {
+      String square = "1 2 9U\n2 3 1U\n3 4 9U\n4 1 1U\n5 1 0\n6 6 1U\n".replace("U", unit);
+      assertThat(
+              tester
+                  .crashRuns(0)
+                  .file("links", square)
+                  .run(Leiden::new, "--input=links", "--weighted")
+                  .lines())
+          .containsExactly("1 1", "2 1", "3 3", "4 3", "5 5", "6 6");
+    }
+    assertThat(
+            tester.file("links", "1 2 0\n").run(Leiden::new, "--input=links", "--weighted").lines())
+        .containsExactly("1 1", "2 2");
+  }
+
+  @Test
+  void everyLoneEdgeIsACommunity(JobTester tester) {
+    String pairs =
+        IntStream.range(0, 2000)
+            .mapToObj(i -> 2 * i + " " + (2 * i + 1) + "\n")
+            .collect(Collectors.joining());
+    Map<String, String> labels =
+        tester
+            .crashRuns(0)
+            .file("links", pairs)
+            .run(Leiden::new, "--input=links", "--iterations=1")
+            .byKey();
+    assertThat(labels)
+        .hasSize(4000)
+        .allSatisfy(
+            (id, label) -> assertThat(Long.parseLong(label)).isEqualTo(Long.parseLong(id) & -2));
+  }
+
+  /** Communities of growing sizes, with loops and repeats. A third of the edges lead to hubs. */
+  private static String planted(int vertices, String prefix) {
+    StringBuilder lines = new StringBuilder();
+    for (long edge = 0; edge < 6L * vertices; edge++) {
+      long hash = Partitioner.mix(edge + 1) >>> 1;
+      long source = edge % vertices;
+      long root = (long) Math.sqrt((double) source);
+      long target =
+          hash % 3 == 0
+              ? ((hash >> 8) % vertices) >> (hash % 7)
+              : root * root + (hash >> 8) % (2 * root + 1);
+      lines.append(
+          "%s%d %s%d %s\n".formatted(prefix, source, prefix, target, (1 + hash % 50) / 10.0));
+    }
+    return lines.toString();
+  }
+}
