@@ -65,7 +65,13 @@ final class KeptGraphs implements AutoCloseable {
 
   KeptGraphs(long seed) {
     world = new World(new SeededRandom(seed), Latencies.USUAL);
-    cluster = new Cluster(world, new ClusterShape(3, 5, 1, 0, 2 * SECOND, ShuffleSettings.DEFAULT));
+    // With an odd seed segments are tiny, so that parts and columns have several.
+    var settings =
+        seed % 2 == 0
+            ? ShuffleSettings.DEFAULT
+            : new ShuffleSettings(2, 128, 64, 160, ShuffleSettings.DEFAULT.costs());
+    cluster =
+        new Cluster(world, new ClusterShape(3, 5, 1 + (int) (seed % 3), 0, 2 * SECOND, settings));
     client = new SimulatedClient(cluster, "client", 2 * SECOND);
     JOBS.forEach(cluster::offer);
     runFor(5);

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Job;
 import tessera.api.Options;
@@ -91,6 +92,21 @@ class KeptGraphsTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"'', ''", "'', --weighted", "--weighted, ''", "--weighted, --weighted"})
+  void jobThatWouldBuildTheSameLayoutRunsNoTask(String ofImport, String ofJob) {
+    graphs.write("weights", "a b 3\na c 0.5\nb c 1\nc a 2\nc b 7\nd a 1\n");
+    graphs.run("import --input weights --ids text --keep web " + ofImport);
+    Map<String, String> expected = graphs.outputOf("pagerank --input weights --ids text " + ofJob);
+
+    Submission job = graphs.run("pagerank --graph web --output ranks " + ofJob);
+
+    assertThat(graphs.read("ranks")).isEqualTo(expected);
+    // Only a load that has read rows counts bad records.
+    assertThat(job.events().stream().allMatch(event -> event.get("bad_records").isEmpty()))
+        .isEqualTo(ofImport.equals(ofJob));
+  }
+
   @Test
   void labelsThatWereSavedAfterOneChangeSurviveTheNext() {
     keep(true);
@@ -161,6 +177,7 @@ class KeptGraphsTest {
     assertThat(failureOf("pagerank --graph web --into pr --by host")).contains("own vertices");
     assertThat(failureOf("pagerank --graph web --into pr" + CHANGES)).contains("own vertices");
     assertThat(failureOf("pagerank --graph web --into a,b")).contains("names 2 columns");
+    assertThat(failureOf("pagerank --graph web --into pr --columns 1,0")).contains("--columns");
     assertThat(failureOf("import --graph web --by host")).contains("a name of its own");
     assertThat(graphs.columns()).containsExactly("pr");
   }
@@ -188,9 +205,13 @@ class KeptGraphsTest {
   @Test
   void changeAndColumnThatRaceNeverBothSucceedWithOneLost() {
     keep(false);
+    // Both are admitted before either can run.
+    graphs.cluster.workers().forEach(Machine::kill);
     Submission column = graphs.start("pagerank --graph web --iterations 1 --into pr");
     Submission change = graphs.start("import --graph web" + CHANGES);
 
+    graphs.await(() -> column.accepted() && change.accepted());
+    graphs.cluster.workers().forEach(graphs.cluster::start);
     graphs.await(() -> column.state().stopped() && change.state().stopped());
 
     assertThat(Stream.of(column, change).flatMap(job -> job.failure().stream()))

@@ -161,6 +161,12 @@ public final class JobMetadata {
    */
   public final MetadataEntry<Pins> keptPieces;
 
+  /**
+   * The partitions of a kept input that it reads. With as many, it may not have to build that
+   * again.
+   */
+  public final MetadataEntry<Integer> keptPartitions;
+
   public final EventLog events;
   public final HistoryPages historyPages;
   public final RecordedListing listing;
@@ -181,6 +187,7 @@ public final class JobMetadata {
     publication = new MetadataEntry<>(term, "publication-" + id, Publication.class);
     ending = new MetadataEntry<>(term, "ending-" + id, Ending.class);
     pins = new MetadataEntry<>(term, "pins-" + id, Pins.class);
+    keptPartitions = new MetadataEntry<>(term, "kept-partitions-" + id, Integer.class);
     keptPieces = new MetadataEntry<>(term, "kept-pieces-" + id, Pins.class);
     hadAllCopies = term.inherited(ALL_COPIES + id, byte[].class).isPresent();
     mostRoom = new MetadataEntry<>(term, "room-" + id, MostRoom.class);
@@ -293,7 +300,7 @@ public final class JobMetadata {
 
   /** Drops what only running the job again would need. */
   public void strip(Term.Changes changes) {
-    Stream.of(schemas, owners, mostRoom, inputs, pins, checkpoint, publication)
+    Stream.of(schemas, owners, mostRoom, inputs, pins, keptPartitions, checkpoint, publication)
         .forEach(entry -> entry.clear(changes));
     historyPages.retain(List.of(), changes);
     listing.strip(changes);

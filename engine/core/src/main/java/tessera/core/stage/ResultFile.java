@@ -13,7 +13,7 @@ import java.util.zip.CheckedOutputStream;
 import tessera.core.input.LocalFile;
 
 /**
- * A {@link Result} as a file in a store. Only the job that wrote it reads it.
+ * A {@link Result} as a file in a store. Only the build that wrote it reads it.
  *
  * <pre>
  * file:   the number of blocks; blocks; check

@@ -1,6 +1,8 @@
 package tessera.core.stage;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -130,6 +132,23 @@ public final class StageRunner {
       Result.Writer writer = new Result.Writer(task, file, results::hasFile);
       content.writeTo(writer);
       results.putIfAbsent(stage, task, writer.finish(new byte[0], 0));
+    } finally {
+      results.giveBack(stage, file);
+    }
+  }
+
+  /** Writes a result that this worker holds, in a form that only the same build reads. */
+  public void write(long stage, int task, OutputStream to) throws IOException {
+    ResultFile.write(results.get(stage, task).blocks(), to);
+  }
+
+  /**
+   * Takes a result that {@link #write} wrote. It stays off the heap, so this may run beside rounds.
+   */
+  public void read(long stage, int task, InputStream from) throws IOException {
+    LocalFile file = results.takeFile(stage, 0);
+    try {
+      results.adopt(stage, ResultFile.read(from, task, file), file);
     } finally {
       results.giveBack(stage, file);
     }

@@ -3,7 +3,9 @@ package tessera.graph.kept;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import tessera.core.kernel.kept.Keeper;
+import tessera.core.step.InputTable;
 import tessera.core.step.TaskThread;
 import tessera.core.table.dense.DenseKeys;
 import tessera.graph.Graph;
@@ -17,7 +19,8 @@ import tessera.protocol.Wire;
  * Keeps a graph that was loaded to be saved, with the columns of the kept graph that it was made
  * from.
  */
-record GraphKeeper(KeptGraphTable.Attached graph) implements Keeper {
+record GraphKeeper(KeptGraphTable.Attached graph, BuiltForm built, InputTable.Loaded loaded)
+    implements Keeper {
   @Override
   public Map<String, String> pieces() {
     boolean carries =
@@ -41,6 +44,12 @@ record GraphKeeper(KeptGraphTable.Attached graph) implements Keeper {
     part.flush();
     List<VertexOrder.Block> ids =
         VertexOrder.write(vertices, Math.min(1 << 15, part.maxBytes() / Long.BYTES), part);
-    return Wire.encode(KeptGraph.Summary.class, new KeptGraph.Summary(files, ids));
+    return Wire.encode(
+        KeptGraph.Summary.class,
+        new KeptGraph.Summary(
+            files,
+            ids,
+            built.write(partition, graph.placement, part),
+            partition == 0 ? built.describe(loaded, graph.placement) : Optional.empty()));
   }
 }

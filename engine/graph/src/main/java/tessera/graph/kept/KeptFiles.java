@@ -49,7 +49,7 @@ final class KeptFiles extends PartFiles {
 
   @Override
   protected InputStream readPart(int partition, long start, long end) {
-    return shown().source.open(shown().base.parts().get(partition), start);
+    return shown().open(partition, start);
   }
 
   @Override

@@ -4,6 +4,7 @@ import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import tessera.core.step.KeptInput;
 import tessera.graph.saved.PartFiles;
@@ -17,11 +18,23 @@ final class KeptGraph {
    */
   @FunctionalInterface
   interface Source {
+    Source NONE =
+        (_, _) -> {
+          throw new IllegalStateException("the driver reads no part of a kept graph");
+        };
+
     InputStream open(KeptInput.Part part, long position);
   }
 
-  /** What is recorded of a part of the base. Its blocks of ids follow its names. */
-  record Summary(PartFiles.Part files, List<VertexOrder.Block> ids) {}
+  /**
+   * What is recorded of a part of the base. Its blocks of ids follow its names. Only the first part
+   * may describe the built form.
+   */
+  record Summary(
+      PartFiles.Part files,
+      List<VertexOrder.Block> ids,
+      BuiltForm.Offsets offsets,
+      Optional<BuiltForm.Whole> built) {}
 
   final KeptInput.Piece base;
   final List<Summary> summaries;
@@ -36,6 +49,11 @@ final class KeptGraph {
     summaries =
         base.parts().stream().map(part -> Wire.decode(Summary.class, part.summary())).toList();
     order = new VertexOrder(base.parts(), summaries, source);
+  }
+
+  /** A part of the base, from a position on. */
+  InputStream open(int partition, long position) {
+    return source.open(base.parts().get(partition), position);
   }
 
   KeptInput.Piece piece(String name) {

@@ -7,9 +7,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
+import tessera.api.BadInputException;
 import tessera.api.Kept;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.PreparedExchange;
@@ -30,24 +32,33 @@ import tessera.core.table.dense.DenseKeys;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
 import tessera.graph.names.AnyIdGraphTable;
+import tessera.graph.names.LoadResults;
+import tessera.protocol.Failure;
 import tessera.protocol.HotKey;
 import tessera.protocol.Placement;
 import tessera.protocol.Wire;
 
 /**
  * A graph that is read from the cluster's kept ones, or is to become one, or both. The table within
- * loads it as it would a saved graph.
+ * adopts its {@link BuiltForm}, or else loads it as it would a saved graph.
  */
 public final class KeptGraphTable implements KernelInput {
   // The first byte of each command.
   private static final byte OPEN_STEP = 0;
   private static final byte LOAD_STEP = 1;
+  private static final byte LOADED_STEP = 2;
+
+  /** The source is absent if the graph is read from files. */
+  private record Open(Optional<KeptInput> source, boolean adopts) {}
 
   private final GraphInput input;
   private final KeptFiles files;
   private final AnyIdGraphTable table;
+  private final BuiltForm built;
   private volatile ShardReader.@Nullable Nodes nodes;
   private volatile @Nullable Attached attached;
+  private volatile @Nullable Loaded loaded;
+  private volatile boolean adopted;
 
   /**
    * @param tableOf makes the table within, for the store that it is to read
@@ -57,23 +68,42 @@ public final class KeptGraphTable implements KernelInput {
     this.input = input;
     files = new KeptFiles(input.location(), store);
     table = tableOf.apply(input.keptName().isPresent() ? files : store);
+    built = new BuiltForm(input, new LoadResults(table));
   }
 
   @Override
   public Loaded load(Steps steps, Optional<Loaded> recorded) throws IOException {
-    input.keptName().ifPresent(name -> open(name, steps));
-    return table.load(steps.tagged(LOAD_STEP), recorded);
-  }
-
-  private void open(String name, Steps steps) {
-    KeptInput kept = steps.openKept(name);
-    files.show(
-        new KeptGraph(
-            kept,
-            (_, _) -> {
-              throw new IllegalStateException("the driver reads no part of a kept graph");
-            }));
-    steps.tagged(OPEN_STEP).run(Wire.encode(KeptInput.class, kept), Map.of());
+    Optional<KeptInput> source = input.keptName().map(steps::openKept);
+    source.ifPresent(kept -> files.show(new KeptGraph(kept, KeptGraph.Source.NONE)));
+    // A job stays with the way in which it first loaded. What it has adopted has no layout to
+    // record.
+    boolean wasAdopted = recorded.filter(earlier -> earlier.layout().length == 0).isPresent();
+    Optional<BuiltForm.Whole> form =
+        source
+            .filter(_ -> recorded.isEmpty() || wasAdopted)
+            .flatMap(_ -> built.within(files.shown(), steps.placement().partitions()));
+    if (wasAdopted && form.isEmpty()) {
+      throw new Failure.Expected(
+          "the job began under another build of Tessera, whose layout of the kept graph this one cannot read; run it anew");
+    }
+    steps
+        .tagged(OPEN_STEP)
+        .run(Wire.encode(Open.class, new Open(source, form.isPresent())), Map.of());
+    if (form.isPresent()) {
+      Loaded found = built.adopt(steps.tagged(LOAD_STEP), form.get());
+      Map<String, Long> counts = new TreeMap<>(found.counts());
+      counts.keySet().retainAll(List.of("vertices", "edges", "pages", "links"));
+      return new Loaded(counts, new byte[0], found.sizes());
+    }
+    Loaded found = table.load(steps.tagged(LOAD_STEP), recorded);
+    if (input.kept().target().isPresent()) {
+      steps.tagged(LOADED_STEP).run(Wire.encode(Loaded.class, found), Map.of());
+    } else if (input.kept().writes()
+        && found.counts().getOrDefault("vertices", 0L) != files.shown().order.count()) {
+      throw new BadInputException(
+          "--into needs the kept graph's own vertices, which this job's options alter");
+    }
+    return found;
   }
 
   @Override
@@ -86,13 +116,29 @@ public final class KeptGraphTable implements KernelInput {
     byte[] command = Arrays.copyOfRange(common, 1, common.length);
     if (common[0] == LOAD_STEP) {
       return table.step(placement, worker, command, own);
+    } else if (common[0] == LOADED_STEP) {
+      loaded = Wire.decode(Loaded.class, command);
+    } else {
+      open(Wire.decode(Open.class, command), Objects.requireNonNull(nodes), placement);
     }
+    return Step.reporting(Boolean.class, true, Boolean::logicalAnd);
+  }
+
+  private void open(Open command, ShardReader.Nodes epoch, Placement placement) {
     String outage =
         "no good copy of part of the graph %s, or of a column, is within reach; \"graph list\" says which, and what the store has"
-            .formatted(input.keptName().orElseThrow());
-    KeptReader reader = new KeptReader(Objects.requireNonNull(nodes), outage);
-    files.show(new KeptGraph(Wire.decode(KeptInput.class, command), reader::open));
-    return Step.reporting(Boolean.class, true, Boolean::logicalAnd);
+            .formatted(input.keptName().orElse(""));
+    command.source.ifPresent(
+        kept -> files.show(new KeptGraph(kept, new KeptReader(epoch, outage)::open)));
+    adopted = command.adopts;
+    if (adopted) {
+      built.prepareToAdopt(
+          files.shown(),
+          built.within(files.shown(), placement.partitions()).orElseThrow(),
+          epoch.scope());
+    } else {
+      built.prepareToBuild();
+    }
   }
 
   @Override
@@ -152,10 +198,10 @@ public final class KeptGraphTable implements KernelInput {
     final GraphInput input = KeptGraphTable.this.input;
 
     /** Present if the load has numbered a kept graph's names anew. */
-    final Optional<LongUnaryOperator> renumbering = table.renumbering();
+    final Optional<LongUnaryOperator> renumbering = table.renumbering().filter(_ -> !adopted);
 
     private final Views views;
-    private final Placement placement;
+    final Placement placement;
     private final int worker;
     private final Optional<Keeper> keeper;
 
@@ -166,7 +212,11 @@ public final class KeptGraphTable implements KernelInput {
       keeper =
           Optional.of(input.kept())
               .filter(Kept::writes)
-              .map(kept -> kept.into().isEmpty() ? new GraphKeeper(this) : new ColumnKeeper(this));
+              .map(
+                  kept ->
+                      kept.into().isEmpty()
+                          ? new GraphKeeper(this, built, Objects.requireNonNull(loaded))
+                          : new ColumnKeeper(this));
     }
 
     @Override

@@ -78,6 +78,7 @@ public final class GraphTable implements KernelInput, KeyRanges {
   private volatile @Nullable LaidOutResults laidOut;
   private volatile Optional<PartitionFiles.Source> outsideFiles = Optional.empty();
   private volatile boolean hasWeights;
+  private volatile GraphInput form;
 
   /** Whether this epoch's load is over, so that the groups stay as they are. */
   private volatile boolean settled;
@@ -99,6 +100,7 @@ public final class GraphTable implements KernelInput, KeyRanges {
       long tableBytesPerVertex) {
     this.handle = handle;
     this.input = input;
+    form = input;
     this.sizes = sizes;
     this.source = source;
     this.files = files;
@@ -175,6 +177,15 @@ public final class GraphTable implements KernelInput, KeyRanges {
   }
 
   /**
+   * On a worker, before a load: has it lay the rows out as for another input's use and weights, and
+   * adopt nothing.
+   */
+  public void layOutAs(GraphInput other) {
+    form = other;
+    outsideFiles = Optional.empty();
+  }
+
+  /**
    * On its owner, after the load: writes a file of a partition. All files of a graph must be
    * written in one epoch.
    */
@@ -207,7 +218,7 @@ public final class GraphTable implements KernelInput, KeyRanges {
       }
       case Command.Survey survey -> {
         idType = survey.idType();
-        hasWeights = survey.hasWeights();
+        hasWeights = survey.hasWeights() && form.weighted();
         GraphBuilder held = under(survey.partitioning(), placement.machines().get(worker));
         held.settle();
         IntPredicate kept = partition -> placement.ownerOf(partition) == worker;
@@ -378,7 +389,7 @@ public final class GraphTable implements KernelInput, KeyRanges {
             machine.heapBytes(),
             handle.reservation(),
             tableBytesPerVertex);
-    held = new GraphBuilder(input, sizes, graph);
+    held = new GraphBuilder(form, sizes, graph);
     LaidOutResults results = new LaidOutResults(runner, held, partitions);
     adoption.byPartition.add(results.stage);
     laidOut = results;

@@ -60,8 +60,8 @@ public final class AnyIdGraphTable implements KernelInput {
   }
 
   // The first byte of each command.
-  private static final byte EDGES_STEP = 0;
-  private static final byte NAMES_STEP = 1;
+  static final byte EDGES_STEP = 0;
+  static final byte NAMES_STEP = 1;
 
   private static final String READ_LIST = "reading the list of names";
 
@@ -72,7 +72,7 @@ public final class AnyIdGraphTable implements KernelInput {
   private final FileStore store;
   private final LocalFiles localFiles;
   private final NamedVertexFiles namedVertices;
-  private final GraphTable edges;
+  final GraphTable edges;
 
   // A worker's side of each kind of load. The driver's sides are made for each epoch.
   private final NamedRows namedRows;
@@ -202,6 +202,12 @@ public final class AnyIdGraphTable implements KernelInput {
    */
   public Optional<LongUnaryOperator> renumbering() {
     return namedRows.renumbering();
+  }
+
+  /** What the {@link GraphTable} recorded, within what {@link #load} returned. */
+  static Loaded edgesIn(Loaded loaded) {
+    return new Loaded(
+        loaded.counts(), Wire.decode(Recorded.class, loaded.layout()).edges, loaded.sizes());
   }
 
   private GraphFiles filesOf(GraphInput read) {
@@ -376,8 +382,7 @@ public final class AnyIdGraphTable implements KernelInput {
     private Loaded loadEdges(Kind found, Optional<NameScan> scan, RowSource rows)
         throws IOException {
       requireSame(found);
-      Optional<Loaded> edgesBefore =
-          before.map(each -> new Loaded(each.counts(), recorded.orElseThrow().edges, each.sizes()));
+      Optional<Loaded> edgesBefore = before.map(AnyIdGraphTable::edgesIn);
       Loaded built = edges.load(steps.tagged(EDGES_STEP), stages, rows, edgesBefore);
       Recorded all = new Recorded(found, scan.map(each -> each.recorded), built.layout());
       return new Loaded(built.counts(), Wire.encode(Recorded.class, all), built.sizes());

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
+import java.util.function.IntConsumer;
 import tessera.core.stage.Block;
 import tessera.core.stage.Result;
 import tessera.core.stage.StageRunner;
@@ -51,6 +52,9 @@ final class DictionaryServer {
     }
   }
 
+  /** Is told of a bucket before each use, and may bring it here then. */
+  volatile IntConsumer provider = _ -> {};
+
   private final StageRunner runner;
   private final Map<Result, Bucket> buckets = Collections.synchronizedMap(new WeakHashMap<>());
 
@@ -59,6 +63,7 @@ final class DictionaryServer {
   }
 
   byte[] answer(Request request) {
+    provider.accept(request.bucket);
     Bucket bucket =
         buckets.computeIfAbsent(
             runner.result(request.stage, request.bucket).orElseThrow(), Bucket::of);

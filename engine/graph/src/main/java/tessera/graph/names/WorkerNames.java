@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
@@ -114,6 +115,14 @@ final class WorkerNames {
   /** Whether the graph's vertices have names. Every epoch settles it before any kernel runs. */
   boolean exist() {
     return located != null;
+  }
+
+  Optional<Dictionary.Layout> layout() {
+    return Optional.ofNullable(located).map(Located::layout);
+  }
+
+  void provideBuckets(IntConsumer provider) {
+    server.provider = provider;
   }
 
   byte[] answer(byte[] request) {

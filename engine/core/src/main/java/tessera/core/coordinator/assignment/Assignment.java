@@ -63,15 +63,29 @@ public final class Assignment {
       boolean even,
       ToDoubleFunction<Member> pace) {
     if (before.isEmpty()) {
-      return first(members, metadata.spec().partitions());
+      return first(members, requestedPartitions(metadata, members));
     } else if (metadata.inputs.get().isEmpty()) {
-      return whileLoading(before.get(), members, even, metadata.spec().partitions());
+      return whileLoading(before.get(), members, even, requestedPartitions(metadata, members));
     }
     return next(
         before.get(),
         members,
         pace,
         sizes(metadata.inputs.get().get(), before.get().owners().length));
+  }
+
+  /**
+   * As the job says; or as a kept input has, if that is within a factor of two of what suits the
+   * members; or else 0.
+   */
+  private static int requestedPartitions(JobMetadata metadata, List<Member> members) {
+    int given = metadata.spec().partitions();
+    int suited = first(members, 0).owners().length;
+    return metadata
+        .keptPartitions
+        .get()
+        .filter(kept -> given == 0 && kept <= 2 * suited && suited <= 2 * kept)
+        .orElse(given);
   }
 
   /** Each partition's owner in the first of two plans if that is alive, and else in the second. */
