@@ -24,7 +24,7 @@ final class Chunk {
           + BYTES_PER_EDGE
           + BYTES_PER_WEIGHT;
 
-  private static final int ROW_BLOCK_SIZE = 1 << 14;
+  static final int ROW_BLOCK_SIZE = 1 << 14;
 
   private final NameTable names;
   private final KeySorter sorter = new KeySorter();

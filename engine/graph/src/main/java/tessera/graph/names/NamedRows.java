@@ -245,7 +245,7 @@ final class NamedRows {
                   replace(rows.sources, rows.rows, ids);
                   replace(rows.targets, rows.edges(), ids);
                   writer.precedence((int) block.tag());
-                  writer.addSorted(rows);
+                  writer.addSorted(rows, (long) Chunk.ROW_BLOCK_SIZE * uses.size());
                 }
               });
           // Ranges then go to the workers in order, as the buckets did, so most names are spelt

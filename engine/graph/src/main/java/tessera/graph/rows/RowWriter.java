@@ -90,10 +90,15 @@ public final class RowWriter {
     addReverses(rows);
   }
 
-  /** Rows whose sources ascend strictly. They are stored at once, apart from any others. */
-  public void addSorted(RowBatch rows) {
+  /**
+   * Rows whose sources ascend strictly. They are stored at once, apart from any others.
+   *
+   * @param runSize about the {@link RowBatch#size} of the sorted run that they are part of, which
+   *     spans all partitions
+   */
+  public void addSorted(RowBatch rows, long runSize) {
     task.thread().checkAborted();
-    buffers.forward.passOn(rows, toForward);
+    buffers.forward.passOn(rows, runSize, toForward);
     addReverses(rows);
   }
 

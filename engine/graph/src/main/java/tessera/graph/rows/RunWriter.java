@@ -50,8 +50,10 @@ final class RunWriter {
   }
 
   /** Passes on one or more sorted rows, past the buffer. */
-  void passOn(RowBatch sorted, Consumer<RowBatch> blocks) {
-    int maxSize = 2 * SORTED_INPUT_BLOCKS * limits.blockSize();
+  void passOn(RowBatch sorted, long runSize, Consumer<RowBatch> blocks) {
+    // A block's record takes heap, and a large load has thousands of runs.
+    long twoEach = Math.max(MIN_BLOCK_SIZE, runSize / partitions / 2);
+    int maxSize = (int) Math.min(twoEach, 2L * SORTED_INPUT_BLOCKS * limits.blockSize());
     if (sorted.size() > maxSize) {
       sorted.cut(0, sorted.rows, maxSize, block, blocks);
     } else {
@@ -67,7 +69,7 @@ final class RunWriter {
       int size = Math.max(MIN_BLOCK_SIZE, sorted.size() / partitions / BLOCKS_PER_PARTITION);
       sorted.cut(0, sorted.rows, Math.min(size, limits.blockSize()), block, blocks);
     } else if (buffer.rows > 0) {
-      passOn(buffer, blocks);
+      passOn(buffer, Long.MAX_VALUE, blocks);
     }
     buffer.clear();
     ascending = true;
