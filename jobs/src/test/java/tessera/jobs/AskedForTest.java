@@ -99,10 +99,10 @@ class AskedForTest {
         .file("links", "1 9\n2 9\n")
         .file("negative", "1 -2\n")
         .file("zero", "1 0\n")
-        .file("sets", "7 1 2\n");
+        .file("wide", "7 1 2 3\n");
     assertThatThrownBy(() -> rank("links --seeds negative")).hasMessageContaining("not negative");
     assertThatThrownBy(() -> rank("links --seeds zero")).hasMessageContaining("weight 0");
-    assertThatThrownBy(() -> rank("links --seeds sets")).hasMessageContaining("\"id [weight]\"");
+    assertThatThrownBy(() -> rank("links --seeds wide")).hasMessageContaining("\"id [weight]\"");
   }
 
   @ParameterizedTest

@@ -1,5 +1,6 @@
 package tessera.jobs.pagerank;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.ToDoubleFunction;
 import tessera.api.Codec;
@@ -34,23 +35,27 @@ public final class PageRank implements Job {
     options.describe("--weighted", "Divides a page's rank in proportion to its links' weights.");
     options.describe("--damping", "The probability of following a link.");
     boolean weighted = options.flag("--weighted");
-    GraphInput input =
-        GraphInput.from(options, GraphInput.Use.SEND_ALONG).writtenTo(tables.output());
-    Graph links =
-        Graph.declare(
-            tables, "links", weighted ? input.withRelativeWeights() : input.withEvenWeights());
+    GraphInput given = GraphInput.from(options, GraphInput.Use.SEND_ALONG);
+    GraphInput input = weighted ? given.withRelativeWeights() : given.withEvenWeights();
+    double damping = options.number("--damping", 0, 1, 0.85);
+    options.describe(
+        "--seeds", "Where all random jumps lead: lines of \"id [weight]\", or of \"set id weight\" for a column for each set.");
+    options.describe("--seed-set", "Names a set of --seeds, and may be repeated. By default the file is read for the names.");
+    Optional<String> seedFile = options.optionalLocation("--seeds");
+    List<String> sets =
+        options.inferredTexts(
+            "--seed-set", reader -> seedFile.map(file -> SeedSets.namesIn(reader, input, file)).orElse(List.of()));
+    if (!sets.isEmpty()) {
+      return new RanksOfSets(tables, options, input, sets.stream().distinct().sorted().toList(), damping);
+    }
+
+    Graph links = Graph.declare(tables, "links", input.writtenTo(tables.output()));
     DoubleTable received =
         tables.doubles("received", links.vertices(), Merge.exactSum(1), Lifetime.ROUND);
     DoubleAggregate passedOn = tables.doubleAggregate("passed-on", Merge.exactSum(1));
     Output output = tables.output();
 
-    double damping = options.number("--damping", 0, 1, 0.85);
-    options.describe(
-        "--seeds", "Ids that all random jumps lead to, one a line, perhaps with a weight.");
-    Optional<Seeds> seeds =
-        options
-            .optionalLocation("--seeds")
-            .map(location -> new Seeds(tables, links, location, received));
+    Optional<Seeds> seeds = seedFile.map(location -> new Seeds(tables, links, location, received));
     Optional<EarlierRanks> earlier = EarlierRanks.from(options, tables, links, received);
     // Earlier ranks are adjusted to fit the graph, so they are not a result without a round.
     StoppingRule stop = new StoppingRule(options, tables, links, earlier.isPresent() ? 1 : 0);

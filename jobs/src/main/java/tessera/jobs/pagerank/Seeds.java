@@ -173,11 +173,8 @@ final class Seeds {
     if (seeds == 0) {
       throw new BadInputException(
           "%s: none of its %d seeds is in the graph".formatted(location, leftOut));
-    } else if (leftOut > 0) {
-      controller.note(
-          "%d of %d seeds are not in the graph, and are left out"
-              .formatted(leftOut, leftOut + seeds));
     }
+    noteAbsent(controller, leftOut, seeds);
     if (range.orElseThrow().most == 0) {
       throw new BadInputException(
           location + ": all its seeds that are in the graph have the weight 0");
@@ -188,6 +185,12 @@ final class Seeds {
     controller.pass(readWeights, range.get().most);
     controller.pass(addWeights);
     return controller.get(totalWeight).orElseThrow().value();
+  }
+
+  static void noteAbsent(Controller controller, long absent, long found) {
+    if (absent > 0) {
+      controller.note("%d of %d seeds are not in the graph, and are left out".formatted(absent, absent + found));
+    }
   }
 
   /**

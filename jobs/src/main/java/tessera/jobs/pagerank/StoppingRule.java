@@ -22,13 +22,9 @@ final class StoppingRule {
   private record Change(
       DoubleTable previous, DoubleAggregate total, Aggregate<Rounding.Errors> errors) {}
 
-  private final double tolerance;
-  private final long maxRounds;
-
-  /** Without a tolerance there is no second table to hold and save. */
-  private @Nullable Change change;
-
-  StoppingRule(Options options, Tables tables, Graph links, int minIterations) {
+  /** A tolerance of 0 is none. */
+  record Limits(double tolerance, long maxRounds) {
+    static Limits from(Options options, int minIterations) {
     // Stops early: 1e-6 took 10 rounds on an rmat graph, but 45 on a web graph. Off because LDBC
     // defines PageRank by a number of rounds, and with it every round must include the pages
     // without links. Turn it on if accuracy matters more than a fixed time. See
@@ -36,9 +32,33 @@ final class StoppingRule {
     options.describe("--tolerance", "Stops once a round changes the ranks by less, in total.");
     options.describe(
         "--iterations", "How many rounds. With --tolerance, a limit that defaults to 1000.");
-    tolerance = options.number("--tolerance", 0, 2, 0);
-    maxRounds =
+    double tolerance = options.number("--tolerance", 0, 2, 0);
+    long maxRounds =
         options.integer("--iterations", minIterations, 1_000_000, tolerance == 0 ? 30 : 1000);
+return new Limits(tolerance, maxRounds);
+    }
+
+    /** Says that the rounds have run out. The last has measured what the one before it changed. */
+    void warn(Controller controller, double change) {
+      String last =
+          maxRounds < 2 ? "" : "round %d changed the ranks by %s; ".formatted(maxRounds - 1, (float) change);
+      controller.warn(
+          "did not converge to --tolerance %s in %d rounds (%sraise --iterations)"
+              .formatted(tolerance, maxRounds, last));
+    }
+  }
+
+  private final Limits limits;
+  private final double tolerance;
+  private final long maxRounds;
+
+  /** Without a tolerance there is no second table to hold and save. */
+  private @Nullable Change change;
+
+  StoppingRule(Options options, Tables tables, Graph links, int minIterations) {
+    limits = Limits.from(options, minIterations);
+    tolerance = limits.tolerance;
+    maxRounds = limits.maxRounds;
     if (tolerance > 0) {
       var previous =
           tables.doubles("previous", links.vertices(), Merge.exactSum(1), Lifetime.ROUND);
@@ -92,15 +112,7 @@ final class StoppingRule {
       converged = total < tolerance && (rounding.isWithinBound() || roundsDone == maxRounds);
     }
     if (change != null && !converged && roundsDone == maxRounds) {
-      // A round measures what the one before it changed.
-      String last =
-          roundsDone < 2
-              ? ""
-              : "round %d changed the ranks by %s; "
-                  .formatted(roundsDone - 1, (float) controller.get(change.total));
-      controller.warn(
-          "did not converge to --tolerance %s in %d rounds (%sraise --iterations)"
-              .formatted(tolerance, roundsDone, last));
+      limits.warn(controller, roundsDone < 2 ? 0 : controller.get(change.total));
     }
     return converged || roundsDone == maxRounds;
   }
