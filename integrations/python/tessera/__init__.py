@@ -10,6 +10,7 @@ from .errors import (
     BadRequest,
     JobCancelled,
     JobFailed,
+    JobWarning,
     NotFound,
     OutcomeUnknown,
     PermissionDenied,
@@ -18,6 +19,7 @@ from .errors import (
     Unavailable,
     VersionGone,
 )
+from .graph import Graph, Rows
 from .job import Job
 from .published import PublishedTable
 from .tables import ServedTable
@@ -27,14 +29,17 @@ __version__ = "0.2.0"
 __all__ = [
     "BadRequest",
     "Cluster",
+    "Graph",
     "Job",
     "JobCancelled",
     "JobFailed",
+    "JobWarning",
     "NotFound",
     "OutcomeUnknown",
     "PermissionDenied",
     "PublishedTable",
     "Refused",
+    "Rows",
     "ServedTable",
     "TesseraError",
     "Unavailable",

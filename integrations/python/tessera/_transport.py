@@ -74,6 +74,10 @@ class Transport:
     def change(self, method: str, path: str, body: Any = None) -> Any:
         return self._request(method, path, body, True, None)
 
+    def is_local(self) -> bool:
+        """Whether the cluster can be reached only from this machine, and so runs on it."""
+        return all(host in ("localhost", "::1") or host.startswith("127.") for host, _ in self._addresses)
+
     def close(self) -> None:
         with self._lock:
             idle, self._idle = self._idle, []

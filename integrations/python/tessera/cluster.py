@@ -9,7 +9,9 @@ import secrets
 from pathlib import Path
 from typing import Any
 
+from ._staging import Staging, is_frame
 from ._transport import Transport, path_of
+from .graph import Graph
 from .job import Job
 from .published import PublishedTable
 
@@ -21,9 +23,18 @@ class Cluster:
     :param timeout: for how many seconds each request is repeated while no leader answers
     :param progress: whether long calls show their progress on standard error. By default they
         do in a terminal or a notebook
+    :param staging: a directory or URI that the cluster can read, for frames that are given to jobs.
+        A cluster on this machine needs none
     """
 
-    def __init__(self, directory: str | os.PathLike, timeout: float = 60, progress: bool | None = None):
+    def __init__(
+        self,
+        directory: str | os.PathLike,
+        timeout: float = 60,
+        progress: bool | None = None,
+        staging: str | os.PathLike | None = None,
+    ):
+        self._staging = None if staging is None else _text(staging)
         self._transport = Transport(Path(directory).absolute(), timeout, progress)
 
     def run(
@@ -47,7 +58,7 @@ class Cluster:
         The named parameters are those of ``tessera run``. Other keywords become the job's own
         options: ``max_bad_records=5`` is ``--max-bad-records 5``, ``True`` is a flag, ``None`` and
         ``False`` are left out, and a list repeats the option. Relative paths start from the
-        current directory.
+        current directory. A pandas or Arrow frame may stand in place of an input's path.
 
         :param job: a bundled job's name, or a class in ``jar``
         :param arguments: passed to the job as they are, before the options
@@ -67,7 +78,6 @@ class Cluster:
         )
         request = {
             "code": job,
-            "arguments": [_text(word) for word in arguments] + _command_line(options),
             "jar": None if jar is None else base64.b64encode(Path(jar).read_bytes()).decode(),
             "directory": os.getcwd(),
             "submission": str(secrets.randbits(63)),
@@ -80,8 +90,18 @@ class Cluster:
             "partitions": partitions,
             "memory": memory,
         }
-        accepted = self._transport.change("PUT", path_of("jobs", name), request)
-        return Job(self._transport, name, accepted["submission"])
+        frames = {keyword: value for keyword, value in options.items() if is_frame(value)}
+        if frames and attach:
+            raise ValueError("attach compares a job's files, so it cannot take a frame")
+        staging = Staging(self._staging, self._transport.is_local())
+        try:
+            options.update((keyword, staging.write(frame)) for keyword, frame in frames.items())
+            words = [_text(word) for word in arguments] + _command_line(options)
+            accepted = self._transport.change("PUT", path_of("jobs", name), {**request, "arguments": words})
+        except BaseException:
+            staging.remove()
+            raise
+        return Job(self._transport, name, accepted["submission"], when_stopped=staging.remove)
 
     def job(self, name: str) -> Job:
         """The job of this name, whoever submitted it. This sends no request."""
@@ -90,6 +110,14 @@ class Cluster:
     def jobs(self) -> list[dict]:
         """The status of each job, as in ``tessera status --json``."""
         return self._transport.read(path_of("jobs"))["jobs"]
+
+    def graph(self, name: str) -> Graph:
+        """The kept graph of this name, which `Graph.load` can make. This sends no request."""
+        return Graph(self, self._transport, name)
+
+    def graphs(self) -> list[dict]:
+        """The kept graphs, as in ``tessera graph list --json``."""
+        return self._transport.read(path_of("graphs"))["graphs"]
 
     def table(self, name: str) -> PublishedTable:
         """The published table of this name. This sends no request."""
@@ -124,7 +152,7 @@ def _command_line(options: dict[str, Any]) -> list[str]:
     for keyword, given in options.items():
         option = "--" + keyword.replace("_", "-")
         values = given if isinstance(given, (list, tuple)) else [given]
-        if keyword == "columns" and given is not None:
+        if keyword in ("columns", "into") and given not in (None, False):
             values = [",".join(map(_text, values))]
         for value in values:
             if value is True:

@@ -14,7 +14,7 @@ class BadRequest(Refused):
 
 
 class NotFound(BadRequest):
-    """There is no job or published table of that name."""
+    """There is no job, published table, graph or column of that name."""
 
 
 class PermissionDenied(Refused):
@@ -48,3 +48,7 @@ class JobFailed(TesseraError):
 
 class JobCancelled(JobFailed):
     """A job was cancelled before it finished."""
+
+
+class JobWarning(UserWarning):
+    """A graph's job has succeeded, but its result falls short, as when it has not converged."""

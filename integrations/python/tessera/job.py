@@ -30,7 +30,8 @@ class Job:
     One that ``Cluster.run`` returned never stands for a later job that has taken its name.
     """
 
-    def __init__(self, transport: Transport, name: str, submission: str | None = None):
+    def __init__(self, transport: Transport, name: str, submission: str | None = None, when_stopped: Callable[[], None] = lambda: None):
+        self._when_stopped = when_stopped
         self.name = name
         self._transport = transport
         self._submission = submission
@@ -91,6 +92,7 @@ class Job:
             yield progress["events"]
             after = progress["after"]
             if progress["state"] in _STOPPED:
+                self._when_stopped()
                 self._require_success(progress)
                 return
             self._check_deadline(deadline)
@@ -109,6 +111,7 @@ class Job:
         for submission in [self._submission] if self._submission else reversed(self._submissions()):
             body = {"submission": submission}
             self._transport.change("POST", path_of("jobs", self.name, "cancel"), body)
+        self._when_stopped()
 
     def resume(self) -> Job:
         """Continues the job from its checkpoint if it has failed."""

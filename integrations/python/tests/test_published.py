@@ -13,6 +13,7 @@ import tessera
 from test_cluster import COMMAND, command
 
 PAGES = 30_000
+HAS_FRAMES = all(map(importlib.util.find_spec, ["pyarrow", "pandas"]))
 
 
 @unittest.skipUnless(COMMAND, "needs a cluster")
@@ -85,7 +86,7 @@ class PublishedTest(OnCluster):
         self.assertIn(f"{job.name}: done", shown.getvalue())
 
 
-@unittest.skipUnless(all(map(importlib.util.find_spec, ["pyarrow", "pandas"])), "needs pyarrow and pandas")
+@unittest.skipUnless(HAS_FRAMES, "needs pyarrow and pandas")
 class ArrowTest(OnCluster):
     def test_tables_equal_their_parquet_output(self):
         import pyarrow

@@ -48,6 +48,7 @@ final class JobEndpoints {
             "min_workers",
             "checkpoint_every",
             "checkpoints",
+            "store",
             "partitions",
             "memory");
     JobSpec spec = specification(request.name(), body);

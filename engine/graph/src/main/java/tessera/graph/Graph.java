@@ -249,6 +249,9 @@ public record Graph(
   public interface Vertex {
     long id();
 
+    /** Its {@linkplain View#indexOf index} in its partition. */
+    int index();
+
     /** How many edges leave the vertex, repeats and self-loops included. */
     long outDegree();
 

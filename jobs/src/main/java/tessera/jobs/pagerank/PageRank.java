@@ -39,14 +39,20 @@ public final class PageRank implements Job {
     GraphInput input = weighted ? given.withRelativeWeights() : given.withEvenWeights();
     double damping = options.number("--damping", 0, 1, 0.85);
     options.describe(
-        "--seeds", "Where all random jumps lead: lines of \"id [weight]\", or of \"set id weight\" for a column for each set.");
-    options.describe("--seed-set", "Names a set of --seeds, and may be repeated. By default the file is read for the names.");
+        "--seeds",
+        "Where all random jumps lead: lines of \"id [weight]\", or of \"set id weight\" for a column for each set.");
+    options.describe(
+        "--seed-set",
+        "Names a set of --seeds, and may be repeated. By default the file is read for the names.");
     Optional<String> seedFile = options.optionalLocation("--seeds");
     List<String> sets =
         options.inferredTexts(
-            "--seed-set", reader -> seedFile.map(file -> SeedSets.namesIn(reader, input, file)).orElse(List.of()));
+            "--seed-set",
+            reader ->
+                seedFile.map(file -> SeedSets.namesIn(reader, input, file)).orElse(List.of()));
     if (!sets.isEmpty()) {
-      return new RanksOfSets(tables, options, input, sets.stream().distinct().sorted().toList(), damping);
+      return new RanksOfSets(
+          tables, options, input, sets.stream().distinct().sorted().toList(), damping);
     }
 
     Graph links = Graph.declare(tables, "links", input.writtenTo(tables.output()));

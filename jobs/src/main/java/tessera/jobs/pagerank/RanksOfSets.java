@@ -33,8 +33,8 @@ import tessera.graph.VertexIds;
  * that it would get alone.
  */
 final class RanksOfSets implements Program {
-  /** For each page's weights, and to find its index. */
-  private static final Graph.Reservation MEMORY = new Graph.Reservation(12, 0, 0);
+  /** For a reference to each page's weights. */
+  private static final Graph.Reservation MEMORY = new Graph.Reservation(8, 0, 0);
 
   /** Changes are counted in whole numbers of this, which add up alike in any order. */
   private static final double CHANGE_UNIT = 0x1p-60;
@@ -68,8 +68,10 @@ final class RanksOfSets implements Program {
   private final Kernel<Round> spread;
   private final Kernel<Rows> write;
 
-  RanksOfSets(Tables tables, Options options, GraphInput input, List<String> names, double damping) {
-    if (Stream.of("--start", "--start-table", "--start-column").anyMatch(name -> options.optionalText(name).isPresent())) {
+  RanksOfSets(
+      Tables tables, Options options, GraphInput input, List<String> names, double damping) {
+    if (Stream.of("--start", "--start-table", "--start-column")
+        .anyMatch(name -> options.optionalText(name).isPresent())) {
       throw new BadInputException("sets of seeds cannot start from earlier ranks");
     }
     this.damping = damping;
@@ -88,8 +90,16 @@ final class RanksOfSets implements Program {
               Arrays.setAll(one, set -> one[set] + other[set]);
               return one;
             });
-    spread = tables.kernel("spread", Codec.ofRecord(Round.class), (partition, round) -> new Spread(partition, round).run());
-    write = tables.kernel("write", Codec.ofRecord(Rows.class), (partition, ranks) -> write(partition, ranks, partition.of(output)));
+    spread =
+        tables.kernel(
+            "spread",
+            Codec.ofRecord(Round.class),
+            (partition, round) -> new Spread(partition, round).run());
+    write =
+        tables.kernel(
+            "write",
+            Codec.ofRecord(Rows.class),
+            (partition, ranks) -> write(partition, ranks, partition.of(output)));
   }
 
   private static VectorTable declareRows(Tables tables, String name, Graph links, int sets) {
@@ -119,14 +129,19 @@ final class RanksOfSets implements Program {
     double change = Double.POSITIVE_INFINITY;
     for (long round = 1; round <= limits.maxRounds() && change >= limits.tolerance(); round++) {
       boolean needsAll = previous != null || round == limits.maxRounds();
-      controller.round(spread, new Round(ranks, before, needsAll ? Graph.Scope.ALL_VERTICES : Graph.Scope.SOURCES));
+      controller.round(
+          spread,
+          new Round(ranks, before, needsAll ? Graph.Scope.ALL_VERTICES : Graph.Scope.SOURCES));
       double[] passed = SeedSets.valuesOf(controller, passedOn);
       double[] bases = new double[weights.length];
-      Arrays.setAll(bases, set -> (1 - damping + damping * Math.max(0, 1 - passed[set])) / weights[set]);
+      Arrays.setAll(
+          bases, set -> (1 - damping + damping * Math.max(0, 1 - passed[set])) / weights[set]);
       before = ranks;
       ranks = new Rows(bases, damping);
       if (previous != null) {
-        change = CHANGE_UNIT * (double) Arrays.stream(controller.get(changes).orElseThrow()).max().orElseThrow();
+        change =
+            CHANGE_UNIT
+                * (double) Arrays.stream(controller.get(changes).orElseThrow()).max().orElseThrow();
       }
     }
     if (previous != null && change >= limits.tolerance()) {
@@ -169,7 +184,9 @@ final class RanksOfSets implements Program {
 
     void run() {
       List<ExactTotal> sent = seeds.newTotals();
-      partition.of(links).sendAlong(received, round.scope, this::fill, row -> SeedSets.addTo(sent, row));
+      partition
+          .of(links)
+          .sendAlong(received, round.scope, this::fill, row -> SeedSets.addTo(sent, row));
       partition.update(passedOn, sent);
       partition.update(changes, changed);
     }

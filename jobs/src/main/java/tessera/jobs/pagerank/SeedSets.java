@@ -35,7 +35,9 @@ import tessera.api.VectorTable;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
 
-/** The {@code --seeds} whose rows are a set, an id and a weight. Each set is as {@link Seeds} are. */
+/**
+ * The {@code --seeds} whose rows are a set, an id and a weight. Each set is as {@link Seeds} are.
+ */
 final class SeedSets {
   private static final int MAX_SETS = 1024;
   private static final int BATCH = 1 << 14;
@@ -44,7 +46,9 @@ final class SeedSets {
 
   final List<String> names;
 
-  /** By a page's index: its weights, of which each set's greatest is 1; or null if it is no seed. */
+  /**
+   * By a page's index: its weights, of which each set's greatest is 1; or null if it is no seed.
+   */
   final Derived<double[] @Nullable []> own;
 
   private final String location;
@@ -69,7 +73,8 @@ final class SeedSets {
     this.links = links;
     this.names = names;
     file = Records.declare(tables, "seed-file", rows(links.input(), location, this::parse));
-    weights = tables.vectors("seed-weights", links.ranges(), names.size(), Merge.max(), Lifetime.JOB);
+    weights =
+        tables.vectors("seed-weights", links.ranges(), names.size(), Merge.max(), Lifetime.JOB);
     hashes = tables.longs("seed-hashes", Partitioner.hash(), Merge.max(), Lifetime.ROUND);
     found = tables.longAggregate("found-seeds", Merge.sum());
     absent = tables.longAggregate("absent-seeds", Merge.sum());
@@ -77,7 +82,10 @@ final class SeedSets {
         tables.aggregate(
             "greatest-weights",
             Codec.DOUBLES,
-            (one, other) -> IntStream.range(0, one.length).mapToDouble(set -> Math.max(one[set], other[set])).toArray());
+            (one, other) ->
+                IntStream.range(0, one.length)
+                    .mapToDouble(set -> Math.max(one[set], other[set]))
+                    .toArray());
     scale = tables.shared("scale-of-weights", Codec.DOUBLES);
     totals = declareTotals(tables, "weights-of-sets");
     own = tables.derived("own-seeds", this::scaledWeights);
@@ -106,7 +114,8 @@ final class SeedSets {
           name -> {
             if (names.add(name) && names.size() > MAX_SETS) {
               throw new BadInputException(
-                  "%s: expected rows of set, id and weight, with at most %d sets".formatted(location, MAX_SETS));
+                  "%s: expected rows of set, id and weight, with at most %d sets"
+                      .formatted(location, MAX_SETS));
             }
           });
     } catch (BadInputException e) {
@@ -117,8 +126,10 @@ final class SeedSets {
     return List.copyOf(names);
   }
 
-  private static <T> Records.Source<T> rows(GraphInput graph, String location, Function<Fields, T> parser) {
-    FileInput files = new FileInput(List.of(location), List.of(), FileInput.Header.DETECTED, false, false, 0);
+  private static <T> Records.Source<T> rows(
+      GraphInput graph, String location, Function<Fields, T> parser) {
+    FileInput files =
+        new FileInput(List.of(location), List.of(), FileInput.Header.DETECTED, false, false, 0);
     return Records.columns(
         graph.ids() == GraphInput.Ids.TEXT ? files.withSyntaxOf(graph.files()) : files,
         List.of("set", "id", "weight"),
@@ -130,7 +141,10 @@ final class SeedSets {
     return tables.aggregate(
         name,
         Codec.listOf(ExactTotal.CODEC),
-        (one, other) -> IntStream.range(0, one.size()).mapToObj(set -> one.get(set).merge(other.get(set))).toList());
+        (one, other) ->
+            IntStream.range(0, one.size())
+                .mapToObj(set -> one.get(set).merge(other.get(set)))
+                .toList());
   }
 
   List<ExactTotal> newTotals() {
@@ -155,7 +169,8 @@ final class SeedSets {
     for (int set = 0; set < most.length; set++) {
       if (most[set] == 0) {
         throw new BadInputException(
-            "%s: the set %s has no seed in the graph with a weight above 0".formatted(location, names.get(set)));
+            "%s: the set %s has no seed in the graph with a weight above 0"
+                .formatted(location, names.get(set)));
       }
     }
     Seeds.noteAbsent(controller, controller.get(absent), controller.get(found));
@@ -193,7 +208,8 @@ final class SeedSets {
   }
 
   private void send(Partition partition, List<Seed> batch) {
-    List<OptionalLong> numbers = partition.of(links).ids().parseAll(batch.stream().map(Seed::id).toList());
+    List<OptionalLong> numbers =
+        partition.of(links).ids().parseAll(batch.stream().map(Seed::id).toList());
     for (int at = 0; at < batch.size(); at++) {
       Seed seed = batch.get(at);
       numbers

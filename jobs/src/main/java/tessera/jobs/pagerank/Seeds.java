@@ -189,7 +189,9 @@ final class Seeds {
 
   static void noteAbsent(Controller controller, long absent, long found) {
     if (absent > 0) {
-      controller.note("%d of %d seeds are not in the graph, and are left out".formatted(absent, absent + found));
+      controller.note(
+          "%d of %d seeds are not in the graph, and are left out"
+              .formatted(absent, absent + found));
     }
   }
 

@@ -25,23 +25,25 @@ final class StoppingRule {
   /** A tolerance of 0 is none. */
   record Limits(double tolerance, long maxRounds) {
     static Limits from(Options options, int minIterations) {
-    // Stops early: 1e-6 took 10 rounds on an rmat graph, but 45 on a web graph. Off because LDBC
-    // defines PageRank by a number of rounds, and with it every round must include the pages
-    // without links. Turn it on if accuracy matters more than a fixed time. See
-    // journal/decisions/earlier-ranks.md and journal/decisions/layout-in-files.md.
-    options.describe("--tolerance", "Stops once a round changes the ranks by less, in total.");
-    options.describe(
-        "--iterations", "How many rounds. With --tolerance, a limit that defaults to 1000.");
-    double tolerance = options.number("--tolerance", 0, 2, 0);
-    long maxRounds =
-        options.integer("--iterations", minIterations, 1_000_000, tolerance == 0 ? 30 : 1000);
-return new Limits(tolerance, maxRounds);
+      // Stops early: 1e-6 took 10 rounds on an rmat graph, but 45 on a web graph. Off because LDBC
+      // defines PageRank by a number of rounds, and with it every round must include the pages
+      // without links. Turn it on if accuracy matters more than a fixed time. See
+      // journal/decisions/earlier-ranks.md and journal/decisions/layout-in-files.md.
+      options.describe("--tolerance", "Stops once a round changes the ranks by less, in total.");
+      options.describe(
+          "--iterations", "How many rounds. With --tolerance, a limit that defaults to 1000.");
+      double tolerance = options.number("--tolerance", 0, 2, 0);
+      long maxRounds =
+          options.integer("--iterations", minIterations, 1_000_000, tolerance == 0 ? 30 : 1000);
+      return new Limits(tolerance, maxRounds);
     }
 
     /** Says that the rounds have run out. The last has measured what the one before it changed. */
     void warn(Controller controller, double change) {
       String last =
-          maxRounds < 2 ? "" : "round %d changed the ranks by %s; ".formatted(maxRounds - 1, (float) change);
+          maxRounds < 2
+              ? ""
+              : "round %d changed the ranks by %s; ".formatted(maxRounds - 1, (float) change);
       controller.warn(
           "did not converge to --tolerance %s in %d rounds (%sraise --iterations)"
               .formatted(tolerance, maxRounds, last));

@@ -45,14 +45,20 @@ class SeedSetsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"sets, --iterations 6", "sets.csv, --iterations 6 --weighted", "sets, --iterations 3 --ids text"})
+  @CsvSource({
+    "sets, --iterations 6",
+    "sets.csv, --iterations 6 --weighted",
+    "sets, --iterations 3 --ids text"
+  })
   void eachSetHasTheBitsThatItWouldAlone(String file, String options) {
     JobResult together = run(options + " --seeds " + file);
 
     tester.crashRuns(0);
     Map<String, String> alone = new HashMap<>();
     for (List<String> set : SETS) {
-      run(options + " --seeds " + set.getFirst()).byKey().forEach((id, rank) -> alone.merge(id, rank, (a, b) -> a + " " + b));
+      run(options + " --seeds " + set.getFirst())
+          .byKey()
+          .forEach((id, rank) -> alone.merge(id, rank, (a, b) -> a + " " + b));
     }
     assertThat(together.byKey()).isEqualTo(alone);
     assertThat(together.notes()).contains("2 of 6 seeds are not in the graph, and are left out");
@@ -64,11 +70,14 @@ class SeedSetsTest {
     JobResult together = run(options + "sets");
 
     tester.crashRuns(0);
-    int slowest = SETS.stream().mapToInt(set -> run(options + set.getFirst()).rounds()).max().orElseThrow();
+    int slowest =
+        SETS.stream().mapToInt(set -> run(options + set.getFirst()).rounds()).max().orElseThrow();
     assertThat(together.rounds()).isEqualTo(slowest);
     assertThat(together.warning()).isEmpty();
-    assertThat(together.byKey()).isEqualTo(run("--weighted --seeds sets --iterations " + slowest).byKey());
-    assertThat(run(options + "sets --iterations 3").warning().orElseThrow()).contains("did not converge");
+    assertThat(together.byKey())
+        .isEqualTo(run("--weighted --seeds sets --iterations " + slowest).byKey());
+    assertThat(run(options + "sets --iterations 3").warning().orElseThrow())
+        .contains("did not converge");
   }
 
   @ParameterizedTest

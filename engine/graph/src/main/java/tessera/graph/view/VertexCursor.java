@@ -75,6 +75,11 @@ public final class VertexCursor implements Graph.Vertex, AutoCloseable {
   }
 
   @Override
+  public int index() {
+    return vertex;
+  }
+
+  @Override
   public long outDegree() {
     return outDegree;
   }

@@ -1,0 +1,120 @@
+"""Kept graphs, frames and the example of a night, on the cluster that test_cluster describes."""
+
+import collections
+import contextlib
+import io
+import random
+import runpy
+import unittest
+from pathlib import Path
+from unittest import mock
+
+import tessera
+from test_cluster import command
+from test_published import HAS_FRAMES, OnCluster
+
+NIGHT = Path(__file__).parents[3] / "examples/night/night.py"
+
+
+def power_method(links, start, jump, passed_on=lambda page: 1):
+    """Thirty rounds. Whatever is not passed along links goes where the random jump does."""
+    degrees = collections.Counter(source for source, _ in links)
+    ranks = start
+    for _ in range(30):
+        received = collections.Counter()
+        for source, target in links:
+            received[target] += 0.85 * ranks[source] * passed_on(source) / degrees[source]
+        rest = 1 - sum(received.values())
+        ranks = {page: received[page] + rest * jump[page] for page in jump}
+    return ranks
+
+
+def page_rank(links, weights):
+    shares = {page: weight / sum(weights.values()) for page, weight in weights.items()}
+    return power_method(links, shares, shares)
+
+
+class GraphTest(OnCluster):
+    def test_columns_are_computed_listed_and_dropped(self):
+        Path("chain").write_text("1 2\n2 3\n1 3\n8 9\n")
+        chain = self.cluster.graph("chain").load("chain", store="store").bfs(source=1).components(into="label")
+        self.assertEqual(chain.top("bfs", 4, columns=["label"], ascending=True), [(1, 0, 1), (2, 1, 1), (3, 1, 1), (8, 2**63 - 1, 8)])
+        with self.assertWarnsRegex(tessera.JobWarning, "did not converge"):
+            chain.iterate({"x": "bfs == 0"}, send={"x": "x"}, update={"x": "x + received.x"}, until="max(x) > 99", rounds=2)
+        self.assertEqual(chain.last_job.summary()["rounds"], 2)
+        self.assertEqual(chain.top("x", 2), [(3, 3.0), (2, 2.0)])
+        self.assertFalse([table for table in self.cluster.tables() if table["name"].startswith("python-")])
+
+        self.assertRaisesRegex(tessera.BadRequest, 'y = "x [+] [*] 2", at character 5', chain.assign, y="x + * 2")
+        self.assertRaisesRegex(tessera.TesseraError, "at character 5: the graph chain has no column bsf", chain.assign, y="1 + bsf")
+        command("cluster", "grant", "cluster", "--role=update", "--output=no-drop")
+        with tessera.Cluster("no-drop") as lesser:
+            self.assertEqual(lesser.graph("chain").columns, ["bfs", "label", "x"])
+            self.assertRaises(tessera.PermissionDenied, lesser.graph("chain").drop)
+        before = chain.info()
+        self.assertEqual(chain.drop_columns("x", "label").assign(x=1).columns, ["bfs", "x"])
+        with mock.patch.object(chain, "info", return_value=before):
+            chain.drop_columns("x", "label")
+        self.assertEqual(chain.columns, ["bfs", "x"], "a repeated drop leaves a later column")
+        chain.drop()
+        self.assertRaises(tessera.NotFound, chain.info)
+
+
+@unittest.skipUnless(HAS_FRAMES, "needs pyarrow and pandas")
+class FrameTest(OnCluster):
+    def test_frames_go_in_as_links_columns_and_seeds(self):
+        import pandas
+
+        Path("staging").mkdir()
+        with tessera.Cluster("cluster", staging="staging") as cluster:
+            star = cluster.graph("star").load(pandas.DataFrame({"src": [1, 2, -3], "dst": [9, 9, 9]}))
+            star.add_columns(pandas.Series({-3: 0.5, 77: 1.0}, name="spam"), default=-1)
+            star.pagerank(seeds={1: 3, 2: 1}, iterations=0)
+            found = star.to_pandas().sort_values("id").to_dict("list")
+        self.assertEqual(found, {"id": [-3, 1, 2, 9], "pagerank": [0, 0.75, 0.25, 0], "spam": [0.5, -1, -1, -1]})
+        self.assertEqual(list(Path("staging").iterdir()), [])
+
+    def test_a_series_holds_ids_or_weights(self):
+        import pandas
+
+        frame = pandas.DataFrame({"page": [5, 6, 7], "votes": [1, 0, 2]})
+        for series in (frame[frame.votes != 0].page, pandas.Series([5, 7]), pandas.Index([5, 7])):
+            self.assertEqual(tessera._staging.table_of(series).to_pydict(), {"id": [5, 7]})
+        for series in (frame.set_index("page").votes, pandas.Series({5: 1, 6: 0, 7: 2.0})):
+            self.assertEqual(tessera._staging.table_of(series).to_pydict(), {"id": [5, 6, 7], "weight": [1, 0, 2]})
+
+    def test_the_night_equals_a_plain_computation(self):
+        import pandas
+
+        chance = random.Random(1)
+        pages = [f"https://site{page // 20:02}.example/{page:03}" for page in range(400)]
+        crawl = {url: [pages[int(400 * chance.random() ** 2)] for _ in range(chance.randrange(12))] for url in pages}
+        links = [(source, target) for source, targets in crawl.items() for target in targets]
+        sets = {name: {url: chance.randint(1, 9) for url in chance.sample(pages, 30)} for name in ("trusted", "news", "sport")}
+        pandas.DataFrame(crawl.items(), columns=["url", "outlinks"]).to_parquet("crawl.parquet")
+        rows = [(name, *seed) for name, seeds in sets.items() for seed in seeds.items()]
+        pandas.DataFrame(rows, columns=["set", "id", "weight"]).to_csv("seeds.csv", index=False)
+
+        with mock.patch("sys.argv", ["", "cluster", "crawl.parquet", "url,outlinks", "seeds.csv"]), contextlib.redirect_stdout(io.StringIO()):
+            night = runpy.run_path(str(NIGHT))
+
+        self.addCleanup(night["cluster"].close)
+        expected = {f"from_{name}": page_rank(links, {url: seeds.get(url, 0) for url in pages}) for name, seeds in sets.items()}
+        pr = page_rank(links, dict.fromkeys(pages, 1))
+        mass = {url: max(0, 1 - expected["from_trusted"][url] / pr[url]) for url in pages}
+        score = power_method(links, pr, dict.fromkeys(pages, 1 / 400), lambda url: 1 - mass[url] ** 2)
+        self.assert_table("signals", {**expected, "pr": pr, "spam_mass": mass, "score": score})
+        host = {url: url.split("/")[2] for url in pages}
+        far = [(source, target) for source, target in links if host[source] != host[target]]
+        self.assert_table("host-ranks", {"value": page_rank([(host[a], host[b]) for a, b in far], dict.fromkeys(host.values(), 1))})
+        order = sorted(pages, key=lambda url: -round(score[url], 15))
+        backlinks = {url: sorted({source for source, target in far if target == url}, key=order.index)[:10] for url in pages}
+        self.assertEqual(dict(self.cluster.table("backlinks").scan()), backlinks)
+        best = night["web"].top("score", 20).to_pandas()
+        self.assertEqual((list(best.columns), list(best.id)), (["id", "score"], order[:20]))
+
+    def assert_table(self, name, columns):
+        import pandas
+
+        found = self.cluster.table(name).to_pandas().set_index("id")
+        pandas.testing.assert_frame_equal(found, pandas.DataFrame(columns).rename_axis("id"), check_like=True, rtol=1e-11, atol=1e-15)
