@@ -88,7 +88,7 @@ public final class ApplicationMaster {
   private MasterState state;
   private final Map<Request, ContainerRequest> outstanding = new HashMap<>();
   private Set<String> blacklist = Set.of();
-  private final Set<String> warned = new HashSet<>();
+  private final Warnings warnings = new Warnings(Thread::startVirtualThread, leader::giveNotice, givenUp::add);
   private long lastRequestId;
 
   private ApplicationMaster() throws IOException, InterruptedException {
@@ -192,34 +192,12 @@ public final class ApplicationMaster {
     for (Container container : response.getContainersFromPreviousAttempts()) {
       resourceManager.releaseAssignedContainer(container.getId());
     }
-    Warnings warnings = Warnings.in(response);
-    for (NodeContainer node : placement.assignments()) {
-      if (!placement.isController(node.slot())
-          && warnings.concern(node)
-          && warned.add(node.container())) {
-        Thread.startVirtualThread(() -> handOver(node));
-      }
-    }
+    warnings.heed(response, placement.assignments().stream().filter(node -> !placement.isController(node.slot())).toList());
     request(placement.demand(response.getNumClusterNodes(), now()));
     state = state.with(placement.assignments());
     if (!state.equals(before)) {
       recorder.recordAndThen(state, () -> launches.forEach(launcher::execute));
     }
-  }
-
-  private void handOver(NodeContainer worker) {
-    LOG.info("YARN is about to take {} away", worker.name());
-    try {
-      leader.giveNotice(worker.name());
-    } catch (RuntimeException e) {
-      LOG.warn("{} has not handed everything over: {}", worker.name(), e.getMessage());
-    }
-    givenUp.add(
-        ContainerStatus.newInstance(
-            ContainerId.fromString(worker.container()),
-            ContainerState.COMPLETE,
-            "given back after YARN's warning",
-            ContainerExitStatus.ABORTED));
   }
 
   private void granted(Container container, List<Runnable> launches) {

@@ -1,5 +1,8 @@
 package tessera.yarn;
 
+import org.apache.hadoop.yarn.api.records.ContainerStatus;
+import java.util.ArrayList;
+import org.apache.hadoop.yarn.api.records.ContainerExitStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -20,13 +23,20 @@ import org.junit.jupiter.api.Test;
 class WarningsTest {
   private final AllocateResponse response = Records.newRecord(AllocateResponse.class);
 
+  private final List<Runnable> background = new ArrayList<>();
+  private final List<String> calls = new ArrayList<>();
+  private final Warnings warnings = new Warnings(background::add, this::giveNotice, this::giveBack);
+  private boolean leaderAnswers = true;
+
   @Test
   void usualAnswerConcernsNobody() {
-    assertThat(concerned()).isEmpty();
+    heartbeat();
+
+    assertThat(background).isEmpty();
   }
 
   @Test
-  void bothKindsOfPreemptionAndDecommissioningAreWarnings() {
+  void workerThatIsPreemptedOrDecommissionedHandsOverBeforeItsContainerIsGivenBack() {
     response.setPreemptionMessage(
         PreemptionMessage.newInstance(
             StrictPreemptionContract.newInstance(Set.of(PreemptionContainer.newInstance(id(1)))),
@@ -35,13 +45,55 @@ class WarningsTest {
     response.setUpdatedNodes(
         List.of(report("host-3", NodeState.DECOMMISSIONING), report("host-4", NodeState.RUNNING)));
 
-    assertThat(concerned()).containsExactly(1, 2, 3);
+    heartbeat();
+
+    assertThat(calls).as("what the heartbeat waited for").isEmpty();
+    background.forEach(Runnable::run);
+    assertThat(calls)
+        .containsExactly("notice to w1", "back: 1", "notice to w2", "back: 2", "notice to w3", "back: 3");
   }
 
-  private IntStream concerned() {
-    Warnings warnings = Warnings.in(response);
-    return IntStream.rangeClosed(1, 5)
-        .filter(n -> warnings.concern(new NodeContainer(n, "", "host-" + n, id(n).toString())));
+  @Test
+  void repeatedWarningGivesOneNotice() {
+    response.setUpdatedNodes(List.of(report("host-3", NodeState.DECOMMISSIONING)));
+
+    heartbeat();
+    heartbeat();
+
+    background.forEach(Runnable::run);
+    assertThat(calls).containsExactly("notice to w3", "back: 3");
+  }
+
+  @Test
+  void containerIsGivenBackThoughNoLeaderAnswers() {
+    leaderAnswers = false;
+    response.setUpdatedNodes(List.of(report("host-5", NodeState.DECOMMISSIONING)));
+
+    heartbeat();
+
+    background.forEach(Runnable::run);
+    assertThat(calls).containsExactly("back: 5");
+  }
+
+  private void heartbeat() {
+    warnings.heed(
+        response,
+        IntStream.rangeClosed(1, 5)
+            .mapToObj(n -> new NodeContainer(n, "w" + n, "host-" + n, id(n).toString()))
+            .toList());
+  }
+
+  private void giveNotice(String worker) {
+    if (!leaderAnswers) {
+      throw new IllegalStateException("no leader answered");
+    }
+    calls.add("notice to " + worker);
+  }
+
+  /** With any other status, the worker's successor would be asked for on the same machine. */
+  private void giveBack(ContainerStatus status) {
+    assertThat(status.getExitStatus()).isEqualTo(ContainerExitStatus.ABORTED);
+    calls.add("back: " + status.getContainerId().getContainerId());
   }
 
   private static ContainerId id(int number) {
