@@ -109,7 +109,7 @@ public record ChildProcess(ParentPipe parent, LoopScheduler scheduler, Settings 
 
   private void startExecutor(JobLoader jobs) throws IOException {
     // YARN, Slurm and systemd signal all of a worker's processes, and it needs this one to leave.
-    NodeProcess.onTermination(() -> {});
+    Termination.handle(() -> {});
     ClusterDirectory cluster = ClusterDirectory.open(settings.cluster);
     // An idle executor talks to no node, and must still refuse a revoked one.
     cluster.credentials().revoked().follow(StateDirectory.revokedIn(settings.state));

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.lang.ref.Reference;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.LoggerFactory;
-import sun.misc.Signal;
+
 import tessera.core.spi.Environment;
 import tessera.core.spi.JobLoader;
 import tessera.core.spi.Launcher;
@@ -34,14 +34,6 @@ public record NodeProcess(StateDirectory state, LoopScheduler scheduler, NettyNe
     } finally {
       Reference.reachabilityFence(state);
     }
-  }
-
-  /**
-   * Replaces the JVM's answer to SIGTERM. A shutdown hook would not do: it sees no second signal,
-   * and other hooks close the stores meanwhile.
-   */
-  static void onTermination(Runnable handler) {
-    Signal.handle(new Signal("TERM"), _ -> handler.run());
   }
 
   static void parkForever() {

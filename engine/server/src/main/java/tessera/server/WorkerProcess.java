@@ -1,5 +1,6 @@
 package tessera.server;
 
+import java.util.concurrent.atomic.AtomicReference;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
@@ -51,6 +52,8 @@ public record WorkerProcess(
   /** Returns once the worker listens. It then joins by itself, whenever a controller answers. */
   public NodeProcess start() throws IOException {
     Warmup.begin();
+    AtomicReference<Runnable> leave = new AtomicReference<>(() -> exit("it had yet to join"));
+    takeNotice(leave);
     checkThreads(threads);
     if (!wantedName.matches("[A-Za-z0-9._-]{0,100}")) {
       throw new BadInputException(
@@ -89,7 +92,7 @@ public record WorkerProcess(
         .post(
             () -> {
               WorkerNode node = new WorkerNode(environment, launcher, settings);
-              takeNotice(node, process);
+              leave.set(() -> process.scheduler().post(() -> node.leave(grace, WorkerProcess::exit)));
               node.start();
             });
 
@@ -97,15 +100,15 @@ public record WorkerProcess(
     return process;
   }
 
-  private void takeNotice(WorkerNode node, NodeProcess process) {
+  private void takeNotice(AtomicReference<Runnable> leave) {
     AtomicBoolean given = new AtomicBoolean();
-    NodeProcess.onTermination(
+    Termination.handle(
         () -> {
           if (given.getAndSet(true)) {
             Runtime.getRuntime().halt(TERMINATED);
           }
           LOG.info("given notice; leaving within {} s", grace.toSeconds());
-          process.scheduler().post(() -> node.leave(grace, WorkerProcess::exit));
+          leave.get().run();
         });
   }
 
