@@ -16,8 +16,6 @@ The bugs that have a test are in [the known issues](../docs/known-issues.md). Th
 - With one of three workers cut off from the other two, nothing was saved for 35 s, where the manual implies about 23. That was one run on a busy machine.
 - A restore whose leader lacked the mount ran for 40 s despite `--timeout 15`. One update timed out after 20 s while a worker lacked the mount of `--checkpoints`.
 - A package without start-up caches failed an import of URLs at `--memory 300m`, and stalled a job with a fault at 160m. With the caches, executors peak at 320 MiB, against 294 in 05501d78. The cause is unknown.
-- On an overloaded machine, a serving job beside two workers that kept restarting saved nothing for 39 s, and on a later build for 37 s, where its case allows 30. Four more runs had gaps of 14 to 23 s, and two of 05501d78 had 13 and 21 s.
-  Two of the four also saved a third as many updates as the others. The cause is unknown.
 - Two narrow races may still fail a job for a lost mount: one that goes just after the driver's check, and one that returns just before the commit checks again.
 - Finished parts of an output do not count as progress, so six crashes of executors in one long pass fail a batch job.
 - `JobProcessesTest.crashesWithProgressBetweenThemNeverFailAJob` failed once on a tree that was never merged. The cause was not found.

@@ -11,3 +11,7 @@ Date: 2027-01-06. Status: fixed.
 **Test.** `JobFateTest`: `workersThatKeepGoingAreLeftOut`, `recoveryDoesNotWaitForWorkersThatKeepRestarting` and `workerThatKeepsPausingIsLeftOut`.
 
 **Cost.** A worker that dies twice in a minute, or starts slowly, joins later and by a move. Not measured. **Affected:** no results or stored data.
+
+**A second cause.** The serving case still had gaps of 11 to 39 s. Only a cluster of 16 or more did without a restarted worker whose executors were starting. A smaller one waited at least 4 s for them in each recovery,
+and took in any that was ready by then, just before it died again. Now any cluster does without them, if the rest are half of it and enough for the copies and the tables. The longest gap fell from 11 s to 4 (one run each),
+and `servingJobOnFewWorkersRecoversWithoutWaitingForARestartedOne` tests it.

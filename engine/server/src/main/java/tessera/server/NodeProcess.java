@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.lang.ref.Reference;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.LoggerFactory;
-
 import tessera.core.spi.Environment;
 import tessera.core.spi.JobLoader;
 import tessera.core.spi.Launcher;

@@ -1,6 +1,5 @@
 package tessera.server;
 
-import java.util.concurrent.atomic.AtomicReference;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
@@ -10,6 +9,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.BadInputException;
@@ -92,7 +92,8 @@ public record WorkerProcess(
         .post(
             () -> {
               WorkerNode node = new WorkerNode(environment, launcher, settings);
-              leave.set(() -> process.scheduler().post(() -> node.leave(grace, WorkerProcess::exit)));
+              leave.set(
+                  () -> process.scheduler().post(() -> node.leave(grace, WorkerProcess::exit)));
               node.start();
             });
 

@@ -8,7 +8,6 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,7 +26,6 @@ import org.apache.hadoop.security.UserGroupInformation;
 import org.apache.hadoop.yarn.api.protocolrecords.AllocateResponse;
 import org.apache.hadoop.yarn.api.records.Container;
 import org.apache.hadoop.yarn.api.records.ContainerExitStatus;
-import org.apache.hadoop.yarn.api.records.ContainerId;
 import org.apache.hadoop.yarn.api.records.ContainerLaunchContext;
 import org.apache.hadoop.yarn.api.records.ContainerState;
 import org.apache.hadoop.yarn.api.records.ContainerStatus;
@@ -88,7 +86,8 @@ public final class ApplicationMaster {
   private MasterState state;
   private final Map<Request, ContainerRequest> outstanding = new HashMap<>();
   private Set<String> blacklist = Set.of();
-  private final Warnings warnings = new Warnings(Thread::startVirtualThread, leader::giveNotice, givenUp::add);
+  private final Warnings warnings =
+      new Warnings(Thread::startVirtualThread, leader::giveNotice, givenUp::add);
   private long lastRequestId;
 
   private ApplicationMaster() throws IOException, InterruptedException {
@@ -192,7 +191,11 @@ public final class ApplicationMaster {
     for (Container container : response.getContainersFromPreviousAttempts()) {
       resourceManager.releaseAssignedContainer(container.getId());
     }
-    warnings.heed(response, placement.assignments().stream().filter(node -> !placement.isController(node.slot())).toList());
+    warnings.heed(
+        response,
+        placement.assignments().stream()
+            .filter(node -> !placement.isController(node.slot()))
+            .toList());
     request(placement.demand(response.getNumClusterNodes(), now()));
     state = state.with(placement.assignments());
     if (!state.equals(before)) {

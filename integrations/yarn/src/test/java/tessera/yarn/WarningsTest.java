@@ -1,15 +1,15 @@
 package tessera.yarn;
 
-import org.apache.hadoop.yarn.api.records.ContainerStatus;
-import java.util.ArrayList;
-import org.apache.hadoop.yarn.api.records.ContainerExitStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.hadoop.yarn.api.protocolrecords.AllocateResponse;
+import org.apache.hadoop.yarn.api.records.ContainerExitStatus;
 import org.apache.hadoop.yarn.api.records.ContainerId;
+import org.apache.hadoop.yarn.api.records.ContainerStatus;
 import org.apache.hadoop.yarn.api.records.NodeId;
 import org.apache.hadoop.yarn.api.records.NodeReport;
 import org.apache.hadoop.yarn.api.records.NodeState;
@@ -50,7 +50,8 @@ class WarningsTest {
     assertThat(calls).as("what the heartbeat waited for").isEmpty();
     background.forEach(Runnable::run);
     assertThat(calls)
-        .containsExactly("notice to w1", "back: 1", "notice to w2", "back: 2", "notice to w3", "back: 3");
+        .containsExactly(
+            "notice to w1", "back: 1", "notice to w2", "back: 2", "notice to w3", "back: 3");
   }
 
   @Test

@@ -495,6 +495,26 @@ class JobFateTest {
     assertThat(count("recovery")).isPositive();
   }
 
+  @Test
+  void servingJobOnFewWorkersRecoversWithoutWaitingForARestartedOne() {
+    start(5);
+    serve();
+    Machine restarted = cluster.workers().get(3);
+    restarted.kill();
+    await(() -> count("recovery") == 1);
+    cluster.start(restarted);
+
+    for (int millis = 0; millis < 3000; millis++) {
+      if (millis == 2000) {
+        cluster.workers().getLast().kill();
+      }
+      children(restarted).forEach(child -> child.process().pauseAlone());
+      world.eventQueue().runFor(MILLISECOND);
+    }
+
+    assertThat(count("recovery")).isEqualTo(2);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void workersThatKeepGoingAreLeftOut(boolean restart) {

@@ -367,17 +367,23 @@ public final class JobHealth {
     if (needsEveryone) {
       return usable;
     }
-    int forCopies = serves ? 3 : 2;
-    int fewest = Math.max(forCopies, Judge.fewestKept(workers.size()));
+    int fewest = Math.max(fewestForCopies(), Judge.fewestKept(workers.size()));
     List<Member> working =
         Judge.without(
             having(workers, excluded.and(each -> each.evidence == Evidence.ABSENCE)),
             Judge.without(failed, usable, rest -> rest.size() >= fewest),
-            rest ->
-                rest.size() >= Math.max(forCopies, Math.ceilDiv(workers.size(), 2))
-                    && fitsOn(rest));
+            rest -> canMakeDoWith(rest, workers));
     List<Member> slow = Stream.concat(stayingOut, named().stream()).toList();
     return Judge.without(slow, working, rest -> rest.size() >= fewest && fitsOn(rest));
+  }
+
+  /** Whether some workers are at least half of all, and enough for the job's copies and tables. */
+  public boolean canMakeDoWith(List<Member> some, List<Member> all) {
+    return some.size() >= Math.max(fewestForCopies(), Math.ceilDiv(all.size(), 2)) && fitsOn(some);
+  }
+
+  private int fewestForCopies() {
+    return serves ? 3 : 2;
   }
 
   /** The latest to fail first, so that a job which must keep some of them tries each in turn. */

@@ -29,9 +29,6 @@ import tessera.protocol.Processes;
 final class ExecutorAllocation {
   private static final int ROOM_TICKS = 10 * Ticks.PER_SECOND;
 
-  /** From this size, a recovery can do without workers that have just started. */
-  private static final int MIN_WORKERS_WITHOUT_NEWCOMERS = 16;
-
   /** Once half of the executors are ready, a recovery waits at least this long for the others. */
   private static final int SERVING_PATIENCE_TICKS = 4 * Ticks.PER_SECOND;
 
@@ -179,8 +176,7 @@ final class ExecutorAllocation {
         Set.copyOf(metadata.owners.get().map(JobMetadata.Owners::members).orElse(eligible));
     List<Member> rest =
         eligible.stream().filter(each -> before.contains(each) || !isBusy(each)).toList();
-    int fewest = Math.max(MIN_WORKERS_WITHOUT_NEWCOMERS, Judge.fewestKept(eligible.size()));
-    return rest.size() >= fewest ? rest : eligible;
+    return health.canMakeDoWith(rest, eligible) ? rest : eligible;
   }
 
   /** A serving job's clients are waiting, so it does not wait for a JVM to start either. */
