@@ -23,6 +23,7 @@ import tessera.api.Output;
 import tessera.core.job.RoundCommand;
 import tessera.core.kernel.output.ComparedPart;
 import tessera.core.kernel.output.PartFactory;
+import tessera.core.kernel.output.Receipts;
 import tessera.core.kernel.output.WrittenParts;
 import tessera.core.kernel.view.IllegalCall;
 import tessera.core.kernel.view.KernelRun;
@@ -74,7 +75,9 @@ public class OutputLines {
     JobLoader jobs = stub(JobLoader.class, (_, _, _) -> 0);
     Environment environment =
         new Environment(scheduler, network, store, disk, Storage.output(), jobs);
-    PartFactory parts = new PartFactory(environment, new WrittenParts(), List.of(), 1);
+    PartFactory parts =
+        new PartFactory(
+            environment, new WrittenParts(), new Receipts(environment.files(), 0, 0), List.of(), 1);
     Output output = new Output("", false, Output.Format.TEXT, format.compression);
     try (ComparedPart part = parts.of(ORDER, kernelRun(), 0, output)) {
       for (int i = 0; i < LINES; i++) {

@@ -2,6 +2,7 @@ package tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -28,10 +29,12 @@ import tessera.testkit.cluster.SingleJobRun;
 import tessera.testkit.world.Disk;
 import tessera.testkit.world.Machine;
 import tessera.testkit.world.Observer;
+import tessera.testkit.world.World;
 
 /** Faults while the output is written cost only the parts of the workers that they strike. */
 @Execution(ExecutionMode.CONCURRENT)
 class OutputFaultsTest {
+  private static final long SECOND = 1_000_000_000;
   private static final int WORKERS = 40;
   private static final int PARTS_EACH = 3;
   private static final int PARTS = PARTS_EACH * WORKERS;
@@ -39,6 +42,8 @@ class OutputFaultsTest {
   private static final int KEYS = 30 * PARTS;
 
   private int committed;
+  private int begun;
+  private final List<Cluster> clusters = new ArrayList<>();
 
   /** Like PageRank's, its last pass reads nothing from other workers, and so waits for none. */
   private static Program squares(Tables tables, Options options) {
@@ -99,6 +104,71 @@ class OutputFaultsTest {
     assertThat(values(ending, "fault", "cause")).hasSize(1);
     assertThat(values(ending, "recovery", "workers")).containsExactly("36");
     assertThat(committed).isEqualTo(PARTS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"worker", "leader", "all workers"})
+  void faultLateInTheOutputRepeatsNoRoundAndNoFinishedPart(String victim) {
+    var job = new SingleJobRun(() -> (tables, _) -> iteration(tables, victim), List.of(), Map.of());
+    List<String> lines = LongStream.range(0, PARTS).mapToObj(key -> key + " 3").sorted().toList();
+    SingleJobRun.Ending ending = run(job, lines, 1, clusters::add);
+
+    assertThat(values(ending, "round", "round")).containsExactly("1", "2", "3");
+    assertThat(values(ending, "pass", "kept_parts"))
+        .containsAnyOf(String.valueOf(PARTS - 1), String.valueOf(PARTS));
+    assertThat(begun).isLessThanOrEqualTo(PARTS + 1);
+  }
+
+  /** It ends before it expects to. The kernel that begins last waits, and is struck. */
+  private Program iteration(Tables tables, String victim) {
+    LongTable table = tables.longs("rounds", Partitioner.range(0, PARTS), Merge.sum());
+    Output output = tables.output();
+    var count =
+        tables.kernel("count", partition -> partition.of(table).update(partition.index(), 1));
+    var write =
+        tables.kernel(
+            "write",
+            partition -> {
+              if (++begun == PARTS) {
+                strikeLater(clusters.getFirst(), victim);
+              }
+              partition
+                  .of(table)
+                  .forEach((key, value) -> partition.of(output).add(key).add(value).endLine());
+            });
+    return controller -> {
+      controller.expectRounds(50);
+      for (int round = 0; round < 3; round++) {
+        controller.round(count);
+      }
+      controller.pass(write);
+    };
+  }
+
+  private static void strikeLater(Cluster cluster, String victim) {
+    World world = cluster.world();
+    Machine own = world.currentMachine();
+    List<Machine> struck =
+        switch (victim) {
+          case "worker" -> List.of(own);
+          case "leader" -> cluster.controllers();
+          default -> cluster.workers();
+        };
+    boolean[] over = {false};
+    world
+        .eventQueue()
+        .after(
+            2 * SECOND,
+            () ->
+                struck.forEach(
+                    each -> {
+                      each.cutPower();
+                      cluster.start(each);
+                    }));
+    world.eventQueue().after(3 * SECOND, () -> over[0] = true);
+    while (!over[0]) {
+      world.compute();
+    }
   }
 
   private SingleJobRun.Ending run(int seed, Consumer<Cluster> faults) {

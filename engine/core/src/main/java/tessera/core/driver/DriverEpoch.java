@@ -63,6 +63,9 @@ public final class DriverEpoch {
   /** How much a step of a load tells single workers, all together. */
   private static final int MAX_OWN_BYTES = 8 << 20;
 
+  /** A checkpoint costs a round or two, which is little beside so many. */
+  private static final int MANY_ROUNDS = 20;
+
   /**
    * What the epoch starts from, copied on the event loop.
    *
@@ -104,6 +107,11 @@ public final class DriverEpoch {
 
   /** The kernels that sent no message when they last ran. */
   private final Set<Integer> quietKernels = new HashSet<>();
+
+  private final Set<Integer> passKernels = new HashSet<>();
+
+  /** Whether the last step was a round of an iteration. */
+  private boolean iterating;
 
   private boolean resumesLoad;
   private final Set<String> shownAdvice = new HashSet<>();
@@ -238,8 +246,10 @@ public final class DriverEpoch {
     Map<Integer, byte[]> own = dispatch.commands();
 
     if (!command.numbered() && output.isPresent()) {
-      leader.tell(new DriverMessage.AboutToPass());
+      // A pass that runs between rounds again and again is not the last.
+      leader.tell(new DriverMessage.AboutToPass(passKernels.add(command.kernel()) && iterating));
     }
+    iterating = command.numbered() && (expectedRounds > 0 || command.round() >= MANY_ROUNDS);
     Report step = runOnWorkers(command, own);
     RoundReport report = Wire.decode(RoundReport.class, step.report());
     try {

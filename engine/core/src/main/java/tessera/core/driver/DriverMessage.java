@@ -203,10 +203,14 @@ public final class DriverMessage {
 
   public record TakeCalls() implements ToLeader {}
 
-  /** So many more parts of the load are done, or were found to be. */
+  /**
+   * So many more parts of the load are done, or were found to be.
+   *
+   * @param endsRounds whether it is likely to write the result of an iteration
+   */
   public record LoadProgressed(long parts) implements ToLeader {}
 
-  public record AboutToPass() implements ToLeader {}
+  public record AboutToPass(boolean endsRounds) implements ToLeader {}
 
   /** See {@code Steps.onOwners}. */
   public record OnOwners() implements ToLeader {}

@@ -114,7 +114,7 @@ record KernelPartition(
   @Override
   @SuppressWarnings("unchecked") // An input table makes views of the type that its handle names.
   public <V> V of(Input<V> input) {
-    run.beginEffect();
+    run.beginRepeatableEffect();
     int at = views.length - runner.inputs.size() + input.index();
     Object view = views[at];
     return (V) (view != null ? view : keep(at, runner.inputs.get(input.index()).view(run)));
@@ -157,7 +157,7 @@ record KernelPartition(
 
   @Override
   public void update(LongAggregate aggregate, long value) {
-    run.beginEffect();
+    run.beginRepeatableEffect();
     try {
       accumulators.update(aggregate, value);
     } catch (RuntimeException e) {
@@ -167,7 +167,7 @@ record KernelPartition(
 
   @Override
   public void update(DoubleAggregate aggregate, double value) {
-    run.beginEffect();
+    run.beginRepeatableEffect();
     try {
       accumulators.update(aggregate, value);
     } catch (RuntimeException e) {
@@ -177,7 +177,7 @@ record KernelPartition(
 
   @Override
   public <T> void update(Aggregate<T> aggregate, T value) {
-    run.beginEffect();
+    run.beginRepeatableEffect();
     try {
       accumulators.update(aggregate, value);
     } catch (RuntimeException e) {
@@ -187,7 +187,7 @@ record KernelPartition(
 
   @Override
   public void keep(Table table) {
-    run.checkRunning();
+    run.beginEffect();
     runner.tables.all().get(table.index()).partition(index()).keep();
   }
 

@@ -39,6 +39,9 @@ final class MainLines {
             .flatMap(Declarations.Keeping::lines)
             .map(_ -> runner.keeper().lines(run, declared, others));
     first = columns.map(TypedLines.class::cast).or(() -> others).orElse(null);
+    if (rows.isPresent() || columns.isPresent()) {
+      run.beginEffect();
+    }
   }
 
   /** The lines of any of the job's outputs. */

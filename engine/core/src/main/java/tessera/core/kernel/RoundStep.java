@@ -12,6 +12,8 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.api.Kernel;
 import tessera.api.Partition;
 import tessera.api.PublishedInput;
@@ -21,6 +23,8 @@ import tessera.core.job.RoundCommand.Call;
 import tessera.core.job.RoundCommand.CallList;
 import tessera.core.job.RoundReport;
 import tessera.core.kernel.output.PartitionParts;
+import tessera.core.kernel.output.Receipts;
+import tessera.core.kernel.output.Stragglers;
 import tessera.core.kernel.view.KernelRun;
 import tessera.core.step.Aborted;
 import tessera.core.step.Step;
@@ -41,8 +45,12 @@ import tessera.protocol.WireException;
  * barrier commits those.
  */
 final class RoundStep implements Step {
+  private static final Logger LOG = LoggerFactory.getLogger(RoundStep.class);
+
   private final RoundRunner runner;
   private final RoundCommand command;
+  private final Optional<Receipts.OfPass> receipts;
+  private final Stragglers stragglers = new Stragglers();
 
   /** Outside requests by partition and then service, each list in the order of arrival. */
   private final Map<Integer, Map<Integer, List<Call>>> calls = new TreeMap<>();
@@ -61,6 +69,8 @@ final class RoundStep implements Step {
   RoundStep(RoundRunner runner, byte[] common, byte[] own) {
     this.runner = runner;
     command = Wire.decode(RoundCommand.class, common);
+    receipts =
+        runner.parts.receipts().begin(command).filter(_ -> runner.job.declaredOutput().isPresent());
     busy = new AtomicIntegerArray(runner.threadContexts.size());
     List<Call> arrived = own.length == 0 ? List.of() : Wire.decode(CallList.class, own).calls();
     for (Call call : arrived) {
@@ -84,7 +94,7 @@ final class RoundStep implements Step {
           serving ? "serving" : "in kernel " + runner.job.allKernels().get(command.kernel()).name();
       threads.forEach(
           partitions.length,
-          (thread, item) -> runKernel(body, partitions[item], thread),
+          (thread, item) -> runTask(body, partitions[item], thread),
           (thread, index) -> runner.threadContexts.get(index).endRound(thread));
       runner.tables.sharedReads().clear();
       phase = "sending updates";
@@ -122,12 +132,29 @@ final class RoundStep implements Step {
     }
   }
 
-  private void runKernel(Consumer<Partition> body, int index, TaskThread thread) {
-    Accumulators accumulators =
+  private void runTask(Consumer<Partition> body, int index, TaskThread thread) {
+    Accumulators ofThread =
         accumulatorsByThread.computeIfAbsent(thread.index(), _ -> new Accumulators(runner.job));
+    Optional<Receipts.Receipt> done = receipts.flatMap(all -> all.find(index));
+    if (done.isPresent()) {
+      ofThread.add(done.get().aggregates());
+      committedParts.putAll(done.get().parts());
+    } else if (!runKernel(body, index, thread, ofThread, /* last= */ false)) {
+      LOG.info(
+          "the store was slow to take the output of partition {}, so it is written again", index);
+      var _ = runKernel(body, index, thread, ofThread, /* last= */ true);
+    }
+  }
+
+  /** Returns false if it was given up as a straggler, and has left nothing. */
+  private boolean runKernel(
+      Consumer<Partition> body, int index, TaskThread thread, Accumulators ofThread, boolean last) {
+    Accumulators accumulators = command.numbered() ? ofThread : new Accumulators(runner.job);
     ThreadContext context = runner.threadContexts.get(thread.index());
     KernelRun run = new KernelRun(index, thread, runner.tables, context, runner.illegalCall);
-    PartitionParts files = new PartitionParts(runner.parts, command, run);
+    PartitionParts files =
+        new PartitionParts(
+            runner.parts, command, run, stragglers.new Run(run, last || command.numbered()));
     busy.setRelease(thread.index(), index + 1);
     long startNanos = thread.nowNanos();
     try (files) {
@@ -139,11 +166,29 @@ final class RoundStep implements Step {
       lines.finish(accumulators);
       run.checkHandedOver();
       context.endKernel();
+      Optional<RoundReport> forReceipt =
+          receipts
+              .filter(_ -> !files.isEmpty() && !run.changesTables())
+              .map(_ -> accumulators.report());
       // A store takes several round trips to make even a small file durable.
-      files.commitInBackground(committedParts::put, thrown -> failure(run, files, thrown));
+      files.commitInBackground(
+          parts -> {
+            committedParts.putAll(parts);
+            forReceipt.ifPresent(
+                aggregates -> receipts.orElseThrow().write(index, aggregates, parts));
+          },
+          thrown -> failure(run, files, thrown));
+      if (!command.numbered()) {
+        ofThread.add(accumulators);
+      }
+      return true;
     } catch (Aborted e) {
       throw e;
     } catch (Throwable e) {
+      if (files.failure().orElse(null) instanceof Stragglers.GivenUp && !run.changesTables()) {
+        context.endKernel();
+        return false;
+      }
       throw failure(run, files, e);
     } finally {
       run.end();

@@ -26,6 +26,7 @@ import tessera.core.job.Declarations;
 import tessera.core.job.RoundCommand;
 import tessera.core.job.RoundReport;
 import tessera.core.kernel.output.PartFactory;
+import tessera.core.kernel.output.Receipts;
 import tessera.core.kernel.output.WrittenParts;
 import tessera.core.spi.Environment;
 import tessera.core.step.Step;
@@ -59,6 +60,11 @@ final class FakeWorkers {
 
   String partSuffix = ".txt";
   int writingRound;
+  boolean numbered = true;
+
+  /** The one that the next epoch starts from. */
+  long checkpoint;
+
   List<Output> outputs;
 
   private final long heapBytes;
@@ -75,6 +81,10 @@ final class FakeWorkers {
   }
 
   FakeWorkers(int workers, long heapBytes, Consumer<Tables> declare) {
+    this(workers, heapBytes, List.of(), declare);
+  }
+
+  FakeWorkers(int workers, long heapBytes, List<String> options, Consumer<Tables> declare) {
     this.heapBytes = heapBytes;
     job =
         Declarations.of(
@@ -83,7 +93,7 @@ final class FakeWorkers {
               kernel = tables.kernel("any", partition -> body.accept(partition));
               return _ -> {};
             },
-            new Arguments(List.of(), "/"));
+            new Arguments(options, "/"));
     outputs = job.allOutputs();
     startEpoch(workers);
   }
@@ -100,6 +110,8 @@ final class FakeWorkers {
             Collections.nCopies(workers, new Placement.Machine("host", THREADS, heapBytes)));
     shares.clear();
     for (int worker = 0; worker < workers; worker++) {
+      Receipts receipts = new Receipts(files, 1, 0);
+      receipts.restored(checkpoint, round);
       shares.add(
           new RoundRunner(
               job,
@@ -109,6 +121,7 @@ final class FakeWorkers {
               new PartFactory(
                   new Environment(null, null, files, files.disk, files, null),
                   written,
+                  receipts,
                   outputs,
                   PARTITIONS),
               Optional.empty(),
@@ -128,7 +141,14 @@ final class FakeWorkers {
   Step begin(int worker, int kernelIndex, List<RoundCommand.Call> calls) {
     RoundCommand command =
         new RoundCommand(
-            round, true, kernelIndex, new byte[0], Map.of(), "part-", partSuffix, writingRound);
+            numbered ? round : 0,
+            numbered,
+            kernelIndex,
+            new byte[0],
+            Map.of(),
+            "part-",
+            partSuffix,
+            writingRound);
     List<RoundCommand.Call> own =
         calls.stream().filter(call -> placement.ownerOf(call.partition()) == worker).toList();
     return shares
@@ -236,7 +256,7 @@ final class FakeWorkers {
 
     @Override
     public long nowNanos() {
-      return 0;
+      return files.nanos;
     }
 
     @Override

@@ -6,6 +6,7 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import tessera.api.Output;
@@ -15,9 +16,12 @@ import tessera.core.spi.FileStore;
 import tessera.core.spi.LocalDisk;
 import tessera.core.spi.OutputServices;
 
-/** A store that can only be written to, and keeps what is committed. */
+/** A store that keeps what is committed. */
 final class OutputFiles implements FileStore, OutputServices {
   final Map<String, String> committed = new TreeMap<>();
+  final Map<String, byte[]> contents = new TreeMap<>();
+  long nanos;
+  long nanosPerWrite;
   boolean full;
   boolean down;
 
@@ -58,11 +62,13 @@ final class OutputFiles implements FileStore, OutputServices {
         if (full) {
           throw new IOException("no space left");
         }
+        nanos += nanosPerWrite;
         bytes.write(from, offset, length);
       }
 
       @Override
       public void commit() {
+        contents.put(location, bytes.toByteArray());
         committed.put(location, bytes.toString(StandardCharsets.UTF_8));
       }
     };
@@ -70,7 +76,13 @@ final class OutputFiles implements FileStore, OutputServices {
 
   @Override
   public Optional<Entry> describe(String location) {
-    throw new UnsupportedOperationException();
+    return Optional.ofNullable(contents.get(location))
+        .map(bytes -> new Entry(location, false, bytes.length, ""));
+  }
+
+  @Override
+  public byte[] read(String location, long position, int length) {
+    return Objects.requireNonNull(contents.get(location));
   }
 
   @Override

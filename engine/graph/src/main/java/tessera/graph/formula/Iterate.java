@@ -44,7 +44,7 @@ public final class Iterate implements Job {
     if (routes.contains(Plan.Route.EACH_EDGE)) {
       return along ? Use.BOTH : Use.FOLLOW;
     }
-    return Use.SEND_ALONG;
+    return along ? Use.SEND_ALONG : Use.VERTICES;
   }
 
   /** The program, which computes the nodes that all vertices share. */

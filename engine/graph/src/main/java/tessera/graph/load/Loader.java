@@ -192,11 +192,9 @@ final class Loader {
     return recorded;
   }
 
-  /**
-   * Whether kernels read the rows of partitions, which are then kept and moved in place of files.
-   */
+  /** Whether the layout holds no edges, so that rows are kept and moved in place of files. */
   static boolean keepsRows(GraphInput input) {
-    return input.use() == GraphInput.Use.SAVE;
+    return !input.use().sendsAlong() && !input.use().follows();
   }
 
   /** Whether built partitions are shaped, or given their reverse edges, and then built again. */

@@ -221,6 +221,19 @@ class GraphTableTest {
     new Probe(source, input).check(steps);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void partitionsOfAnyUseCanMove(Use use) throws IOException {
+    input = new GraphInput("links", Optional.empty(), false, false, use);
+    IntStream.range(0, 1000).forEach(i -> source.add(i / 2, 999 - i));
+    List<GraphTable> workers = workers(2);
+    Loaded loaded = table().load(new FakeSteps(workers, evenly(4, 2), random), Optional.empty());
+    table().load(new FakeSteps(workers, new int[] {1, 1, 1, 1}, random), Optional.of(loaded));
+
+    assertThat(IntStream.range(0, 4).map(each -> workers.getLast().keysOf(each).count()).sum())
+        .isEqualTo(1000);
+  }
+
   @Test
   void deathRereadsOnlyTheDeadWorkersSplitsOfShuffledEdges() throws IOException {
     for (int i = 0; i < 60_000; i++) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,9 @@ import tessera.protocol.Member;
  * checkpoint covers, and let older files be deleted. Runs on the event loop.
  */
 final class CheckpointCoordinator implements Dataset.Owner {
+  /** The output waits so long at most for an earlier checkpoint to make way. */
+  private static final long OUTPUT_PATIENCE_NANOS = 3_000_000_000L;
+
   final CheckpointState state;
 
   /** Outside reads and updates, which are answered once a checkpoint covers them. */
@@ -61,6 +65,9 @@ final class CheckpointCoordinator implements Dataset.Owner {
 
   /** Whether one is to be taken as soon as it can be, whatever the job's interval. */
   private boolean wanted;
+
+  /** Present while the output waits for the present barrier's checkpoint to begin: until when. */
+  private OptionalLong outputWaitsUntil = OptionalLong.empty();
 
   /** Whether this epoch takes no more checkpoints. */
   private boolean suspended;
@@ -133,11 +140,28 @@ final class CheckpointCoordinator implements Dataset.Owner {
     return hasRestored;
   }
 
-  /** {@code last} says whether the program expects only its output to follow. */
-  void reached(ConsistentCut cut, boolean numbered, boolean last) {
+  void reached(ConsistentCut cut, boolean numbered) {
     currentCut = cut;
     unsaved = true;
-    maybeBegin(last ? state.savesLastRound() : state.isDue(cut.round(), numbered, now()));
+    maybeBegin(state.isDue(cut.round(), numbered, now()));
+  }
+
+  /**
+   * Saves the last round beside the output, whatever the interval. A fault then repeats no round,
+   * and no part that is done.
+   */
+  void saveBeforeOutput() {
+    if (state.savesLastRound()) {
+      outputWaitsUntil = OptionalLong.of(now() + OUTPUT_PATIENCE_NANOS);
+      maybeBegin(false);
+    }
+  }
+
+  /** Whether that checkpoint cannot begin until the one in flight has ended. */
+  boolean holdsOutput() {
+    return unsaved
+        && currentCut != null
+        && outputWaitsUntil.stream().anyMatch(end -> now() - end < 0);
   }
 
   /**
@@ -153,6 +177,7 @@ final class CheckpointCoordinator implements Dataset.Owner {
   }
 
   void leavingBarrier() {
+    outputWaitsUntil = OptionalLong.empty();
     currentCut = null;
   }
 
@@ -266,7 +291,7 @@ final class CheckpointCoordinator implements Dataset.Owner {
     calls.rewind();
     participants = Optional.empty();
     suspended = false;
-    currentCut = null;
+    leavingBarrier();
   }
 
   @Override
@@ -323,7 +348,7 @@ final class CheckpointCoordinator implements Dataset.Owner {
     if (currentCut != null
         && unsaved
         && state.isIdle()
-        && (due || wanted || calls.needsCheckpoint())) {
+        && (due || wanted || outputWaitsUntil.isPresent() || calls.needsCheckpoint())) {
       long id = state.begin(currentCut.round(), history.begin(currentCut.history()), now());
       calls.cut();
 

@@ -223,7 +223,12 @@ final class Epoch {
       }
       case DriverMessage.LoadProgressed(long parts) -> loadProgress += parts;
       case DriverMessage.OnOwners _ -> rebalancing.ownersHaveBegun();
-      case DriverMessage.AboutToPass _ -> nextIsPass = true;
+      case DriverMessage.AboutToPass(boolean endsRounds) -> {
+        nextIsPass = true;
+        if (endsRounds) {
+          checkpoints.saveBeforeOutput();
+        }
+      }
       case DriverMessage.Step step -> requested(step);
       case DriverMessage.Reached reached -> {
         return reached(reached);
@@ -297,7 +302,7 @@ final class Epoch {
   /** Lets the next round begin, unless a move is waiting for this barrier to be saved. */
   private void permitRound() {
     DriverMessage.Step next = heldRound;
-    if (next != null && !rebalancing.holdsRounds()) {
+    if (next != null && !rebalancing.holdsRounds() && !checkpoints.holdsOutput()) {
       heldRound = null;
       checkpoints.leavingBarrier();
       rebalancing.beginning(nextIsPass);
@@ -396,7 +401,10 @@ final class Epoch {
     if (results.hasRows()) {
       checkpoints.suspend();
     } else {
-      checkpoints.reached(new ConsistentCut(round, history), reached.numbered(), results.last());
+      checkpoints.reached(new ConsistentCut(round, history), reached.numbered());
+      if (results.last() && reached.numbered()) {
+        checkpoints.saveBeforeOutput();
+      }
     }
     return Optional.empty();
   }

@@ -12,7 +12,11 @@ import tessera.core.spi.Environment;
  * @param outputs all that the job declared
  */
 public record PartFactory(
-    Environment environment, WrittenParts written, List<Output> outputs, int partitions) {
+    Environment environment,
+    WrittenParts written,
+    Receipts receipts,
+    List<Output> outputs,
+    int partitions) {
   /** The output's part with this number. */
   public ComparedPart of(RoundCommand command, KernelRun run, int number, Output output) {
     String location = command.partPrefix() + RoundCommand.digitsOf(number) + command.partSuffix();

@@ -36,13 +36,20 @@ public abstract sealed class PartFile extends TypedLines implements Closeable
   private @Nullable IOException failure;
   private boolean ended;
 
+  /** What times its writes, if a kernel makes them. */
+  Stragglers.@Nullable Run timed;
+
   /** Leads to the writer while there is one, so that {@link #release} never waits for the store. */
   private final OutputStream stream =
       ByteWriter.streamTo(
           (bytes, offset, length) -> {
             if (writer != null) {
               checksum.update(bytes, offset, length);
-              writer.write(bytes, offset, length);
+              if (timed == null) {
+                writer.write(bytes, offset, length);
+              } else {
+                timed.write(writer, bytes, offset, length);
+              }
             }
           });
 

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Output;
@@ -30,13 +30,16 @@ public final class PartitionParts implements Closeable {
   private final PartFactory parts;
   private final RoundCommand command;
   private final KernelRun run;
+  private final Stragglers.Run timed;
 
   private final @Nullable TypedLines[] linesByOutput;
   private final Map<Integer, ComparedPart> byNumber = new TreeMap<>();
   private final List<CheckedLines> checked = new ArrayList<>();
   private boolean handedOver;
 
-  public PartitionParts(PartFactory parts, RoundCommand command, KernelRun run) {
+  public PartitionParts(
+      PartFactory parts, RoundCommand command, KernelRun run, Stragglers.Run timed) {
+    this.timed = timed;
     this.parts = parts;
     this.command = command;
     this.run = run;
@@ -58,6 +61,7 @@ public final class PartitionParts implements Closeable {
   private TypedLines open(Output output) {
     int number = output.index() * parts.partitions() + run.partition();
     ComparedPart part = parts.of(command, run, number, output);
+    part.file.timed = timed;
     byNumber.put(number, part);
     if (output.columns().isEmpty()) {
       return part;
@@ -66,9 +70,13 @@ public final class PartitionParts implements Closeable {
     return checked.getLast();
   }
 
-  /** Makes the files durable, and reports each by its number. */
+  public boolean isEmpty() {
+    return byNumber.isEmpty();
+  }
+
+  /** Makes the files durable, and then reports them by their numbers. */
   public void commitInBackground(
-      BiConsumer<Integer, Committed> report, Function<Throwable, RuntimeException> blame)
+      Consumer<Map<Integer, Committed>> report, Function<Throwable, RuntimeException> blame)
       throws IOException {
     checked.forEach(CheckedLines::finish);
     if (byNumber.isEmpty()) {
@@ -76,12 +84,14 @@ public final class PartitionParts implements Closeable {
     }
     // Here, so that the formats' buffers are free before the next kernel fills its own.
     byNumber.values().forEach(ComparedPart::endWriting);
+    timed.finished();
     handedOver = true;
     run.thread().inBackground(this::closeParts, () -> commit(report, blame));
   }
 
   private void commit(
-      BiConsumer<Integer, Committed> report, Function<Throwable, RuntimeException> blame) {
+      Consumer<Map<Integer, Committed>> report, Function<Throwable, RuntimeException> blame) {
+    Map<Integer, Committed> durable = new TreeMap<>();
     try {
       for (Map.Entry<Integer, ComparedPart> each : byNumber.entrySet()) {
         ComparedPart part = each.getValue();
@@ -89,12 +99,13 @@ public final class PartitionParts implements Closeable {
           if (part.keptSuffix().isEmpty()) {
             parts.written().add(command, each.getKey(), part.fingerprint(), part.checksum());
           }
-          report.accept(each.getKey(), new Committed(part.keptSuffix(), part.checksum()));
+          durable.put(each.getKey(), new Committed(part.keptSuffix(), part.checksum()));
         }
       }
     } catch (RuntimeException e) {
       throw blame.apply(e);
     }
+    report.accept(durable);
   }
 
   /** What the store threw, whatever the kernel did about it. */

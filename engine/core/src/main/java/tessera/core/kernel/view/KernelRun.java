@@ -20,6 +20,7 @@ public final class KernelRun {
   private final List<Runnable> atReturn = new ArrayList<>(0);
   private int unfinishedFlushes;
   private boolean otherEffects;
+  private boolean changesTables;
   private @Nullable RuntimeException inputFailure;
   private @Nullable RuntimeException failure;
 
@@ -77,6 +78,7 @@ public final class KernelRun {
    */
   public void beginFlush() {
     unfinishedFlushes++;
+    changesTables = true;
   }
 
   public void endFlush() {
@@ -113,8 +115,23 @@ public final class KernelRun {
    * As {@link #checkRunning}, for a call through which the kernel may change more than its files.
    */
   public void beginEffect() {
+    beginRepeatableEffect();
+    changesTables = true;
+  }
+
+  /**
+   * The same for a call that by itself leaves nothing on any worker, such as updating an aggregate.
+   */
+  public void beginRepeatableEffect() {
     checkRunning();
     otherEffects = true;
+  }
+
+  /**
+   * Whether the kernel may have left anything on a worker, so that it must run once in each epoch.
+   */
+  public boolean changesTables() {
+    return changesTables;
   }
 
   /** Whether the kernel may have changed anything but its files. */

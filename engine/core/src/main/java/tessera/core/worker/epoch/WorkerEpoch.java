@@ -28,6 +28,7 @@ import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.RoundRunner;
 import tessera.core.kernel.kept.KeepStep;
 import tessera.core.kernel.output.PartFactory;
+import tessera.core.kernel.output.Receipts;
 import tessera.core.listing.InputVolumes;
 import tessera.core.published.RowCollector;
 import tessera.core.published.ShardReader;
@@ -41,6 +42,7 @@ import tessera.core.shuffle.RemoteReads;
 import tessera.core.shuffle.Shuffle;
 import tessera.core.shuffle.StepShuffle;
 import tessera.core.spi.Environment;
+import tessera.core.stage.Stage;
 import tessera.core.step.Snapshot;
 import tessera.core.step.Step;
 import tessera.core.store.Manifest;
@@ -56,6 +58,7 @@ import tessera.protocol.EpochMessage.Report;
 import tessera.protocol.EpochPlan;
 import tessera.protocol.Failure;
 import tessera.protocol.HotKey;
+import tessera.protocol.JobSpec;
 import tessera.protocol.Message;
 import tessera.protocol.Payload;
 import tessera.protocol.Placement;
@@ -334,6 +337,11 @@ public final class WorkerEpoch {
 
     private final Placement placement = context.plan().placement();
 
+    private final Receipts receipts =
+        new Receipts(
+            environment.files(),
+            Stage.hash(0, Wire.encode(JobSpec.class, context.plan().spec())),
+            context.plan().loadEpoch());
     private volatile @Nullable CachedInputs cached;
     private volatile WorkerParts.@Nullable InEpoch parts;
     private volatile @Nullable Step loading;
@@ -460,6 +468,7 @@ public final class WorkerEpoch {
       snapshots.addAll(parts().snapshots());
       snapshots.addAll(runner().snapshot());
       kept().mark(save.checkpoint());
+      receipts.saved(save.checkpoint());
       // Tables that hold nothing from outside clients could be computed again.
       boolean replaceable = Objects.requireNonNull(cached).job().allServices().isEmpty();
       checkpoints.save(save, snapshots, replaceable);
@@ -494,6 +503,7 @@ public final class WorkerEpoch {
         public void stepDone() {
           if (lastStep) {
             kept().mark(startingCheckpoint);
+            receipts.restored(startingCheckpoint, epoch);
           }
         }
 
@@ -521,7 +531,8 @@ public final class WorkerEpoch {
       Declarations job = held.job();
       published = job.published().map(_ -> new RowCollector(context, environment.disk()));
       var parts =
-          new PartFactory(environment, held.written(), job.allOutputs(), placement.partitions());
+          new PartFactory(
+              environment, held.written(), receipts, job.allOutputs(), placement.partitions());
       runner =
           new RoundRunner(job, placement, context.self(), held.inputs(), parts, published, kept());
       return runner();
