@@ -372,6 +372,8 @@
                   <sourceFileIncludes>
                     <include>tessera/api/*.java</include>
                     <include>tessera/graph/*.java</include>
+                    <include>tessera/graph/components/*.java</include>
+                    <include>tessera/graph/leiden/*.java</include>
                     <include>tessera/client/*.java</include>
                     <include>tessera/testkit/*.java</include>
                   </sourceFileIncludes>

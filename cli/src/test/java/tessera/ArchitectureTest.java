@@ -7,6 +7,7 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
@@ -80,12 +81,16 @@ class ArchitectureTest {
 
   @Test
   void jobsUseOnlyTheGraphLibrarysApi() {
+    String[] algorithms = {"tessera.graph.components", "tessera.graph.leiden"};
     noClasses()
         .that()
         .resideInAnyPackage("tessera.jobs..", "tessera.graph")
+        .or()
+        .resideInAnyPackage(algorithms)
         .should()
-        .dependOnClassesThat()
-        .resideInAPackage("tessera.graph.*..")
+        .dependOnClassesThat(
+            JavaClass.Predicates.resideInAPackage("tessera.graph.*..")
+                .and(JavaClass.Predicates.resideOutsideOfPackages(algorithms)))
         .check(PRODUCT);
   }
 

@@ -31,6 +31,7 @@ class DocumentsTest {
   @ParameterizedTest(name = "{1} in {0}")
   @CsvSource({
     "model.md, Digits, --count 12, 0 0;1 2;2 -8;3 -7;4 -6;5 -5;6 -4;7 -3;8 -2;9 -1",
+    "built-graphs.md, Households, --input links, 1 1;2 2;3 1;5 1",
     "model.md, Popularity, --input links, 1 2;2 1;3 4;5 2",
     "from-graphx-or-giraph.md, Greatest, --input links, 1 3;2 3;3 3;4 5;5 5",
     "from-graphx-or-giraph.md, Heard, --input links, 1 1 1;2 1 1;2 2 1;4 1 1;4 2 1",

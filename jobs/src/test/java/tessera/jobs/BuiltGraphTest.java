@@ -28,7 +28,7 @@ import tessera.graph.BuiltGraph.Edges;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
 import tessera.graph.GraphInput.Use;
-import tessera.jobs.components.WeakComponents;
+import tessera.graph.components.WeakComponents;
 import tessera.testkit.JobResult;
 import tessera.testkit.JobTester;
 import tessera.testkit.TesseraExtension;

@@ -51,8 +51,8 @@ public final class Neighbours {
     /**
      * Visits a vertex, even one without edges.
      *
-     * @param values one for each edge, in the order of {@link Graph.Vertex#forEachEdge}, which may
-     *     differ between runs. The visitor may change the array, but not keep it
+     * @param values one for each edge, in the order of {@link Graph.Vertex#forEachEdge}. The
+     *     visitor may change the array, but not keep it
      * @param count how many of the values are this vertex's
      */
     void visit(Graph.Vertex vertex, A values, int count);

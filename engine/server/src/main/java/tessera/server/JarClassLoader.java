@@ -29,7 +29,8 @@ import tessera.api.Job;
  */
 final class JarClassLoader extends ClassLoader {
   /** The packages that a job shares with Tessera: the API, and that of the graph library. */
-  private static final Set<String> API_PACKAGES = Set.of("tessera.api", "tessera.graph");
+  private static final Set<String> API_PACKAGES =
+      Set.of("tessera.api", "tessera.graph", "tessera.graph.components", "tessera.graph.leiden");
 
   private final Map<String, byte[]> entries = new HashMap<>();
 

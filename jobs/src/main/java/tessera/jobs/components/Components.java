@@ -9,6 +9,8 @@ import tessera.api.Program;
 import tessera.api.Tables;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
+import tessera.graph.components.Multistep;
+import tessera.graph.components.WeakComponents;
 import tessera.jobs.output.VertexOutput;
 
 /** Labels every vertex with the smallest id in its weak component. */
@@ -18,7 +20,7 @@ public final class Components implements Job {
     GraphInput input = GraphInput.from(options, GraphInput.Use.FOLLOW);
     Output output = tables.output();
     Graph links =
-        Graph.declare(tables, "links", input.writtenTo(output).bothWays(), LocalComponents.MEMORY);
+        Graph.declare(tables, "links", input.writtenTo(output).bothWays(), WeakComponents.MEMORY);
     Multistep components = new Multistep(tables, "", links);
     Kernel<Multistep.Relabelling> write =
         tables.kernel(

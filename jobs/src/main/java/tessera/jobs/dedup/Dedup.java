@@ -17,7 +17,7 @@ import tessera.api.Program;
 import tessera.api.Records;
 import tessera.api.Tables;
 import tessera.graph.GraphInput;
-import tessera.jobs.components.WeakComponents;
+import tessera.graph.components.WeakComponents;
 
 /**
  * Labels every document with the smallest id in its group, which is its component in the graph of

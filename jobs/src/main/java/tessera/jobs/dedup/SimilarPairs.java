@@ -13,7 +13,7 @@ import tessera.api.Partitioner;
 import tessera.api.Tables;
 import tessera.graph.BuiltGraph;
 import tessera.graph.GraphInput;
-import tessera.jobs.components.WeakComponents;
+import tessera.graph.components.WeakComponents;
 
 /**
  * Finds the pairs of similar documents in three rounds, by locality-sensitive hashing. Documents

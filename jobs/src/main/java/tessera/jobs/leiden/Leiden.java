@@ -12,6 +12,7 @@ import tessera.api.Program;
 import tessera.api.Tables;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
+import tessera.graph.leiden.Communities;
 import tessera.jobs.output.VertexOutput;
 
 /** Labels every vertex with the smallest id in its {@linkplain Communities community}. */
@@ -33,7 +34,7 @@ public final class Leiden implements Job {
         tables.kernel(
             "write",
             partition -> {
-              long[] labels = Level.valuesOf(partition, communities.labels());
+              long[] labels = partition.of(communities.labels()).ownValues();
               VertexOutput.writeLabels(
                   partition.of(links), partition.of(output), index -> labels[index]);
             });

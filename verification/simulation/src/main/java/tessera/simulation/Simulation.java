@@ -82,13 +82,26 @@ public final class Simulation {
   /** In the billion seeds from this one, jobs are mostly loads, and faults aim at their steps. */
   public static final long FIRST_LOAD_SEED = 31_000_000_000L;
 
+  /** In the billion seeds from this one, jobs send messages and build graphs. */
+  public static final long FIRST_BUILDING_SEED = 55_000_000_000L;
+
+  /** The same, and half of the faults are {@link Fault#lostCopies}. */
+  public static final long FIRST_LOST_BUILDING_SEED = 56_000_000_000L;
+
   private static final Map<Long, List<Fault>> FAVOURED_FAULTS =
       Map.of(
-          FIRST_LOST_COPIES_SEED, Fault.lostCopies(),
-          FIRST_LOST_SAVED_INPUT_SEED, Fault.lostCopies(),
-          FIRST_FAILING_DISK_SEED, Fault.failingDisks(),
-          FIRST_OUTAGE_SEED, Fault.outages(),
-          FIRST_DEPOSED_LEADER_SEED, Fault.deposedLeader());
+          FIRST_LOST_COPIES_SEED,
+          Fault.lostCopies(),
+          FIRST_LOST_BUILDING_SEED,
+          Fault.lostCopies(),
+          FIRST_LOST_SAVED_INPUT_SEED,
+          Fault.lostCopies(),
+          FIRST_FAILING_DISK_SEED,
+          Fault.failingDisks(),
+          FIRST_OUTAGE_SEED,
+          Fault.outages(),
+          FIRST_DEPOSED_LEADER_SEED,
+          Fault.deposedLeader());
 
   private static final long SEEDS_IN_A_RANGE = 1_000_000_000;
 
@@ -308,6 +321,9 @@ public final class Simulation {
     }
     if (firstSeedOfRange == FIRST_LOAD_SEED) {
       return ComparedWorkload.mostlyLoading(cluster, name);
+    }
+    if (firstSeedOfRange == FIRST_BUILDING_SEED || firstSeedOfRange == FIRST_LOST_BUILDING_SEED) {
+      return ComparedWorkload.building(cluster, name);
     }
     if (firstSeedOfRange == FIRST_TEXT_ID_SEED) {
       return ComparedWorkload.withTextIds(cluster, name);

@@ -72,6 +72,17 @@ public class SimulationTest {
   }
 
   @Test
+  void jobsThatBuildGraphsGiveTheSameOutputWhateverFails() {
+    for (long first :
+        List.of(Simulation.FIRST_BUILDING_SEED, Simulation.FIRST_LOST_BUILDING_SEED)) {
+      Seeds seeds = Seeds.run(first, first + 39, 5);
+
+      assertThat(seeds.failures().stream().map(Simulation.Result::describe)).isEmpty();
+      assertThat(seeds.reached()).containsKeys("event: recovery", "faults during a recovery");
+    }
+  }
+
+  @Test
   void loadsGiveTheSameOutputWhateverFailsInAnyOfTheirSteps() {
     Seeds seeds = Seeds.run(Simulation.FIRST_LOAD_SEED, Simulation.FIRST_LOAD_SEED + 199, 5);
 

@@ -39,7 +39,7 @@ final class BundledJobs {
   /**
    * Skewed edges in a few uneven files, among vertices whose ids are dense or spread over 64 bits.
    */
-  private static Map<String, byte[]> links(String directory, SeededRandom random) {
+  static Map<String, byte[]> links(String directory, SeededRandom random) {
     int pages = (int) random.span(3, 300);
     long stride = random.oneIn(2) ? 1 : Long.divideUnsigned(-1, pages);
     Map<String, byte[]> files = new TreeMap<>();

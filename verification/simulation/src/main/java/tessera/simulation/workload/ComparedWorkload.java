@@ -33,6 +33,12 @@ public final class ComparedWorkload extends Batch {
     return new ComparedWorkload(cluster, name, ~index, LoadJobs.ALL.get(index));
   }
 
+  public static ComparedWorkload building(Cluster cluster, String name) {
+    int index = cluster.world().random().below(BuildingJobs.ALL.size());
+    return new ComparedWorkload(
+        cluster, name, Integer.MAX_VALUE - index, BuildingJobs.ALL.get(index));
+  }
+
   private ComparedWorkload(Cluster cluster, String name, int number, SingleJobRun job) {
     super(cluster, name, job.job(), job.options(), Workload.anyPartitions(cluster));
     this.number = number;

@@ -1,4 +1,4 @@
-package tessera.jobs.leiden;
+package tessera.graph.leiden;
 
 import java.util.Arrays;
 import tessera.api.LongTable;

@@ -1,4 +1,4 @@
-package tessera.jobs.leiden;
+package tessera.graph.leiden;
 
 import tessera.api.DoubleAggregate;
 import tessera.api.Lifetime;
@@ -42,10 +42,10 @@ record Hierarchy(
         BuiltGraph.declare(tables, name + "-coarse", edges, Communities.MEMORY),
         tables.longs(name + "-tops", graph.vertices(), Merge.sum()),
         tables.mailbox(name + "-starts", Partitioner.hash(), 2, Lifetime.JOB),
-        tables.longAggregate(name + "-moved", Merge.sum()),
-        tables.longAggregate(name + "-blocked", Merge.sum()),
-        tables.longAggregate(name + "-volume", Merge.sum()),
-        tables.doubleAggregate(name + "-gain", Merge.exactSum(1)));
+        tables.longAggregate(name + "_moved", Merge.sum()),
+        tables.longAggregate(name + "_blocked", Merge.sum()),
+        tables.longAggregate(name + "_volume", Merge.sum()),
+        tables.doubleAggregate(name + "_gain", Merge.exactSum(1)));
   }
 
   /** For each of the partition's original vertices, the vertex that holds it. */

@@ -1,4 +1,4 @@
-package tessera.jobs.leiden;
+package tessera.graph.leiden;
 
 import tessera.api.Aggregate;
 import tessera.api.BadInputException;
@@ -96,7 +96,7 @@ public final class Communities {
     first = new Level(tables, graph, hierarchy);
     later = new Level(tables, hierarchy.coarse().graph(), hierarchy);
     labels = tables.longs(name + "-community-labels", graph.vertices(), Merge.max());
-    weight = tables.aggregate(name + "-weight", ExactTotal.CODEC, ExactTotal::merge);
+    weight = tables.aggregate(name + "_weight", ExactTotal.CODEC, ExactTotal::merge);
     weigh = tables.kernel(name + "-weigh", this::weigh);
     findSmallest = tables.kernel(name + "-find-smallest", this::findSmallest);
     label = tables.kernel(name + "-label-communities", this::label);

@@ -1,4 +1,4 @@
-package tessera.jobs.leiden;
+package tessera.graph.leiden;
 
 import tessera.api.LongTable;
 import tessera.api.Merge;

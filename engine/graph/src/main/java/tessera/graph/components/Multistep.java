@@ -1,4 +1,4 @@
-package tessera.jobs.components;
+package tessera.graph.components;
 
 import java.util.Comparator;
 import java.util.function.BooleanSupplier;
@@ -33,8 +33,11 @@ import tessera.graph.Graph;
  *
  * <p>To spread a label, a root offers it across the edges that leave the partition, and a vertex
  * that is offered one passes it to its own root.
+ *
+ * <p>Most jobs want {@link WeakComponents}. This saves a table, for one that only writes the
+ * labels.
  */
-final class Multistep {
+public final class Multistep {
 
   /** The bottom-up steps begin once a round offers the pivot's label over one edge in so many. */
   private static final int EDGES_PER_OFFER = 200;
@@ -52,7 +55,7 @@ final class Multistep {
   record Pivot(long key, long degree) {}
 
   /** The label that spread from the pivot, and the one that takes its place in the output. */
-  record Relabelling(long from, long to) {}
+  public record Relabelling(long from, long to) {}
 
   /** The argument of a {@link BottomUpStep}. */
   record Search(long pivot, boolean allNeighbours) {}
@@ -76,7 +79,10 @@ final class Multistep {
   private final Kernel<Search> search;
 
   /** The graph is undirected. The names of all that it declares begin with the prefix. */
-  Multistep(Tables tables, String prefix, Graph links) {
+  public Multistep(Tables tables, String prefix, Graph links) {
+    if (!links.input().undirected()) {
+      throw new IllegalArgumentException("Multistep needs edges that lead bothWays()");
+    }
     this.links = links;
     LongTable labels = tables.longs(prefix + "labels", links.vertices(), Merge.min());
     Derived<LocalComponents> localComponents =
@@ -143,7 +149,7 @@ final class Multistep {
   }
 
   /** Returns what {@link #labels} needs. */
-  Relabelling run(Controller controller) {
+  public Relabelling run(Controller controller) {
     controller.pass(findPivot);
     long pivot = controller.get(pivots).getFirst().key;
     controller.pass(seedPivot, pivot);
@@ -176,7 +182,7 @@ final class Multistep {
   }
 
   /** The label of each of the partition's vertices, by its index. */
-  IntToLongFunction labels(Partition partition, Relabelling pivot) {
+  public IntToLongFunction labels(Partition partition, Relabelling pivot) {
     Context own = open.apply(partition);
     return index -> {
       long label = own.labelAt(index);

@@ -1,4 +1,4 @@
-package tessera.jobs.components;
+package tessera.graph.components;
 
 import java.util.Arrays;
 import java.util.BitSet;

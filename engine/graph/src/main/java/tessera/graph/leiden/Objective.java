@@ -1,4 +1,4 @@
-package tessera.jobs.leiden;
+package tessera.graph.leiden;
 
 /**
  * Modularity, in whole units of weight. The <em>volume</em> of some vertices is the summed weight
