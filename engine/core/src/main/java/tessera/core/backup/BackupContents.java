@@ -46,6 +46,7 @@ public record BackupContents(Subject subject, Optional<Manifest> data) {
   public record Table(TableInfo info, Map<String, byte[]> files) implements Subject {}
 
   /** A kept graph with its columns, by the names of its pieces. */
+  @Since(9)
   public record Graph(String name, Map<String, StoredPiece> pieces) implements Subject {}
 
   /** The size of the data files. */

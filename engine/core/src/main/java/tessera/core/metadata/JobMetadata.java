@@ -136,6 +136,9 @@ public final class JobMetadata {
     }
   }
 
+  /** How many partitions something has. */
+  public record Partitions(int count) {}
+
   /** How the job stopped. */
   public record Ending(JobState state, Optional<Failure> failure) {}
 
@@ -165,7 +168,7 @@ public final class JobMetadata {
    * The partitions of a kept input that it reads. With as many, it may not have to build that
    * again.
    */
-  public final MetadataEntry<Integer> keptPartitions;
+  public final MetadataEntry<Partitions> keptPartitions;
 
   public final EventLog events;
   public final HistoryPages historyPages;
@@ -187,7 +190,7 @@ public final class JobMetadata {
     publication = new MetadataEntry<>(term, "publication-" + id, Publication.class);
     ending = new MetadataEntry<>(term, "ending-" + id, Ending.class);
     pins = new MetadataEntry<>(term, "pins-" + id, Pins.class);
-    keptPartitions = new MetadataEntry<>(term, "kept-partitions-" + id, Integer.class);
+    keptPartitions = new MetadataEntry<>(term, "kept-partitions-" + id, Partitions.class);
     keptPieces = new MetadataEntry<>(term, "kept-pieces-" + id, Pins.class);
     hadAllCopies = term.inherited(ALL_COPIES + id, byte[].class).isPresent();
     mostRoom = new MetadataEntry<>(term, "room-" + id, MostRoom.class);

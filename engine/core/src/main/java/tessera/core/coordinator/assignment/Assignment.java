@@ -84,6 +84,7 @@ public final class Assignment {
     return metadata
         .keptPartitions
         .get()
+        .map(JobMetadata.Partitions::count)
         .filter(kept -> given == 0 && kept <= 2 * suited && suited <= 2 * kept)
         .orElse(given);
   }

@@ -94,7 +94,9 @@ public final class KeptInputs {
             piece -> !need.allColumns() && !piece.equals(BASE) && !need.columns().contains(piece));
     job.pins.set(with(job.pins, need.name(), live), changes);
     if (!need.allColumns()) {
-      job.keptPartitions.set(piecesOf(live).getFirst().stored().summaries().size(), changes);
+      job.keptPartitions.set(
+          new JobMetadata.Partitions(piecesOf(live).getFirst().stored().summaries().size()),
+          changes);
     }
     return true;
   }
