@@ -202,6 +202,31 @@ class ChainTest {
   }
 
   @Test
+  void noValueOutlivesASeriesOfRoundsThatAddedTheFrozenOnes() {
+    DensePartition partition = (DensePartition) dense(3, Lifetime.ROUND);
+    for (int ending = 0; ending < 3; ending++) {
+      partition.commit();
+      for (int round = 0; round < 4; round++) {
+        if (round == 2) {
+          update(partition, 1, 10);
+        }
+        partition.addFrozen();
+        update(partition, 0, 1);
+        partition.commit();
+      }
+      assertThat(partition.frozen()).containsExactly(4, 10, 0);
+
+      if (ending == 1) {
+        update(partition, 2, 7);
+      } else if (ending == 2) {
+        partition.pendingForAll()[2] += 7;
+      }
+      partition.commit();
+      assertThat(partition.frozen()).containsExactly(0, 0, ending == 0 ? 0 : 7);
+    }
+  }
+
+  @Test
   void aDenseTableThatChangesLittleSavesLittle() throws IOException {
     NumberPartition partition = dense(100_000, Lifetime.JOB);
     long whole = fill(partition, 100_000, random::nextLong);

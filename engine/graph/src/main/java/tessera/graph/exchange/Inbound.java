@@ -8,7 +8,6 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import tessera.core.table.NumberTable;
 import tessera.core.table.dense.DensePartition;
@@ -83,8 +82,7 @@ public final class Inbound {
     EdgePartition partition = graph.partition(message.getInt());
     long route = message.getLong();
     count(partition.partition(), CONTENTS.get(message.get()));
-    BiFunction<byte[], Integer, Decoder> coding =
-        message.get() == 0 ? BitPacking::decoder : ExpGolomb::decoder;
+    Coding coding = Coding.ALL.get(message.get());
     List<RoutingTable.Entry> entries = partition.routing().entriesOf(route);
     int count = Objects.checkIndex(message.getChar(), KeyBlock.MAX_KEYS + 1);
     int start = message.arrayOffset() + message.position();
@@ -97,7 +95,7 @@ public final class Inbound {
               .computeIfAbsent(partition.partition(), _ -> new DeferredTotals())
               .add(
                   entries.getFirst().vertices(),
-                  coding,
+                  coding::decoder,
                   message.array(),
                   start,
                   message.remaining());
@@ -107,7 +105,7 @@ public final class Inbound {
       return;
     }
     Buffers buffers = borrow();
-    coding.apply(message.array(), start).next(buffers.values, count);
+    coding.decoder(message.array(), start).next(buffers.values, count);
     merge(partition.partition(), entries, buffers.values, 0, count, buffers.read);
     giveBack(buffers);
   }
@@ -123,17 +121,10 @@ public final class Inbound {
     }
   }
 
-  /**
-   * Once all has arrived at a partition: merges what was deferred, and turns changes into totals.
-   */
+  /** Once all has arrived at a partition: merges what was deferred. */
   public void finish(int partition) {
     mergeDeferred(partition);
-    if (takeContent(partition) == Content.CHANGES && addsChanges) {
-      DensePartition dense = table.dense(partition);
-      synchronized (dense) {
-        addAll(dense.frozen(), dense.pendingForAll());
-      }
-    }
+    checkArrivals(partition);
   }
 
   /** Callable from any thread. */
@@ -145,12 +136,15 @@ public final class Inbound {
     return addsChanges;
   }
 
-  /** Notes one arrival at a partition. */
+  /** Notes one arrival at a partition. Changes begin from the last round's totals. */
   void count(int partition, Content content) {
     Arrivals seen = arrivals.computeIfAbsent(partition, _ -> new Arrivals());
     synchronized (seen) {
       if (seen.content != null && seen.content != content) {
         throw misuse();
+      }
+      if (seen.count == 0 && content == Content.CHANGES && addsChanges) {
+        table.dense(partition).addFrozen();
       }
       seen.content = content;
       seen.count++;
@@ -167,7 +161,7 @@ public final class Inbound {
   }
 
   /** Checks what a partition was sent in this round, if anything, and starts counting anew. */
-  private @Nullable Content takeContent(int partition) {
+  private void checkArrivals(int partition) {
     Arrivals seen = arrivals.computeIfAbsent(partition, _ -> new Arrivals());
     synchronized (seen) {
       Content content = seen.content;
@@ -179,13 +173,6 @@ public final class Inbound {
       seen.content = null;
       seen.lastCount = seen.count;
       seen.count = 0;
-      return content;
-    }
-  }
-
-  private static void addAll(long[] values, long[] sums) {
-    for (int i = 0; i < sums.length; i++) {
-      sums[i] += values[i];
     }
   }
 

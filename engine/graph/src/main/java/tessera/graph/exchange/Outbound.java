@@ -8,11 +8,16 @@ import tessera.protocol.Placement;
 
 /**
  * Sends one scatter's values along routes. After the prefix, a message has its partition, the
- * {@link Route#id} of its route, its {@link Content}, whether the values are in {@link ExpGolomb}
- * code or in {@link BitPacking}, and the number of values; and then those.
+ * {@link Route#id} of its route, its {@link Content}, its {@link Coding} and the number of values;
+ * and then those.
  */
 public final class Outbound {
   private static final int HEADER_BYTES = Integer.BYTES + Long.BYTES + 2 + Character.BYTES;
+
+  /** With more workers, bytes may travel twice and are worth the slower code. */
+  private static final int MOST_WORKERS_WITH_CHEAP_BYTES = 128;
+
+  private static final int SAMPLED_VALUES = 16;
 
   /** Takes what is for this worker, which needs no message. */
   final Inbound local;
@@ -49,7 +54,10 @@ public final class Outbound {
       return;
     }
     Optional<ExpGolomb> code =
-        count > 1 && content != Content.UPDATES && local.addsChanges()
+        count > 1
+                && content != Content.UPDATES
+                && local.addsChanges()
+                && savesEnough(values, from, count)
             ? ExpGolomb.prepare(values, from, count)
             : Optional.empty();
     int maxBytes = code.isPresent() ? code.get().bytes() : BitPacking.maxBytes(count);
@@ -59,7 +67,12 @@ public final class Outbound {
         .putInt(route.partition())
         .putLong(id)
         .put((byte) Inbound.CONTENTS.indexOf(content));
-    message.put((byte) (code.isPresent() ? 1 : 0)).putChar((char) count);
+    Coding coding = code.isPresent() ? Coding.GOLOMB : Coding.PACKED;
+    if (code.isEmpty() && count > 1 && content == Content.CHANGES && local.addsChanges()) {
+      coding = Coding.PACKED_SIGNED;
+      Coding.makeUnsigned(values, from, count);
+    }
+    message.put((byte) Coding.ALL.indexOf(coding)).putChar((char) count);
     int start = message.arrayOffset() + message.position();
     int end = start + maxBytes;
     if (code.isPresent()) {
@@ -69,5 +82,16 @@ public final class Outbound {
     }
     message.position(end - message.arrayOffset());
     thread.send();
+  }
+
+  /**
+   * Whether to use {@link Coding#GOLOMB}, which also drops the zeros that rounded values end in.
+   */
+  private boolean savesEnough(long[] values, int from, int count) {
+    long union = 0;
+    for (int i = from; i < from + Math.min(count, SAMPLED_VALUES); i++) {
+      union |= values[i];
+    }
+    return union % 2 == 0 || placement.machines().size() > MOST_WORKERS_WITH_CHEAP_BYTES;
   }
 }

@@ -9,6 +9,21 @@ import tessera.graph.ids.Bits;
 
 class BitPackingTest {
   @Test
+  void signedValuesComeBackAndSmallOnesStaySmall() {
+    long[] values = {-1, 1, 0, -8, 7, 2, -3, 4, Long.MIN_VALUE, Long.MAX_VALUE, -5};
+    long[] unsigned = values.clone();
+    byte[] bytes = new byte[BitPacking.maxBytes(values.length)];
+
+    Coding.makeUnsigned(unsigned, 0, values.length);
+    int end = BitPacking.pack(unsigned, 0, values.length, bytes, 0);
+
+    long[] unpacked = new long[16];
+    Coding.PACKED_SIGNED.decoder(bytes, 0).next(unpacked, values.length);
+    assertThat(unpacked).startsWith(values);
+    assertThat(end).isEqualTo((1 + 4) + (1 + 64) + Long.BYTES);
+  }
+
+  @Test
   void valuesOfEveryWidthComeBackAndTakeOnlyTheirBits() {
     Random random = new Random(1);
     for (int bits = 0; bits <= Long.SIZE; bits++) {

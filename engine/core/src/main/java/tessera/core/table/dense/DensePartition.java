@@ -44,6 +44,13 @@ public final class DensePartition implements NumberPartition {
 
   private long[] frozen;
   private long[] pending;
+
+  /** Whether this round has called {@link #addFrozen}, as the next then probably will. */
+  private boolean addedFrozen;
+
+  /** Whether the pending array has yet to be cleared, because it may be overwritten instead. */
+  private boolean pendingIsStale;
+
   private long[] touched;
   private long @Nullable [] removed;
   private boolean allTouched;
@@ -109,17 +116,43 @@ public final class DensePartition implements NumberPartition {
    */
   public long[] pendingForAll() {
     allTouched = true;
+    clearIfStale();
     return pending;
+  }
+
+  /**
+   * For a sum: adds each frozen value to the pending one. It is quickest as a round's first write.
+   */
+  public synchronized void addFrozen() {
+    if (pendingIsStale) {
+      System.arraycopy(frozen, 0, pending, 0, frozen.length);
+    } else {
+      for (int i = 0; i < frozen.length; i++) {
+        pending[i] += frozen[i];
+      }
+    }
+    pendingIsStale = false;
+    addedFrozen = true;
+    allTouched = true;
+  }
+
+  private void clearIfStale() {
+    if (pendingIsStale) {
+      identities(pending);
+      pendingIsStale = false;
+    }
   }
 
   /** Merges one update to a key's element. Hold this partition's monitor. */
   public void mergeAt(int element, long bits) {
+    clearIfStale();
     pending[element] = merger.apply(pending[element], bits);
     touched[element >>> 6] |= 1L << element;
   }
 
   /** Merges an update to all of a key's elements. Hold this partition's monitor. */
   public void mergeRow(int index, long[] bits, int from) {
+    clearIfStale();
     rows.merge(pending, index * width, bits, from);
     int end = (index + 1) * width;
     for (int element = index * width; element < end; element = (element | 63) + 1) {
@@ -378,6 +411,7 @@ public final class DensePartition implements NumberPartition {
       removed = setAll(new long[touched.length]);
     }
     allTouched = false;
+    clearIfStale();
     chain.detach();
     exceptions =
         lifetime == Lifetime.ROUND && keeping && width == 1 ? new long[touched.length] : NONE;
@@ -387,6 +421,7 @@ public final class DensePartition implements NumberPartition {
     } else {
       swapVersions();
     }
+    addedFrozen = false;
     keeping = false;
     clearing = false;
     if (removed != null) {
@@ -438,7 +473,8 @@ public final class DensePartition implements NumberPartition {
     frozen = pending;
     changed = touched;
     pending = stale;
-    for (int word = 0; word < staleElements.length; word++) {
+    pendingIsStale = addedFrozen;
+    for (int word = 0; !pendingIsStale && word < staleElements.length; word++) {
       if (staleElements[word] != 0) {
         int from = word * Long.SIZE;
         Arrays.fill(stale, from, Math.min(from + Long.SIZE, stale.length), merger.identity());
