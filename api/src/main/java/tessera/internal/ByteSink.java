@@ -92,7 +92,12 @@ public final class ByteSink extends OutputStream implements DataOutput {
   @Override
   public void write(byte[] more, int offset, int count) {
     int at = reserve(count);
-    System.arraycopy(more, offset, bytes, at, count);
+    // A short arraycopy loads a whole vector, which may miss the cache beyond the bytes.
+    if (count == Long.BYTES) {
+      BigEndian.LONGS.set(bytes, at, (long) BigEndian.LONGS.get(more, offset));
+    } else {
+      System.arraycopy(more, offset, bytes, at, count);
+    }
   }
 
   @Override

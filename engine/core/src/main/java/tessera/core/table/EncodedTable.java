@@ -1,6 +1,7 @@
 package tessera.core.table;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.function.IntConsumer;
 import tessera.api.Codec;
 import tessera.api.KeyHash;
@@ -36,8 +37,7 @@ public final class EncodedTable<K, V> extends OwnedTable<ObjectPartition<K, V>> 
       Placement placement,
       int worker,
       KeptTables kept) {
-    long heapBytes = placement.machines().get(worker).heapBytes();
-    long share = heapBytes / Math.max(1, placement.partitionsOf(worker).length);
+    long share = heapShare(placement, worker);
     super(
         table,
         partitioner,
@@ -71,6 +71,20 @@ public final class EncodedTable<K, V> extends OwnedTable<ObjectPartition<K, V>> 
         placedByEncoding
             ? KeyHash.of(key, at, length)
             : declared.placement().applyAsLong(TableCodecs.readKey(declared, key, at, length)));
+  }
+
+  /** The same for many keys. */
+  public int[] partitionsOf(KeyBatch keys) {
+    int[] partitions = new int[keys.size()];
+    if (placedByEncoding) {
+      long[] hashes = keys.placementHashes();
+      for (int i = 0; i < partitions.length; i++) {
+        partitions[i] = partitionOf(hashes[i]);
+      }
+    } else {
+      Arrays.setAll(partitions, i -> partitionOfKey(keys.bytes(), keys.start(i), keys.length(i)));
+    }
+    return partitions;
   }
 
   @Override

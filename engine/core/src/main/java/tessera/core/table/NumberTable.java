@@ -3,6 +3,7 @@ package tessera.core.table;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.BitSet;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -21,11 +22,14 @@ public final class NumberTable extends OwnedTable<NumberPartition> {
   public static final int SLICE_LONGS = 1 << 17;
 
   /** How much of a message is unpacked at a time. */
-  private static final int BATCH_LONGS = 1 << 10;
+  private static final int BATCH_LONGS = 2 << 10;
+
+  private static final long[] NONE = {};
 
   private final RowFormat<?> format;
   private final Merger merger;
   private final int width;
+  private final AtomicReference<long[]> spareBatch = new AtomicReference<>(NONE);
 
   /** By partition, and guarded by it: the greatest value that this round has put at each key. */
   private final @Nullable LongMap[] puts;
@@ -130,7 +134,10 @@ public final class NumberTable extends OwnedTable<NumberPartition> {
     int most =
         Math.max(
             1, Math.min(BATCH_LONGS / packing.stride(), message.remaining() / Math.max(1, each)));
-    long[] entries = new long[most * packing.stride()];
+    long[] entries = spareBatch.getAndSet(NONE);
+    if (entries.length < most * packing.stride()) {
+      entries = new long[most * packing.stride()];
+    }
     while (message.hasRemaining()) {
       int partition = ShuffleMessages.readCount(message);
       int count = ShuffleMessages.readCount(message);
@@ -144,6 +151,7 @@ public final class NumberTable extends OwnedTable<NumberPartition> {
         }
       }
     }
+    spareBatch.set(entries);
   }
 
   private void apply(ShuffleMessages.Kind kind, int index, long[] entries, int count) {
@@ -202,19 +210,23 @@ public final class NumberTable extends OwnedTable<NumberPartition> {
   }
 
   /**
-   * Reads keys that this worker owns; see {@link NumberPartition#readAll}. It is fastest if those
-   * of a partition are together.
+   * Reads the first few keys, which this worker owns; see {@link NumberPartition#readAll}. Those of
+   * a partition must be together.
    */
-  public byte[] readAll(long[] keys) {
-    byte[] answer = new byte[Math.multiplyExact(keys.length, answerBytesEach())];
-    for (int from = 0, to = 0; from < keys.length; from = to) {
-      int partition = partitionOf(keys[to++]);
-      while (to < keys.length && partitionOf(keys[to]) == partition) {
-        to++;
+  public void readAll(long[] keys, int count, byte[] answer) {
+    for (int from = 0, to; from < count; from = to) {
+      int partition = partitionOf(keys[from]);
+      to = from + 1;
+      for (int high = count; to < high; ) {
+        int middle = (to + high) >>> 1;
+        if (partitionOf(keys[middle]) == partition) {
+          to = middle + 1;
+        } else {
+          high = middle;
+        }
       }
       partition(partition).readAll(keys, from, to, answer);
     }
-    return answer;
   }
 
   /**
@@ -229,7 +241,9 @@ public final class NumberTable extends OwnedTable<NumberPartition> {
     }
     long[] keys = new long[question.remaining() / Long.BYTES];
     question.asLongBuffer().get(keys);
-    return readAll(keys);
+    byte[] answer = new byte[Math.multiplyExact(keys.length, answerBytesEach())];
+    readAll(keys, keys.length, answer);
+    return answer;
   }
 
   private byte[] answerSlice(long key, int firstElement) {

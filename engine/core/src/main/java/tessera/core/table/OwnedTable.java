@@ -50,6 +50,12 @@ public abstract sealed class OwnedTable<P extends TablePartition>
     }
   }
 
+  /** The bytes of a worker's heap for each of its partitions. */
+  static long heapShare(Placement placement, int worker) {
+    return placement.machines().get(worker).heapBytes()
+        / Math.max(1, placement.partitionsOf(worker).length);
+  }
+
   public Table declaration() {
     return table;
   }

@@ -110,7 +110,9 @@ public final class OwnedTables {
               table.index(),
               partition,
               _ -> true,
-              () -> new HashedPartition(merger, width, table.lifetime()));
+              () ->
+                  new HashedPartition(
+                      merger, width, table.lifetime(), OwnedTable.heapShare(placement, worker)));
         };
     return new NumberTable(table, format, partitionerOf(table.keys()), placement, worker, make);
   }

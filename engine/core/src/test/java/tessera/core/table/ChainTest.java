@@ -42,7 +42,7 @@ class ChainTest {
   }
 
   private static NumberPartition hashed() {
-    return new HashedPartition(SUM, 1, Lifetime.JOB);
+    return new HashedPartition(SUM, 1, Lifetime.JOB, 1 << 20);
   }
 
   private static NumberPartition dense(int pages, Lifetime lifetime) {

@@ -3,6 +3,7 @@ package tessera.core.kernel.view;
 import tessera.api.DoubleTable;
 import tessera.api.PendingRead;
 import tessera.core.table.partition.NumberPartition;
+import tessera.protocol.encoding.Bytes;
 
 /** A table of doubles, as one kernel sees it. */
 public final class DoubleView extends NumberView<double[]> implements DoubleTable.View {
@@ -27,15 +28,9 @@ public final class DoubleView extends NumberView<double[]> implements DoubleTabl
 
   @Override
   public PendingRead<double[]> fetch(long... keys) {
+    double[] values = new double[keys.length];
     return fetch(
-        keys,
-        batch -> {
-          double[] values = new double[batch.size()];
-          for (int i = 0; i < values.length; i++) {
-            values[i] = merger.toDouble(batch.element(i, 0));
-          }
-          return values;
-        });
+        keys, values, (i, answer, at) -> values[i] = merger.toDouble(Bytes.getLong(answer, at)));
   }
 
   @Override

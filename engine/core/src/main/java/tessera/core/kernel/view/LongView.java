@@ -3,6 +3,7 @@ package tessera.core.kernel.view;
 import tessera.api.LongTable;
 import tessera.api.PendingRead;
 import tessera.core.table.partition.NumberPartition;
+import tessera.protocol.encoding.Bytes;
 
 /** A table of longs, as one kernel sees it. */
 public final class LongView extends NumberView<long[]> implements LongTable.View {
@@ -27,15 +28,8 @@ public final class LongView extends NumberView<long[]> implements LongTable.View
 
   @Override
   public PendingRead<long[]> fetch(long... keys) {
-    return fetch(
-        keys,
-        batch -> {
-          long[] values = new long[batch.size()];
-          for (int i = 0; i < values.length; i++) {
-            values[i] = batch.element(i, 0);
-          }
-          return values;
-        });
+    long[] values = new long[keys.length];
+    return fetch(keys, values, (i, answer, at) -> values[i] = Bytes.getLong(answer, at));
   }
 
   @Override

@@ -1,6 +1,5 @@
 package tessera.core.kernel.view;
 
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tessera.api.LongKeyed;
 import tessera.api.PendingRead;
@@ -50,14 +49,14 @@ abstract class NumberView<A> implements LongKeyed {
     return own;
   }
 
-  /** The function turns the answers into what the kernel gets. */
-  final <T> PendingRead<T> fetch(long[] keys, Function<NumberReads.Batch, T> convert) {
+  /** The destination fills the result. */
+  final <T> PendingRead<T> fetch(long[] keys, T result, NumberReads.Destination destination) {
     run.thread().checkAborted();
-    NumberReads.Batch batch = reads().fetch(keys);
+    Runnable arrival = reads().fetch(keys, destination);
     return () -> {
       run.checkRunning();
-      batch.await();
-      return convert.apply(batch);
+      arrival.run();
+      return result;
     };
   }
 

@@ -47,14 +47,7 @@ public sealed class RowView<A> extends NumberView<A> implements RowTable.View<A>
   @Override
   public PendingRead<A> pull(long[] keys, A into) {
     checkRoom(keys, into);
-    return fetch(
-        keys,
-        batch -> {
-          for (int i = 0; i < batch.size(); i++) {
-            batch.copyRow(i, format, into, i);
-          }
-          return into;
-        });
+    return fetch(keys, into, (i, answer, at) -> format.fromBytes(answer, at, into, i));
   }
 
   @Override

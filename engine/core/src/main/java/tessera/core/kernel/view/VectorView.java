@@ -21,15 +21,13 @@ public final class VectorView extends RowView<double[]> implements VectorTable.V
 
   @Override
   public PendingRead<double[][]> fetch(long... keys) {
+    double[][] vectors = new double[keys.length][];
     return fetch(
         keys,
-        batch -> {
-          double[][] vectors = new double[batch.size()][];
-          for (int i = 0; i < vectors.length; i++) {
-            vectors[i] = new double[format.length()];
-            batch.copyRow(i, format, vectors[i], 0);
-          }
-          return vectors;
+        vectors,
+        (i, answer, at) -> {
+          vectors[i] = new double[format.length()];
+          format.fromBytes(answer, at, vectors[i], 0);
         });
   }
 }

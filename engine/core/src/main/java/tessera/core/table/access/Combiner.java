@@ -3,6 +3,7 @@ package tessera.core.table.access;
 import org.jspecify.annotations.Nullable;
 import tessera.core.table.primitive.LongMap;
 import tessera.core.table.primitive.Merger;
+import tessera.core.table.primitive.UpdateMap;
 
 /**
  * Merges one thread's updates to the same key before they are sent. An entry is a key followed by
@@ -44,7 +45,7 @@ final class Combiner {
   private final Merger merger;
   private final int maxEntries;
   private final Sink sink;
-  private final LongMap map;
+  private final UpdateMap map;
   private final @Nullable RangeCombiner range;
   private final CombiningCache cache;
 
@@ -62,7 +63,7 @@ final class Combiner {
     this.merger = merger;
     this.sink = sink;
     maxEntries = LongMap.entriesWithin(maxBytes, width);
-    map = new LongMap(LongMap.Use.COMBINING, width);
+    map = UpdateMap.of(LongMap.Use.COMBINING, merger, width, maxBytes / 4);
     cache = new CombiningCache(merger, 1, width, CACHE_LONGS, maxEntries);
     range = width == 1 ? new RangeCombiner(merger, maxBytes, sink) : null;
   }
@@ -94,15 +95,16 @@ final class Combiner {
     if (map.size() + count > maxEntries) {
       drain();
     }
-    map.mergeAll(entries, count, merger);
+    map.mergeAll(entries, count);
   }
 
   /** If keys are drawn evenly, the share of updates that hit is the share of keys that are held. */
   private void review() {
-    long hits = updatesSinceReview - (size() - reviewedSize);
-    estimatedKeys = (size() + reviewedSize) / 2.0 * updatesSinceReview / Math.max(1, hits);
+    long merged = updatesSinceReview - map.waiting();
+    long hits = merged - (size() - reviewedSize);
+    estimatedKeys = (size() + reviewedSize) / 2.0 * merged / Math.max(1, hits);
     reviewedSize = size();
-    updatesSinceReview = 0;
+    updatesSinceReview -= merged;
     if (!isUsingMap()) {
       drain();
     }
@@ -133,7 +135,7 @@ final class Combiner {
    * @param start any number that differs between senders, so that they begin at different owners
    */
   void endRound(long start) {
-    cache.endRound(map.size() > 0 ? this::hold : this::passOn);
+    cache.endRound(map.size() + map.waiting() > 0 ? this::hold : this::passOn);
     drain();
     map.endRound();
     estimatedKeys = 0;

@@ -1,23 +1,30 @@
 package tessera.core.table.access;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
-import tessera.api.Partitioner;
+import java.util.Arrays;
 import tessera.core.table.NumberTable;
 import tessera.core.table.partition.NumberPartition;
+import tessera.core.table.primitive.LongCopies;
 import tessera.core.table.primitive.LongList;
 import tessera.core.table.primitive.LongMap;
-import tessera.core.table.primitive.RowFormat;
-import tessera.protocol.encoding.Bytes;
+import tessera.protocol.Payload;
 
 /**
  * One thread's reads of a table's frozen version. What other workers answer is kept for the round.
  */
 public final class NumberReads implements TableAccess {
-  private static final int MAX_ANSWER_BYTES = 48 << 10;
+  private static final int MAX_ANSWER_BYTES = Payload.CAPACITY;
   private static final int MAX_RECENT = 1 << 16;
-  private static final byte[] NOT_ANSWERED = {};
+
+  /** A fetch that shows hardly any repeats in so many keys is not searched further. */
+  private static final int TRIAL_KEYS = 2048;
+
+  /** Takes the value of each wanted key, in any order. */
+  @FunctionalInterface
+  public interface Destination {
+    /** The value is as in {@link NumberPartition#readAll}, and valid only during the call. */
+    void set(int wanted, byte[] answer, int at);
+  }
 
   private final NumberTable table;
   private final Outbox outbox;
@@ -26,6 +33,12 @@ public final class NumberReads implements TableAccess {
 
   /** After each key: whether it is present, then its value. */
   private final LongMap cache;
+
+  // Scratch space of a fetch.
+  private int[] recent = {};
+  private int[] partitions = {};
+  private long[] part = {};
+  private byte[] ownAnswer = {};
 
   NumberReads(NumberTable table, Outbox outbox, PendingReads pendingReads, long maxBytes) {
     this.table = table;
@@ -91,158 +104,163 @@ public final class NumberReads implements TableAccess {
     if (missing.size() == 0) {
       return;
     }
-    Batch batch = fetch(missing.toArray());
-    batch.await();
-    for (int i = 0; i < missing.size(); i++) {
-      int at = ~cache.add(missing.get(i));
-      cache.slots()[at + 1] = batch.answerOf(i)[batch.offsetOf(i) + table.width() * Long.BYTES];
-      for (int element = 0; element < table.width(); element++) {
-        cache.slots()[at + 2 + element] = batch.element(i, element);
-      }
-    }
+    ask(
+            missing.toArray(),
+            missing.size(),
+            (i, answer, from) -> {
+              int at = ~cache.add(missing.get(i));
+              cache.slots()[at + 1] = answer[from + table.width() * Long.BYTES];
+              LongCopies.fromBytes(answer, from, cache.slots(), at + 2, table.width());
+            })
+        .run();
   }
 
-  /** Asks the other owners, and reads this worker's own keys while they answer. */
-  public Batch fetch(long[] wanted) {
+  /** Starts to read some keys. Running the result waits until the destination has them all. */
+  public Runnable fetch(long[] wanted, Destination destination) {
+    int tried = Math.min(TRIAL_KEYS, wanted.length);
+    if (tried < wanted.length
+        && withoutRepeats(wanted, new long[tried], new int[tried]) > tried - tried / 256) {
+      return ask(wanted, wanted.length, destination);
+    }
     int[] places = new int[wanted.length];
     long[] distinct = new long[wanted.length];
     int count = withoutRepeats(wanted, distinct, places);
-    int[] partitions = new int[count];
-    for (int i = 0; i < count; i++) {
-      partitions[i] = table.partitionOf(distinct[i]);
+    int each = table.answerBytesEach();
+    if (count >= wanted.length - wanted.length / 16 || count > Integer.MAX_VALUE / 2 / each) {
+      return ask(wanted, wanted.length, destination);
     }
-    int[] order = outbox.sorter().orderOf(partitions, count);
-    Batch batch = new Batch(places, distinct);
-    List<Runnable> ownReads = new ArrayList<>();
-    int most = Math.max(1, MAX_ANSWER_BYTES / table.answerBytesEach());
-    for (int from = 0, to; from < count; from = to) {
-      int partition = partitions[order[from]];
-      to = outbox.sorter().endOfOwner(partitions, order, from, most);
-      int part = batch.answers.size();
-      long[] keys = batch.addPart(order, from, to);
-      if (table.partitionIfOwned(partition) == null) {
-        batch.ask(outbox.placement().ownerOf(partition), part, keys);
-      } else {
-        ownReads.add(() -> batch.answers.set(part, table.readAll(keys)));
+    byte[] values = new byte[count * each];
+    Runnable arrival =
+        ask(
+            distinct,
+            count,
+            (i, answer, at) -> System.arraycopy(answer, at, values, i * each, each));
+    return () -> {
+      arrival.run();
+      for (int i = 0; i < places.length; i++) {
+        destination.set(i, values, places[i] * each);
       }
-    }
-    ownReads.forEach(Runnable::run);
-    return batch;
+    };
   }
 
   /**
    * Leaves out the repeats that a direct-mapped cache finds, and sets the place of each wanted key
-   * among those that remain. Returns how many remain.
+   * among those that remain, as far as there are places. Returns how many remain.
    */
-  private static int withoutRepeats(long[] wanted, long[] keys, int[] places) {
-    int[] recent = new int[Integer.highestOneBit(Math.clamp(2L * wanted.length, 1, MAX_RECENT))];
+  private int withoutRepeats(long[] wanted, long[] keys, int[] places) {
+    int slots = Integer.highestOneBit(Math.clamp(2L * places.length, 1, MAX_RECENT));
+    recent = recent.length < slots ? new int[slots] : recent;
+    int[] latest = recent;
+    Arrays.fill(latest, 0, slots, 0);
+    // The first loop finds an earlier equal key, and the second numbers those that have none. As
+    // one loop, each step would wait for the two loads of the step before.
+    for (int i = 0; i < places.length; i++) {
+      int slot = (int) ((wanted[i] * 0x9e3779b97f4a7c15L) >>> 48) & (slots - 1);
+      int earlier = latest[slot];
+      latest[slot] = i;
+      long differs = wanted[earlier] ^ wanted[i];
+      places[i] = earlier + ((i - earlier) & (int) ((differs | -differs) >> 63));
+    }
     int count = 0;
-    for (int i = 0; i < wanted.length; i++) {
-      int slot = (int) Partitioner.mix(wanted[i]) & (recent.length - 1);
+    for (int i = 0; i < places.length; i++) {
+      int earlier = places[i];
       keys[count] = wanted[i];
-      long differs = keys[recent[slot]] ^ wanted[i];
-      // Without a branch, which would be mispredicted.
-      places[i] = recent[slot] + ((count - recent[slot]) & (int) ((differs | -differs) >> 63));
-      recent[slot] = places[i];
-      count += (count - places[i] - 1) >>> 31;
+      places[i] = count;
+      places[i] = places[earlier];
+      count += (i - earlier - 1) >>> 31;
     }
     return count;
   }
 
-  /** Reads that are under way. The values stay in the answers until the kernel takes them. */
-  public final class Batch {
-    /** Where each wanted key is among the distinct ones. */
-    private final int[] places;
+  /** Asks the other owners, and reads this worker's own keys while they answer. */
+  private Runnable ask(long[] keys, int count, Destination destination) {
+    partitions = partitions.length < count ? new int[count] : partitions;
+    for (int i = 0; i < count; i++) {
+      partitions[i] = table.partitionOf(keys[i]);
+    }
+    Batch batch = new Batch(outbox.sorter().orderOf(partitions, count), destination);
+    int most = Math.min(count, Math.max(1, MAX_ANSWER_BYTES / table.answerBytesEach()));
+    if (part.length < most) {
+      part = new long[most];
+      ownAnswer = new byte[most * table.answerBytesEach()];
+    }
+    for (boolean own : new boolean[] {false, true}) {
+      for (int from = 0, to; from < count; from = to) {
+        int partition = partitions[batch.order[from]];
+        to = outbox.sorter().endOfOwner(partitions, batch.order, from, most);
+        if (own == (table.partitionIfOwned(partition) != null)) {
+          for (int i = from; i < to; i++) {
+            part[i - from] = keys[batch.order[i]];
+          }
+          if (own) {
+            table.readAll(part, to - from, ownAnswer);
+            batch.deliver(ownAnswer, from, to);
+          } else {
+            batch.ask(outbox.placement().ownerOf(partition), from, to);
+          }
+        }
+      }
+    }
+    return () -> pendingReads.awaitUntil(() -> batch.unanswered == 0);
+  }
 
-    /** Each distinct key, until it joins a part: then that part's number and its value's offset. */
-    private final long[] distinct;
+  /** Reads that are under way. */
+  private final class Batch {
+    /** The wanted keys by owner and partition. The methods take ranges of this. */
+    private final int[] order;
 
-    /** By part, which is some keys of one owner. */
-    private final List<byte[]> answers = new ArrayList<>();
-
+    private final Destination destination;
     private int unanswered;
 
-    private Batch(int[] places, long[] distinct) {
-      this.places = places;
-      this.distinct = distinct;
+    Batch(int[] order, Destination destination) {
+      this.order = order;
+      this.destination = destination;
     }
 
-    /** How many keys were wanted. */
-    public int size() {
-      return places.length;
-    }
-
-    /** Must be called before any value is read. */
-    public void await() {
-      pendingReads.awaitUntil(() -> unanswered == 0);
-    }
-
-    /** The bits of one element, of the value of the key at this place among those wanted. */
-    public long element(int wanted, int index) {
-      return Bytes.getLong(answerOf(wanted), offsetOf(wanted) + index * Long.BYTES);
-    }
-
-    /** Copies the whole value to one of an array's rows. */
-    public <A> void copyRow(int wanted, RowFormat<A> format, A into, int row) {
-      format.fromBytes(answerOf(wanted), offsetOf(wanted), into, row);
-    }
-
-    private byte[] answerOf(int wanted) {
-      return answers.get((int) (distinct[places[wanted]] >>> Integer.SIZE));
-    }
-
-    private int offsetOf(int wanted) {
-      return (int) distinct[places[wanted]];
-    }
-
-    /** Makes a part of the distinct keys in a range of an order, and returns those. */
-    private long[] addPart(int[] order, int from, int to) {
-      long[] keys = new long[to - from];
-      long location = (long) answers.size() << Integer.SIZE;
-      for (int i = from; i < to; i++, location += table.answerBytesEach()) {
-        keys[i - from] = distinct[order[i]];
-        distinct[order[i]] = location;
+    void deliver(byte[] answer, int from, int to) {
+      int each = table.answerBytesEach();
+      for (int i = from; i < to; i++) {
+        destination.set(order[i], answer, (i - from) * each);
       }
-      answers.add(NOT_ANSWERED);
-      return keys;
     }
 
-    private void ask(int owner, int part, long[] keys) {
+    void ask(int owner, int from, int to) {
       if (table.width() > NumberTable.SLICE_LONGS) {
-        answers.set(part, askInSlices(owner, keys[0]));
+        askInSlices(owner, from);
         return;
       }
-      ByteBuffer question = PendingReads.about(table, keys.length * Long.BYTES);
-      question.asLongBuffer().put(keys);
+      ByteBuffer question = PendingReads.about(table, (to - from) * Long.BYTES);
+      question.asLongBuffer().put(part, 0, to - from);
       unanswered++;
       pendingReads.ask(
           owner,
           question,
-          (long) keys.length * table.answerBytesEach(),
+          (long) (to - from) * table.answerBytesEach(),
           answer -> {
-            answers.set(part, answer.array());
+            deliver(answer.array(), from, to);
             unanswered--;
           });
     }
 
-    /** So long a value is a part by itself. Returns the array that its slices will fill. */
-    private byte[] askInSlices(int owner, long key) {
+    /** So long a value is asked for by itself. Its slices are read in order. */
+    private void askInSlices(int owner, int place) {
       byte[] whole = new byte[table.answerBytesEach()];
       for (int element = 0; element < table.width(); element += NumberTable.SLICE_LONGS) {
         int start = element * Long.BYTES;
-        int length = Math.min(NumberTable.SLICE_LONGS, table.width() - element) * Long.BYTES;
+        int length = Math.min(NumberTable.SLICE_LONGS, table.width() - element) * Long.BYTES + 1;
         unanswered++;
         pendingReads.ask(
             owner,
-            PendingReads.about(table, Long.BYTES + Integer.BYTES).putLong(key).putInt(element),
+            PendingReads.about(table, Long.BYTES + Integer.BYTES).putLong(part[0]).putInt(element),
             length,
             answer -> {
               answer.get(whole, start, length);
-              whole[whole.length - 1] = answer.get();
+              if (start + length == whole.length) {
+                deliver(whole, place, place + 1);
+              }
               unanswered--;
             });
       }
-      return whole;
     }
   }
 

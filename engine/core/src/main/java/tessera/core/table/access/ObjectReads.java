@@ -22,8 +22,9 @@ import tessera.internal.ByteSink;
 
 /** One thread's reads of a table of objects. What other workers answer is kept for the round. */
 public final class ObjectReads<K, V> implements TableAccess {
-  private static final int MAX_KEYS_ASKED = 2048;
-  private static final int FULL_QUESTION_BYTES = 48 << 10;
+  private static final int MAX_KEYS_ASKED = 4096;
+  private static final int MAX_COPIED_BYTES = 64;
+  private static final int FULL_QUESTION_BYTES = 96 << 10;
 
   /** Under half of the collector's smallest region, so that an answer is an ordinary object. */
   private static final int WANTED_ANSWER_BYTES = 200 << 10;
@@ -92,16 +93,16 @@ public final class ObjectReads<K, V> implements TableAccess {
   private <T> Batch start(List<T> wanted, BiConsumer<T, ByteSink> encoder) {
     ByteSink sink = new ByteSink((int) Math.min(1 << 20, (long) wanted.size() * bytesPerKey));
     KeyBatch keys = new KeyBatch(wanted.size());
-    int[] partitions = new int[wanted.size()];
+
     for (T key : wanted) {
       int start = sink.length();
       encoder.accept(key, sink);
-      partitions[keys.size()] = table.partitionOfKey(sink.array(), start, sink.length() - start);
+
       keys.add(start, sink.length() - start);
     }
     bytesPerKey = 2 + sink.length() / Math.max(1, keys.size());
     keys.setBytes(sink.array());
-    Batch batch = new Batch(keys, partitions);
+    Batch batch = new Batch(keys, table.partitionsOf(keys));
     batch.askAll(0, keys.size());
     batch.readOwn();
     return batch;
@@ -186,7 +187,18 @@ public final class ObjectReads<K, V> implements TableAccess {
       for (int i = from; i < to; i++) {
         run.add(keys.start(order[i]), keys.length(order[i]));
       }
-      owned.getAll(run, (i, array, at, length) -> setValue(order[from + i], array, at, length));
+      // A short value is copied while it is in the cache.
+      ByteSink copies = new ByteSink((to - from) * Long.BYTES);
+      owned.getAll(
+          run,
+          (i, array, at, length) -> {
+            if (array != null && length <= MAX_COPIED_BYTES) {
+              copies.write(array, at, length);
+              setValue(order[from + i], copies.array(), copies.length() - length, length);
+            } else {
+              setValue(order[from + i], array, at, length);
+            }
+          });
     }
 
     private void askAll(int first, int end) {

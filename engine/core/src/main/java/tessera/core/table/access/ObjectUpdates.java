@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.core.step.TaskThread;
 import tessera.core.table.EncodedTable;
 import tessera.core.table.ShuffleMessages;
+import tessera.core.table.log.KeyBatch;
 import tessera.core.table.log.TableCodecs;
 import tessera.core.table.log.WriteBuffer;
 import tessera.core.table.log.WriteCombiner;
@@ -17,6 +18,8 @@ import tessera.core.table.log.WriteCombiner;
 public final class ObjectUpdates<K, V> implements TableAccess {
   private static final int ROOM =
       TaskThread.MAX_MESSAGE_BYTES - ShuffleMessages.HEADER_BYTES - Integer.BYTES;
+
+  private static final int CACHED_BYTES = 384 << 10;
 
   /** A prime, so as not to fall into step with the kernel's own loops. */
   private static final int WRITES_PER_HOT_KEY_SAMPLE = 251;
@@ -35,14 +38,20 @@ public final class ObjectUpdates<K, V> implements TableAccess {
   /** How many writes the last flush left in the buffer. */
   private int kept;
 
-  // By write, while the buffer is being sent.
+  /**
+   * How long the buffer may get. While combining saves little, a shorter one stays in the cache.
+   */
+  private long limit;
+
+  // By write, while the buffer is being sent. The places end with that of the buffer's end.
   private int[] places = {};
-  private int[] partitions = {};
+  private final KeyBatch keys = new KeyBatch(0);
 
   ObjectUpdates(EncodedTable<K, V> table, Outbox outbox, long maxBytes) {
     this.table = table;
     this.outbox = outbox;
     this.maxBytes = maxBytes;
+    limit = maxBytes;
     combiner = WriteCombiner.of(table.declared());
   }
 
@@ -54,51 +63,58 @@ public final class ObjectUpdates<K, V> implements TableAccess {
       unsampled = 0;
       outbox.thread().checkAborted();
     }
-    if (buffer.length() >= maxBytes) {
-      flush(maxBytes / 3);
+    if (buffer.length() >= limit) {
+      int before = buffer.length();
+      limit = flush(limit / 3) > before - before / 8 ? Math.min(maxBytes, CACHED_BYTES) : maxBytes;
     }
   }
 
-  private void flush(long bytesToKeep) {
+  /** Returns the bytes that were left after combining. */
+  private int flush(long bytesToKeep) {
     outbox.thread().checkAborted();
     flushGuard.begin();
     if (buffer.count() > kept) {
       combiner.combine(buffer);
     }
-    if (buffer.length() > bytesToKeep) {
+    int combined = buffer.length();
+    if (combined > bytesToKeep) {
       send();
     }
     kept = buffer.count();
     flushGuard.end();
+    return combined;
   }
 
   private void send() {
     byte[] writes = buffer.array();
     int count = buffer.count();
-    if (places.length < count) {
-      places = new int[count + count / 4];
-      partitions = new int[places.length];
+    if (places.length <= count) {
+      places = new int[count + count / 4 + 1];
     }
-    for (int i = 0, at = 0; i < count; i++, at += WriteBuffer.size(writes, at)) {
-      places[i] = at;
-      int keyAt = WriteBuffer.keyAt(writes, at);
-      partitions[i] = table.partitionOfKey(writes, keyAt, WriteBuffer.keyLength(writes, at));
+    keys.clear();
+    keys.setBytes(writes);
+    for (int i = 0, at = 0; i < count; i++) {
+      keys.add(WriteBuffer.keyAt(writes, at), WriteBuffer.keyLength(writes, at));
+      at += WriteBuffer.size(writes, at);
+      places[i + 1] = at;
     }
+    int[] partitions = table.partitionsOf(keys);
+    keys.setBytes(new byte[0]);
     int[] order = outbox.sorter().orderOf(partitions, count);
     for (int from = 0; from < count; ) {
-      from = sendMessage(order, from);
+      from = sendMessage(partitions, order, from);
     }
     buffer.clear();
   }
 
   /** Sends writes of one partition from this place in the order, and returns where they end. */
-  private int sendMessage(int[] order, int from) {
+  private int sendMessage(int[] partitions, int[] order, int from) {
     byte[] writes = buffer.array();
     int partition = partitions[order[from]];
     int length = 0;
     int to = from;
     for (; to < order.length && partitions[order[to]] == partition; to++) {
-      int size = WriteBuffer.size(writes, places[order[to]]);
+      int size = places[order[to] + 1] - places[order[to]];
       if (to > from && size > ROOM - length) {
         break;
       }
@@ -109,7 +125,7 @@ public final class ObjectUpdates<K, V> implements TableAccess {
         outbox.begin(owner, ShuffleMessages.Kind.UPDATES, table.index(), Integer.BYTES + length);
     int next = ShuffleMessages.skip(message.putInt(partition), length);
     for (int i = from; i < to; i++) {
-      int size = WriteBuffer.size(writes, places[order[i]]);
+      int size = places[order[i] + 1] - places[order[i]];
       System.arraycopy(writes, places[order[i]], message.array(), next, size);
       next += size;
     }
@@ -134,6 +150,6 @@ public final class ObjectUpdates<K, V> implements TableAccess {
 
   @Override
   public long bytes() {
-    return buffer.bytes() + 2L * Integer.BYTES * places.length;
+    return buffer.bytes() + 3L * Integer.BYTES * places.length;
   }
 }

@@ -8,52 +8,49 @@ import tessera.api.Lifetime;
 import tessera.core.step.Snapshot;
 import tessera.core.table.partition.NumberPartition;
 import tessera.core.table.partition.Segment;
-import tessera.core.table.primitive.LongList;
+import tessera.core.table.primitive.LongCopies;
 import tessera.core.table.primitive.LongMap;
 import tessera.core.table.primitive.Merger;
+import tessera.core.table.primitive.RowMerger;
+import tessera.core.table.primitive.UpdateMap;
 import tessera.protocol.encoding.Bytes;
 
 /** A partition of any long keys. The pending version is only this round's updates and removals. */
-public final class HashedPartition implements NumberPartition {
+public final class HashedPartition extends LogPartition implements NumberPartition {
   private static final int BATCH = 128;
 
   private final Merger merger;
   private final int width;
-  private final Lifetime lifetime;
-  private final LogMap frozen = new LogMap();
-  private final LogChain chain = new LogChain(frozen);
+  private final long spareBytes;
+  private final RowMerger rows;
 
-  private final LongMap updates;
-  private final LongMap removals = new LongMap(LongMap.Use.PENDING, 0);
+  /** How far a value is from the start of its record. */
+  private final int valueOffset;
 
-  /**
-   * The keys that the last round changed. In a table of one round that is all of them, and this is
-   * empty, unless that round kept the table: then they follow one placeholder, which says so.
-   */
-  private final LongList changed = new LongList();
+  private UpdateMap updates;
 
-  private final Marks marks = new Marks(frozen, chain, changed);
+  /** After each key, the commit notes whether it was also updated. */
+  private final LongMap removals = new LongMap(LongMap.Use.PENDING, 1);
 
   /** A key and its value, on their way into the log. */
   private final byte[] entry;
 
-  private boolean keeping;
-  private boolean clearing;
+  private final long[] merged;
 
   /** Whether the commit has so far left every exact sum within its bound. */
   private boolean withinBound;
 
-  public HashedPartition(Merger merger, int width, Lifetime lifetime) {
+  /** The bytes are this partition's share of its worker's heap. */
+  public HashedPartition(Merger merger, int width, Lifetime lifetime, long heapBytes) {
+    super(lifetime);
     this.merger = merger;
     this.width = width;
-    this.lifetime = lifetime;
-    updates = new LongMap(LongMap.Use.PENDING, width);
+    spareBytes = heapBytes / BIN_HEAP_FRACTION;
+    rows = new RowMerger(merger, width);
+    valueOffset = LogRecord.sizeFor(Long.BYTES, width * Long.BYTES) - width * Long.BYTES;
+    updates = UpdateMap.of(LongMap.Use.PENDING, merger, width, spareBytes);
     entry = new byte[(1 + width) * Long.BYTES];
-  }
-
-  @Override
-  public long size() {
-    return frozen.size();
+    merged = new long[width];
   }
 
   @Override
@@ -100,9 +97,12 @@ public final class HashedPartition implements NumberPartition {
     } else if (width == 1) {
       Bytes.putLong(answer, at, element(address, 0));
     } else {
-      byte[] slab = frozen.log().slab(address);
       System.arraycopy(
-          slab, LogRecord.valueAt(slab, Log.offset(address)), answer, at, width * Long.BYTES);
+          frozen.log().slab(address),
+          Log.offset(address) + valueOffset,
+          answer,
+          at,
+          width * Long.BYTES);
     }
     answer[at + width * Long.BYTES] = (byte) (address == LogIndex.ABSENT ? 0 : 1);
   }
@@ -137,119 +137,102 @@ public final class HashedPartition implements NumberPartition {
 
   private void copyValue(long address, long[] into, int at) {
     byte[] slab = frozen.log().slab(address);
-    int from = LogRecord.valueAt(slab, Log.offset(address));
-    for (int i = 0; i < width; i++) {
-      into[at + i] = Bytes.getLong(slab, from + i * Long.BYTES);
-    }
+    int from = Log.offset(address) + valueOffset;
+    LongCopies.fromBytes(slab, from, into, at, width);
   }
 
   private long element(long address, int index) {
     byte[] slab = frozen.log().slab(address);
-    return Bytes.getLong(slab, LogRecord.valueAt(slab, Log.offset(address)) + index * Long.BYTES);
+    return Bytes.getLong(slab, Log.offset(address) + valueOffset + index * Long.BYTES);
   }
 
   @Override
   public synchronized void merge(long[] entries, int count) {
-    updates.mergeAll(entries, count, merger);
+    updates.mergeAll(entries, count);
   }
 
   @Override
   public synchronized void mergeElements(long[] entries, int count) {
     for (int next = 0; next < 3 * count; next += 3) {
-      int at = updates.add(entries[next]);
-      long[] slots = updates.slots();
-      if (at < 0) {
-        at = ~at;
-        Arrays.fill(slots, at + 1, at + 1 + width, merger.identity());
-      }
-      int element = at + 1 + Objects.checkIndex((int) entries[next + 1], width);
-      slots[element] = merger.apply(slots[element], entries[next + 2]);
+      updates.mergeElement(
+          entries[next], Objects.checkIndex((int) entries[next + 1], width), entries[next + 2]);
     }
   }
 
   @Override
   public synchronized void remove(long[] keys, int count) {
     for (int i = 0; i < count; i++) {
-      removals.add(keys[i]);
+      int at = removals.add(keys[i]);
+      removals.slots()[Math.max(at, ~at) + 1] = 0;
     }
   }
 
   @Override
-  public synchronized void keep() {
-    keeping = true;
-  }
-
-  @Override
-  public synchronized void clear() {
-    clearing = true;
-  }
-
-  @Override
-  public synchronized boolean commit() {
-    marks.beforeCommit();
-    changed.clear();
-    keeping &= !clearing;
-    if (clearing || (lifetime == Lifetime.ROUND && !keeping)) {
-      frozen.clear();
-    } else if (lifetime == Lifetime.ROUND && width == 1) {
+  boolean applyWrites(boolean kept) {
+    if (kept && lifetime == Lifetime.ROUND && width == 1) {
       changed.add(0);
-    }
-    for (int at = removals.firstFrom(0); at >= 0; at = removals.after(at)) {
-      long key = removals.slots()[at];
-      if (updates.find(key) < 0) {
-        Bytes.putLong(entry, 0, key);
-        frozen.remove(entry, 0, Long.BYTES);
-      }
     }
     withinBound = true;
     boolean allNew = frozen.size() == 0;
-    updates.drainByGroup(
-        LogIndex.SHARDS,
-        LogMap::shardOf,
-        (entries, from, to) -> commitUpdates(entries, from, to, allNew));
-    keeping = false;
-    clearing = false;
+    boolean listsChanges = width == 1 && (kept || lifetime == Lifetime.JOB);
+    int keysPerShard = width == 1 ? updates.size() / LogIndex.SHARDS : 0;
+    int[] shard = {-1};
+    updates.drain(
+        (entries, count) -> {
+          if (shard[0] != LogMap.shardOf(entries[0])) {
+            shard[0] = LogMap.shardOf(entries[0]);
+            frozen.expectWrites(shard[0], keysPerShard);
+          }
+          commitUpdates(entries, count, allNew, listsChanges);
+        });
+    for (int at = removals.firstFrom(0); at >= 0; at = removals.after(at)) {
+      if (removals.slots()[at + 1] == 0) {
+        Bytes.putLong(entry, 0, removals.slots()[at]);
+        frozen.remove(entry, 0, Long.BYTES);
+      }
+    }
     updates.endRound();
     removals.endRound();
-    frozen.clean(chain.wantedTail());
     return withinBound;
   }
 
-  private void commitUpdates(long[] entries, int from, int to, boolean allNew) {
+  private void commitUpdates(long[] entries, int count, boolean allNew, boolean listsChanges) {
     int stride = 1 + width;
-    frozen.expectWrites(LogMap.shardOf(entries[from]), (to - from) / stride);
-    long[] keys = new long[Math.min(BATCH, (to - from) / stride)];
-    for (int first = from, count; first < to; first += count * stride) {
-      count = Math.min(BATCH, (to - first) / stride);
-      for (int i = 0; i < count; i++) {
-        keys[i] = entries[first + i * stride];
+    long[] keys = new long[Math.min(BATCH, count)];
+    for (int done = 0; done < count; done += BATCH) {
+      int batch = Math.min(BATCH, count - done);
+      for (int i = 0; i < batch; i++) {
+        keys[i] = entries[(done + i) * stride];
       }
-      long[] found = allNew ? null : frozen.findAll(keys, 0, count, width);
-      for (int i = 0; i < count; i++) {
-        commitUpdate(entries, first + i * stride, found == null ? LogIndex.ABSENT : found[i]);
+      long[] found = allNew ? null : frozen.findAll(keys, 0, batch, width);
+      for (int i = 0; i < batch; i++) {
+        if (commitUpdate(entries, (done + i) * stride, found == null ? LogIndex.ABSENT : found[i])
+            && listsChanges) {
+          changed.add(keys[i]);
+        }
       }
     }
   }
 
-  private void commitUpdate(long[] slots, int at, long found) {
-    long key = slots[at];
-    boolean present = found != LogIndex.ABSENT;
-    boolean kept = present && (removals.size() == 0 || removals.find(key) < 0);
-    boolean differs = !present;
-    for (int i = 0; i < width; i++) {
-      long before = present ? element(found, i) : 0;
-      long after = kept ? merger.apply(before, slots[at + 1 + i]) : slots[at + 1 + i];
-      Bytes.putLong(entry, (1 + i) * Long.BYTES, after);
-      differs |= after != before;
-      withinBound &= !merger.exceeds(after);
+  /** Returns whether the entry added or changed its key. */
+  private boolean commitUpdate(long[] entries, int at, long found) {
+    int removal = removals.size() == 0 ? -1 : removals.find(entries[at]);
+    long[] value = entries;
+    int from = at + 1;
+    if (removal >= 0) {
+      removals.slots()[removal + 1] = 1;
+    } else if (found != LogIndex.ABSENT) {
+      copyValue(found, merged, 0);
+      rows.merge(merged, 0, entries, from);
+      value = merged;
+      from = 0;
     }
-    if (differs) {
-      Bytes.putLong(entry, 0, key);
-      frozen.put(found, entry, 0, Long.BYTES, entry, Long.BYTES, width * Long.BYTES);
-      if ((lifetime == Lifetime.JOB || keeping) && width == 1) {
-        changed.add(key);
-      }
+    for (int i = 0; merger.isExact() && i < width; i++) {
+      withinBound &= !merger.exceeds(value[from + i]);
     }
+    Bytes.putLong(entry, 0, entries[at]);
+    LongCopies.toBytes(value, from, entry, Long.BYTES, width);
+    return frozen.putIfChanged(found, entry, 0, Long.BYTES, entry, Long.BYTES, width * Long.BYTES);
   }
 
   @Override
@@ -269,23 +252,20 @@ public final class HashedPartition implements NumberPartition {
   }
 
   @Override
-  public synchronized void mark(boolean undoable) {
-    marks.add(undoable);
-  }
-
-  @Override
   public synchronized boolean revert(int age) {
-    keeping = false;
-    clearing = false;
-    updates.endRound();
-    removals.endRound();
-    boolean reverted = marks.revert(age);
+    boolean reverted = super.revert(age);
     chain.restart();
     return reverted;
   }
 
   @Override
-  public long bytes() {
-    return frozen.bytes() + updates.bytes() + removals.bytes() + changed.bytes() + marks.bytes();
+  void dropWrites() {
+    updates = UpdateMap.of(LongMap.Use.PENDING, merger, width, spareBytes);
+    removals.endRound();
+  }
+
+  @Override
+  long pendingBytes() {
+    return updates.bytes() + removals.bytes();
   }
 }

@@ -1,6 +1,7 @@
 package tessera.core.table.log;
 
 import java.util.Arrays;
+import tessera.core.table.primitive.PairMap;
 import tessera.protocol.encoding.Bytes;
 
 /**
@@ -11,14 +12,17 @@ import tessera.protocol.encoding.Bytes;
 final class LogIndex {
   static final long ABSENT = -1;
 
-  static final int SHARDS = 64;
+  static final int SHARDS = PairMap.SHARDS;
   private static final int ADDRESS_BITS = 40;
   private static final int TAG_BITS = Long.SIZE - ADDRESS_BITS;
   private static final long ADDRESS_MASK = (1L << ADDRESS_BITS) - 1;
   private static final int LINE_BYTES = 64;
 
   /** Beyond so much of a record, the processor fetches ahead by itself. */
-  private static final int MAX_WARMED_BYTES = 4 * LINE_BYTES;
+  private static final int MAX_WARMED_BYTES = 10 * LINE_BYTES;
+
+  /** Few probes go further than so many slots. */
+  private static final int USUAL_PROBE = 4;
 
   /** So many slots are read in order in the time of one cache miss. */
   private static final int SLOTS_PER_MISS = 32;
@@ -55,9 +59,9 @@ final class LogIndex {
 
   boolean hasKey(long address, byte[] key, int from, int length) {
     byte[] slab = log.slab(address);
-    int start = LogRecord.keyAt(slab, Log.offset(address));
-    int stop = start + LogRecord.keyLength(slab, Log.offset(address));
-    return Arrays.equals(slab, start, stop, key, from, from + length);
+    int at = Log.offset(address);
+    return LogRecord.keyLength(slab, at) == length
+        && LogRecord.sameBytes(slab, LogRecord.keyAt(slab, at), key, from, length);
   }
 
   /** The address of a key's record, in a log whose keys are all longs. */
@@ -82,11 +86,25 @@ final class LogIndex {
    * records.
    */
   void findCandidates(long[] hashes, int count, int recordBytes) {
+    // Stored only so that the loads are not optimised away.
+    hashes[count] = warmSlots(hashes, count);
+    probeAll(hashes, count);
+    int last = Math.min(recordBytes, MAX_WARMED_BYTES) - 1;
+    hashes[count] +=
+        last < LINE_BYTES ? warmEnds(hashes, count, last) : warmLines(hashes, count, last);
+  }
+
+  private long warmSlots(long[] hashes, int count) {
     long seen = 0;
     for (int i = 0; i < count; i++) {
       long[] slots = shards[shard(hashes[i])];
-      seen += slots[home(tag(hashes[i]), slots)];
+      int at = home(hashes[i] >>> ADDRESS_BITS, slots);
+      seen += slots[at] + slots[Math.min(at + USUAL_PROBE, slots.length - 1)];
     }
+    return seen;
+  }
+
+  private void probeAll(long[] hashes, int count) {
     for (int i = 0; i < count; i++) {
       long[] slots = shards[shard(hashes[i])];
       long tag = tag(hashes[i]);
@@ -96,20 +114,37 @@ final class LogIndex {
       }
       hashes[i] = slots[at] == 0 ? ABSENT : address(slots[at]);
     }
-    int warmed = Math.min(recordBytes, MAX_WARMED_BYTES);
+  }
+
+  private long warmEnds(long[] addresses, int count, int last) {
+    int seen = 0;
     for (int i = 0; i < count; i++) {
-      if (hashes[i] != ABSENT) {
-        byte[] slab = log.slab(hashes[i]);
-        int at = Log.offset(hashes[i]);
-        int last = Math.min(at + warmed, slab.length) - 1;
-        seen += slab[at] + slab[last];
-        for (int line = LINE_BYTES; line < warmed; line += LINE_BYTES) {
-          seen += slab[Math.min(at + line, last)];
+      if (addresses[i] != ABSENT) {
+        byte[] slab = log.slab(addresses[i]);
+        int at = Log.offset(addresses[i]);
+        // A branch, so that the loads need not wait for the slab's length.
+        if (at + last < slab.length) {
+          seen += slab[at] + slab[at + last];
         }
       }
     }
-    // Stored only so that the loads are not optimised away.
-    hashes[count] = seen;
+    return seen;
+  }
+
+  private long warmLines(long[] addresses, int count, int last) {
+    int seen = 0;
+    for (int i = 0; i < count; i++) {
+      if (addresses[i] != ABSENT) {
+        byte[] slab = log.slab(addresses[i]);
+        int at = Log.offset(addresses[i]);
+        for (int offset = 0;
+            offset < last + LINE_BYTES && at + last < slab.length;
+            offset += LINE_BYTES) {
+          seen += slab[at + Math.min(offset, last)];
+        }
+      }
+    }
+    return seen;
   }
 
   /** Reads a shard into the cache, if that is quicker than the misses of so many lookups. */

@@ -1,10 +1,10 @@
 package tessera.core.table.log;
 
-import java.util.Arrays;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Partitioner;
 import tessera.core.table.primitive.LongList;
+import tessera.core.table.primitive.PairMap;
 import tessera.protocol.encoding.Bytes;
 
 /**
@@ -106,12 +106,22 @@ final class LogMap {
     return Bytes.getLong(slab, LogRecord.keyAt(slab, Log.offset(address)));
   }
 
-  /** Whether a record has this value. */
-  boolean holds(long address, byte[] value, int at, int length) {
-    byte[] slab = log.slab(address);
-    int from = LogRecord.valueAt(slab, Log.offset(address));
-    int to = from + LogRecord.valueLength(slab, Log.offset(address));
-    return Arrays.equals(slab, from, to, value, at, at + length);
+  /**
+   * As {@link #put}, and says whether that changed anything. A write that does not, such as a URL
+   * found again, leaves nothing to save.
+   */
+  boolean putIfChanged(
+      long found, byte[] key, int keyAt, int keyLength, byte[] value, int at, int length) {
+    if (found != LogIndex.ABSENT) {
+      byte[] slab = log.slab(found);
+      if (LogRecord.valueLength(slab, Log.offset(found)) == length
+          && LogRecord.sameBytes(
+              slab, LogRecord.valueAt(slab, Log.offset(found)), value, at, length)) {
+        return false;
+      }
+    }
+    put(found, key, keyAt, keyLength, value, at, length);
+    return true;
   }
 
   /** Prepares for so many writes to one part of the index. */
@@ -125,7 +135,7 @@ final class LogMap {
   }
 
   private static long hash(long key) {
-    return Partitioner.mix((SEED + Long.BYTES) ^ key);
+    return PairMap.hash(key);
   }
 
   /**
@@ -281,21 +291,31 @@ final class LogMap {
     seal = log.head();
   }
 
+  /**
+   * Sixteen bytes for each multiplication, as in wyhash. The last words may overlap earlier ones.
+   */
   static long hash(byte[] key, int from, int length) {
-    long hash = SEED + length;
-    int at = from;
-    for (; at + Long.BYTES <= from + length; at += Long.BYTES) {
-      hash = Partitioner.mix(hash ^ Bytes.getLong(key, at));
-    }
-    long rest = 0;
-    if (length >= Long.BYTES) {
-      // The last eight bytes, of which some have been hashed already.
-      rest = Bytes.getLong(key, from + length - Long.BYTES);
-    } else {
-      for (; at < from + length; at++) {
-        rest = rest << 8 | (key[at] & 0xff);
+    int end = from + length;
+    long hash = SEED * length;
+    if (length == Long.BYTES) {
+      return hash(Bytes.getLong(key, from));
+    } else if (length < Long.BYTES) {
+      for (int at = from; at < end; at++) {
+        hash = Long.rotateLeft(hash, Byte.SIZE) ^ (key[at] & 0xff);
       }
+      return Partitioner.mix(hash);
     }
-    return length % Long.BYTES == 0 ? hash : Partitioner.mix(hash ^ rest);
+    int last = Math.max(from, end - 2 * Long.BYTES);
+    for (int at = from; at < last; at += 2 * Long.BYTES) {
+      hash = fold(hash, Bytes.getLong(key, at), Bytes.getLong(key, at + Long.BYTES));
+    }
+    return Partitioner.mix(
+        fold(hash, Bytes.getLong(key, last), Bytes.getLong(key, end - Long.BYTES)));
+  }
+
+  private static long fold(long hash, long word, long next) {
+    long one = word ^ SEED;
+    long other = next ^ hash;
+    return (Math.multiplyHigh(one, other) ^ (one * other)) + other;
   }
 }

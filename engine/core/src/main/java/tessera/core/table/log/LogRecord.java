@@ -1,5 +1,6 @@
 package tessera.core.table.log;
 
+import java.util.Arrays;
 import tessera.protocol.encoding.Bytes;
 
 /**
@@ -66,7 +67,22 @@ final class LogRecord {
   }
 
   static int size(byte[] slab, int at) {
-    return valueAt(slab, at) - at + valueLength(slab, at);
+    return isWide(slab, at)
+        ? MAX_HEADER_BYTES + Bytes.getInt(slab, at + 1) + Bytes.getInt(slab, at + 5)
+        : 3 + (slab[at + 1] & 0xff) + (slab[at + 2] & 0xff);
+  }
+
+  /** Short ranges are compared as four words, which may overlap. */
+  static boolean sameBytes(byte[] one, int at, byte[] other, int from, int length) {
+    if (length < Long.BYTES || length > 4 * Long.BYTES) {
+      return Arrays.equals(one, at, at + length, other, from, from + length);
+    }
+    long differing = 0;
+    for (int word = 0; word < 4; word++) {
+      int offset = Math.min(word * Long.BYTES, length - Long.BYTES);
+      differing |= Bytes.getLong(one, at + offset) ^ Bytes.getLong(other, from + offset);
+    }
+    return differing == 0;
   }
 
   private static boolean isWide(byte[] slab, int at) {

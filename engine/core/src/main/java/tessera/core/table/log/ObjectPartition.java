@@ -6,17 +6,11 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
-import tessera.api.Lifetime;
 import tessera.api.ObjectTable;
 import tessera.core.step.Snapshot;
-import tessera.core.table.partition.TablePartition;
-import tessera.core.table.primitive.LongList;
 
 /** A partition of any keys and values. They stay encoded, except while two values merge. */
-public final class ObjectPartition<K, V> implements TablePartition {
-  /** Before any is combined, a table's bins may fill this fraction of the heap. */
-  private static final int HEAP_FRACTION = 32;
-
+public final class ObjectPartition<K, V> extends LogPartition {
   /** How much a bin grows before it is combined again, so that all combining takes linear time. */
   private static final int GROWTH = 3;
 
@@ -28,9 +22,6 @@ public final class ObjectPartition<K, V> implements TablePartition {
   private static final int MIN_WARMING_BYTES = 4 << 10;
 
   private final ObjectTable<K, V> table;
-  private final LogMap frozen = new LogMap();
-  private final LogChain chain = new LogChain(frozen);
-  private final Marks marks = new Marks(frozen, chain, new LongList());
 
   /**
    * This round's writes, by shard of the index (radix partitioning). A write is only appended. A
@@ -46,19 +37,13 @@ public final class ObjectPartition<K, V> implements TablePartition {
   private WriteCombiner<?> combiner;
 
   private final int minBinBytes;
-  private boolean keeping;
-  private boolean clearing;
 
   /** The bytes are this partition's share of its worker's heap. */
   public ObjectPartition(ObjectTable<K, V> table, long heapBytes) {
-    minBinBytes = Math.clamp(heapBytes / HEAP_FRACTION / LogIndex.SHARDS, 64 << 10, 512 << 10);
+    super(table.lifetime());
+    minBinBytes = Math.clamp(heapBytes / BIN_HEAP_FRACTION / LogIndex.SHARDS, 64 << 10, 512 << 10);
     this.table = table;
     combiner = WriteCombiner.of(table);
-  }
-
-  @Override
-  public long size() {
-    return frozen.size();
   }
 
   /** A copy of the key's frozen value. */
@@ -156,23 +141,7 @@ public final class ObjectPartition<K, V> implements TablePartition {
   }
 
   @Override
-  public synchronized void keep() {
-    keeping = true;
-  }
-
-  @Override
-  public synchronized void clear() {
-    clearing = true;
-  }
-
-  @Override
-  public synchronized boolean commit() {
-    marks.beforeCommit();
-    if (clearing || (table.lifetime() == Lifetime.ROUND && !keeping)) {
-      frozen.clear();
-    }
-    keeping = false;
-    clearing = false;
+  boolean applyWrites(boolean kept) {
     for (WriteBuffer bin : bins) {
       if (bin != null) {
         combiner.commit(bin, frozen);
@@ -181,7 +150,7 @@ public final class ObjectPartition<K, V> implements TablePartition {
     }
     Arrays.fill(limits, 0);
     combiner = WriteCombiner.of(table);
-    frozen.clean(chain.wantedTail());
+
     return true;
   }
 
@@ -206,23 +175,14 @@ public final class ObjectPartition<K, V> implements TablePartition {
   }
 
   @Override
-  public synchronized void mark(boolean undoable) {
-    marks.add(undoable);
-  }
-
-  @Override
-  public synchronized boolean revert(int age) {
-    keeping = false;
-    clearing = false;
+  void dropWrites() {
     Arrays.fill(bins, null);
     Arrays.fill(limits, 0);
     combiner = WriteCombiner.of(table);
-    return marks.revert(age);
   }
 
   @Override
-  public long bytes() {
-    long pending = Arrays.stream(bins).mapToLong(bin -> bin == null ? 0 : bin.bytes()).sum();
-    return frozen.bytes() + pending + marks.bytes();
+  long pendingBytes() {
+    return Arrays.stream(bins).mapToLong(bin -> bin == null ? 0 : bin.bytes()).sum();
   }
 }

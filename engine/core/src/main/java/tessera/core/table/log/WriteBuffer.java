@@ -2,6 +2,7 @@ package tessera.core.table.log;
 
 import org.jspecify.annotations.Nullable;
 import tessera.api.ObjectTable;
+import tessera.core.table.primitive.UpdateMap;
 import tessera.internal.ByteSink;
 import tessera.protocol.WireException;
 import tessera.protocol.encoding.Bytes;
@@ -24,6 +25,7 @@ public final class WriteBuffer {
   private final ByteSink sink = new ByteSink(0);
   private int count;
   private int peakLength;
+  private int idleRounds;
 
   /** Written only so that the loads that warm the cache are not optimised away. */
   int warmed;
@@ -111,10 +113,12 @@ public final class WriteBuffer {
     count = 0;
   }
 
-  /** Clears, and gives up its array if this round used little of it. */
+  /** Clears, and gives up its array if recent rounds used little of it. */
   public void endRound() {
     clear();
-    if (sink.array().length > Math.max(ALWAYS_KEPT_BYTES, 8L * peakLength)) {
+    idleRounds =
+        sink.array().length > Math.max(ALWAYS_KEPT_BYTES, 8L * peakLength) ? idleRounds + 1 : 0;
+    if (idleRounds >= UpdateMap.MAX_IDLE_ROUNDS) {
       sink.reallocate(peakLength);
     }
     peakLength = 0;
@@ -154,6 +158,12 @@ public final class WriteBuffer {
 
   /** The size of a write that came from the network, and must end by a given place. */
   static int checkedSize(byte[] writes, int at, int end) {
+    if (end - at >= SHORT_HEADER_BYTES && (writes[at + HASH_BYTES] & 0xff) <= REMOVE) {
+      int size = size(writes, at);
+      if (size <= end - at) {
+        return size;
+      }
+    }
     if (end - at < SHORT_HEADER_BYTES
         || keyAt(writes, at) > end
         || (keyLength(writes, at) | valueLength(writes, at)) >>> 29 != 0

@@ -4,20 +4,22 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Codec;
 import tessera.api.ObjectTable;
 import tessera.internal.ByteSink;
 
 /**
- * Groups the writes in a {@link WriteBuffer} by key, and merges each group. Every value is decoded
- * once and the result encoded once, so no decoded value outlives its group. One thread at a time
- * may use it.
+ * Groups the writes in a {@link WriteBuffer} by key, and merges each group. Numbers merge where
+ * they lie, as soon as they meet. Every other value is decoded once and the result encoded once, so
+ * no decoded value outlives its group. One thread at a time may use it.
  *
  * @param <V> what values are decoded to while they merge
  */
 public final class WriteCombiner<V> {
   private static final int NONE = -1;
   private static final int MULTIPLIER = 0x9e3779b9;
+  private static final int SPARSE_SLOTS = 32 << 10;
 
   /** So many values are merged in a row before such runs are merged in pairs. */
   private static final int RUN = 8;
@@ -25,6 +27,7 @@ public final class WriteCombiner<V> {
   private final ObjectTable<?, ?> table;
   private final Codec<V> codec;
   private final BinaryOperator<V> operator;
+  private final @Nullable InPlaceMerge inPlace;
   private final WriteBuffer combined = new WriteBuffer();
   private final ByteSink encoded = new ByteSink(0);
   private final Group group = new Group();
@@ -47,6 +50,7 @@ public final class WriteCombiner<V> {
     this.table = table;
     this.codec = codec;
     this.operator = operator;
+    inPlace = InPlaceMerge.of(table).orElse(null);
   }
 
   public static <V> WriteCombiner<?> of(ObjectTable<?, V> table) {
@@ -63,15 +67,20 @@ public final class WriteCombiner<V> {
    * the end of a key's first write is free by then. A result of another size goes to the end.
    */
   public void combine(WriteBuffer buffer) {
+    int count = buffer.count();
+    int length = buffer.length();
+    byte[] writes = buffer.array();
+    combined.clear();
     int keys = groupByKey(buffer);
-    if (keys == buffer.count()) {
+    if (keys == count) {
+      buffer.refill(length, count, combined);
       return;
     }
-    byte[] writes = buffer.array();
-    buffer.clear();
-    combined.clear();
+    // Adjacent writes that stay move together, once their range has ended.
     int end = 0;
-    int inPlace = 0;
+    int from = 0;
+    int to = 0;
+    int staying = 0;
     for (int key = 0; key < keys; key++) {
       int first = firsts[key];
       if (nextOfKey[first] != NONE) {
@@ -80,14 +89,21 @@ public final class WriteCombiner<V> {
           continue;
         }
       }
-      int size = WriteBuffer.size(writes, places[first]);
-      if (end < places[first]) {
-        System.arraycopy(writes, places[first], writes, end, size);
+      if (places[first] > to) {
+        end = move(writes, from, to, end);
+        from = places[first];
       }
-      end += size;
-      inPlace++;
+      to = places[first] + WriteBuffer.size(writes, places[first]);
+      staying++;
     }
-    buffer.refill(end, inPlace, combined);
+    buffer.refill(move(writes, from, to, end), staying, combined);
+  }
+
+  private static int move(byte[] writes, int from, int to, int end) {
+    if (end < from) {
+      System.arraycopy(writes, from, writes, end, to - from);
+    }
+    return end + to - from;
   }
 
   /** Applies the writes to a partition's frozen version. */
@@ -102,20 +118,28 @@ public final class WriteCombiner<V> {
     }
   }
 
-  /** Links the writes of each key in their order, and returns how many keys there are. */
+  /**
+   * Clears the buffer, links the writes of each key in their order, and returns how many keys there
+   * are. A write that merges in place is left out.
+   */
   private int groupByKey(WriteBuffer buffer) {
     int count = buffer.count();
+    int length = buffer.length();
     if (count == 0) {
       return 0;
     }
-    int capacity = 2 * Integer.highestOneBit(count + count / 2);
+    // A sparse table spares most mispredicted probes, as long as it stays in the cache.
+    int capacity =
+        2 * Integer.highestOneBit(Math.max(count + count / 2, Math.min(SPARSE_SLOTS, 4 * count)));
     makeRoom(count, capacity);
     int mask = capacity - 1;
     int shift = Integer.numberOfLeadingZeros(mask);
     byte[] writes = buffer.array();
     int keys = 0;
-    buffer.warm(0, buffer.length());
-    for (int write = 0, at = 0; write < count; write++, at += WriteBuffer.size(writes, at)) {
+    buffer.warm(0, length);
+    buffer.clear();
+    for (int write = 0, at = 0, next; at < length; at = next) {
+      next = at + WriteBuffer.size(writes, at);
       int hash = WriteBuffer.hash(writes, at);
       int slot = hash * MULTIPLIER >>> shift;
       while (slots[slot] != 0
@@ -123,16 +147,34 @@ public final class WriteCombiner<V> {
               || !sameKey(writes, at, places[(slots[slot] & mask) - 1]))) {
         slot = (slot + 1) & mask;
       }
-      if (slots[slot] == 0) {
+      int last = (slots[slot] & mask) - 1;
+      if (last == NONE) {
         firsts[keys++] = write;
+      } else if (mergeInPlace(writes, places[last], at)) {
+        continue;
       } else {
-        nextOfKey[(slots[slot] & mask) - 1] = write;
+        nextOfKey[last] = write;
       }
       slots[slot] = (hash & ~mask) | (write + 1);
       places[write] = at;
-      nextOfKey[write] = NONE;
+      nextOfKey[write++] = NONE;
     }
     return keys;
+  }
+
+  private boolean mergeInPlace(byte[] writes, int into, int from) {
+    return inPlace != null
+        && WriteBuffer.operation(writes, into) == WriteBuffer.UPDATE
+        && WriteBuffer.operation(writes, from) == WriteBuffer.UPDATE
+        && inPlace.merge(
+            writes, WriteBuffer.valueAt(writes, into), WriteBuffer.valueAt(writes, from));
+  }
+
+  static <V> V checked(ObjectTable<?, ?> table, @Nullable V merged) {
+    if (merged == null) {
+      throw new NullPointerException("the merge of \"" + table.name() + "\" returned null");
+    }
+    return merged;
   }
 
   private void makeRoom(int count, int capacity) {
@@ -149,15 +191,14 @@ public final class WriteCombiner<V> {
   }
 
   private static boolean sameKey(byte[] writes, int one, int other) {
-    int from = WriteBuffer.keyAt(writes, one);
-    int otherFrom = WriteBuffer.keyAt(writes, other);
-    return Arrays.equals(
-        writes,
-        from,
-        from + WriteBuffer.keyLength(writes, one),
-        writes,
-        otherFrom,
-        otherFrom + WriteBuffer.keyLength(writes, other));
+    int length = WriteBuffer.keyLength(writes, one);
+    return length == WriteBuffer.keyLength(writes, other)
+        && LogRecord.sameBytes(
+            writes,
+            WriteBuffer.keyAt(writes, one),
+            writes,
+            WriteBuffer.keyAt(writes, other),
+            length);
   }
 
   /** All the writes of one key. */
@@ -245,7 +286,7 @@ public final class WriteCombiner<V> {
         int only = put ? replacement : places[firstUpdate];
         int valueAt = WriteBuffer.valueAt(writes, only);
         int valueLength = WriteBuffer.valueLength(writes, only);
-        store(frozen, found, writes, valueAt, valueLength);
+        frozen.putIfChanged(found, writes, keyAt, keyLength, writes, valueAt, valueLength);
         return;
       }
       V merged = mergeUpdates();
@@ -254,14 +295,7 @@ public final class WriteCombiner<V> {
         merged = merge(TableCodecs.readValue(table, codec, slab, Log.offset(found)), merged);
       }
       encode(put ? merge(decode(replacement), merged) : merged);
-      store(frozen, found, encoded.array(), 0, encoded.length());
-    }
-
-    /** A write that changes nothing, such as a URL found again, leaves nothing to save. */
-    private void store(LogMap frozen, long found, byte[] value, int at, int length) {
-      if (found == LogIndex.ABSENT || !frozen.holds(found, value, at, length)) {
-        frozen.put(found, writes, keyAt, keyLength, value, at, length);
-      }
+      frozen.putIfChanged(found, writes, keyAt, keyLength, encoded.array(), 0, encoded.length());
     }
 
     /**
@@ -295,11 +329,7 @@ public final class WriteCombiner<V> {
     }
 
     private V merge(V one, V other) {
-      V merged = operator.apply(one, other);
-      if (merged == null) {
-        throw new NullPointerException("the merge of \"" + table.name() + "\" returned null");
-      }
-      return merged;
+      return checked(table, operator.apply(one, other));
     }
 
     private void encode(V merged) {

@@ -3,17 +3,33 @@ package tessera.core.table.primitive;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.LongBuffer;
+import tessera.protocol.encoding.Bytes;
 
 /** Copies longs in bulk to and from their little-endian bytes. */
 public final class LongCopies {
+  /** Fewer are not worth making a buffer. */
+  private static final int MIN_BULK = 8;
+
   private LongCopies() {}
 
   public static void toBytes(long[] longs, int from, byte[] into, int at, int count) {
-    view(into, at, count).put(longs, from, count);
+    if (count >= MIN_BULK) {
+      view(into, at, count).put(longs, from, count);
+      return;
+    }
+    for (int i = 0; i < count; i++) {
+      Bytes.putLong(into, at + i * Long.BYTES, longs[from + i]);
+    }
   }
 
   public static void fromBytes(byte[] bytes, int from, long[] into, int at, int count) {
-    view(bytes, from, count).get(into, at, count);
+    if (count >= MIN_BULK) {
+      view(bytes, from, count).get(into, at, count);
+      return;
+    }
+    for (int i = 0; i < count; i++) {
+      into[at + i] = Bytes.getLong(bytes, from + i * Long.BYTES);
+    }
   }
 
   private static LongBuffer view(byte[] bytes, int from, int longs) {

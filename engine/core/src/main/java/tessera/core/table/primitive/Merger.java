@@ -195,6 +195,9 @@ public final class Merger {
 
   /** The bits of an update to a merge of doubles. Throws if an exact sum cannot take it. */
   public long toBits(double value) {
+    if (rawDoubles) {
+      return raw(value);
+    }
     if (isExact()) {
       double units = Math.rint(value * scale);
       if (!(Math.abs(units) <= limit)) {
@@ -202,9 +205,7 @@ public final class Merger {
       }
       return (long) units;
     }
-    if (kind != Kind.MIN && kind != Kind.MAX) {
-      return raw(value);
-    }
+
     // As with Math.min and Math.max, NaN beats everything.
     return Double.isNaN(value)
         ? (kind == Kind.MIN ? Long.MIN_VALUE : Long.MAX_VALUE)

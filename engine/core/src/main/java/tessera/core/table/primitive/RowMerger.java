@@ -40,6 +40,10 @@ public final class RowMerger {
 
   /** Merges the row that begins at {@code start} into the one that begins at {@code at}. */
   public void merge(long[] into, int at, long[] from, int start) {
+    if (width == 1) {
+      into[at] = merger.apply(into[at], from[start]);
+      return;
+    }
     if (inVectors > 0) {
       RowLanes.add(kind, into, at, from, start, inVectors);
     }
