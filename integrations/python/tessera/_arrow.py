@@ -20,6 +20,11 @@ def table_of(stream: bytes) -> Any:
     return arrow.Table.from_arrays([_with_text(arrow, column) for column in table.columns], table.column_names)
 
 
+def table_of_parquet(file: bytes, info: dict) -> Any:
+    reader = require("pyarrow.parquet").ParquetFile(require("pyarrow").BufferReader(file))
+    return reader.read(use_threads=False).rename_columns(info["column_names"])
+
+
 def join(tables: list, info: dict) -> Any:
     """A table without rows has no types, and only those names that its job declared."""
     arrow = require("pyarrow")

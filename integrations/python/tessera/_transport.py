@@ -28,7 +28,7 @@ _LONGEST_PAUSE_SECONDS = 0.5
 _MAX_IDLE_CONNECTIONS = 16
 # No controller reads a longer request line, and it may hang up before its refusal can be read.
 _MAX_PATH_BYTES = 50 << 10
-_ARROW = "application/vnd.apache.arrow.stream"
+_BINARY = ("application/vnd.apache.arrow.stream", "application/vnd.apache.parquet")
 
 _REFUSALS = {
     400: errors.BadRequest,
@@ -137,7 +137,7 @@ class Transport:
             with watch if _is_scan(path) else contextlib.nullcontext():
                 response = connection.getresponse()
                 body = response.read()
-                answer = body if response.getheader("Content-Type") == _ARROW else json.loads(body)
+                answer = body if response.getheader("Content-Type") in _BINARY else json.loads(body)
             self._keep(controller, connection)
             connection = None
             return response.status, answer

@@ -13,7 +13,7 @@ from ._progress import Progress
 from ._transport import Transport, path_of
 
 # One request can read so many rows of any table, and may have a body of 1 MiB.
-_FEW_ROWS = 128
+_FEW_ROWS = 8
 _MAX_KEY_BYTES = 900 << 10
 _REQUESTS_AT_ONCE = 6
 
@@ -74,13 +74,19 @@ class PublishedTable:
 
     def to_arrow(self) -> Any:
         """All rows as a ``pyarrow.Table``, in no useful order. It needs pyarrow."""
-        _arrow.require("pyarrow")
+        cores = _arrow.require("pyarrow").cpu_count()
 
         def read(version: PublishedTable, info: dict) -> Any:
             def read_segment(segment: dict) -> Any:
                 return _arrow.table_of(self._transport.read(version._path("arrow", **segment)))
 
-            return _arrow.join(version._each(read_segment, _segments(info)), info)
+            def read_file(segment: dict) -> Any:
+                return decoders.submit(_arrow.table_of_parquet, self._transport.read(version._path("parquet", **segment)), info)
+
+            if not info["parquet_segments"]:
+                return _arrow.join(version._each(read_segment, _segments(info)), info)
+            with ThreadPoolExecutor(cores) as decoders:
+                return _arrow.join([each.result() for each in version._each(read_file, _segments(info, "parquet_segments"))], info)
 
         return self._in_one_version(read)
 
@@ -197,8 +203,8 @@ def _rank(columns: list[str], row: list) -> tuple:
     return (math.inf, 2) if math.isnan(value) else (value, math.copysign(1, value))
 
 
-def _segments(info: dict) -> list[dict]:
-    shards = enumerate(info["segments"] if info["rows"] else [])
+def _segments(info: dict, kind: str = "segments") -> list[dict]:
+    shards = enumerate(info[kind] if info["rows"] else [])
     return [{"shard": shard, "segment": each} for shard, count in shards for each in range(count)]
 
 

@@ -62,6 +62,13 @@ class PublishedTest(OnCluster):
         self.assertRaises(tessera.VersionGone, table.snapshot, 10**9)
         self.assertRaises(ValueError, second.drop)
 
+    def test_a_row_may_be_longer_than_a_message(self):
+        urls = [f"{page:03}{'x' * 9000}" for page in range(100)]
+        hubs = [f"hub-{number}" for number in range(12)]
+        table = self.publish("inlinks", "hubs", "".join(f"{url} {hub}\n" for url in urls for hub in hubs).encode(), ids="text")
+        self.assertTrue(table.get_all([*hubs, urls[0]]) == [urls] * 12 + [[]])
+        self.assertTrue(table.top(11) == [(hub, urls) for hub in sorted(hubs)[:11]])
+
     def test_large_reads_are_batched_and_show_progress(self):
         urls = [f"http://host/{'x' * 100}{page}" for page in range(PAGES)]
         Path("many").write_text("".join(f"{url} {urls[page * page % 997]}\n" for page, url in enumerate(urls)))
@@ -110,3 +117,12 @@ class ArrowTest(OnCluster):
         table = self.publish("wordcount", "words", b"a\xffb c c\n")
         frame = table.to_pandas()
         self.assertEqual(dict(zip(frame["word"], frame["count"])), {"a\ufffdb": 1, "c": 2})
+
+    def test_a_large_table_is_read_from_its_parquet_copy_if_that_is_whole(self):
+        counts = {f"{'w' * 2000}{number}": 1 + number % 2 for number in range(9000)}
+        text = "".join(f"{word}\n" * count for word, count in counts.items()).encode()
+        for last, more in ((b"", {}), (b"\xff", {"\ufffd": 1})):
+            table = self.publish("wordcount", "long-words", text + last)
+            frame = table.to_pandas()
+            self.assertEqual(bool(table.info()["parquet_segments"]), not more)
+            self.assertTrue(sorted(zip(frame["word"], frame["count"])) == sorted({**counts, **more}.items()))

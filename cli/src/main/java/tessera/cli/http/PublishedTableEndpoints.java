@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Row;
@@ -39,7 +40,8 @@ final class PublishedTableEndpoints {
     return StatusJson.table(table)
         .put("fingerprint", String.valueOf(table.fingerprint()))
         .put("most_rows", mostRows(rowBytes(table)))
-        .put("segments", table.shards().stream().map(TableInfo.Shard::segments).toList());
+        .put("segments", table.shards().stream().map(TableInfo.Shard::segments).toList())
+        .put("parquet_segments", table.hasParquetCopy() ? table.shards().stream().map(TableInfo.Shard::parquetSegments).toList() : List.of());
   }
 
   static Json versions(ApiRequest request) {
@@ -129,7 +131,17 @@ final class PublishedTableEndpoints {
     return HttpReply.of(200, ArrowStream.CONTENT_TYPE, stream);
   }
 
+  static HttpReply parquet(ApiRequest request) {
+    TableInfo table = ProtocolClient.infoOf(version(request, request.required("version")));
+    byte[] file = readSegment(request, table.columns(), number -> Request.ReadSegment.FIRST_PARQUET - number);
+    return HttpReply.of(200, "application/vnd.apache.parquet", file);
+  }
+
   private static byte[] readSegment(ApiRequest request, List<Row.Type> columns) {
+    return readSegment(request, columns, number -> number);
+  }
+
+  private static byte[] readSegment(ApiRequest request, List<Row.Type> columns, IntUnaryOperator numbering) {
     int segment = Integer.parseInt(request.required("segment"));
     if (segment < 0) {
       throw ApiException.badRequest("the table has no such segment");
@@ -138,7 +150,7 @@ final class PublishedTableEndpoints {
     int shard = Integer.parseInt(request.required("shard"));
     Request read =
         new Request.ReadSegment(
-            version, fingerprint(request), columns, shard, segment, Integer.MAX_VALUE);
+            version, fingerprint(request), columns, shard, numbering.applyAsInt(segment), Integer.MAX_VALUE);
     if (Client.await(request.leader().send(read)) instanceof Reply.Rows(byte[] encoded)) {
       return encoded;
     }

@@ -49,7 +49,21 @@ public final class Storage {
 
   /** Formats for results. A library is loaded when its first file begins. */
   public static OutputServices output() {
+    return output(Long.MAX_VALUE);
+  }
+
+  /** The same for a job's processes in a real cluster, which always have Parquet's library. */
+  public static OutputServices outputOfCluster() {
+    return output(16 << 20);
+  }
+
+  private static OutputServices output(long leastBytesForParquetCopy) {
     return new OutputServices() {
+      @Override
+      public long leastBytesForParquetCopy() {
+        return leastBytesForParquetCopy;
+      }
+
       @Override
       public ColumnFormat parquet() {
         return (file, columns, names, endsInList) ->

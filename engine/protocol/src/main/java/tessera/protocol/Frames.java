@@ -41,7 +41,7 @@ public final class Frames {
     ByteSink out = new ByteSink(64);
     Wire.write(Integer.class, BUILD, out);
     Wire.write(Message.class, message, out);
-    return ByteBuffer.wrap(Arrays.copyOf(out.array(), out.length()));
+    return ByteBuffer.wrap(out.length() == out.array().length ? out.array() : out.toArray());
   }
 
   /** Decodes a frame, keeping no reference to it, or throws {@link WireException}. */

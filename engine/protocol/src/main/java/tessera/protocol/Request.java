@@ -238,6 +238,9 @@ public sealed interface Request {
     /** In place of a segment's number: the extra one that repeats the shard's greatest rows. */
     public static final int TOP = -1;
 
+    /** The shard's Parquet segments count down from this. Each is read whole. */
+    public static final int FIRST_PARQUET = -2;
+
     public ReadSegment(TableInfo table, int shard, int segment, int maxRows) {
       this(
           table.version(),

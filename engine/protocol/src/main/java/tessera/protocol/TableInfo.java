@@ -39,8 +39,14 @@ public record TableInfo(
    *
    * @param segments how many segments hold the rows
    * @param blocks how many blocks each of them has
+   * @param parquetSegments how many follow the top segment. Each is a Parquet file
+   * @param parquetRows how many rows those have together, which may be of any shards
    */
-  public record Shard(long rows, int segments, int blocks) {
+  public record Shard(long rows, int segments, int blocks, @Since(9) int parquetSegments, @Since(9) long parquetRows) {
+    public Shard(long rows, int segments, int blocks) {
+      this(rows, segments, blocks, 0, 0);
+    }
+
     /** The number of the extra segment, which repeats the rows with the greatest values. */
     public int topSegment() {
       return segments;
@@ -49,6 +55,11 @@ public record TableInfo(
 
   public long rows() {
     return shards.stream().mapToLong(Shard::rows).sum();
+  }
+
+  /** Whether the Parquet segments hold all the rows again. */
+  public boolean hasParquetCopy() {
+    return rows() > 0 && rows() == shards.stream().mapToLong(Shard::parquetRows).sum();
   }
 
   /** Tells apart versions that have one number, as they may after a cluster has been erased. */

@@ -32,6 +32,7 @@ import tessera.core.listing.Lister;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.output.OutputDirectory;
 import tessera.core.output.Publication;
+import tessera.core.published.ParquetCopy;
 import tessera.core.published.RowCollector;
 import tessera.core.saved.InputSaving;
 import tessera.core.spi.Environment;
@@ -356,7 +357,7 @@ public final class DriverEpoch {
         leader.run(new Step("publishing", StepKind.FIND_SCHEMA, 0, new byte[0], Map.of()));
     RowCollector.Schema schema = Wire.decode(RowCollector.Schema.class, step.report());
     var declared = job.allOutputs().getFirst().columns();
-    leader.ask(new DriverMessage.WriteTable(name, schema.columns(), declared, products.files()));
+    leader.ask(new DriverMessage.WriteTable(name, schema.columns(), declared, products.files(), ParquetCopy.pays(schema, declared, environment.output())));
   }
 
   private void writeKept(Input<?> input) {

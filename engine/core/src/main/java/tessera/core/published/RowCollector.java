@@ -22,15 +22,15 @@ public final class RowCollector {
 
   private static final int HEAP_FRACTION = 32;
 
-  /** The types of the rows' columns; empty if there are no rows. */
-  public record Schema(List<Row.Type> columns) {
+  /** The types of the rows' columns, or none if there are no rows; and what the rows take. */
+  public record Schema(List<Row.Type> columns, long bytes, long keyBytes) {
     Schema merge(Schema other) {
-      if (!columns.isEmpty() && !other.columns.isEmpty() && !equals(other)) {
+      if (!columns.isEmpty() && !other.columns.isEmpty() && !columns.equals(other.columns)) {
         throw refusal(
             "every line needs fields of the same types, but there are %s and %s"
                 .formatted(columns, other.columns));
       }
-      return columns.isEmpty() ? other : this;
+      return new Schema(columns.isEmpty() ? other.columns : columns, bytes + other.bytes, keyBytes + other.keyBytes);
     }
   }
 
@@ -41,7 +41,7 @@ public final class RowCollector {
   /** No more are added once the program has returned. */
   final List<LocalFile.Block<byte[]>> chunks = new ArrayList<>();
 
-  private Schema schema = new Schema(List.of());
+  private Schema schema = new Schema(List.of(), 0, 0);
 
   public RowCollector(EpochContext context, LocalDisk disk) {
     this.context = context;
@@ -54,8 +54,8 @@ public final class RowCollector {
     return new BadInputException("this job's output cannot be published: " + why);
   }
 
-  synchronized void add(List<Row.Type> columns, ByteSink rows) {
-    schema = schema.merge(new Schema(List.copyOf(columns)));
+  synchronized void add(List<Row.Type> columns, ByteSink rows, int keyBytes) {
+    schema = schema.merge(new Schema(List.copyOf(columns), rows.length(), keyBytes));
     chunks.add(collected.append(rows.array(), 0, rows.length()));
   }
 

@@ -38,6 +38,7 @@ public final class RowEncoder extends TypedLines {
 
   private int fields;
   private long rows;
+  private int keyBytesOfChunk;
   private @Nullable RuntimeException failure;
 
   /** The file is present if the job has an output directory. */
@@ -93,6 +94,10 @@ public final class RowEncoder extends TypedLines {
           "a line takes %d bytes, and a row at most %d"
               .formatted(chunk.length() - start, EncodedRow.MAX_BYTES));
     }
+    if (key.length() > EncodedRow.MAX_KEY_BYTES) {
+      throw refuse("a line's key takes %d bytes, and may take %d".formatted(key.length(), EncodedRow.MAX_KEY_BYTES));
+    }
+    keyBytesOfChunk += key.length();
     key.clear();
     value.clear();
     fields = 0;
@@ -142,7 +147,8 @@ public final class RowEncoder extends TypedLines {
 
   private void flush() {
     try {
-      collector.add(columns, chunk);
+      collector.add(columns, chunk, keyBytesOfChunk);
+      keyBytesOfChunk = 0;
       chunk.clear();
     } catch (LocalFile.DiskException e) {
       // Placed, so that it counts as a fault of storage and not as a bug in the kernel.

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import tessera.api.Row;
 import tessera.core.input.LocalFile;
 import tessera.core.step.TaskThreads;
+import tessera.core.table.primitive.LongList;
 import tessera.internal.ByteSink;
 import tessera.protocol.TableInfo;
 import tessera.protocol.rows.ByteInput;
@@ -48,26 +49,26 @@ final class ShardBuilder {
   }
 
   private final List<Row.Type> columns;
-  private final int shards;
   private final int segmentBytes;
   private final LocalFile unsorted;
   private final LocalFile sorted;
   private final List<Bucket> buckets = Stream.generate(Bucket::new).limit(BUCKETS).toList();
 
-  ShardBuilder(List<Row.Type> columns, int shards, int segmentBytes, Supplier<LocalFile> stores) {
+  ShardBuilder(List<Row.Type> columns, int segmentBytes, Supplier<LocalFile> stores) {
     this.columns = columns;
-    this.shards = shards;
     this.segmentBytes = segmentBytes;
     unsorted = stores.get();
     sorted = stores.get();
   }
 
-  /** Takes rows of this shard. Called on several threads at once. */
+  /** Takes rows, each after its position in this shard. Called on several threads at once. */
   void add(ByteInput rows) {
     while (rows.hasRemaining()) {
+      long position = rows.readLong();
       EncodedRow row = new EncodedRow(columns, rows);
-      Bucket bucket = buckets.get(TableLayout.partOf(positionOf(row), BUCKETS));
+      Bucket bucket = buckets.get(TableLayout.partOf(position, BUCKETS));
       synchronized (bucket) {
+        bucket.tail.writeLittleEndianLong(position);
         row.appendTo(bucket.tail);
         bucket.rows++;
         bucket.bytes += row.encodedBytes();
@@ -76,6 +77,10 @@ final class ShardBuilder {
         if (bucket.tail.length() >= BUCKET_CHUNK_BYTES) {
           bucket.chunks.add(unsorted.append(bucket.tail.array(), 0, bucket.tail.length()));
           bucket.tail.clear();
+          if (bucket.tail.array().length > 4 * BUCKET_CHUNK_BYTES) {
+            // Every bucket would otherwise keep the room for its longest row.
+            bucket.tail.reallocate(0);
+          }
         }
       }
     }
@@ -115,11 +120,12 @@ final class ShardBuilder {
 
   /** A segment's rows by block and then by hash. Also counts the rows of each block. */
   private List<EncodedRow> sortedRows(int segment, int segments, int[] rowsByBlock) {
-    List<EncodedRow> rows = rowsOf(segment, segments);
+    LongList positions = new LongList();
+    List<EncodedRow> rows = rowsOf(segment, segments, positions);
     // Rows are sorted as longs: by 20 bits for the block, 20 more of the hash, and their index.
     long[] keys = new long[rows.size()];
     for (int i = 0; i < keys.length; i++) {
-      long position = TableLayout.within(positionOf(rows.get(i)), segments);
+      long position = TableLayout.within(positions.get(i), segments);
       int block = TableLayout.partOf(position, rowsByBlock.length);
       rowsByBlock[block]++;
       keys[i] =
@@ -150,7 +156,7 @@ final class ShardBuilder {
     }
   }
 
-  private List<EncodedRow> rowsOf(int segment, int segments) {
+  private List<EncodedRow> rowsOf(int segment, int segments, LongList positions) {
     int first = TableLayout.partOf(TableLayout.startOf(segment, segments), BUCKETS);
     int last = TableLayout.partOf(TableLayout.startOf(segment + 1, segments) - 1, BUCKETS);
     List<EncodedRow> rows = new ArrayList<>();
@@ -158,27 +164,21 @@ final class ShardBuilder {
       Bucket bucket = buckets.get(index);
       boolean shared = index == first || index == last;
       for (int chunk = 0; chunk <= bucket.chunks.size(); chunk++) {
-        EncodedRow.forEach(
-            columns,
-            chunk < bucket.chunks.size()
-                ? bucket.chunks.get(chunk).read(new byte[0])
-                : bucket.tail.toArray(),
-            row -> {
-              if (!shared) {
-                rows.add(row);
-              } else if (TableLayout.partOf(positionOf(row), segments) == segment) {
-                rows.add(row.copy());
-              }
-            });
+        ByteInput in =
+            new ByteInput(chunk < bucket.chunks.size() ? bucket.chunks.get(chunk).read(new byte[0]) : bucket.tail.toArray());
+        while (in.hasRemaining()) {
+          long position = in.readLong();
+          EncodedRow row = new EncodedRow(columns, in);
+          if (TableLayout.partOf(position, segments) == segment) {
+            rows.add(shared ? row.copy() : row);
+            positions.add(position);
+          }
+        }
       }
     }
     if (rows.size() > 0xffffff) {
       throw RowCollector.refusal("too many lines have the key " + rows.getLast().getText(0));
     }
     return rows;
-  }
-
-  private long positionOf(EncodedRow row) {
-    return TableLayout.within(row.hash(), shards);
   }
 }

@@ -56,7 +56,7 @@ public final class ShardClient {
   }
 
   /** Reads all the bytes of a segment. */
-  void readSegment(ShardLocation shard, int segment, Consumer<Reply> done) {
+  public void readSegment(ShardLocation shard, int segment, Consumer<Reply> done) {
     ShardRead read = new ShardRead.Whole(shard.dataset(), shard.segments().get(segment));
     new Read(shard, read, SCAN_PATIENCE, done).askNext();
   }

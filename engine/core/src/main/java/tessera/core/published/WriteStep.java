@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import tessera.api.Row;
 import tessera.core.checkpoint.CheckpointParticipant;
 import tessera.core.input.LocalFile;
+import tessera.core.spi.OutputServices;
 import tessera.core.step.Snapshot;
 import tessera.core.step.Step;
 import tessera.core.step.TaskThread;
@@ -39,7 +40,7 @@ public final class WriteStep implements Step {
   private static final int MIN_SEGMENT_BYTES = 256;
 
   /** What every executor is told. The dataset names the table's directory on the workers. */
-  public record Command(long dataset, List<Row.Type> columns) {}
+  public record Command(long dataset, List<Row.Type> columns, boolean withParquetCopy) {}
 
   /** One shard that is durable. Its number is the rank of its writer. */
   public record Written(SavedFileReport file, TableInfo.Shard shard, int maxValueBytes) {}
@@ -59,15 +60,20 @@ public final class WriteStep implements Step {
 
   private final ShardBuilder builder;
   private final int shards;
+  private final RowMessages messages;
+  private final OutputServices services;
+  private final ParquetCopy copy = new ParquetCopy();
 
   /** Takes an encoded {@link Command}, once no kernel adds rows any more. */
-  public WriteStep(RowCollector collector, CheckpointParticipant checkpoints, byte[] encoded) {
+  public WriteStep(RowCollector collector, CheckpointParticipant checkpoints, OutputServices services, byte[] encoded) {
+    this.services = services;
+    messages = new RowMessages(collector.context.self());
     this.collector = collector;
     this.checkpoints = checkpoints;
     command = Wire.decode(Command.class, encoded);
     EpochPlan plan = collector.context.plan();
     shards = plan.members().size();
-    builder = new ShardBuilder(command.columns, shards, segmentBytes(plan), collector::newFile);
+    builder = new ShardBuilder(command.columns, segmentBytes(plan), collector::newFile);
   }
 
   /** The most that a segment of one of the catalog's files should hold. */
@@ -81,6 +87,9 @@ public final class WriteStep implements Step {
     threads.forEach(
         collector.chunks.size(),
         (thread, item) -> route(collector.chunks.get(item).read(new byte[0]), thread));
+    if (command.withParquetCopy) {
+      copy.write(collector, command.columns, services.parquet(), threads);
+    }
     collector.collected.close();
   }
 
@@ -90,41 +99,37 @@ public final class WriteStep implements Step {
         command.columns,
         rows,
         row -> {
-          int shard = TableLayout.partOf(row.hash(), shards);
+          long hash = row.hash();
+          int shard = TableLayout.partOf(hash, shards);
           if (byShard[shard] == null) {
             byShard[shard] = new ByteSink(64);
-          } else if (byShard[shard].length() + row.encodedBytes() > TaskThread.MAX_MESSAGE_BYTES) {
-            send(byShard[shard], shard, thread);
+          } else if (byShard[shard].length() + Long.BYTES + row.encodedBytes() > RowMessages.FRAGMENT_BYTES) {
+            messages.send(byShard[shard], shard, thread);
           }
+          byShard[shard].writeLittleEndianLong(TableLayout.within(hash, shards));
           row.appendTo(byShard[shard]);
         });
     for (int shard = 0; shard < shards; shard++) {
       if (byShard[shard] != null) {
-        send(byShard[shard], shard, thread);
+        messages.send(byShard[shard], shard, thread);
       }
     }
   }
 
-  private static void send(ByteSink rows, int shard, TaskThread thread) {
-    thread.message(shard, rows.length()).put(rows.array(), 0, rows.length());
-    thread.send();
-    rows.clear();
-  }
-
   @Override
   public void receive(ByteBuffer message) {
-    int offset = message.arrayOffset();
-    builder.add(
-        new ByteInput(message.array(), offset + message.position(), offset + message.limit()));
+    messages.receive(message, builder::add);
   }
 
   @Override
   public byte[] finish(TaskThreads threads) throws IOException {
     ShardBuilder.Built built = builder.build(threads);
-    List<Snapshot> segments = built.segments().stream().map(this::segmentOf).toList();
+    List<Snapshot> segments = Stream.concat(built.segments().stream(), copy.files().stream()).map(this::segmentOf).toList();
     SavedFileReport file = checkpoints.writeOnWorkers(command.dataset, segments);
     built.store().close();
-    Written written = new Written(file, built.shard(), built.maxValueBytes());
+    TableInfo.Shard rows = built.shard();
+    var shard = new TableInfo.Shard(rows.rows(), rows.segments(), rows.blocks(), copy.files().size(), copy.rows());
+    Written written = new Written(file, shard, built.maxValueBytes());
     return Wire.encode(Report.class, new Report(List.of(written)));
   }
 

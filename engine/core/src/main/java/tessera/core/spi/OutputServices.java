@@ -8,6 +8,11 @@ import tessera.api.Output;
 public interface OutputServices {
   ColumnFormat parquet();
 
+  /** A published table that is smaller than this gets no copy in Parquet. */
+  default long leastBytesForParquetCopy() {
+    return Long.MAX_VALUE;
+  }
+
   /** Says that a job will write this format, so that its library can be loaded meanwhile. */
   default void prepare(Output.Format format) {}
 

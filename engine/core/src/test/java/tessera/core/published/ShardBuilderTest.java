@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.Partitioner;
 import tessera.api.Row;
 import tessera.core.input.LocalFiles;
 import tessera.core.input.MemoryDisk;
@@ -84,9 +85,10 @@ class ShardBuilderTest {
   private ShardBuilder.Built build(int count, int segmentBytes) throws IOException {
     ShardBuilder builder =
         new ShardBuilder(
-            COLUMNS, 1, segmentBytes, () -> new LocalFiles(new MemoryDisk()).create(50_000));
+            COLUMNS, segmentBytes, () -> new LocalFiles(new MemoryDisk()).create(50_000));
     ByteSink rows = new ByteSink(64);
     for (long key = 0; key < count; key++) {
+      rows.writeLittleEndianLong(Partitioner.mix(key));
       for (long field : new long[] {key, -key}) {
         rows.writeVarint(Long.BYTES);
         rows.writeLittleEndianLong(field);

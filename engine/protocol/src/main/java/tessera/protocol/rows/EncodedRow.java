@@ -22,8 +22,11 @@ import tessera.protocol.encoding.Decimal;
  * of the value.
  */
 public final class EncodedRow implements Row {
-  /** The size limit of a row. It must fit in one message between workers. */
-  public static final int MAX_BYTES = 60 << 10;
+  /** The size limit of a row. With a key, it is under half of what a lookup may take. */
+  public static final int MAX_BYTES = 960 << 10;
+
+  /** The size limit of a key, of which a lookup holds many. */
+  public static final int MAX_KEY_BYTES = 60 << 10;
 
   private final List<Type> columns;
   private final byte[] bytes;
@@ -66,7 +69,10 @@ public final class EncodedRow implements Row {
       case INT64, INT32, UINT32 -> Long.compare(bits(column), other.bits(column));
       case UINT64 -> Long.compareUnsigned(bits(column), other.bits(column));
       case DOUBLE -> Double.compare(getDouble(column), other.getDouble(column));
-      case TEXT -> Arrays.compareUnsigned(getBytes(column), other.getBytes(column));
+      case TEXT ->
+          column == 0
+              ? Arrays.compareUnsigned(bytes, keyAt, keyAt + keyLength, other.bytes, other.keyAt, other.keyAt + other.keyLength)
+              : Arrays.compareUnsigned(getBytes(column), other.getBytes(column));
     };
   }
 

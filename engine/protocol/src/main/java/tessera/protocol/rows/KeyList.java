@@ -105,7 +105,7 @@ public final class KeyList {
       byte[] text = key instanceof byte[] bytes ? bytes : key.toString().getBytes(UTF_8);
       // Half a surrogate pair is encoded as "?", and would find another key's row.
       boolean possible =
-          text.length <= EncodedRow.MAX_BYTES
+          text.length <= EncodedRow.MAX_KEY_BYTES
               && (key instanceof byte[] || new String(text, UTF_8).equals(key.toString()));
       if (possible) {
         encoded.writeWithLength(text, 0, text.length);

@@ -151,13 +151,19 @@ public record TableRequests(
 
   private void readSegment(TableVersion version, Request.ReadSegment read, Consumer<Reply> client) {
     List<TableInfo.Shard> shards = version.info().shards();
+    int parquet = Request.ReadSegment.FIRST_PARQUET - read.segment();
     if (read.shard() < 0
         || read.shard() >= shards.size()
-        || read.segment() < Request.ReadSegment.TOP
+        || parquet >= shards.get(read.shard()).parquetSegments()
         || read.segment() >= shards.get(read.shard()).segments()) {
       client.accept(Reply.badInput("the table has no such segment"));
     } else if (!read.columns().equals(version.info().columns())) {
       client.accept(Reply.badInput("the columns of this version are " + version.info().columns()));
+    } else if (parquet >= 0) {
+      replicas.readSegment(
+          version.locate(read.shard(), failureDetector),
+          shards.get(read.shard()).topSegment() + 1 + parquet,
+          reply -> passOn(version, reply, client));
     } else {
       boolean top = read.segment() == Request.ReadSegment.TOP;
       int segment = top ? shards.get(read.shard()).topSegment() : read.segment();
