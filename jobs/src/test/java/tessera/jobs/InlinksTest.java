@@ -83,6 +83,36 @@ class InlinksTest {
     assertThat(result.notes()).anyMatch(note -> note.startsWith("2 of 4 pages have no score"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"numbers", "text"})
+  void eachSourceIsFollowedByItsLongestAnchorText(String ids) {
+    String longer = "a text that takes more than two pieces of a message";
+    tester.file(
+        "links.csv",
+        """
+        src,dst,anchor,nofollow
+        1,4,short,false
+        1,4,%s,false
+        1,4,%s,false
+        2,4," two
+          lines ",false
+        2,4,a link that is skipped,true
+        3,4,,false
+        1,3,%s,false
+        """
+            .formatted(longer, longer, "\u00e9".repeat(200)));
+
+    assertThat(
+            run("links.csv --header --anchor anchor --skip-if nofollow --output-format tsv --ids "
+                    + ids)
+                .lines())
+        .containsExactlyInAnyOrder(
+            "1", "2", "3\t1\t" + "\u00e9".repeat(127), "4\t3\t\t1\t" + longer + "\t2\ttwo lines");
+    assertThatThrownBy(
+            () -> run("links.csv --header --anchor text --output-format tsv --ids " + ids))
+        .hasMessageContaining("text");
+  }
+
   @Test
   void scoresOfAnotherGraphAreRefused() {
     tester.file("scores", "99 1\n");

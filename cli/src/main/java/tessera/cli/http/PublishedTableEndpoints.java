@@ -41,7 +41,11 @@ final class PublishedTableEndpoints {
         .put("fingerprint", String.valueOf(table.fingerprint()))
         .put("most_rows", mostRows(rowBytes(table)))
         .put("segments", table.shards().stream().map(TableInfo.Shard::segments).toList())
-        .put("parquet_segments", table.hasParquetCopy() ? table.shards().stream().map(TableInfo.Shard::parquetSegments).toList() : List.of());
+        .put(
+            "parquet_segments",
+            table.hasParquetCopy()
+                ? table.shards().stream().map(TableInfo.Shard::parquetSegments).toList()
+                : List.of());
   }
 
   static Json versions(ApiRequest request) {
@@ -133,7 +137,8 @@ final class PublishedTableEndpoints {
 
   static HttpReply parquet(ApiRequest request) {
     TableInfo table = ProtocolClient.infoOf(version(request, request.required("version")));
-    byte[] file = readSegment(request, table.columns(), number -> Request.ReadSegment.FIRST_PARQUET - number);
+    byte[] file =
+        readSegment(request, table.columns(), number -> Request.ReadSegment.FIRST_PARQUET - number);
     return HttpReply.of(200, "application/vnd.apache.parquet", file);
   }
 
@@ -141,7 +146,8 @@ final class PublishedTableEndpoints {
     return readSegment(request, columns, number -> number);
   }
 
-  private static byte[] readSegment(ApiRequest request, List<Row.Type> columns, IntUnaryOperator numbering) {
+  private static byte[] readSegment(
+      ApiRequest request, List<Row.Type> columns, IntUnaryOperator numbering) {
     int segment = Integer.parseInt(request.required("segment"));
     if (segment < 0) {
       throw ApiException.badRequest("the table has no such segment");
@@ -150,7 +156,12 @@ final class PublishedTableEndpoints {
     int shard = Integer.parseInt(request.required("shard"));
     Request read =
         new Request.ReadSegment(
-            version, fingerprint(request), columns, shard, numbering.applyAsInt(segment), Integer.MAX_VALUE);
+            version,
+            fingerprint(request),
+            columns,
+            shard,
+            numbering.applyAsInt(segment),
+            Integer.MAX_VALUE);
     if (Client.await(request.leader().send(read)) instanceof Reply.Rows(byte[] encoded)) {
       return encoded;
     }

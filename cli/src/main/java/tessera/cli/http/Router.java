@@ -86,7 +86,13 @@ record Router(ProtocolClient leader, Identity peer, Credentials credentials, Fai
               HEAVY,
               List.of("version", "fingerprint", "shard", "segment"),
               PublishedTableEndpoints::arrow),
-          new HttpRoute("GET", "/v1/tables/*/parquet", READ, HEAVY, List.of("version", "fingerprint", "shard", "segment"), PublishedTableEndpoints::parquet),
+          new HttpRoute(
+              "GET",
+              "/v1/tables/*/parquet",
+              READ,
+              HEAVY,
+              List.of("version", "fingerprint", "shard", "segment"),
+              PublishedTableEndpoints::parquet),
           new HttpRoute(
               "DELETE", "/v1/tables/*", SUBMIT, LIGHT, PublishedTableEndpoints::drop, "version"),
           new HttpRoute(

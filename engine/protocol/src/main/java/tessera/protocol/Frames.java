@@ -5,7 +5,6 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import tessera.internal.ByteSink;
 
 /** A frame is its sender's build, one message, and then its payload, if it has one. */

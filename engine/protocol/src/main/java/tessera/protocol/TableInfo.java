@@ -42,7 +42,12 @@ public record TableInfo(
    * @param parquetSegments how many follow the top segment. Each is a Parquet file
    * @param parquetRows how many rows those have together, which may be of any shards
    */
-  public record Shard(long rows, int segments, int blocks, @Since(9) int parquetSegments, @Since(9) long parquetRows) {
+  public record Shard(
+      long rows,
+      int segments,
+      int blocks,
+      @Since(9) int parquetSegments,
+      @Since(9) long parquetRows) {
     public Shard(long rows, int segments, int blocks) {
       this(rows, segments, blocks, 0, 0);
     }

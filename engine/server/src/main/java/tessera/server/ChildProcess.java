@@ -130,7 +130,12 @@ public record ChildProcess(ParentPipe parent, LoopScheduler scheduler, Settings 
   /** With the real stores, and temporary files in the node's state directory. */
   static Environment environment(Scheduler scheduler, Network network, Path state, JobLoader jobs) {
     return new Environment(
-        scheduler, network, Storage.files(), Storage.localDisk(state), Storage.outputOfCluster(), jobs);
+        scheduler,
+        network,
+        Storage.files(),
+        Storage.localDisk(state),
+        Storage.outputOfCluster(),
+        jobs);
   }
 
   /** Takes the first port of the range that is free. */

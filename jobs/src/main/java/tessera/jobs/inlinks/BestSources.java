@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
+import tessera.api.Mailbox;
 import tessera.api.Output;
 import tessera.graph.Graph;
 import tessera.graph.VertexIds;
@@ -18,7 +20,9 @@ final class BestSources {
 
   private final int top;
   private final VertexIds ids;
+  private final boolean textIds;
   private final Output.Lines lines;
+  private final Optional<Mailbox.Reader> anchors;
   private final NavigableSet<Source> best;
 
   /** Each is a page, and then its sources. */
@@ -27,9 +31,16 @@ final class BestSources {
   private int batchedIds;
   private int edge;
 
-  BestSources(int top, VertexIds ids, Output.Lines lines) {
+  BestSources(
+      int top,
+      VertexIds ids,
+      boolean textIds,
+      Output.Lines lines,
+      Optional<Mailbox.Reader> anchors) {
+    this.anchors = anchors;
     this.top = top;
     this.ids = ids;
+    this.textIds = textIds;
     this.lines = lines;
     long sign = ids.areSigned() ? 0 : Long.MIN_VALUE;
     best =
@@ -67,8 +78,16 @@ final class BestSources {
   void flush() {
     ids.prefetch(batch.stream().flatMapToLong(LongStream::of).toArray(), batchedIds);
     for (long[] line : batch) {
-      for (long id : line) {
-        ids.write(lines, id);
+      ids.write(lines, line[0]);
+      List<String> texts = anchors.map(pieces -> Anchors.read(pieces, line)).orElse(List.of());
+      for (int at = 1; at < line.length; at++) {
+        if (anchors.isEmpty()) {
+          ids.write(lines, line[at]);
+        } else {
+          // A list has one type.
+          (textIds ? ids.write(lines, line[at]) : lines.add(ids.format(line[at])))
+              .add(texts.get(at - 1));
+        }
       }
       lines.endLine();
     }

@@ -1,6 +1,8 @@
 package tessera.jobs.inlinks;
 
 import java.util.List;
+import java.util.Optional;
+import tessera.api.BadInputException;
 import tessera.api.Codec;
 import tessera.api.Column;
 import tessera.api.Job;
@@ -23,24 +25,47 @@ public final class Inlinks implements Job {
 
   @Override
   public Program declare(Tables tables, Options options) {
-    Output output = tables.output(List.of(Column.id("id"), Column.id("sources").asList()));
+    options.describe(
+        "--anchor", "The column of the links' anchor text, which then follows each source.");
+    Optional<String> anchor = options.optionalText("--anchor");
+    Column list = anchor.isPresent() ? Column.text("sources_and_anchors") : Column.id("sources");
+    Output output = tables.output(List.of(Column.id("id"), list.asList()));
     GraphInput input = GraphInput.from(options, GraphInput.Use.FOLLOW).writtenTo(output);
+    if (anchor.isPresent()) {
+      if (options.flag("--reverse")) {
+        throw new BadInputException(
+            "--anchor describes a link's target, so it rules out --reverse");
+      } else if (!output.location().isEmpty() && output.format() == Output.Format.TEXT) {
+        throw new BadInputException("anchor text has spaces; add --output-format tsv or parquet");
+      }
+      // The load then misses the column at once, and does not take it for the weight.
+      input = input.filter(List.of(anchor.get()), _ -> true);
+    }
     Graph graph = Graph.declare(tables, "links", input.reversed(), MEMORY);
     options.describe("--top", "The most sources that are listed for a page.");
     int top = (int) options.integer("--top", 1, 1_000_000, 100);
     Scores scores = new Scores(tables, options, graph);
     Neighbours sources = Neighbours.declare(tables, graph);
+    Optional<Anchors> anchors =
+        anchor.map(column -> new Anchors(tables, graph, column, scores.table));
+    boolean textIds = input.ids() == GraphInput.Ids.TEXT;
     Kernel<Codec.Nothing> write =
         tables.kernel(
             "write",
             partition -> {
               BestSources best =
-                  new BestSources(top, partition.of(graph).ids(), partition.of(output));
+                  new BestSources(
+                      top,
+                      partition.of(graph).ids(),
+                      textIds,
+                      partition.of(output),
+                      anchors.map(all -> partition.of(all.pieces).read()));
               sources.gather(partition, scores.table, (page, values, _) -> best.add(page, values));
               best.flush();
             });
     return controller -> {
       scores.load(controller);
+      anchors.ifPresent(all -> controller.pass(all.send));
       controller.pass(write);
     };
   }

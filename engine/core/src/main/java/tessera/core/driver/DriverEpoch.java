@@ -357,7 +357,13 @@ public final class DriverEpoch {
         leader.run(new Step("publishing", StepKind.FIND_SCHEMA, 0, new byte[0], Map.of()));
     RowCollector.Schema schema = Wire.decode(RowCollector.Schema.class, step.report());
     var declared = job.allOutputs().getFirst().columns();
-    leader.ask(new DriverMessage.WriteTable(name, schema.columns(), declared, products.files(), ParquetCopy.pays(schema, declared, environment.output())));
+    leader.ask(
+        new DriverMessage.WriteTable(
+            name,
+            schema.columns(),
+            declared,
+            products.files(),
+            ParquetCopy.pays(schema, declared, environment.output())));
   }
 
   private void writeKept(Input<?> input) {

@@ -188,7 +188,11 @@ public final class DriverMessage {
 
   /** Have the executors write the rows that are to be published when the job has finished. */
   public record WriteTable(
-      String name, List<Row.Type> columns, List<Column> declaredColumns, Map<String, byte[]> files, boolean withParquetCopy)
+      String name,
+      List<Row.Type> columns,
+      List<Column> declaredColumns,
+      Map<String, byte[]> files,
+      boolean withParquetCopy)
       implements ToLeader {}
 
   public record OpenKept(KeptInput.Need need) implements ToLeader {}

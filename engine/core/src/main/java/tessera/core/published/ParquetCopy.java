@@ -28,7 +28,8 @@ public final class ParquetCopy {
   private final AtomicLong rows = new AtomicLong();
 
   /** Whether a table is large, and its text keys are most of it. Other columns hardly shrink. */
-  public static boolean pays(RowCollector.Schema rows, List<Column> declared, OutputServices services) {
+  public static boolean pays(
+      RowCollector.Schema rows, List<Column> declared, OutputServices services) {
     return rows.bytes() >= services.leastBytesForParquetCopy()
         && rows.columns().getFirst() == Row.Type.TEXT
         && 3 * rows.keyBytes() >= 2 * rows.bytes()
@@ -36,7 +37,8 @@ public final class ParquetCopy {
   }
 
   /** The files have the usual names for their columns. */
-  void write(RowCollector from, List<Row.Type> columns, ColumnFormat parquet, TaskThreads threads) throws IOException {
+  void write(RowCollector from, List<Row.Type> columns, ColumnFormat parquet, TaskThreads threads)
+      throws IOException {
     LocalFile store = from.newFile();
     threads.forEach(
         Math.ceilDiv(from.chunks.size(), CHUNKS_PER_FILE),
@@ -64,7 +66,8 @@ public final class ParquetCopy {
     return rows.get();
   }
 
-  private static int add(byte[] chunk, List<Row.Type> columns, ColumnFormat.Encoder encoder) throws IOException {
+  private static int add(byte[] chunk, List<Row.Type> columns, ColumnFormat.Encoder encoder)
+      throws IOException {
     long[] fields = new long[columns.size()];
     int count = 0;
     for (ByteInput in = new ByteInput(chunk); in.hasRemaining(); count++) {

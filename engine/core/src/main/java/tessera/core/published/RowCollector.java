@@ -30,7 +30,10 @@ public final class RowCollector {
             "every line needs fields of the same types, but there are %s and %s"
                 .formatted(columns, other.columns));
       }
-      return new Schema(columns.isEmpty() ? other.columns : columns, bytes + other.bytes, keyBytes + other.keyBytes);
+      return new Schema(
+          columns.isEmpty() ? other.columns : columns,
+          bytes + other.bytes,
+          keyBytes + other.keyBytes);
     }
   }
 

@@ -95,7 +95,9 @@ public final class RowEncoder extends TypedLines {
               .formatted(chunk.length() - start, EncodedRow.MAX_BYTES));
     }
     if (key.length() > EncodedRow.MAX_KEY_BYTES) {
-      throw refuse("a line's key takes %d bytes, and may take %d".formatted(key.length(), EncodedRow.MAX_KEY_BYTES));
+      throw refuse(
+          "a line's key takes %d bytes, and may take %d"
+              .formatted(key.length(), EncodedRow.MAX_KEY_BYTES));
     }
     keyBytesOfChunk += key.length();
     key.clear();

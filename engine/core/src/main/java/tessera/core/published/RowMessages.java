@@ -56,7 +56,8 @@ final class RowMessages {
       batches.accept(new ByteInput(message.array(), start, start + length));
       return;
     }
-    Partial batch = partial.computeIfAbsent(number, _ -> new Partial(new byte[total], new AtomicInteger()));
+    Partial batch =
+        partial.computeIfAbsent(number, _ -> new Partial(new byte[total], new AtomicInteger()));
     message.get(batch.bytes, offset, length);
     if (batch.arrived.addAndGet(length) == total) {
       partial.remove(number);

@@ -34,7 +34,8 @@ final class SegmentFormat {
   /** Encodes rows that are in the order of their blocks, given how many each block has. */
   static byte[] encode(List<EncodedRow> rows, int[] rowsByBlock) {
     int indexBytes = rowsByBlock.length * ENTRY_BYTES + Integer.BYTES;
-    ByteSink out = new ByteSink(indexBytes + rows.stream().mapToInt(EncodedRow::encodedBytes).sum());
+    ByteSink out =
+        new ByteSink(indexBytes + rows.stream().mapToInt(EncodedRow::encodedBytes).sum());
     out.write(new byte[indexBytes], 0, indexBytes);
     int next = 0;
     for (int block = 0; block < rowsByBlock.length; block++) {

@@ -165,7 +165,10 @@ final class ShardBuilder {
       boolean shared = index == first || index == last;
       for (int chunk = 0; chunk <= bucket.chunks.size(); chunk++) {
         ByteInput in =
-            new ByteInput(chunk < bucket.chunks.size() ? bucket.chunks.get(chunk).read(new byte[0]) : bucket.tail.toArray());
+            new ByteInput(
+                chunk < bucket.chunks.size()
+                    ? bucket.chunks.get(chunk).read(new byte[0])
+                    : bucket.tail.toArray());
         while (in.hasRemaining()) {
           long position = in.readLong();
           EncodedRow row = new EncodedRow(columns, in);

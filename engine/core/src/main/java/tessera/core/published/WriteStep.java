@@ -19,7 +19,6 @@ import tessera.protocol.EpochMessage.SavedFileReport;
 import tessera.protocol.EpochPlan;
 import tessera.protocol.TableInfo;
 import tessera.protocol.Wire;
-import tessera.protocol.rows.ByteInput;
 import tessera.protocol.rows.EncodedRow;
 import tessera.protocol.rows.TableLayout;
 
@@ -65,7 +64,11 @@ public final class WriteStep implements Step {
   private final ParquetCopy copy = new ParquetCopy();
 
   /** Takes an encoded {@link Command}, once no kernel adds rows any more. */
-  public WriteStep(RowCollector collector, CheckpointParticipant checkpoints, OutputServices services, byte[] encoded) {
+  public WriteStep(
+      RowCollector collector,
+      CheckpointParticipant checkpoints,
+      OutputServices services,
+      byte[] encoded) {
     this.services = services;
     messages = new RowMessages(collector.context.self());
     this.collector = collector;
@@ -103,7 +106,8 @@ public final class WriteStep implements Step {
           int shard = TableLayout.partOf(hash, shards);
           if (byShard[shard] == null) {
             byShard[shard] = new ByteSink(64);
-          } else if (byShard[shard].length() + Long.BYTES + row.encodedBytes() > RowMessages.FRAGMENT_BYTES) {
+          } else if (byShard[shard].length() + Long.BYTES + row.encodedBytes()
+              > RowMessages.FRAGMENT_BYTES) {
             messages.send(byShard[shard], shard, thread);
           }
           byShard[shard].writeLittleEndianLong(TableLayout.within(hash, shards));
@@ -124,11 +128,16 @@ public final class WriteStep implements Step {
   @Override
   public byte[] finish(TaskThreads threads) throws IOException {
     ShardBuilder.Built built = builder.build(threads);
-    List<Snapshot> segments = Stream.concat(built.segments().stream(), copy.files().stream()).map(this::segmentOf).toList();
+    List<Snapshot> segments =
+        Stream.concat(built.segments().stream(), copy.files().stream())
+            .map(this::segmentOf)
+            .toList();
     SavedFileReport file = checkpoints.writeOnWorkers(command.dataset, segments);
     built.store().close();
     TableInfo.Shard rows = built.shard();
-    var shard = new TableInfo.Shard(rows.rows(), rows.segments(), rows.blocks(), copy.files().size(), copy.rows());
+    var shard =
+        new TableInfo.Shard(
+            rows.rows(), rows.segments(), rows.blocks(), copy.files().size(), copy.rows());
     Written written = new Written(file, shard, built.maxValueBytes());
     return Wire.encode(Report.class, new Report(List.of(written)));
   }

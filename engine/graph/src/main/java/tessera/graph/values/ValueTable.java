@@ -1,18 +1,11 @@
 package tessera.graph.values;
 
 import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import tessera.api.DoubleTable;
+import tessera.api.FileInput;
 import tessera.core.input.LocalFiles;
-import tessera.core.input.Scan;
 import tessera.core.input.Split;
-import tessera.core.kernel.KernelInput;
 import tessera.core.stage.OwnedSplits;
-import tessera.core.stage.OwnedSplits.Layout;
-import tessera.core.step.Step;
-import tessera.core.step.Steps;
 import tessera.core.step.TaskThread;
 import tessera.core.table.OwnedTables;
 import tessera.formats.edges.EdgeReader;
@@ -24,28 +17,18 @@ import tessera.graph.names.TextIds;
 import tessera.protocol.Failure;
 import tessera.protocol.Placement;
 
-/** An earlier job's results. Loading only deals out the splits; kernels read them when they ask. */
-public final class ValueTable implements KernelInput {
+/** An earlier job's results, or a list of ids. */
+public final class ValueTable extends UnreadSplits {
   private final VertexValues values;
-  private final EdgeReader source;
-  private final OwnedSplits<Split> splits;
 
   public ValueTable(VertexValues values, EdgeReader source, LocalFiles files) {
-    splits =
-        new OwnedSplits<>(
-            files, (_, _, _) -> (read, _) -> OwnedSplits.Read.deferred(read.split(), read));
+    super(values.name(), FileInput.of(values.location()), source, files);
     this.values = values;
-    this.source = source;
   }
 
   @Override
   public Views attach(OwnedTables tables, Placement placement, int worker) {
     return run -> view(run.partition(), run.thread());
-  }
-
-  /** Those of a partition that this worker owns. */
-  public List<Split> splitsOf(int partition) {
-    return splits.of(partition).stream().map(OwnedSplits.Held::split).toList();
   }
 
   private VertexValues.View view(int partition, TaskThread thread) {
@@ -94,34 +77,5 @@ public final class ValueTable implements KernelInput {
         }
       }
     };
-  }
-
-  @Override
-  public Loaded load(Steps steps, Optional<Loaded> recorded) throws IOException {
-    Scan.Source files = splitBytes -> List.of(source.split(values.location(), splitBytes));
-    if (recorded.isPresent()) {
-      Layout layout = Layout.decode(recorded.get().layout());
-      OwnedSplits.reload(steps, files, layout, values.location());
-      return recorded.get();
-    }
-    Scan scan = Scan.list(files, steps.placement());
-    int[] partitions = scan.assignToPartitions(steps.placement());
-    Layout layout = OwnedSplits.load(steps, scan, partitions, new byte[0]).layout();
-    return new Loaded(Map.of(), layout.encode());
-  }
-
-  @Override
-  public Step step(Placement placement, int worker, byte[] common, byte[] own) {
-    return splits.step(placement, worker, common, own);
-  }
-
-  @Override
-  public long bytes() {
-    return 0;
-  }
-
-  @Override
-  public String name() {
-    return values.name();
   }
 }

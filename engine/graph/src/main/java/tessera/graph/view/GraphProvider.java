@@ -15,6 +15,7 @@ import tessera.core.spi.Environment;
 import tessera.core.spi.FileStore;
 import tessera.formats.Storage;
 import tessera.formats.edges.EdgeReader;
+import tessera.graph.EdgeTexts;
 import tessera.graph.Graph;
 import tessera.graph.GraphColumn;
 import tessera.graph.GraphInput;
@@ -28,6 +29,7 @@ import tessera.graph.layout.BlockSizes;
 import tessera.graph.load.GraphTable;
 import tessera.graph.load.RowSource;
 import tessera.graph.names.AnyIdGraphTable;
+import tessera.graph.values.EdgeTextTable;
 import tessera.graph.values.ValueTable;
 
 /**
@@ -51,6 +53,8 @@ public final class GraphProvider implements InputProvider {
             tableOf(graph, input, environment.files(), localFiles, tableBytes, Optional::empty));
       }
       case GraphColumn column -> Optional.of(new ColumnTable(column));
+      case EdgeTexts texts ->
+          Optional.of(new EdgeTextTable(texts, environment.files(), localFiles));
       case VertexValues values -> Optional.of(new ValueTable(values, source, localFiles));
       default -> Optional.empty();
     };

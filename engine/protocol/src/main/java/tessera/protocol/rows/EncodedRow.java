@@ -71,7 +71,13 @@ public final class EncodedRow implements Row {
       case DOUBLE -> Double.compare(getDouble(column), other.getDouble(column));
       case TEXT ->
           column == 0
-              ? Arrays.compareUnsigned(bytes, keyAt, keyAt + keyLength, other.bytes, other.keyAt, other.keyAt + other.keyLength)
+              ? Arrays.compareUnsigned(
+                  bytes,
+                  keyAt,
+                  keyAt + keyLength,
+                  other.bytes,
+                  other.keyAt,
+                  other.keyAt + other.keyLength)
               : Arrays.compareUnsigned(getBytes(column), other.getBytes(column));
     };
   }

@@ -101,7 +101,9 @@ final class EpochPublishedTables {
   void write(DriverMessage.WriteTable table, Barrier barrier, Consumer<EpochMessage.Report> done) {
     Dataset dataset = stage();
     byte[] command =
-        Wire.encode(WriteStep.Command.class, new WriteStep.Command(dataset.id(), table.columns(), table.withParquetCopy()));
+        Wire.encode(
+            WriteStep.Command.class,
+            new WriteStep.Command(dataset.id(), table.columns(), table.withParquetCopy()));
     barrier.run(
         EpochMessage.StepKind.WRITE_TABLE,
         0,

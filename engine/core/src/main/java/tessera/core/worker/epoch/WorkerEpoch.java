@@ -406,7 +406,9 @@ public final class WorkerEpoch {
             KeepStep.of(
                 runner().keeper(), context, checkpoints, environment.disk(), command.common());
         case FIND_SCHEMA -> published.orElseThrow().schemaStep();
-        case WRITE_TABLE -> new WriteStep(published.orElseThrow(), checkpoints, environment.output(), command.common());
+        case WRITE_TABLE ->
+            new WriteStep(
+                published.orElseThrow(), checkpoints, environment.output(), command.common());
       };
     }
 
