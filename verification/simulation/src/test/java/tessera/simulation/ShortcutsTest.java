@@ -3,18 +3,23 @@ package tessera.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.core.shuffle.Grid;
 import tessera.core.shuffle.ShuffleSettings;
 import tessera.jobs.ledger.Ledger;
+import tessera.jobs.pagerank.PageRank;
 import tessera.protocol.EpochMessage;
 import tessera.protocol.Frames;
 import tessera.protocol.Message;
@@ -43,6 +48,9 @@ class ShortcutsTest {
   private final Set<Set<Machine>> needed = new HashSet<>();
 
   private boolean isSaturated = true;
+  private long answersOnShortcuts;
+  private long answersOnTheGrid;
+  private Runnable onAnswerOnShortcut = () -> {};
 
   @Test
   void onceShortcutsAreOpenBytesTravelOnce() {
@@ -82,6 +90,45 @@ class ShortcutsTest {
                 1,
                 stage -> stage.submission().onRound(8, stage.cluster().workers().get(7)::cutPower)))
         .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void heavyLoadFetchesAlongShortcutsAndDoesNotNeedThem(boolean goSilent) {
+    Random random = new Random(1);
+    Map<String, byte[]> files = new TreeMap<>();
+    for (int file = 0; file < 2 * WORKERS; file++) {
+      String lines =
+          random
+              .ints(400, 0, 5000)
+              .mapToObj(page -> page + " " + page / 2 + "\n")
+              .collect(Collectors.joining());
+      files.put("/shared/links/" + file, lines.getBytes(StandardCharsets.UTF_8));
+    }
+    var narrow = new ShuffleSettings(12, 8, 64, 1 << 10, GRID.costs());
+    SingleJobRun.Ending ending =
+        new SingleJobRun(PageRank::new, List.of("--input=/shared/links", "--iterations=1"), files)
+            .run(
+                new ClusterShape(1, WORKERS, 1, 0, 2 * EventQueue.SECOND, narrow),
+                16 * WORKERS,
+                1,
+                stage -> {
+                  stage
+                      .cluster()
+                      .workers()
+                      .forEach(each -> each.setLag(30 * EventQueue.MILLISECOND));
+                  stage.cluster().world().addObserver(new Traffic());
+                  onAnswerOnShortcut =
+                      () -> {
+                        if (goSilent && answersOnShortcuts == 1000) {
+                          cutOthers(stage);
+                        }
+                      };
+                })
+            .requireDone();
+
+    assertThat(ending.events()).noneMatch(event -> event.kind().equals("fault"));
+    assertThat(answersOnShortcuts).isGreaterThan(goSilent ? 1000 : answersOnTheGrid / 2);
   }
 
   private void cutOthers(SingleJobRun.Stage stage) {
@@ -144,6 +191,11 @@ class ShortcutsTest {
           bytesByStep.computeIfAbsent(step, _ -> new long[bytesByHop.length])[batch.hop()] +=
               frame.payload().length();
         }
+        case EpochMessage.RemoteReadReply _ when !needed.contains(Set.of(from, to)) -> {
+          answersOnShortcuts++;
+          onAnswerOnShortcut.run();
+        }
+        case EpochMessage.RemoteReadReply _ -> answersOnTheGrid++;
         case EpochMessage.Greeting _, EpochMessage.Command _ -> needed.add(Set.of(from, to));
         case null, default -> {}
       }

@@ -12,8 +12,12 @@ import tessera.protocol.EpochMessage.RemoteRead;
 import tessera.protocol.EpochMessage.RemoteReadReply;
 import tessera.protocol.Frames;
 
-/** Reads of other workers' partitions. They follow the grid, so a hot key adds no connections. */
+/**
+ * Reads of other workers' partitions. They follow the grid, so a hot key adds no connections. Only
+ * a load that moves much takes {@link Shortcuts}.
+ */
 public final class RemoteReads {
+  final Shortcuts shortcuts;
   private final EpochContext context;
   private final Grid grid;
 
@@ -22,6 +26,9 @@ public final class RemoteReads {
   private final Map<Long, CompletableFuture<byte[]>> open = new HashMap<>();
   private final AtomicLong bytesReceived = new AtomicLong();
   private long nextId;
+
+  /** What this worker has answered to others in steps of loading. */
+  private long loadedBytes;
 
   /** For the step's task. */
   private boolean wasLoading;
@@ -35,6 +42,7 @@ public final class RemoteReads {
     this.answerer = answerer;
     this.context = context;
     grid = Grid.of(context.plan());
+    shortcuts = new Shortcuts(context, grid);
     tasks = new TaskQueue(context.scope(), "answer", context.member().threads());
   }
 
@@ -83,7 +91,7 @@ public final class RemoteReads {
 
   public void received(RemoteRead read) {
     if (read.to() != context.self()) {
-      context.streams().send(grid.next(context.self(), read.to()), read);
+      context.streams().send(nextHopTo(read.to()), read);
       return;
     }
     if (read.step() > loadingStep) {
@@ -95,13 +103,13 @@ public final class RemoteReads {
         _ -> {
           byte[] answer = answerer.apply(read);
           Frames.checkSize("the answer to a read", answer.length);
-          context.scope().post(this::received, new RemoteReadReply(read.from(), read.id(), answer));
+          context.scope().post(this::answer, new RemoteReadReply(read.from(), read.id(), answer));
         });
   }
 
   public void received(RemoteReadReply response) {
     if (response.to() != context.self()) {
-      context.streams().send(grid.next(context.self(), response.to()), response);
+      context.streams().send(nextHopTo(response.to()), response);
       return;
     }
     bytesReceived.addAndGet(response.reply().length);
@@ -109,5 +117,22 @@ public final class RemoteReads {
     if (answer != null) {
       answer.complete(response.reply());
     }
+  }
+
+  private void answer(RemoteReadReply reply) {
+    if (loadingStep > 0 && !grid.isDirect()) {
+      loadedBytes += reply.reply().length;
+      // Less than fills the windows of one hop would not repay the handshakes.
+      if (loadedBytes > (long) context.plan().windowBytes() * grid.columns()) {
+        shortcuts.dial();
+      }
+    }
+    received(reply);
+  }
+
+  private int nextHopTo(int worker) {
+    return loadingStep > 0 && shortcuts.isOpenTo(worker)
+        ? worker
+        : grid.next(context.self(), worker);
   }
 }

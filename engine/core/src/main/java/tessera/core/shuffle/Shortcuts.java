@@ -26,8 +26,8 @@ final class Shortcuts {
     this.grid = grid;
   }
 
-  /** Those that are open now. The first call begins to open the others. */
-  BitSet open() {
+  /** The first call begins to open them. */
+  void dial() {
     SparePaths paths = context.streams().sparePaths();
     if (!dialling) {
       dialling = true;
@@ -41,10 +41,21 @@ final class Shortcuts {
       // Each dials the half of the ring that follows it.
       paths.want(following(grid.workers() / 2).mapToObj(plan::addressOf).toList(), relays);
     }
+  }
+
+  /** Whether one is open, once this worker has begun to open them. */
+  boolean isOpenTo(int other) {
+    return dialling
+        && hasRoom(context.self())
+        && hasRoom(other)
+        && context.streams().sparePaths().isUsable(context.plan().addressOf(other));
+  }
+
+  /** Those that are open now. It begins to open the others. */
+  BitSet open() {
+    dial();
     BitSet open = new BitSet();
-    following(grid.workers() - 1)
-        .filter(other -> paths.isUsable(context.plan().addressOf(other)))
-        .forEach(open::set);
+    following(grid.workers() - 1).filter(this::isOpenTo).forEach(open::set);
     return open;
   }
 

@@ -26,7 +26,7 @@ public final class Shuffle {
     Grid grid = Grid.of(context.plan());
     planned = new GridChannels(context, grid);
     square = grid.isDirect() ? new GridChannels(context, Grid.square(grid.workers())) : planned;
-    shortcuts = new Shortcuts(context, grid);
+    shortcuts = remoteReads.shortcuts;
     threads = new StepThreads(context, remoteReads);
   }
 

@@ -107,6 +107,10 @@ final class VertexNumbering {
       ids = new long[longest];
       found = new int[longest];
     }
+    long words = ((draft.most() - draft.least()) >>> 6) + 1;
+    if (words <= Math.min(maxSortedIds, lists.stream().mapToLong(IdBlock::count).sum())) {
+      return listDense(lists, draft.least(), new long[(int) words], thread);
+    }
     int count = 0;
     for (long least = draft.least(); ; ) {
       long most = draft.most();
@@ -125,6 +129,35 @@ final class VertexNumbering {
       }
       least = most + 1;
     }
+  }
+
+  /** The same by a bit for each possible id. */
+  private int listDense(List<IdBlock> lists, long least, long[] bits, TaskThread thread) {
+    for (IdBlock list : lists) {
+      thread.checkAborted();
+      list.unpack(ids, 0);
+      mark(list.count(), least, bits);
+    }
+    int count = Math.toIntExact(Arrays.stream(bits).map(Long::bitCount).sum());
+    vertexIds = vertexIds.length < count ? new long[count + count / 8] : vertexIds;
+    for (int word = 0, next = 0; word < bits.length; word++) {
+      next = list(bits[word], least + (long) word * Long.SIZE, next);
+    }
+    return count;
+  }
+
+  private void mark(int count, long least, long[] bits) {
+    for (int i = 0; i < count; i++) {
+      bits[(int) ((ids[i] - least) >>> 6)] |= 1L << (ids[i] - least);
+    }
+  }
+
+  private int list(long word, long firstId, int from) {
+    int next = from;
+    for (long rest = word; rest != 0; rest &= rest - 1) {
+      vertexIds[next++] = firstId + Long.numberOfTrailingZeros(rest);
+    }
+    return next;
   }
 
   /** Counts the ids of an interval. Gives up, and returns false, if they are too many. */

@@ -15,6 +15,7 @@ import tessera.protocol.encoding.Bytes;
  * <p>An id is kept as the number of absent ids between it and the first of its <em>frame</em> of
  * 64, in as few bytes as the list needs: none if its ids are consecutive. An id is found by a
  * binary search, which a directory of equal intervals narrows to about one id unless they cluster.
+ * Where ids are dense, the directory is a bitmap with ranks, and needs no search.
  */
 public class IdIndex implements DenseKeys {
   /** What the directory takes for each id. It is built only once many have been looked up. */
@@ -23,8 +24,24 @@ public class IdIndex implements DenseKeys {
   private static final int FRAME_BITS = 6;
   private static final int IN_FRAME = (1 << FRAME_BITS) - 1;
 
-  /** The index of the first id in each interval. Being final, it is safe to share. */
-  private record Directory(int[] starts) {}
+  /** A bitmap takes a quarter of a byte for each possible id. */
+  private static final int MAX_SPAN_PER_ID = 4 * DIRECTORY_BYTES;
+
+  /** Its fields are final, so it is safe to share. */
+  private sealed interface Directory {}
+
+  /** The index of the first id in each interval. */
+  private record Intervals(int[] starts) implements Directory {}
+
+  /** For each 32 possible ids: how many ids come before, and in the lower half a bit for each. */
+  private record Bitmap(long[] words) implements Directory {
+    /** An offset beyond the span falls in the last word, which is empty. There is no branch. */
+    int indexOf(long offset) {
+      long word = words[(int) Math.min(offset >>> 5, words.length - 1)];
+      int upToIt = (int) word << ~(int) offset;
+      return ((int) (word >>> Integer.SIZE) + Integer.bitCount(upToIt) - 1) | ~(upToIt >> 31);
+    }
+  }
 
   private final int count;
   private final long[] frameIds;
@@ -109,21 +126,29 @@ public class IdIndex implements DenseKeys {
   @Override
   public final int indexOf(long id) {
     Directory known = directoryAfter(1);
-    if (known == null) {
-      return search(id);
+    if (known instanceof Intervals(int[] starts)) {
+      int interval = intervalOf(id);
+      return search(id, starts[interval], starts[interval + 1]);
     }
-    int interval = intervalOf(id);
-    return search(id, known.starts[interval], known.starts[interval + 1]);
+    return known instanceof Bitmap bitmap ? bitmap.indexOf(id - first) : search(id);
   }
 
-  /** Guesses in loops without branches, whose cache misses overlap, and then checks the guesses. */
   @Override
   public final void indexesOf(long[] ids, int wanted, int[] indexes) {
     Directory known = directoryAfter(wanted);
-    if (known == null) {
+    if (known instanceof Bitmap bitmap) {
+      for (int i = 0; i < wanted; i++) {
+        indexes[i] = bitmap.indexOf(ids[i] - first);
+      }
+    } else if (known instanceof Intervals intervals) {
+      guess(intervals, ids, wanted, indexes);
+    } else {
       Arrays.setAll(indexes, i -> i < wanted ? search(ids[i]) : indexes[i]);
-      return;
     }
+  }
+
+  /** Guesses in loops without branches, whose cache misses overlap, and then checks the guesses. */
+  private void guess(Intervals known, long[] ids, int wanted, int[] indexes) {
     for (int i = 0; i < wanted; i++) {
       indexes[i] = known.starts[intervalOf(ids[i])];
     }
@@ -173,16 +198,36 @@ public class IdIndex implements DenseKeys {
   private @Nullable Directory directoryAfter(int moreSearches) {
     Directory known = directory;
     if (known == null && count > 0 && (searches += moreSearches) > frameIds.length) {
-      int[] starts = new int[intervalOf(first + span) + 2];
-      for (int index = 0; index < count; index++) {
-        starts[intervalOf(id(index)) + 1]++;
-      }
-      for (int interval = 1; interval < starts.length; interval++) {
-        starts[interval] += starts[interval - 1];
-      }
-      known = new Directory(starts);
+      known =
+          Long.compareUnsigned(span, (long) MAX_SPAN_PER_ID * count) < 0 ? bitmap() : intervals();
       directory = known;
     }
     return known;
+  }
+
+  private Intervals intervals() {
+    int[] starts = new int[intervalOf(first + span) + 2];
+    for (int index = 0; index < count; index++) {
+      starts[intervalOf(id(index)) + 1]++;
+    }
+    for (int interval = 1; interval < starts.length; interval++) {
+      starts[interval] += starts[interval - 1];
+    }
+    return new Intervals(starts);
+  }
+
+  private Bitmap bitmap() {
+    long[] words = new long[(int) (span >>> 5) + 2];
+    for (int index = 0; index < count; index++) {
+      long offset = id(index) - first;
+      words[(int) (offset >>> 5)] |= 1L << (offset & 31);
+    }
+    long before = 0;
+    for (int word = 0; word < words.length; word++) {
+      int own = Long.bitCount(words[word]);
+      words[word] |= before << Integer.SIZE;
+      before += own;
+    }
+    return new Bitmap(words);
   }
 }

@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class IdIndexTest {
   /** Consecutive, sparse, hashed and clustered ids, which may straddle 2^63. */
   @ParameterizedTest
-  @CsvSource({"0, 0", "1, 0", "2, 64", "3000, 1", "3000, 9", "3000, 52", "3000, 64"})
+  @CsvSource({"0, 0", "1, 0", "2, 64", "3000, 1", "3000, 5", "3000, 9", "3000, 52", "3000, 64"})
   void everyIdIsFoundAndNoOther(int count, int maxGapBits) {
     Random random = new Random(count + maxGapBits);
     long[] ids =
