@@ -18,6 +18,9 @@ final class PlainTextLines implements LineParser {
   private static final int BYTE_ORDER_MARK_BYTES = 3;
   private static final int STRIDE = Long.SIZE;
 
+  /** While menus are skipped, the text is scanned only so far ahead. */
+  private static final int LOOKAHEAD_BYTES = 8 * STRIDE;
+
   private final boolean rows;
 
   // By unsigned byte: whether an id of a plain line may begin with it, and may end before it.
@@ -33,7 +36,15 @@ final class PlainTextLines implements LineParser {
   /** Where the text has a blank or a control character. */
   private int[] ends = new int[TextEdges.CAPACITY];
 
-  /** Zero if the text is all ASCII. */
+  private int found;
+
+  /** Where the search for more ends goes on, and where the lines end. */
+  private int scanned;
+
+  private int limit;
+  private final Menus menus = new Menus();
+
+  /** Zero if the scanned text is all ASCII. */
   private long highBits;
 
   /**
@@ -60,20 +71,30 @@ final class PlainTextLines implements LineParser {
 
   @Override
   public void parse(byte[] text, int start, int limit, long base) {
-    findEnds(text, start, limit);
+    this.limit = limit;
+    scanned = start;
+    found = 0;
+    highBits = 0;
     int unparsed = start;
     for (int line = start, first = 0, last; line < limit; first = last + 1, line = ends[last] + 1) {
-      last = lastFieldIfPlain(text, line, first);
+      Menus.Menu menu = skipsMenus() ? menus.of(text, line, end(text, first)) : null;
+      int repeated = menu == null ? 0 : skip(menu, text, first);
+      last = lastFieldIfPlain(text, line, first, repeated);
       // A file's first line may be a header that was not announced.
       if (last < 0 || base + line <= BYTE_ORDER_MARK_BYTES) {
         last = first;
-        while (text[ends[last]] != '\n') {
+        while (text[end(text, last)] != '\n') {
           last++;
         }
         continue;
       } else if (unparsed < line) {
         flush(text);
         general.parse(text, unparsed, line, base);
+      }
+      if (menu != null) {
+        menus.remember(menu, text, ends, first, last);
+        edges.menus[count] = menu.number;
+        edges.repeats[count] = repeated;
       }
       addEdges(text, line, first, last);
       unparsed = ends[last] + 1;
@@ -89,18 +110,48 @@ final class PlainTextLines implements LineParser {
     general.finish();
   }
 
+  private boolean skipsMenus() {
+    return rows && menus.areWorthwhile();
+  }
+
+  /** Takes the ends of the targets that a line repeats from its menu, and returns how many. */
+  private int skip(Menus.Menu menu, byte[] text, int first) {
+    reserveEnds(first + 1 + menu.capacity());
+    int repeated = menu.match(text, limit, ends, first);
+    if (found <= first + repeated) {
+      found = first + repeated + 1;
+      scanned = ends[first + repeated] + 1;
+    }
+    return repeated;
+  }
+
+  /** One of the {@link #ends}. The one before it must not be the last line's newline. */
+  private int end(byte[] text, int index) {
+    while (index == found) {
+      findEnds(text, skipsMenus() ? Math.min(limit, scanned + LOOKAHEAD_BYTES) : limit);
+    }
+    return ends[index];
+  }
+
+  private void reserveEnds(int length) {
+    if (length > ends.length) {
+      ends = Arrays.copyOf(ends, 2 * length);
+    }
+  }
+
   /**
    * As simdjson does, it writes two places for every stride, and keeps as many as there are. A loop
    * over each id would mispredict its end. It may go on past the limit.
    */
-  private void findEnds(byte[] text, int start, int limit) {
-    highBits = 0;
-    for (int at = start, found = 0; at < limit; at += STRIDE) {
-      if (found + STRIDE > ends.length) {
-        ends = Arrays.copyOf(ends, 2 * ends.length);
-      }
-      found = addEnds(blanksOfStride(text, at), at, found);
+  private void findEnds(byte[] text, int until) {
+    int at = scanned;
+    int next = found;
+    for (; at < until; at += STRIDE) {
+      reserveEnds(next + STRIDE);
+      next = addEnds(blanksOfStride(text, at), at, next);
     }
+    scanned = at;
+    found = next;
   }
 
   /** A bit for each byte that is a space or below, and perhaps for a {@code !} just after one. */
@@ -136,11 +187,11 @@ final class PlainTextLines implements LineParser {
   }
 
   /** The index in {@link #ends} of the line's newline, or -1 if the line is not plain. */
-  private int lastFieldIfPlain(byte[] text, int line, int first) {
-    int last = first;
-    int end = ends[first];
+  private int lastFieldIfPlain(byte[] text, int line, int first, int repeated) {
+    int last = first + repeated;
+    int end = end(text, last);
     while (separates[text[end] & 0xff] && begins[text[end + 1] & 0xff]) {
-      end = ends[++last];
+      end = end(text, ++last);
     }
     boolean plain = begins[text[line] & 0xff] && text[end] == '\n' && (rows || last == first + 1);
     if (highBits != 0 || end - line > TextEdges.LONGEST_ID_BYTES) {
@@ -193,6 +244,7 @@ final class PlainTextLines implements LineParser {
 
   private void flush(byte[] text) {
     edges.handTo(sink, text, count);
+    Arrays.fill(edges.menus, 0, count, 0);
     count = 0;
   }
 }

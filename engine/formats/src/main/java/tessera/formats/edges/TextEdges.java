@@ -12,6 +12,7 @@ public final class TextEdges {
   public static final int LONGEST_ID_BYTES = 16 << 10;
   public static final int CAPACITY = RecordBatch.CAPACITY;
 
+  public static final int MENUS = 255;
   static final int NO_TARGET = -1;
 
   public final int[] sourceStarts = new int[CAPACITY];
@@ -19,6 +20,18 @@ public final class TextEdges {
   public final int[] targetStarts = new int[CAPACITY];
   public final int[] targetEnds = new int[CAPACITY];
   public final double[] weights = new double[CAPACITY];
+
+  /**
+   * A hint that a sink may ignore. At the first edge of a row, it may give a number from 1 to
+   * {@link #MENUS} that rows with like targets share. Elsewhere it is 0.
+   */
+  public final int[] menus = new int[CAPACITY];
+
+  /**
+   * Beside a menu: how many first targets the row has in common with the last that had that menu.
+   */
+  public final int[] repeats = new int[CAPACITY];
+
   private byte[] bytes = new byte[0];
   private int count;
 

@@ -8,11 +8,15 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -59,6 +63,9 @@ class PlainTextLinesTest {
 
   private final Random random = new Random(1);
 
+  private final int[] menuStarts = new int[TextEdges.MENUS + 1];
+  private final Queue<String> repeated = new ArrayDeque<>();
+  private int hinted;
   @TempDir private Path directory;
 
   @ParameterizedTest
@@ -97,6 +104,35 @@ class PlainTextLinesTest {
     }
   }
 
+  @Test
+  void skippedMenusAreReadAsTheGeneralParserReadsThemAndTheirHintsAreTrue() throws IOException {
+    List<List<String>> menus =
+        Stream.generate(() -> ids(random.nextInt(40) == 0 ? 1500 : random.nextInt(40)))
+            .limit(400)
+            .toList();
+    StringBuilder text = new StringBuilder();
+    for (int row = 0; row < 8000; row++) {
+      int site = (row / 20 + random.nextInt(4)) % menus.size();
+      List<String> targets = new ArrayList<>(menus.get(site));
+      targets.addAll(ids(random.nextInt(3)));
+      if (random.nextInt(10) == 0) {
+        targets.add(random.nextInt(targets.size() + 1), pick(random.nextInt(8) == 0 ? ODD : PLAIN));
+      }
+      targets.addFirst("https://site%d.org/%d".formatted(site, row));
+      text.append(String.join(" ", targets)).append(random.nextInt(20) == 0 ? "x\n" : "\n");
+    }
+    Path file = Files.writeString(directory.resolve("rows"), text, ISO_8859_1);
+    EdgeOptions options = EdgeOptions.NONE.withRows(true).withOutputFormat(Output.Format.PARQUET);
+
+    List<String> general = read(file, options, Columns.LINKS, 1 << 30, true);
+    assertThat(read(file, options, Columns.LINKS, 1 << 30, false)).isEqualTo(general);
+    assertThat(hinted).isGreaterThan(general.size() / 3);
+  }
+
+  private List<String> ids(int count) {
+    return Stream.generate(() -> pick(PLAIN)).limit(count).toList();
+  }
+
   private String line(String gap, boolean rows, int oddOneIn) {
     int targets = !rows ? 1 : random.nextInt(200) == 0 ? 3000 : random.nextInt(8);
     StringBuilder line = new StringBuilder();
@@ -118,7 +154,7 @@ class PlainTextLinesTest {
     return choices.get(random.nextInt(choices.size()));
   }
 
-  private static List<String> read(
+  private List<String> read(
       Path file, EdgeOptions options, Columns kind, long splitBytes, boolean generalAlone)
       throws IOException {
     RecordFiles records = new RecordFiles(Storage.files());
@@ -127,9 +163,10 @@ class PlainTextLinesTest {
         FileInput.from(
             new Arguments(List.of("--input", file.toString(), "--max-bad-records=100000"), "/"));
     for (Split split : records.split(input, splitBytes)) {
+      List<String> targets = new ArrayList<>();
       EdgeRecords sink =
           new EdgeRecords.TextIds(
-              split, kind, options, Hindsight.NONE, edges -> describe(edges, found));
+              split, kind, options, Hindsight.NONE, edges -> describe(edges, targets, found));
       BadRecords bad =
           records.read(split, generalAlone ? withoutOwnParser(sink) : sink).badRecords();
       found.add(bad.count() + " bad: " + bad.report());
@@ -137,7 +174,7 @@ class PlainTextLinesTest {
     return found;
   }
 
-  private static void describe(TextEdges edges, List<String> into) {
+  private void describe(TextEdges edges, List<String> targets, List<String> into) {
     for (int i = 0; i < edges.count(); i++) {
       String source =
           new String(
@@ -154,6 +191,20 @@ class PlainTextLinesTest {
                   ISO_8859_1)
               : "";
       into.add(source + " to " + target + " weighs " + edges.weights[i]);
+      if (edges.menus[i] > 0) {
+
+        int start = menuStarts[edges.menus[i]];
+        IntStream.range(0, edges.repeats[i])
+            .forEach(each -> repeated.add(targets.get(start + each)));
+        menuStarts[edges.menus[i]] = targets.size();
+      }
+      if (!repeated.isEmpty()) {
+        assertThat(target).isEqualTo(repeated.remove());
+        hinted++;
+      }
+      if (edges.hasTarget(i)) {
+        targets.add(target);
+      }
     }
   }
 

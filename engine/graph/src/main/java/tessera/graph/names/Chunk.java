@@ -41,7 +41,7 @@ final class Chunk {
   private int[] positions = {};
 
   // For one batch of edges: the names to look up, and their numbers. Each row is its source and
-  // then its targets.
+  // then the targets that are not known to be repeats.
   private final int[] nameStarts = new int[2 * TextEdges.CAPACITY];
   private final int[] nameEnds = new int[2 * TextEdges.CAPACITY];
   private final int[] numbers = new int[2 * TextEdges.CAPACITY];
@@ -49,6 +49,13 @@ final class Chunk {
   // Where each of the batch's rows begins, among the names and among the edges.
   private final int[] firstNames = new int[TextEdges.CAPACITY + 1];
   private final int[] firstEdges = new int[TextEdges.CAPACITY];
+
+  // How many first targets of each are copied from earlier edges of the chunk, and from where.
+  private final int[] repeats = new int[TextEdges.CAPACITY];
+  private final int[] origins = new int[TextEdges.CAPACITY];
+
+  /** For each of the {@link TextEdges#menus}, the first edge of its last row here, or -1. */
+  private final int[] menuStarts = new int[TextEdges.MENUS + 1];
 
   Chunk(int expectedBytes, boolean weighted) {
     names = new NameTable(expectedBytes);
@@ -140,6 +147,7 @@ final class Chunk {
   /** Begins a chunk. See {@link NameTable#clear}. */
   void clear(long seed) {
     names.clear(seed);
+    Arrays.fill(menuStarts, -1);
     rows = 0;
   }
 
@@ -147,18 +155,29 @@ final class Chunk {
   private int listNames(TextEdges edges, int from, int to) {
     int listed = 0;
     int name = 0;
+    int edge = starts[rows];
     for (int first = from, end; first < to; first = end) {
       firstNames[listed] = name;
-      firstEdges[listed++] = first;
+      firstEdges[listed] = first;
       nameStarts[name] = edges.sourceStarts[first];
       nameEnds[name++] = edges.sourceEnds[first];
       end = first + 1;
+      int known = 0;
       if (edges.hasTarget(first)) {
-        end = endOfRow(edges, first, to);
-        System.arraycopy(edges.targetStarts, first, nameStarts, name, end - first);
-        System.arraycopy(edges.targetEnds, first, nameEnds, name, end - first);
-        name += end - first;
+        int menu = edges.menus[first];
+        if (menu > 0) {
+          known = menuStarts[menu] < 0 ? 0 : Math.min(edges.repeats[first], to - first);
+          origins[listed] = Math.max(0, menuStarts[menu]);
+          menuStarts[menu] = edge;
+        }
+        end = endOfRow(edges, first + Math.max(0, known - 1), to);
+        int others = end - first - known;
+        System.arraycopy(edges.targetStarts, first + known, nameStarts, name, others);
+        System.arraycopy(edges.targetEnds, first + known, nameEnds, name, others);
+        name += others;
+        edge += end - first;
       }
+      repeats[listed++] = known;
     }
     firstNames[listed] = name;
     return listed;
@@ -170,7 +189,10 @@ final class Chunk {
     while (end < to && edges.hasTarget(end) && edges.repeatsSource(end)) {
       end++;
     }
-    while (end < to && edges.hasTarget(end) && hasSourceOfLast(edges, end)) {
+    while (end < to
+        && edges.hasTarget(end)
+        && hasSourceOfLast(edges, end)
+        && edges.menus[end] == 0) {
       end++;
     }
     return end;
@@ -192,11 +214,13 @@ final class Chunk {
       if (rows == 0 || sources[rows - 1] != numbers[name]) {
         sources[rows++] = numbers[name];
       }
-      System.arraycopy(numbers, name + 1, targets, edge, count);
+      int known = repeats[row];
+      System.arraycopy(targets, origins[row], targets, edge, known);
+      System.arraycopy(numbers, name + 1, targets, edge + known, count);
       if (weighted) {
-        System.arraycopy(edges.weights, firstEdges[row], weights, edge, count);
+        System.arraycopy(edges.weights, firstEdges[row], weights, edge, known + count);
       }
-      starts[rows] = edge + count;
+      starts[rows] = edge + known + count;
     }
   }
 

@@ -25,6 +25,9 @@ final class Numbering {
     List<byte[]> summaries() throws IOException;
   }
 
+  /** A batch asks every worker for its ids, so there are only enough to even the threads out. */
+  private static final int BATCHES_PER_THREAD = 4;
+
   private record Cut(long source, List<Batch> batches, Buckets buckets, long[] costs) {}
 
   private final Stages stages;
@@ -117,14 +120,15 @@ final class Numbering {
       }
       samples.addAll(summary.samples());
     }
-    Buckets.Weighed cut = Buckets.cut(samples, sizes.buckets(), runs.size());
+    int wanted = sizes.buckets(new Batch(runs).keys() / Math.max(1, runs.size()));
+    Buckets.Weighed cut = Buckets.cut(samples, wanted, runs.size());
     return new Cut(source.stage().version(), inBatches(runs), cut.buckets(), cut.keys());
   }
 
-  /** A batch asks every worker for its ids, so there are about as few of them as buckets. */
+  /** The runs of a batch have one holder. */
   private List<Batch> inBatches(List<Run> runs) throws IOException {
     int[] holders = stages.holders(source.stage());
-    long keysEach = new Batch(runs).keys() / sizes.buckets();
+    long keysEach = new Batch(runs).keys() / BATCHES_PER_THREAD / sizes.threads();
     List<Batch> batches = new ArrayList<>();
     for (int from = 0, to; from < runs.size(); from = to) {
       int holder = holders[runs.get(from).task()];

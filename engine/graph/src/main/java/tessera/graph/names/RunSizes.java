@@ -39,8 +39,12 @@ record RunSizes(int chunkBytes, int threads, boolean oneMachine) {
   /** Small buckets stay in memory, end together, and let one thread fetch while others merge. */
   private static final int MAX_BUCKETS_PER_THREAD = 16;
 
-  /** But each reads a piece of every run from a disk, so beyond so many a thread gets only two. */
-  private static final int MANY_BUCKETS = 4096;
+  private static final int MIN_BUCKETS_PER_THREAD = 4;
+
+  /** But each reads a piece of every run from a disk, which should have so many keys. */
+  private static final int KEYS_PER_PIECE = 512;
+
+  private static final int FEW_BUCKETS = 64;
 
   static RunSizes decide(Stages stages) throws IOException {
     return stages.decide("sizes of runs", 0, RunSizes.class, () -> of(stages.placement()));
@@ -60,15 +64,18 @@ record RunSizes(int chunkBytes, int threads, boolean oneMachine) {
     return (int) Math.clamp(machine.heapBytes() / HEAP_SHARES / chunkBytes, 1, machine.threads());
   }
 
-  /** How many buckets a large input gets. */
-  int buckets() {
-    return threads * Math.clamp(MANY_BUCKETS / threads, 2, MAX_BUCKETS_PER_THREAD);
+  /** How many buckets suit runs of so many keys. */
+  int buckets(long keys) {
+    return Math.clamp(
+        Math.max(FEW_BUCKETS, keys / KEYS_PER_PIECE),
+        MIN_BUCKETS_PER_THREAD * threads,
+        MAX_BUCKETS_PER_THREAD * threads);
   }
 
   /** The most bytes in a block of a run that has so many keys. */
   int blockBytes(int keys) {
     long mergeable = chunkBytes / 2 / RUNS_PER_THREAD / threads;
-    long wanted = (long) USUAL_ENTRY_BYTES * keys / BLOCKS_PER_BUCKET / buckets();
+    long wanted = (long) USUAL_ENTRY_BYTES * keys / BLOCKS_PER_BUCKET / buckets(keys);
     return Math.clamp(Math.min(mergeable, wanted), MIN_BLOCK_BYTES, MAX_BLOCK_BYTES);
   }
 

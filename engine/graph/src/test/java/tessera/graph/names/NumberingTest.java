@@ -74,6 +74,7 @@ class NumberingTest {
   private long itemsLeft = Long.MAX_VALUE;
   private boolean stealing;
   private boolean byHost;
+  private EdgeOptions options = EdgeOptions.NONE;
 
   /** Where the input is, and its changes. */
   private List<String> paths = List.of("edges");
@@ -115,6 +116,29 @@ class NumberingTest {
       assertThat((bucket + 1 < firstIds.length ? firstIds[bucket + 1] : names) - firstIds[bucket])
           .isLessThan(names / 12);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1 << 20, 1 << 30})
+  void menusAreNumberedAlikeWhereverAChunkEnds(int heap) throws IOException {
+    StringBuilder text = new StringBuilder();
+    for (int row = 0; row < 2000; row++) {
+      // Three sites in turn, and each page in two lines.
+      int site = row / 60 * 3 + row / 2 % 3;
+      String source = url(10 * site + row / 6 % 10);
+      text.append(source);
+      for (int link = 0, menu = 20 + random.nextInt(12); link < (row % 50 == 0 ? 0 : 40); link++) {
+        edges.add(new Edge(source, url(link < menu ? 31 * site + link : random.nextInt(50_000))));
+        text.append(' ').append(edges.getLast().target);
+      }
+      text.append('\n');
+    }
+    Files.writeString(directory.resolve("edges"), text);
+    options = EdgeOptions.NONE.withRows(true);
+    heapBytes = heap;
+    addWorkers(2);
+
+    epoch(Optional.empty());
   }
 
   @Test
@@ -485,9 +509,10 @@ class NumberingTest {
                 false,
                 GraphInput.Use.SAVE,
                 GraphInput.Ids.TEXT,
-                EdgeOptions.NONE,
+                options,
                 new GraphInput.Changes(locations.subList(1, locations.size()), Optional.empty()));
-        GraphInput counted = pages.filter(List.of("0"), _ -> ++edgesRead > 0);
+        GraphInput counted =
+            options.rows() ? pages : pages.filter(List.of("0"), _ -> ++edgesRead > 0);
         GraphInput input = byHost ? counted.groupBy(Hosts::of) : counted;
         Graph graph = new Graph(0, "links", input, Graph.Reservation.NONE);
         table =
