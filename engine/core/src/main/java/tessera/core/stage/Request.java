@@ -10,15 +10,11 @@ sealed interface Request {
    *
    * @param skipped how many blocks of the first task are in earlier answers
    * @param maxBytes an answer ends with the block that reaches this size
-   * @param laterBytes the same for later answers, if this one must say where they begin; or else 0
+   * @param first whether the answer must say where the later ones begin
    */
   record Fetch(
-      long stage, int[] tasks, Selection selection, int skipped, int maxBytes, int laterBytes)
-      implements Request {
-    boolean first() {
-      return laterBytes > 0;
-    }
-  }
+      long stage, int[] tasks, Selection selection, int skipped, int maxBytes, boolean first)
+      implements Request {}
 
   /** Which of a result's blocks are wanted. */
   sealed interface Selection {}

@@ -35,11 +35,13 @@ final class Transfer {
   /** So many answers of the largest size may be on their way. */
   private static final int WINDOW_ANSWERS = 8;
 
-  /** Many holders have little each, so a first answer may be this fraction of the largest. */
-  private static final int MAX_FIRST_ANSWER_FRACTION = 8;
+  /** More may be while all have been short, as when a thousand holders have little each. */
+  private static final int MAX_REQUESTS_AT_ONCE = 64;
 
-  /** Larger arrays would each take whole regions of a small heap. */
-  private static final int MAX_ANSWER_BYTES = 384 << 10;
+  // An answer stays under half of one of the collector's regions, which grow with the heap.
+  private static final int USUAL_ANSWER_BYTES = 384 << 10;
+  private static final int MAX_ANSWER_BYTES = 768 << 10;
+  private static final int HEAP_BYTES_PER_ANSWER_BYTE = 4096;
 
   /** Answers in flight take at most this fraction of the heap. */
   private static final int HEAP_FRACTION = 64;
@@ -51,12 +53,17 @@ final class Transfer {
   private final TaskThread thread;
   private final int self;
   private final int answerBytes;
+  private final int mostAtOnce;
 
   Transfer(TaskThread thread, int self, Placement.Machine machine) {
     this.thread = thread;
     this.self = self;
-    long affordable = machine.heapBytes() / HEAP_FRACTION / machine.threads() / WINDOW_ANSWERS;
-    answerBytes = Math.clamp(affordable, 1, MAX_ANSWER_BYTES);
+    long affordable = machine.heapBytes() / HEAP_FRACTION / machine.threads();
+    int wanted =
+        Math.clamp(
+            machine.heapBytes() / HEAP_BYTES_PER_ANSWER_BYTE, USUAL_ANSWER_BYTES, MAX_ANSWER_BYTES);
+    answerBytes = Math.clamp(affordable / WINDOW_ANSWERS, 1, wanted);
+    mostAtOnce = Math.clamp(affordable / answerBytes, WINDOW_ANSWERS, MAX_REQUESTS_AT_ONCE);
   }
 
   /** Returns the blocks, those of each task in their order. */
@@ -65,8 +72,6 @@ final class Transfer {
       NavigableMap<Integer, int[]> tasksByHolder,
       Request.Selection selection,
       LocalFile into) {
-    int fraction = Math.clamp(tasksByHolder.size() / WINDOW_ANSWERS, 1, MAX_FIRST_ANSWER_FRACTION);
-    int firstBytes = Math.ceilDiv(answerBytes, fraction);
     // Each worker starts just past itself, so that they do not all turn to one holder at once.
     Queue<Wanted> unasked = new ArrayDeque<>();
     for (var half :
@@ -75,22 +80,22 @@ final class Transfer {
           (holder, tasks) ->
               unasked.add(
                   new Wanted(
-                      holder,
-                      new Request.Fetch(stage, tasks, selection, 0, firstBytes, answerBytes))));
+                      holder, new Request.Fetch(stage, tasks, selection, 0, answerBytes, true))));
     }
     Queue<Asked> open = new ArrayDeque<>();
     List<Block> blocks = new ArrayList<>();
-    int windowLeft = WINDOW_ANSWERS * answerBytes;
+    int atOnce = WINDOW_ANSWERS;
+    int longest = 0;
     while (!unasked.isEmpty() || !open.isEmpty()) {
-      while (!unasked.isEmpty() && windowLeft > 0) {
+      while (!unasked.isEmpty() && open.size() < atOnce) {
         Wanted next = unasked.remove();
-        windowLeft -= next.request.maxBytes();
         open.add(new Asked(next, thread.ask(next.holder, next.request.encode())));
       }
       Asked asked = open.remove();
-      windowLeft += asked.wanted.request.maxBytes();
       ByteBuffer answer = verified(thread.await(asked.answer));
       thread.checkAborted();
+      longest = Math.max(longest, answer.limit());
+      atOnce = Math.clamp(WINDOW_ANSWERS * answerBytes / longest, WINDOW_ANSWERS, mostAtOnce);
       unasked.addAll(rest(asked.wanted, answer));
       unpack(answer, into, blocks);
     }
@@ -111,7 +116,7 @@ final class Transfer {
       for (int at = task == 0 ? request.skipped() : 0;
           at < blocks.size() && (request.first() || !full);
           at++) {
-        if (filled >= (full ? request.laterBytes() : request.maxBytes())) {
+        if (filled >= request.maxBytes()) {
           starts.add(task).add(at);
           full = true;
           filled = 0;
@@ -167,7 +172,7 @@ final class Transfer {
       int[] tasks = Arrays.copyOfRange(all.tasks(), starts[at], end);
       var request =
           new Request.Fetch(
-              all.stage(), tasks, all.selection(), starts[at + 1], all.laterBytes(), 0);
+              all.stage(), tasks, all.selection(), starts[at + 1], all.maxBytes(), false);
       rest.add(new Wanted(first.holder, request));
     }
     return rest;
