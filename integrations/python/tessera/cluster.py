@@ -72,11 +72,11 @@ class Cluster:
         if rerun and not attach:
             raise ValueError("rerun needs attach")
         name = name or _default_name(job)
-        jar, min_workers, checkpoint_every, checkpoints, partitions, memory = (
+        jar, min_workers, checkpoint_every, checkpoints, store, partitions, memory = (
             None if value is False else value
-            for value in (jar, min_workers, checkpoint_every, checkpoints, partitions, memory)
+            for value in (jar, min_workers, checkpoint_every, checkpoints, store, partitions, memory)
         )
-        request = {
+        request: dict[str, Any] = {
             "code": job,
             "jar": None if jar is None else base64.b64encode(Path(jar).read_bytes()).decode(),
             "directory": os.getcwd(),
@@ -86,7 +86,7 @@ class Cluster:
             "min_workers": min_workers,
             "checkpoint_every": checkpoint_every,
             "checkpoints": None if checkpoints is None else _text(checkpoints),
-            **({} if store is None else {"store": _text(store)}),
+            "store": None if store is None else _text(store),
             "partitions": partitions,
             "memory": memory,
         }
@@ -96,8 +96,9 @@ class Cluster:
         staging = Staging(self._staging, self._transport.is_local())
         try:
             options.update((keyword, staging.write(frame)) for keyword, frame in frames.items())
-            words = [_text(word) for word in arguments] + _command_line(options)
-            accepted = self._transport.change("PUT", path_of("jobs", name), {**request, "arguments": words})
+            request["arguments"] = [_text(word) for word in arguments] + _command_line(options)
+            given = {member: value for member, value in request.items() if value is not None}
+            accepted = self._transport.change("PUT", path_of("jobs", name), given)
         except BaseException:
             staging.remove()
             raise

@@ -59,6 +59,14 @@ class GraphTest(OnCluster):
         chain.drop()
         self.assertRaises(tessera.NotFound, chain.info)
 
+    def test_every_bundled_graph_job_is_a_method(self):
+        Path("triangle").write_text("1 2\n2 3\n3 1\n")
+        graph = self.cluster.graph("triangle").load("triangle").paths(source=1).cdlp().lcc().harmonic().kcore().leiden()
+        self.assertEqual(graph.top("paths", 1, columns=["cdlp", "lcc", "kcore", "leiden"]), [(3, 2.0, 1, 0.5, 2, 1)])
+        self.assertIn("harmonic", graph.columns)
+        graph.walks(walks=1, length=4, publish="walks")
+        self.assertEqual(self.cluster.table("walks").get(1)[:3], [2, 3, 1])
+
 
 @unittest.skipUnless(HAS_FRAMES, "needs pyarrow and pandas")
 class FrameTest(OnCluster):

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -83,10 +84,18 @@ class PythonIT {
     Command.start(work, "cluster", "grant", "cluster", "--role=submit", "--output=guide/prod")
         .succeeds();
 
+    boolean hasFrames =
+        python(
+                "-c",
+                "import importlib.util as u; print(all(map(u.find_spec, ['pandas', 'pyarrow'])))")
+            .contains("True");
+
     python(
         "-c",
-        "import os; os.chdir('guide')\n"
-            + String.join("", Markdown.at("docs/python.md").blocks("python")));
+        Stream.of("docs/python.md", "docs/formulas.md")
+            .flatMap(page -> Markdown.at(page).blocks("python").stream())
+            .filter(block -> hasFrames || !block.contains("import pandas"))
+            .collect(Collectors.joining("", "import os; os.chdir('guide')\n", "")));
   }
 
   @Test
