@@ -116,7 +116,9 @@ class RecordedListingTest {
             .take(List.of(new Days(0, "days", List.of(top + "/days"))))
             .listing();
 
-    assertThat(new ListedFiles(store, listing, Volumes.NONE, true).list(top + "/days/2"))
+    assertThat(
+            new ListedFiles(store, listing, Volumes.NONE, true, new ListedFiles.KnownBlocks())
+                .list(top + "/days/2"))
         .map(Entry::name)
         .containsExactly("b.txt");
   }
@@ -173,7 +175,8 @@ class RecordedListingTest {
     Lister lister = new Lister(store, /* ownStaging= */ "");
     assertThat(lister.filesOf(new Lister.Source(location, Optional.empty()))).isNotEmpty();
     InputListing recorded = InputListing.decode(lister.listing(Volumes.NONE).encode());
-    return new ListedFiles(store, recorded, volumes, /* loaded= */ true);
+    return new ListedFiles(
+        store, recorded, volumes, /* loaded= */ true, new ListedFiles.KnownBlocks());
   }
 
   private static List<Split> split(FileStore files, String location) throws IOException {

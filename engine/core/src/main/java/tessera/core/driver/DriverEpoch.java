@@ -100,6 +100,7 @@ public final class DriverEpoch {
   final LeaderProxy leader;
   final long number;
   private final EpochPlan plan;
+  private final ListedFiles.KnownBlocks blocks;
   final Placement placement;
   final Declarations job;
   final Optional<OutputDirectory> output;
@@ -119,7 +120,13 @@ public final class DriverEpoch {
   private Results latest = new Results(List.of(), List.of(), false, false, 0);
 
   /** On the task. Each epoch declares the job afresh, so no state leaks from an aborted run. */
-  DriverEpoch(Environment environment, LeaderProxy leader, long number, EpochPlan plan) {
+  DriverEpoch(
+      Environment environment,
+      LeaderProxy leader,
+      long number,
+      EpochPlan plan,
+      ListedFiles.KnownBlocks blocks) {
+    this.blocks = blocks;
     this.environment = environment;
     this.leader = leader;
     this.number = number;
@@ -181,7 +188,7 @@ public final class DriverEpoch {
     } else if (!start.listing.isEmpty()) {
       var files =
           new ListedFiles(
-              store, InputListing.decode(start.listing), volumes, start.inputs.isPresent());
+              store, InputListing.decode(start.listing), volumes, start.inputs.isPresent(), blocks);
       if (start.doubtsListing) {
         files.requireNoneGone(declared);
       }
@@ -195,7 +202,7 @@ public final class DriverEpoch {
         new FirstListing(store, volumes, staging, stepsOf(StepKind.COMPARE_VOLUMES, 0))
             .take(declared);
     leader.tell(new DriverMessage.Listed(taken.summary(), taken.pages()));
-    return new ListedFiles(store, taken.listing(), volumes, /* loaded= */ false);
+    return new ListedFiles(store, taken.listing(), volumes, /* loaded= */ false, blocks);
   }
 
   /** Has workers read the input that they lack, and returns what is to be recorded. */

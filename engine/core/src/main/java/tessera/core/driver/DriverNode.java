@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import tessera.core.jar.JarDirectory;
+import tessera.core.listing.ListedFiles;
 import tessera.core.process.ChildEndpoint;
 import tessera.core.spi.Environment;
 import tessera.core.spi.Launcher;
@@ -32,6 +33,8 @@ public final class DriverNode implements ChildEndpoint.Role {
   /** Of the present lease. */
   private LeaderProxy leader;
 
+  private volatile ListedFiles.KnownBlocks blocks = new ListedFiles.KnownBlocks();
+
   public DriverNode(Environment environment, ParentChannel parent, String stateDirectory) {
     jars = new JarDirectory(environment.files(), stateDirectory);
     this.environment = environment;
@@ -57,13 +60,17 @@ public final class DriverNode implements ChildEndpoint.Role {
   public CompletableFuture<?> reset() {
     Scope last = leader.scope;
     last.abort();
+    blocks = new ListedFiles.KnownBlocks();
     leader = new LeaderProxy(environment.scheduler(), this::send);
     return last.ended();
   }
 
   private void run(DriverMessage.RunEpoch run, LeaderProxy proxy) throws IOException {
     Environment withJars = withJars(proxy.scope, proxy::note);
-    new DriverEpoch(withJars, proxy, run.epoch(), run.plan()).run(run.start());
+    if (run.start().listing().isEmpty()) {
+      blocks = new ListedFiles.KnownBlocks();
+    }
+    new DriverEpoch(withJars, proxy, run.epoch(), run.plan(), blocks).run(run.start());
   }
 
   private void admit(DriverMessage.Admit admit, LeaderProxy proxy) throws IOException {

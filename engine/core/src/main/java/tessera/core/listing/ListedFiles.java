@@ -16,6 +16,14 @@ import tessera.protocol.Volumes;
  * came later are not in it. One that has changed or gone is found when it is opened.
  */
 public final class ListedFiles extends ReadOnlyFiles {
+  /**
+   * Where the listed files' blocks were when they were first asked for. A NameNode takes seconds to
+   * say, and a replica that has moved since costs only a remote read, so later epochs use them too.
+   */
+  public static final class KnownBlocks {
+    private final Map<String, Map<String, List<Block>>> byPlace = new ConcurrentHashMap<>();
+  }
+
   private final InputListing listing;
   private final Volumes volumes;
   private final boolean loaded;
@@ -23,8 +31,7 @@ public final class ListedFiles extends ReadOnlyFiles {
   /** What tables have asked about beyond the listing, such as the directories above it. */
   private final Map<String, Optional<Entry>> outside = new ConcurrentHashMap<>();
 
-  /** Replicas move, so these are asked for in each epoch. */
-  private final Map<String, Map<String, List<Block>>> blocks = new ConcurrentHashMap<>();
+  private final KnownBlocks blocks;
 
   /**
    * Asks the store nothing yet.
@@ -32,8 +39,10 @@ public final class ListedFiles extends ReadOnlyFiles {
    * @param ofJob the identities that the job was admitted with
    * @param loaded whether a load has accepted this listing, so that its files need no more checks
    */
-  public ListedFiles(FileStore store, InputListing listing, Volumes ofJob, boolean loaded) {
+  public ListedFiles(
+      FileStore store, InputListing listing, Volumes ofJob, boolean loaded, KnownBlocks blocks) {
     super(store);
+    this.blocks = blocks;
     this.listing = listing;
     this.loaded = loaded;
     volumes = ofJob.with(listing.volumes());
@@ -61,10 +70,10 @@ public final class ListedFiles extends ReadOnlyFiles {
 
   @Override
   public Map<String, List<Block>> blocks(String location) throws IOException {
-    Map<String, List<Block>> known = blocks.get(location);
+    Map<String, List<Block>> known = blocks.byPlace.get(location);
     if (known == null) {
       known = store.blocks(location);
-      blocks.put(location, known);
+      blocks.byPlace.put(location, known);
     }
     return known;
   }
