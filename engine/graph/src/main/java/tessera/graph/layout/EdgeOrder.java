@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.core.table.mail.MailStorage;
 import tessera.core.table.mail.MessageBatches;
 import tessera.core.table.mail.MessageSort;
-import tessera.core.table.mail.SortedMessages;
+import tessera.core.table.mail.SortedRuns;
 
 /**
  * Sorts each vertex's edges by target and then weight, since they are loaded in an order that
@@ -28,7 +28,7 @@ final class EdgeOrder {
   private long source;
 
   /** The earlier edges of a source that has more than {@link #row} may hold. */
-  private @Nullable SortedMessages spilled;
+  private @Nullable SortedRuns spilled;
 
   EdgeOrder(MailStorage storage, boolean weighted, Sink sink) {
     this.storage = storage;
@@ -70,7 +70,7 @@ final class EdgeOrder {
       length = 0;
       return;
     }
-    try (SortedMessages all = spill()) {
+    try (SortedRuns all = spill()) {
       MessageBatches merged = all.merged();
       for (int longs; (longs = merged.next()) > 0; ) {
         sink.accept(merged.messages(), longs);
@@ -79,12 +79,12 @@ final class EdgeOrder {
     spilled = null;
   }
 
-  private SortedMessages spill() {
+  private SortedRuns spill() {
     if (spilled == null) {
-      spilled = new SortedMessages(storage, stride, () -> {});
+      spilled = new SortedRuns(storage, stride, () -> {});
     }
     sort.sort(row, 0, length);
-    spilled.spill(row, length);
+    spilled.add(row, length);
     length = 0;
     return spilled;
   }

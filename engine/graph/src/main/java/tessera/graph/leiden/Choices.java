@@ -2,78 +2,85 @@ package tessera.graph.leiden;
 
 import java.util.Arrays;
 import tessera.api.LongTable;
-import tessera.graph.EdgeBatch;
 
-/** The best label for each vertex of a batch, among its own and those of its neighbours. */
+/** The best label for each of some vertices, among its own and those of its neighbours. */
 final class Choices {
   final long[] best;
 
   /** By how much each vertex's score rises; 0 if it stays. */
   final double[] rises;
 
-  /**
-   * The vertices of a batch, by row.
-   *
-   * @param othersVolumes those of the other vertices that have the same label
-   */
-  record Rows(long[] ids, long[] volumes, long[] labels, long[] othersVolumes) {}
+  private final Objective objective;
+  private final Rows rows;
+  private final Tally tally;
+  private final double[] staying;
 
-  /** Edges that weigh nothing do not count. */
+  /** Where each vertex's candidates end, at the front of the tally. */
+  private final int[] ends;
+
+  private int candidates;
+
+  /**
+   * Decides, with one read of the candidates' volumes.
+   *
+   * @param labels each vertex's own
+   * @param ofLabels the volume of each of those
+   * @param ofTargets the label of each edge's target
+   */
   Choices(
       Objective objective,
-      EdgeBatch batch,
       Rows rows,
+      long[] labels,
+      long[] ofLabels,
       long[] ofTargets,
       LongTable.View volumes,
       Tally tally) {
-    best = rows.labels.clone();
+    this.objective = objective;
+    this.rows = rows;
+    this.tally = tally;
+    best = labels.clone();
     rises = new double[best.length];
-    double[] staying = new double[best.length];
-    int[] ends = new int[best.length];
-    int candidates = 0;
+    staying = new double[best.length];
+    ends = new int[best.length];
     tally.clear();
     for (int row = 0; row < best.length; row++) {
-      int start = tally.open();
-      addEdges(objective, batch, row, rows.ids[row], ofTargets, tally);
-      staying[row] =
-          objective.score(tally.weightOf(best[row]), rows.volumes[row], rows.othersVolumes[row]);
-      candidates = keepCandidates(tally, start, best[row], staying[row], candidates);
-      ends[row] = candidates;
+      findCandidates(row, ofLabels[row], ofTargets);
     }
-    long[] found = volumes.fetch(Arrays.copyOf(tally.labels, candidates)).await();
+    choose(volumes.fetch(Arrays.copyOf(tally.labels, candidates)).await());
+  }
+
+  /** A score is at most its weight, so most labels are out before their volumes are known. */
+  private void findCandidates(int row, long ofLabel, long[] ofTargets) {
+    int start = tally.open();
+    long own = best[row];
+    double inside = 0;
+    for (int edge = rows.starts[row], end = rows.starts[row + 1]; edge < end; edge++) {
+      if (ofTargets[edge] == own) {
+        inside += rows.units[edge];
+      } else {
+        tally.add(ofTargets[edge], rows.units[edge]);
+      }
+    }
+    staying[row] = objective.score(inside, rows.volumes[row], ofLabel - rows.volumes[row]);
+    for (int at = start; at < tally.size; at++) {
+      if (tally.weights[at] > staying[row]) {
+        tally.labels[candidates] = tally.labels[at];
+        tally.weights[candidates++] = tally.weights[at];
+      }
+    }
+    ends[row] = candidates;
+  }
+
+  private void choose(long[] volumes) {
     for (int row = 0, at = 0; row < best.length; row++) {
       for (; at < ends[row]; at++) {
         double rise =
-            objective.score(tally.weights[at], rows.volumes[row], found[at]) - staying[row];
-        if (rise > rises[row] || (rise == rises[row] && rise > 0 && tally.labels[at] < best[row])) {
+            objective.score(tally.weights[at], rows.volumes[row], volumes[at]) - staying[row];
+        if (rise > rises[row]) {
           rises[row] = rise;
           best[row] = tally.labels[at];
         }
       }
     }
-  }
-
-  private static void addEdges(
-      Objective objective, EdgeBatch batch, int row, long id, long[] labels, Tally tally) {
-    long[] targets = batch.targets();
-    double[] weights = batch.weights();
-    for (int edge = batch.start(row), end = batch.start(row + 1); edge < end; edge++) {
-      double units = objective.unitsOf(weights[edge]);
-      if (units > 0 && targets[edge] != id) {
-        tally.add(labels[edge], units);
-      }
-    }
-  }
-
-  /** Moves to the front the labels that may be better, since a score is at most its weight. */
-  private static int keepCandidates(Tally tally, int start, long own, double staying, int kept) {
-    int end = kept;
-    for (int at = start; at < tally.size; at++) {
-      if (tally.weights[at] > staying && tally.labels[at] != own) {
-        tally.labels[end] = tally.labels[at];
-        tally.weights[end++] = tally.weights[at];
-      }
-    }
-    return end;
   }
 }

@@ -1,5 +1,6 @@
 package tessera.graph.leiden;
 
+import java.util.Optional;
 import tessera.api.Aggregate;
 import tessera.api.BadInputException;
 import tessera.api.Codec;
@@ -35,6 +36,7 @@ public final class Communities {
   /** Vertices stop moving when a sweep adds less than this to the modularity. */
   private static final double MIN_SWEEP_GAIN = 1e-4;
 
+  private static final double MIN_ITERATION_GAIN = 1e-4;
   private static final int MAX_SWEEPS = 16;
 
   /** Two vertices cannot join in a turn that they share, which they seldom do so many times. */
@@ -121,7 +123,11 @@ public final class Communities {
     double scale = graph.input().weighted() ? scale(controller) : 1;
     Result result = new Result(0, 0);
     for (int iteration = 0; iteration < settings.iterations; iteration++) {
-      result = iterate(controller, scale, iteration);
+      Optional<Result> better = iterate(controller, scale, iteration);
+      if (better.isEmpty()) {
+        break;
+      }
+      result = better.get();
     }
     controller.pass(findSmallest);
     controller.pass(label);
@@ -140,7 +146,8 @@ public final class Communities {
         1.0, Math.min(Double.MAX_EXPONENT, WEIGHT_BITS - 1 - Math.getExponent(total)));
   }
 
-  private Result iterate(Controller controller, double scale, int iteration) {
+  /** Changes nothing if single vertices gain next to nothing on the last iteration. */
+  private Optional<Result> iterate(Controller controller, double scale, int iteration) {
     controller.pass(first.start, scale);
     long volume = Math.max(1, controller.get(hierarchy.volume()));
     Result result = new Result(0, 0);
@@ -148,14 +155,17 @@ public final class Communities {
     for (Level level = first; ; level = later) {
       salt = Partitioner.mix(salt + 1);
       var objective = new Objective(settings.resolution, volume, level.isFirst() ? scale : 1);
-      move(controller, level, objective, salt, level.isFirst() && iteration == 0);
+      double gain = move(controller, level, objective, salt, level.isFirst() && iteration == 0);
+      if (level.isFirst() && iteration > 0 && gain < MIN_ITERATION_GAIN) {
+        return Optional.empty();
+      }
       boolean isLast = !join(controller, level, objective, ~salt);
       controller.pass(level.retire, new Level.Retiring(objective, isLast));
       double inside = (double) controller.get(hierarchy.volume()) / volume;
       double expected = settings.resolution * controller.get(hierarchy.gain());
       result = result.plus(new Result(controller.get(hierarchy.vertices()), inside - expected));
       if (isLast) {
-        return result;
+        return Optional.of(result);
       }
       controller.round(level.contract, objective);
       hierarchy.coarse().build(controller);
@@ -164,11 +174,13 @@ public final class Communities {
   }
 
   /**
-   * From singletons nearly all vertices move, so the second sweep visits all without being told.
+   * Returns the expected gain. From singletons nearly all vertices move, so the second sweep visits
+   * all without being told.
    */
-  private void move(
+  private double move(
       Controller controller, Level level, Objective objective, long salt, boolean fromSingletons) {
     double gain = 1;
+    double total = 0;
     for (int sweep = 0; sweep < MAX_SWEEPS && gain >= MIN_SWEEP_GAIN; sweep++) {
       gain = 0;
       for (int turn = 0; turn < Turn.PER_SWEEP; turn++) {
@@ -176,7 +188,9 @@ public final class Communities {
             level.move, new Turn(objective, salt, sweep, turn, fromSingletons ? 2 : 1));
         gain += controller.get(hierarchy.gain()) * objective.maxGain();
       }
+      total += gain;
     }
+    return total;
   }
 
   /** Returns whether any vertex joined another. */

@@ -33,10 +33,20 @@ record Labelling(LongTable offsets, LongTable volumes) {
     partition.of(volumes).update(label, volume);
   }
 
-  void move(Partition partition, long vertex, long volume, long from, long to) {
-    partition.of(offsets).update(vertex, to - from);
-    partition.of(volumes).update(from, -volume);
-    partition.of(volumes).update(to, volume);
+  /** Gives some vertices other labels, and returns how many of those differ. */
+  int move(Partition partition, Rows rows, long[] from, long[] to) {
+    LongTable.View ofVertices = partition.of(offsets);
+    LongTable.View ofLabels = partition.of(volumes);
+    int moved = 0;
+    for (int row = 0; row < from.length; row++) {
+      if (from[row] != to[row]) {
+        ofVertices.update(rows.ids[row], to[row] - from[row]);
+        ofLabels.update(from[row], -rows.volumes[row]);
+        ofLabels.update(to[row], rows.volumes[row]);
+        moved++;
+      }
+    }
+    return moved;
   }
 
   /** Starts to read the labels of some vertices. The array must not change meanwhile. */

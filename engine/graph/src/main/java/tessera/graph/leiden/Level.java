@@ -2,6 +2,7 @@ package tessera.graph.leiden;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import tessera.api.Codec;
@@ -46,6 +47,7 @@ final class Level {
   private final LongTable disturbed;
 
   private final Derived<Volumes> volumes;
+  private final Derived<Schedule> schedules;
 
   Level(Tables tables, Graph graph, Hierarchy hierarchy) {
     this.graph = graph;
@@ -56,6 +58,8 @@ final class Level {
     disturbed = tables.longs(name + "-disturbed", graph.vertices(), Merge.max());
     smallest = tables.longs(name + "-least-member", graph.vertices(), Merge.min(), Lifetime.ROUND);
     volumes = tables.derived(name + "-volumes", _ -> new Volumes());
+    schedules =
+        tables.derived(name + "-schedule", partition -> new Schedule(partition.of(graph).size()));
     start = tables.kernel(name + "-start", Codec.DOUBLE, this::start);
     move = tables.kernel(name + "-move", Codec.ofRecord(Turn.class), this::move);
     join = tables.kernel(name + "-join", Codec.ofRecord(Turn.class), this::join);
@@ -79,7 +83,7 @@ final class Level {
         place(partition, own.idAt(index), all[index], tops[index]);
       }
       partition.update(hierarchy.volume(), Arrays.stream(all).sum());
-      partition.clear(hierarchy.tops());
+
     } else {
       Mailbox.Reader starts = partition.of(hierarchy.starts()).read();
       while (starts.nextKey() && starts.nextMessage()) {
@@ -95,92 +99,109 @@ final class Level {
   }
 
   private void move(Partition partition, Turn turn) {
-    Graph.View own = partition.of(graph);
-    long[] times = valuesOf(partition, disturbed);
-    long earliest = turn.earliestDisturbance();
-    int[] due =
-        select(
-            own, index -> times[index] >= earliest && turn.visits(own.idAt(index), times[index]));
-    long[] all = volumesOf(partition, turn.objective().scale()).all;
-    long[] offsets = valuesOf(partition, communities.offsets());
-    LongTable.View totals = partition.of(communities.volumes());
+    Schedule schedule = partition.get(schedules);
+    long[] ids = schedule.idsOf(turn, partition.of(graph));
+    long[] times = partition.of(disturbed).fetch(ids).await();
     Tally tally = new Tally();
-    for (var batch = new EdgeBatch(own, due); batch.next(); ) {
-      PendingRead<long[]> neighbours = communities.fetch(partition, batch.targets());
-      Choices.Rows rows = rowsOf(own, batch, all, offsets);
-      long[] withOwn = totals.fetch(rows.labels()).await();
-      Arrays.setAll(rows.othersVolumes(), row -> withOwn[row] - rows.volumes()[row]);
-      long[] ofTargets = neighbours.await();
-      Choices choices = new Choices(turn.objective(), batch, rows, ofTargets, totals, tally);
-      for (int row = 0; row < batch.rows(); row++) {
-        if (choices.rises[row] > 0) {
-          long best = choices.best[row];
-          communities.move(
-              partition, rows.ids()[row], rows.volumes()[row], rows.labels()[row], best);
-          partition.update(hierarchy.vertices(), 1);
-          partition.update(hierarchy.gain(), turn.objective().gainOf(choices.rises[row]));
-          if (turn.disturbs()) {
-            // It looks again itself, in case a neighbour has just moved too.
-            partition.of(disturbed).update(rows.ids()[row], turn.time());
-            disturbOutside(partition.of(disturbed), batch, row, ofTargets, best, turn.time());
-          }
+    forEachBatch(
+        partition,
+        turn.objective(),
+        schedule.select(turn, place -> turn.visits(ids[place], times[place])),
+        rows -> move(partition, turn, rows, tally));
+  }
+
+  private void move(Partition partition, Turn turn, Rows rows, Tally tally) {
+    LongTable.View totals = partition.of(communities.volumes());
+    PendingRead<long[]> neighbours = communities.fetch(partition, rows.targets);
+    long[] labels = communities.fetch(partition, rows.ids).await();
+    long[] ofLabels = totals.fetch(labels).await();
+    long[] ofTargets = neighbours.await();
+    Choices choices =
+        new Choices(turn.objective(), rows, labels, ofLabels, ofTargets, totals, tally);
+    partition.update(hierarchy.vertices(), communities.move(partition, rows, labels, choices.best));
+    for (int row = 0; row < labels.length; row++) {
+      if (choices.rises[row] > 0) {
+        partition.update(hierarchy.gain(), turn.objective().gainOf(choices.rises[row]));
+        if (turn.disturbs()) {
+          disturb(partition.of(disturbed), rows, row, ofTargets, choices.best[row], turn.time());
         }
       }
     }
   }
 
-  private static void disturbOutside(
-      LongTable.View times, EdgeBatch batch, int row, long[] ofTargets, long community, long time) {
-    for (int edge = batch.start(row); edge < batch.start(row + 1); edge++) {
+  /** The vertex looks again itself too, in case a neighbour has just moved. */
+  private static void disturb(
+      LongTable.View times, Rows rows, int row, long[] ofTargets, long community, long time) {
+    times.update(rows.ids[row], time);
+    for (int edge = rows.starts[row]; edge < rows.starts[row + 1]; edge++) {
       if (ofTargets[edge] != community) {
-        times.update(batch.targets()[edge], time);
+        times.update(rows.targets[edge], time);
       }
     }
   }
 
   private void join(Partition partition, Turn turn) {
-    Graph.View own = partition.of(graph);
+    Schedule schedule = partition.get(schedules);
     long[] all = volumesOf(partition, turn.objective().scale()).all;
-    long[] offsets = valuesOf(partition, groups.offsets());
-    long[] totals = valuesOf(partition, groups.volumes());
-    long[] homes = valuesOf(partition, communities.offsets());
-    int[] alone =
-        select(
-            own,
-            index ->
-                turn.isOf(own.idAt(index)) && offsets[index] == 0 && totals[index] == all[index]);
+    // A group's volume differs from its first vertex's once that has left, or another has come.
+    long[] totals =
+        partition.of(groups.volumes()).fetch(schedule.idsOf(turn, partition.of(graph))).await();
     Tally tally = new Tally();
-    for (var batch = new EdgeBatch(own, alone); batch.next(); ) {
-      PendingRead<long[]> pending = groups.fetch(partition, batch.targets());
-      long[] theirHomes = communities.fetch(partition, batch.targets()).await();
-      long[] theirGroups = pending.await();
-      Choices.Rows rows = rowsOf(own, batch, all, offsets);
-      boolean[] blocked = new boolean[batch.rows()];
-      for (int row = 0; row < batch.rows(); row++) {
-        long home = rows.ids()[row] + homes[batch.index(row)];
-        for (int edge = batch.start(row); edge < batch.start(row + 1); edge++) {
-          long target = batch.targets()[edge];
-          if (theirHomes[edge] != home) {
-            batch.weights()[edge] = 0;
-          } else if (theirGroups[edge] == target && turn.isOf(target)) {
-            // It may be leaving its group, which would then not be connected.
-            batch.weights()[edge] = 0;
-            blocked[row] |= target != rows.ids()[row];
-          }
-        }
+    forEachBatch(
+        partition,
+        turn.objective(),
+        schedule.select(turn, place -> totals[place] == all[schedule.indexAt(turn, place)]),
+        rows -> join(partition, turn, rows, tally));
+  }
+
+  private void join(Partition partition, Turn turn, Rows rows, Tally tally) {
+    rows.keepWithin(
+        communities.fetch(partition, rows.ids).await(),
+        communities.fetch(partition, rows.targets).await());
+    long[] ofTargets = groups.fetch(partition, rows.targets).await();
+    boolean[] blocked = new boolean[rows.ids.length];
+    for (int row = 0; row < blocked.length; row++) {
+      blocked[row] = ignoreRivals(turn, rows, row, ofTargets);
+    }
+    Choices choices =
+        new Choices(
+            turn.objective(),
+            rows,
+            rows.ids,
+            rows.volumes,
+            ofTargets,
+            partition.of(groups.volumes()),
+            tally);
+    partition.update(hierarchy.vertices(), groups.move(partition, rows, rows.ids, choices.best));
+    partition.update(
+        hierarchy.blocked(),
+        IntStream.range(0, blocked.length)
+            .filter(row -> blocked[row] && choices.rises[row] == 0)
+            .count());
+  }
+
+  /**
+   * A neighbour with the same turn may be leaving its own group, which would then not be connected.
+   * Returns whether the vertex has one.
+   */
+  private static boolean ignoreRivals(Turn turn, Rows rows, int row, long[] ofTargets) {
+    boolean found = false;
+    for (int edge = rows.starts[row]; edge < rows.starts[row + 1]; edge++) {
+      if (turn.isOf(rows.targets[edge]) && ofTargets[edge] == rows.targets[edge]) {
+        ofTargets[edge] = rows.ids[row];
+        rows.units[edge] = 0;
+        found = true;
       }
-      Choices choices =
-          new Choices(
-              turn.objective(), batch, rows, theirGroups, partition.of(groups.volumes()), tally);
-      for (int row = 0; row < batch.rows(); row++) {
-        long id = rows.ids()[row];
-        if (choices.rises[row] > 0) {
-          groups.move(partition, id, rows.volumes()[row], id, choices.best[row]);
-          partition.update(hierarchy.vertices(), 1);
-        } else if (blocked[row]) {
-          partition.update(hierarchy.blocked(), 1);
-        }
-      }
+    }
+    return found;
+  }
+
+  private void forEachBatch(
+      Partition partition, Objective objective, int[] indexes, Consumer<Rows> visitor) {
+    Graph.View own = partition.of(graph);
+    long[] all = volumesOf(partition, objective.scale()).all;
+    for (var batch = new EdgeBatch(own, indexes); batch.next(); ) {
+      visitor.accept(new Rows(own, batch, all, objective));
     }
   }
 
@@ -188,9 +209,12 @@ final class Level {
   private void retire(Partition partition, Retiring retiring) {
     Graph.View own = partition.of(graph);
     Objective objective = retiring.objective;
+    if (isFirst()) {
+      partition.clear(hierarchy.tops());
+    }
     Volumes known = volumesOf(partition, objective.scale());
-    long[] homes = valuesOf(partition, communities.offsets());
-    long[] offsets = valuesOf(partition, groups.offsets());
+    long[] homes = partition.of(communities.offsets()).ownValues();
+    long[] offsets = partition.of(groups.offsets()).ownValues();
     for (int index = 0; index < own.size(); index++) {
       long id = own.idAt(index);
       if (retiring.all || known.isolated.get(index)) {
@@ -211,9 +235,9 @@ final class Level {
   private void contract(Partition partition, Objective objective) {
     Graph.View own = partition.of(graph);
     BitSet isolated = volumesOf(partition, objective.scale()).isolated;
-    long[] homes = valuesOf(partition, communities.offsets());
-    long[] offsets = valuesOf(partition, groups.offsets());
-    long[] totals = valuesOf(partition, groups.volumes());
+    long[] homes = partition.of(communities.offsets()).ownValues();
+    long[] offsets = partition.of(groups.offsets()).ownValues();
+    long[] totals = partition.of(groups.volumes()).ownValues();
     int[] leaders = select(own, index -> offsets[index] == 0 && !isolated.get(index));
     long[] labels =
         Arrays.stream(leaders).mapToLong(index -> own.idAt(index) + homes[index]).toArray();
@@ -239,26 +263,7 @@ final class Level {
     return partition.get(volumes).of(partition.of(graph), scale);
   }
 
-  private static Choices.Rows rowsOf(Graph.View own, EdgeBatch batch, long[] all, long[] offsets) {
-    int count = batch.rows();
-    var rows = new Choices.Rows(new long[count], new long[count], new long[count], new long[count]);
-    for (int row = 0; row < count; row++) {
-      int index = batch.index(row);
-      rows.ids()[row] = own.idAt(index);
-      rows.volumes()[row] = all[index];
-      rows.labels()[row] = rows.ids()[row] + offsets[index];
-    }
-    return rows;
-  }
-
   private static int[] select(Graph.View own, IntPredicate wanted) {
     return IntStream.range(0, own.size()).filter(wanted).toArray();
-  }
-
-  static long[] valuesOf(Partition partition, LongTable table) {
-    long[] values = new long[(int) partition.of(table).size()];
-    int[] index = {0};
-    partition.of(table).forEach((_, value) -> values[index[0]++] = value);
-    return values;
   }
 }

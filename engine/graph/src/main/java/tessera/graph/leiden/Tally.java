@@ -45,12 +45,6 @@ final class Tally {
     }
   }
 
-  /** In the open list. */
-  double weightOf(long label) {
-    int place = slots[slotOf(label)];
-    return place > start ? weights[place - 1] : 0;
-  }
-
   private int slotOf(long label) {
     int slot = (int) ((label * GOLDEN) >>> Long.numberOfLeadingZeros(slots.length - 1L));
     while (slots[slot] > start && labels[slots[slot] - 1] != label) {

@@ -22,15 +22,11 @@ record Turn(Objective objective, long salt, int sweep, int number, int fullSweep
     return (long) sweep * PER_SWEEP + number;
   }
 
-  /** Whether to visit a vertex that last had a move beside it at this time. */
+  /** Whether to visit, in its turn, a vertex that last had a move beside it at this time. */
   boolean visits(long vertex, long disturbed) {
-    return isOf(vertex)
-        && (sweep < fullSweeps || disturbed >= earliestDisturbance() + numberOf(vertex, sweep - 1));
-  }
-
-  /** No vertex is visited on account of an earlier move. */
-  long earliestDisturbance() {
-    return sweep < fullSweeps ? Long.MIN_VALUE : (sweep - 1L) * PER_SWEEP;
+    long lastSweep = (sweep - 1L) * PER_SWEEP;
+    return sweep < fullSweeps
+        || (disturbed >= lastSweep && disturbed >= lastSweep + numberOf(vertex, sweep - 1));
   }
 
   /** Whether the next sweep needs to know of moves. */
@@ -38,7 +34,7 @@ record Turn(Objective objective, long salt, int sweep, int number, int fullSweep
     return sweep + 1 >= fullSweeps;
   }
 
-  private int numberOf(long vertex, int inSweep) {
+  int numberOf(long vertex, int inSweep) {
     return (int) (Partitioner.mix(vertex + salt) >>> (BITS * inSweep)) & (PER_SWEEP - 1);
   }
 }

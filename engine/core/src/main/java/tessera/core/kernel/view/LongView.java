@@ -2,6 +2,7 @@ package tessera.core.kernel.view;
 
 import tessera.api.LongTable;
 import tessera.api.PendingRead;
+import tessera.core.table.dense.DensePartition;
 import tessera.core.table.partition.NumberPartition;
 import tessera.protocol.encoding.Bytes;
 
@@ -29,6 +30,14 @@ public final class LongView extends NumberView<long[]> implements LongTable.View
   @Override
   public PendingRead<long[]> fetch(long... keys) {
     long[] values = new long[keys.length];
+    if (own() instanceof DensePartition dense && dense.hasManyOf(keys)) {
+      int[] others = dense.readOwn(keys, values);
+      long[] rest = new long[others.length];
+      for (int i = 0; i < rest.length; i++) {
+        rest[i] = keys[others[i]];
+      }
+      return fetch(rest, values, (i, answer, at) -> values[others[i]] = Bytes.getLong(answer, at));
+    }
     return fetch(keys, values, (i, answer, at) -> values[i] = Bytes.getLong(answer, at));
   }
 

@@ -232,6 +232,31 @@ public final class DensePartition implements NumberPartition {
     }
   }
 
+  /** Whether a sample says that {@link #readOwn} will repay its pass over the keys. */
+  public boolean hasManyOf(long[] keys) {
+    int balance = 0;
+    for (int i = 0; i < keys.length; i += 1 + keys.length / Integer.SIZE) {
+      balance += Long.compareUnsigned(keys[i] - firstKey, keySpan) <= 0 ? 3 : -1;
+    }
+    return balance > 0 && frozen.length > 0;
+  }
+
+  /**
+   * Reads the values, of one element, of those keys that it has. Returns the places of the others.
+   */
+  public int[] readOwn(long[] keys, long[] values) {
+    int[] indexes = new int[keys.length];
+    indexesOf(keys, keys.length, indexes);
+    int others = 0;
+    for (int i = 0; i < keys.length; i++) {
+      int index = indexes[i];
+      values[i] = frozen[index & ~(index >> 31)];
+      indexes[others] = i;
+      others += index >>> 31;
+    }
+    return Arrays.copyOf(indexes, others);
+  }
+
   private void indexesOf(long[] keys, int count, int[] indexes) {
     if (!KeyBitmap.suits(ownKeys.count(), keySpan)) {
       ownKeys.indexesOf(keys, count, indexes);

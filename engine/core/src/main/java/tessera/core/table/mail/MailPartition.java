@@ -30,9 +30,6 @@ public final class MailPartition implements TablePartition {
   /** For each saved segment, its first block. */
   private final List<Integer> segmentStarts = new ArrayList<>();
 
-  /** What this round's reads have sorted. */
-  private final List<SortedMessages> sorted = new ArrayList<>();
-
   private volatile Spool frozen;
   private volatile Spool pending;
   private int savedBlocks;
@@ -64,14 +61,9 @@ public final class MailPartition implements TablePartition {
     return frozen.read();
   }
 
-  /** Sorts the frozen messages. The next commit closes the result, if the caller has not. */
+  /** Sorts the frozen messages. The caller closes the result. */
   public SortedMessages sort(TaskThread thread) {
-    SortedMessages messages = new SortedMessages(storage, stride, thread::checkAborted);
-    synchronized (this) {
-      sorted.add(messages);
-    }
-    messages.fill(frozen);
-    return messages;
+    return new SortedMessages(frozen, storage, stride, thread::checkAborted);
   }
 
   /** Takes what a {@link MailSender} packed. */
@@ -116,8 +108,6 @@ public final class MailPartition implements TablePartition {
   private void endRound() {
     keeping = false;
     clearing = false;
-    sorted.forEach(SortedMessages::close);
-    sorted.clear();
   }
 
   /** Drops what is stale, and the small segments at the end that the new ones will replace. */

@@ -5,18 +5,15 @@ import tessera.api.Mailbox;
 
 /** Groups sorted messages by key. */
 final class MessageReader implements Mailbox.Reader {
-  private static final int LONGS_BETWEEN_CHECKS = 1 << 12;
 
   private final MessageBatches rest;
   private final int stride;
   private final Runnable check;
-  private long[] messages;
+  private final long[] messages;
   private int end;
 
   /** Where the first unread message is, unless this has reached {@link #end}. */
   private int next;
-
-  private int nextCheck;
 
   /** Where the values of the message that was last read are, or -1 if it has moved on. */
   private int values = -1;
@@ -24,12 +21,11 @@ final class MessageReader implements Mailbox.Reader {
   private long key;
   private boolean hasKey;
 
-  MessageReader(long[] first, MessageBatches rest, int stride, Runnable check) {
+  MessageReader(MessageBatches rest, int stride, Runnable check) {
     this.rest = rest;
     this.stride = stride;
     this.check = check;
-    messages = first;
-    end = first.length;
+    messages = rest.messages();
   }
 
   @Override
@@ -88,17 +84,13 @@ final class MessageReader implements Mailbox.Reader {
   }
 
   private boolean hasUnread() {
-    return next < nextCheck || proceed();
+    return next < end || proceed();
   }
 
   private boolean proceed() {
     check.run();
-    if (next == end) {
-      end = rest.next();
-      messages = rest.messages();
-      next = 0;
-    }
-    nextCheck = Math.min(end, next + LONGS_BETWEEN_CHECKS);
+    end = rest.next();
+    next = 0;
     return next < end;
   }
 }

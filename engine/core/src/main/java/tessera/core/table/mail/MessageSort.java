@@ -136,6 +136,10 @@ public final class MessageSort {
   }
 
   private void insertionSort(long[] messages, int from, int to, int column) {
+    if (stride == 1) {
+      insertionSort(messages, from, to);
+      return;
+    }
     int rest = stride - column;
     for (int next = from + stride; next < to; next += stride) {
       if (precedes(messages, next + column, messages, next - rest, rest)) {
@@ -147,6 +151,17 @@ public final class MessageSort {
         } while (at > from && precedes(held, column, messages, at - rest, rest));
         copy(held, 0, messages, at, stride);
       }
+    }
+  }
+
+  private static void insertionSort(long[] numbers, int from, int to) {
+    for (int next = from + 1; next < to; next++) {
+      long number = numbers[next];
+      int at = next;
+      for (; at > from && Long.compareUnsigned(number, numbers[at - 1]) < 0; at--) {
+        numbers[at] = numbers[at - 1];
+      }
+      numbers[at] = number;
     }
   }
 

@@ -5,12 +5,12 @@ import tessera.protocol.encoding.Bytes;
 
 /**
  * Frame-of-reference coding of some messages. A run is their count, and then for each column its
- * least value, a shift, a width in bytes, and each value's shifted difference from the least.
- * Values are moved as whole longs, so an array needs {@link #SLACK_BYTES} after a run.
+ * least and greatest values, a shift, and each value's shifted difference from the least. Values
+ * are moved as whole longs, so an array needs {@link #SLACK_BYTES} after a run.
  */
 final class RunPacking {
   static final int SLACK_BYTES = Long.BYTES;
-  private static final int COLUMN_HEADER_BYTES = Long.BYTES + 2;
+  private static final int COLUMN_HEADER_BYTES = 2 * Long.BYTES + 1;
 
   private RunPacking() {}
 
@@ -46,10 +46,11 @@ final class RunPacking {
     }
     // Small whole numbers that are held as doubles end in many zeros.
     int shift = Long.numberOfTrailingZeros(varying) % Long.SIZE;
-    int bytes = Long.BYTES - Long.numberOfLeadingZeros((most - least) >>> shift) / Byte.SIZE;
+
     Bytes.putLong(out, start, least);
-    out[start + Long.BYTES] = (byte) shift;
-    out[start + Long.BYTES + 1] = (byte) bytes;
+    Bytes.putLong(out, start + Long.BYTES, most);
+    out[start + 2 * Long.BYTES] = (byte) shift;
+    int bytes = widthOf(out, start);
     int at = start + COLUMN_HEADER_BYTES;
     for (int i = from; i < to; i += stride, at += bytes) {
       Bytes.putLong(out, at, (values[i] - least) >>> shift);
@@ -57,23 +58,37 @@ final class RunPacking {
     return at;
   }
 
+  /** How many bytes each value takes in the column that starts here. */
+  private static int widthOf(byte[] in, int at) {
+    long range = Bytes.getLong(in, at + Long.BYTES) - Bytes.getLong(in, at);
+    return Long.BYTES - Long.numberOfLeadingZeros(range >>> in[at + 2 * Long.BYTES]) / Byte.SIZE;
+  }
+
   /** How many messages the run has. */
   static int count(byte[] in, int start) {
     return Bytes.getInt(in, start);
   }
 
-  /** Where the run ends. Throws if it is malformed, or goes past the limit. */
-  static int checkedEnd(byte[] in, int start, int limit, int stride) {
+  /**
+   * Widens the bounds to the run, and returns where it ends. Throws if it is malformed, or goes
+   * past the limit.
+   */
+  static int checkedEnd(byte[] in, int start, int limit, int stride, ColumnBounds bounds) {
     int at = start + Integer.BYTES;
     int count = at > limit ? 0 : count(in, start);
     boolean sound = count > 0 && count <= MessageBatches.MAX_LONGS / stride;
     for (int column = 0; sound && column < stride; column++) {
-      at += COLUMN_HEADER_BYTES;
-      int bytes = at > limit ? -1 : in[at - 1];
-      at += count * bytes;
-      sound = bytes >= 0 && bytes <= Long.BYTES && at <= limit;
+      sound = at + COLUMN_HEADER_BYTES <= limit;
+      if (sound) {
+        bounds.add(
+            column,
+            Bytes.getLong(in, at),
+            Bytes.getLong(in, at + Long.BYTES),
+            in[at + 2 * Long.BYTES]);
+        at += COLUMN_HEADER_BYTES + count * widthOf(in, at);
+      }
     }
-    if (!sound) {
+    if (!sound || at > limit) {
       throw new WireException("a run of messages is malformed");
     }
     return at;
@@ -85,8 +100,8 @@ final class RunPacking {
     int at = start + Integer.BYTES;
     for (int column = 0; column < stride; column++) {
       long least = Bytes.getLong(in, at);
-      int shift = in[at + Long.BYTES];
-      int bytes = in[at + Long.BYTES + 1];
+      int shift = in[at + 2 * Long.BYTES];
+      int bytes = widthOf(in, at);
       long mask = bytes == 0 ? 0 : -1L >>> (-bytes * Byte.SIZE);
       at += COLUMN_HEADER_BYTES;
       for (int i = from + column; i < to; i += stride, at += bytes) {

@@ -1,99 +1,102 @@
 package tessera.core.table.mail;
 
-import java.util.ArrayList;
-import java.util.List;
 import tessera.api.Mailbox;
 
 /**
- * A partition's messages in order, for one thread: in an array if they fit, and otherwise as the
- * sorted spools of an external merge sort, which each reader merges.
+ * A partition's messages in order, for one thread. They are held as {@link SortKey}s: in an array
+ * if they fit, and otherwise in {@link SortedRuns}, which each reader merges.
  */
 public final class SortedMessages implements AutoCloseable {
-  /** What a merge holds for each spool: a block and a run. */
-  private static final int LONGS_PER_SPOOL = 10 << 10;
+  /** The first digit leaves about so many longs together, which sort within a core's own cache. */
+  private static final int BUCKET_LONGS = 1 << 11;
 
-  /** Each spool may be an open file. */
-  private static final int MAX_FAN_IN = 64;
+  private static final int MAX_BUCKETS = 1 << 10;
 
-  private static final int MIN_FAN_IN = 4;
-
-  private final MailStorage storage;
   private final int stride;
   private final Runnable checkAborted;
-  private final List<Spool> spools = new ArrayList<>();
+  private final SortKey key;
+  private final SortedRuns runs;
   private long[] inMemory = {};
 
-  private int spills;
-
-  /** No messages yet. */
-  public SortedMessages(MailStorage storage, int stride, Runnable checkAborted) {
-    this.storage = storage;
+  SortedMessages(Spool unsorted, MailStorage storage, int stride, Runnable checkAborted) {
     this.stride = stride;
     this.checkAborted = checkAborted;
+    key = new SortKey(unsorted.bounds, stride);
+    runs = new SortedRuns(storage, key.longs, checkAborted);
+    int room = storage.sortLongs(key.longs);
+    try {
+      if (unsorted.size() * key.longs <= room) {
+        sortInMemory(unsorted);
+      } else {
+        sortInRuns(key.of(unsorted.read()), new long[room]);
+      }
+    } catch (RuntimeException | Error e) {
+      runs.close();
+      throw e;
+    }
   }
 
-  void fill(Spool unsorted) {
-    long[] buffer = new long[(int) Math.min(unsorted.size() * stride, storage.sortLongs(stride))];
+  /** The first pass of the radix sort reads the spool twice, and so needs no second array. */
+  private void sortInMemory(Spool unsorted) {
+    inMemory = new long[(int) unsorted.size() * key.longs];
+    int buckets = Integer.highestOneBit(Math.clamp(inMemory.length / BUCKET_LONGS, 2, MAX_BUCKETS));
+    int shift = Long.SIZE - Integer.numberOfTrailingZeros(buckets);
+    int[] starts = new int[buckets + 1];
+    MessageBatches keys = key.of(unsorted.read());
+    for (int longs; (longs = keys.next()) > 0; checkAborted.run()) {
+      count(keys.messages(), longs, shift, starts);
+    }
+    for (int bucket = 0; bucket < buckets; bucket++) {
+      starts[bucket + 1] += starts[bucket];
+    }
+    int[] next = starts.clone();
+    keys = key.of(unsorted.read());
+    for (int longs; (longs = keys.next()) > 0; checkAborted.run()) {
+      scatter(keys.messages(), longs, shift, next);
+    }
+    MessageSort sort = new MessageSort(key.longs);
+    for (int bucket = 0; bucket < buckets; bucket++) {
+      checkAborted.run();
+      sort.sort(inMemory, starts[bucket], starts[bucket + 1]);
+    }
+  }
 
-    MessageSort sort = new MessageSort(stride);
-    MessageBatches batches = unsorted.read();
-    for (int longs = batches.next(); longs > 0; ) {
+  private void count(long[] keys, int longs, int shift, int[] lengths) {
+    for (int at = 0; at < longs; at += key.longs) {
+      lengths[1 + (int) (keys[at] >>> shift)] += key.longs;
+    }
+  }
+
+  private void scatter(long[] keys, int longs, int shift, int[] next) {
+    for (int at = 0; at < longs; at += key.longs) {
+      int bucket = (int) (keys[at] >>> shift);
+      MessageSort.copy(keys, at, inMemory, next[bucket], key.longs);
+      next[bucket] += key.longs;
+    }
+  }
+
+  private void sortInRuns(MessageBatches keys, long[] buffer) {
+    MessageSort sort = new MessageSort(key.longs);
+    for (int longs = keys.next(); longs > 0; ) {
       int length = 0;
-      for (; longs > 0 && length + longs <= buffer.length; longs = batches.next()) {
+      for (; longs > 0 && length + longs <= buffer.length; longs = keys.next()) {
         checkAborted.run();
-        System.arraycopy(batches.messages(), 0, buffer, length, longs);
+        System.arraycopy(keys.messages(), 0, buffer, length, longs);
         length += longs;
       }
       sort.sort(buffer, 0, length);
-      if (longs == 0 && spools.isEmpty()) {
-        inMemory = buffer;
-        return;
-      }
-      spill(buffer, length);
+      runs.add(buffer, length);
     }
-  }
-
-  /** Adds one or more sorted messages, which take so many longs. */
-  public void spill(long[] sorted, int longs) {
-    int fanIn = Math.clamp(storage.sortLongs(stride) / LONGS_PER_SPOOL, MIN_FAN_IN, MAX_FAN_IN);
-    // Spools of one size are merged whenever there are enough, as a counter carries.
-    for (int carry = spills; carry > 0 && carry % fanIn == 0; carry /= fanIn) {
-      mergeLast(fanIn);
-    }
-    spills++;
-    spools.add(storage.newSpool(stride));
-    spools.getLast().addMessages(sorted, longs);
-    spools.getLast().flush();
-  }
-
-  /** All that was spilled, in order. */
-  public MessageBatches merged() {
-    return new MessageMerge(spools, stride);
-  }
-
-  private void mergeLast(int count) {
-    Spool merged = storage.newSpool(stride);
-    spools.add(merged);
-    List<Spool> parts = spools.subList(spools.size() - 1 - count, spools.size() - 1);
-    MessageBatches batches = new MessageMerge(parts, stride);
-    for (int longs; (longs = batches.next()) > 0; ) {
-      checkAborted.run();
-      merged.addMessages(batches.messages(), longs);
-    }
-    merged.flush();
-    parts.forEach(Spool::release);
-    parts.clear();
   }
 
   /** A reader from the start. It runs the check now and then, which may throw. */
   public Mailbox.Reader reader(Runnable check) {
-    return new MessageReader(inMemory, merged(), stride, check);
+    return new MessageReader(key.messagesOf(inMemory, runs.merged()), stride, check);
   }
 
   @Override
   public void close() {
     inMemory = new long[0];
-    spools.forEach(Spool::release);
-    spools.clear();
+    runs.close();
   }
 }

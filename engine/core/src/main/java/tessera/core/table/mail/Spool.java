@@ -14,6 +14,10 @@ final class Spool {
   static final int BLOCK_BYTES = 64 << 10;
 
   final List<LocalFile.Block<byte[]>> blocks = new ArrayList<>();
+
+  /** Of the runs that were added as such. */
+  final ColumnBounds bounds;
+
   private final LocalFile file;
   private final int stride;
 
@@ -28,6 +32,7 @@ final class Spool {
   Spool(LocalFile file, int stride) {
     this.file = file;
     this.stride = stride;
+    bounds = new ColumnBounds(stride);
   }
 
   /** How many messages it has. */
@@ -42,7 +47,7 @@ final class Spool {
   /** Appends whole runs, which fit in a block, or throws if they are malformed. */
   void addRuns(byte[] runs, int from, int to) {
     for (int at = from, end; at < to; at = end) {
-      end = RunPacking.checkedEnd(runs, at, to, stride);
+      end = RunPacking.checkedEnd(runs, at, to, stride, bounds);
       size += RunPacking.count(runs, at);
     }
     reserve(to - from);
