@@ -35,7 +35,15 @@ public record Column(String name, Type type, boolean list) {
 
     /** The one type that the column's fields have; none for {@link #ID} or {@link #ANY}. */
     public Optional<Row.Type> rowType() {
-      return this == ID || this == ANY ? Optional.empty() : Optional.of(Row.Type.valueOf(name()));
+      return switch (this) {
+        case INT64 -> Optional.of(Row.Type.INT64);
+        case UINT64 -> Optional.of(Row.Type.UINT64);
+        case INT32 -> Optional.of(Row.Type.INT32);
+        case UINT32 -> Optional.of(Row.Type.UINT32);
+        case DOUBLE -> Optional.of(Row.Type.DOUBLE);
+        case TEXT -> Optional.of(Row.Type.TEXT);
+        case ID, ANY -> Optional.empty();
+      };
     }
   }
 

@@ -48,7 +48,7 @@ final class SegmentFormat {
       Bytes.putInt(out.array(), block * ENTRY_BYTES + Integer.BYTES, crc);
     }
     Bytes.putInt(out.array(), indexBytes - Integer.BYTES, out.length());
-    return out.toArray();
+    return out.array();
   }
 
   /** A block's rows, or an exception if this copy of them is damaged. */
