@@ -79,3 +79,5 @@ for kind in kinds:
     sources = [row.split() if isinstance(row, str) else row or [] for row in cluster.table("backlinks").get_all(sample[:8])]
     scores = [cluster.table("signals").get(page)[-2] for page in sample]
     print(f"{kind}: {seconds:.1f} s. Some scores add up to {sum(scores):.9e}, and some backlinks have {len(str(sources))} characters")
+    for table in ("signals", "backlinks"):
+        cluster.table(table).drop()
