@@ -29,15 +29,25 @@ import tessera.testkit.TesseraExtension;
 class LeidenTest {
   /** The last column is the mean of igraph's community_leiden over 20 runs on the same edges. */
   @ParameterizedTest
-  @CsvSource({"false, 1, 0.6505", "true, 1, 0.6509", "false, 4, 0.5856"})
+  @CsvSource({
+    "false, 1, 0, 0.6505",
+    "true, 1, 4K, 0.6509",
+    "false, 4, 0, 0.5856",
+    "true, 0.3, 2M, 0.7260"
+  })
   void communitiesAreConnectedAndAsGoodAsIgraphs(
-      boolean weighted, double resolution, double ofIgraph, JobTester tester) {
-    Stream<String> options = Stream.of("--input=links", "--resolution=" + resolution, "--weighted");
+      boolean weighted, double resolution, String sequential, double ofIgraph, JobTester tester) {
+    Stream<String> options =
+        Stream.of(
+            "--input=links",
+            "--resolution=" + resolution,
+            "--sequential-edges=" + sequential,
+            "--weighted");
     JobResult result =
         tester
             .file("links", planted(3000, ""))
             .crashRuns(0)
-            .run(Leiden::new, options.limit(weighted ? 3 : 2).toArray(String[]::new));
+            .run(Leiden::new, options.limit(weighted ? 4 : 3).toArray(String[]::new));
     Map<String, String> labels = result.byKey();
     Graph<String, DefaultWeightedEdge> graph = new WeightedPseudograph<>(DefaultWeightedEdge.class);
     Map<String, Double> volumes = new HashMap<>();
@@ -79,7 +89,7 @@ class LeidenTest {
   @ParameterizedTest
   @CsvSource({"numbers, ''", "text, page-"})
   void anyClusterAndAnyCrashesGiveTheSameCommunities(String ids, String prefix, JobTester tester) {
-    String[] options = {"--input=links", "--weighted", "--ids=" + ids};
+    String[] options = {"--input=links", "--weighted", "--ids=" + ids, "--sequential-edges=600"};
     List<String> alone =
         tester
             .file("links", planted(400, prefix))

@@ -49,10 +49,13 @@ public final class Communities {
    * What a user may choose.
    *
    * @param resolution a greater one gives smaller communities
-   * @param iterations how often the whole algorithm runs, each time from the communities so far
+   * @param iterations how often the whole algorithm runs, at most, each time from the communities
+   *     so far
+   * @param sequentialEdges one thread finishes a coarse graph of at most so many edges, in about 50
+   *     bytes for each
    */
-  public record Settings(double resolution, int iterations, long seed) {
-    public static final Settings DEFAULT = new Settings(1, 2, 0);
+  public record Settings(double resolution, int iterations, long seed, int sequentialEdges) {
+    public static final Settings DEFAULT = new Settings(1, 2, 0, 2_000_000);
 
     public Settings {
       if (!(resolution >= 0 && Double.isFinite(resolution)) || iterations < 1) {
@@ -63,12 +66,16 @@ public final class Communities {
     /** Reads {@code --resolution}, {@code --iterations} and {@code --seed}. */
     public static Settings from(Options options) {
       options.describe("--resolution", "A greater one gives smaller communities.");
-      options.describe("--iterations", "How often to run, each time from the communities so far.");
+      options.describe(
+          "--iterations", "How often to run at most, each time from the communities so far.");
       options.describe("--seed", "Chooses the order in which vertices move.");
+      options.describe(
+          "--sequential-edges", "One thread finishes a coarse graph of at most so many edges.");
       return new Settings(
           options.number("--resolution", 0, 1e9, DEFAULT.resolution),
           (int) options.integer("--iterations", 1, 100, DEFAULT.iterations),
-          options.integer("--seed", 0, Long.MAX_VALUE, DEFAULT.seed));
+          options.integer("--seed", 0, Long.MAX_VALUE, DEFAULT.seed),
+          (int) options.integer("--sequential-edges", 0, 1 << 29, DEFAULT.sequentialEdges));
     }
   }
 
@@ -84,6 +91,7 @@ public final class Communities {
   private final Hierarchy hierarchy;
   private final Level first;
   private final Level later;
+  private final LastLevels last;
   private final LongTable labels;
   private final Aggregate<ExactTotal> weight;
   private final Kernel<Codec.Nothing> weigh;
@@ -97,6 +105,7 @@ public final class Communities {
     hierarchy = Hierarchy.declare(tables, graph);
     first = new Level(tables, graph, hierarchy);
     later = new Level(tables, hierarchy.coarse().graph(), hierarchy);
+    last = new LastLevels(tables, hierarchy, later);
     labels = tables.longs(name + "-community-labels", graph.vertices(), Merge.max());
     weight = tables.aggregate(name + "_weight", ExactTotal.CODEC, ExactTotal::merge);
     weigh = tables.kernel(name + "-weigh", this::weigh);
@@ -155,15 +164,20 @@ public final class Communities {
     for (Level level = first; ; level = later) {
       salt = Partitioner.mix(salt + 1);
       var objective = new Objective(settings.resolution, volume, level.isFirst() ? scale : 1);
+      if (!level.isFirst()
+          && hierarchy.coarse().graph().edgeCount(controller) <= settings.sequentialEdges) {
+        return Optional.of(result.plus(last.run(controller, objective)));
+      }
       double gain = move(controller, level, objective, salt, level.isFirst() && iteration == 0);
       if (level.isFirst() && iteration > 0 && gain < MIN_ITERATION_GAIN) {
         return Optional.empty();
       }
       boolean isLast = !join(controller, level, objective, ~salt);
       controller.pass(level.retire, new Level.Retiring(objective, isLast));
-      double inside = (double) controller.get(hierarchy.volume()) / volume;
-      double expected = settings.resolution * controller.get(hierarchy.gain());
-      result = result.plus(new Result(controller.get(hierarchy.vertices()), inside - expected));
+      double modularity =
+          objective.modularity(
+              controller.get(hierarchy.volume()), controller.get(hierarchy.gain()));
+      result = result.plus(new Result(controller.get(hierarchy.vertices()), modularity));
       if (isLast) {
         return Optional.of(result);
       }

@@ -38,10 +38,10 @@ final class Level {
 
   private final Graph graph;
   private final Hierarchy hierarchy;
-  private final Labelling communities;
+  final Labelling communities;
 
   /** A group always holds the vertex that it is named after. */
-  private final Labelling groups;
+  final Labelling groups;
 
   /** The {@link Turn#time} at which each vertex, or a neighbour, last moved. */
   private final LongTable disturbed;
@@ -218,9 +218,9 @@ final class Level {
     for (int index = 0; index < own.size(); index++) {
       long id = own.idAt(index);
       if (retiring.all || known.isolated.get(index)) {
-        double share = (double) known.all[index] / objective.volume();
+
         partition.update(hierarchy.vertices(), 1);
-        partition.update(hierarchy.gain(), share * share);
+        partition.update(hierarchy.gain(), objective.squaredShareOf(known.all[index]));
         own.forEachEdge(
             id,
             (target, weight) ->

@@ -17,6 +17,16 @@ record Objective(double resolution, long volume, double scale) {
     return weight - resolution / volume * ownVolume * othersVolume;
   }
 
+  double squaredShareOf(long part) {
+    double share = (double) part / volume;
+    return share * share;
+  }
+
+  /** What some communities add, given the weight inside them and their {@link #squaredShareOf}. */
+  double modularity(long inside, double squaredShares) {
+    return (double) inside / volume - resolution * squaredShares;
+  }
+
   /** No round's moves expect to add more than this to the modularity. */
   double maxGain() {
     return 2 * (1 + resolution);

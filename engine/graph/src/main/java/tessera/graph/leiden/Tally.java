@@ -45,6 +45,11 @@ final class Tally {
     }
   }
 
+  /** Where a label of the open list is. */
+  int placeOf(long label) {
+    return slots[slotOf(label)] - 1;
+  }
+
   private int slotOf(long label) {
     int slot = (int) ((label * GOLDEN) >>> Long.numberOfLeadingZeros(slots.length - 1L));
     while (slots[slot] > start && labels[slots[slot] - 1] != label) {

@@ -32,7 +32,7 @@ final class BuildingJobs {
       case 1 -> new SingleJobRun(KCore::new, options, BundledJobs.links(input, random));
       case 2 -> new SingleJobRun(RandomWalks::new, options, BundledJobs.links(input, random));
       default -> {
-        options.add("--iterations=1");
+        options.addAll(List.of("--iterations=1", "--sequential-edges=" + (number < 8 ? 0 : 100)));
         yield new SingleJobRun(Leiden::new, options, BundledJobs.links(input, random));
       }
     };

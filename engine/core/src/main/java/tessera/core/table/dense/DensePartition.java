@@ -218,7 +218,12 @@ public final class DensePartition implements NumberPartition {
     int[] indexes = new int[Math.min(BATCH, to - from)];
     for (int first = from; first < to; first += BATCH) {
       int count = Math.min(BATCH, to - first);
-      indexesOf(Arrays.copyOfRange(keys, first, first + count), count, indexes);
+      long[] batch = Arrays.copyOfRange(keys, first, first + count);
+      indexesOf(batch, count, indexes);
+      if (width == 1 && frozen.length > 0) {
+        readSingles(indexes, batch, answer, first * (Long.BYTES + 1));
+        continue;
+      }
       for (int i = 0; i < count; i++) {
         int at = (first + i) * (width * Long.BYTES + 1);
         for (int element = 0; element < width; element++, at += Long.BYTES) {
@@ -229,6 +234,17 @@ public final class DensePartition implements NumberPartition {
         }
         answer[at] = (byte) (indexes[i] < 0 ? 0 : 1);
       }
+    }
+  }
+
+  /** Reading is a loop of its own, so that it has many cache misses in flight. */
+  private void readSingles(int[] indexes, long[] values, byte[] answer, int start) {
+    for (int i = 0; i < values.length; i++) {
+      values[i] = frozen[Math.max(0, indexes[i])];
+    }
+    for (int i = 0, at = start; i < values.length; i++, at += Long.BYTES + 1) {
+      Bytes.putLong(answer, at, indexes[i] < 0 ? merger.identity() : values[i]);
+      answer[at + Long.BYTES] = (byte) (~indexes[i] >>> 31);
     }
   }
 
