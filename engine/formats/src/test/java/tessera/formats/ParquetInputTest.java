@@ -1,6 +1,7 @@
 package tessera.formats;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,9 +14,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.apache.parquet.bytes.BytesInput;
+import org.apache.parquet.column.ParquetProperties.WriterVersion;
 import org.apache.parquet.compression.CompressionCodecFactory;
 import org.apache.parquet.conf.PlainParquetConfiguration;
+import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.SimpleGroup;
 import org.apache.parquet.hadoop.example.ExampleParquetWriter;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
@@ -26,12 +30,14 @@ import org.apache.parquet.schema.MessageTypeParser;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.BadInputException;
 import tessera.api.Fields;
 import tessera.api.Row;
 import tessera.core.spi.ColumnFormat;
+import tessera.formats.edges.EdgeReader;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.parquet.ParquetResults;
 import tessera.formats.records.BatchFields;
@@ -180,6 +186,70 @@ class ParquetInputTest {
           }
         });
     assertThat(values).containsExactly("12345678901234567891", "12.50", 12.5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "PARQUET_1_0, ZSTD, 0", "PARQUET_1_0, SNAPPY, 9000", "PARQUET_1_0, ZSTD, 1000000",
+        "PARQUET_1_0, UNCOMPRESSED, 9000",
+    "PARQUET_1_0, GZIP, 9000", "PARQUET_2_0, ZSTD, 0", "PARQUET_2_0, SNAPPY, 9000",
+        "PARQUET_2_0, UNCOMPRESSED, 1000000"
+  })
+  void listsOfStringsAreReadInEveryEncoding(
+      WriterVersion version, CompressionCodecName codec, int dictionaryBytes) throws IOException {
+    MessageType schema =
+        MessageTypeParser.parseMessageType(
+            "message m { required binary src (STRING); optional group dst (LIST) { repeated group list { optional binary element (STRING); } } }");
+    Path file = directory.resolve("rows.parquet");
+    Random random = new Random(1);
+    List<String> written = new ArrayList<>();
+    try (var writer =
+        writerOf(file, schema)
+            .withWriterVersion(version)
+            .withCompressionCodec(codec)
+            .withDictionaryEncoding(dictionaryBytes > 0)
+            .withDictionaryPageSize(dictionaryBytes + 100)
+            .withPageRowCountLimit(100)
+            .withRowGroupRowCountLimit(900)
+            .build()) {
+      for (int page = 0; page < 2000; page++) {
+        Group row = new SimpleGroup(schema).append("src", "page " + page);
+        // Whole pages have no value at all.
+        int targets = page / 200 == 2 ? -1 : page % 500 == 7 ? 2500 : random.nextInt(-1, 9);
+        Group list = targets < 0 ? row : row.addGroup("dst");
+        for (int link = 0; link < targets; link++) {
+          String target = "é".repeat(random.nextInt(page / 10 + 3));
+          list.addGroup("list").append("element", target);
+          written.add("page " + page + " to " + target);
+        }
+        written.addAll(targets > 0 ? List.of() : List.of("page " + page));
+        writer.write(row);
+      }
+    }
+
+    List<String> read = new ArrayList<>();
+    EdgeReader reader = Storage.links(Storage.files());
+    reader.readText(
+        reader.split(file.toString(), 1 << 30).getFirst(),
+        Columns.LINKS,
+        edges -> {
+          for (int i = 0; i < edges.count(); i++) {
+            String source =
+                new String(
+                    edges.bytes(),
+                    edges.sourceStarts[i],
+                    edges.sourceEnds[i] - edges.sourceStarts[i],
+                    UTF_8);
+            int start = edges.targetStarts[i];
+            read.add(
+                edges.hasTarget(i)
+                    ? source
+                        + " to "
+                        + new String(edges.bytes(), start, edges.targetEnds[i] - start, UTF_8)
+                    : source);
+          }
+        });
+    assertThat(read).isEqualTo(written);
   }
 
   @Test

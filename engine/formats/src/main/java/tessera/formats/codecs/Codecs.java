@@ -47,7 +47,8 @@ public final class Codecs implements CodecLibraries {
       case HADOOP_LZ4 -> new HadoopBlocks(buffered, Codecs::lz4Chunk);
       case HADOOP_SNAPPY -> {
         loadSnappy();
-        yield new HadoopBlocks(buffered, Codecs::snappyChunk);
+        yield new HadoopBlocks(
+            buffered, (chunk, length, into, room) -> unsnap(chunk, 0, length, into, room));
       }
       case NONE, GZIP -> throw new IllegalArgumentException(format + " needs no library");
     };
@@ -78,12 +79,13 @@ public final class Codecs implements CodecLibraries {
         .decompress(chunk, 0, length, into, 0, room);
   }
 
-  private static int snappyChunk(byte[] chunk, int length, byte[] into, int room)
+  /** Decompresses one raw chunk of snappy into at most so much room, and returns its length. */
+  public static int unsnap(byte[] chunk, int offset, int length, byte[] into, int room)
       throws IOException {
     // The native code trusts the array to be long enough.
-    if (Integer.compareUnsigned(Snappy.uncompressedLength(chunk, 0, length), room) > 0) {
+    if (Integer.compareUnsigned(Snappy.uncompressedLength(chunk, offset, length), room) > 0) {
       throw new IOException("a chunk is larger than its block");
     }
-    return Snappy.uncompress(chunk, 0, length, into, 0);
+    return Snappy.uncompress(chunk, offset, length, into, 0);
   }
 }

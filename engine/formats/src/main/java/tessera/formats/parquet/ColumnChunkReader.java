@@ -1,5 +1,6 @@
 package tessera.formats.parquet;
 
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -37,7 +38,41 @@ import tessera.formats.records.ValueType;
 final class ColumnChunkReader {
   private static final long JULIAN_DAY_OF_EPOCH = 2_440_588;
 
-  private final ColumnReader reader;
+  /** A cursor over a column's entries, each of which is a value or stands for a null. */
+  interface Entries {
+    int repetitionLevel();
+
+    int definitionLevel();
+
+    /** For an entry whose value has not been asked for. */
+    void skipValue();
+
+    void consume();
+  }
+
+  private record LibraryEntries(ColumnReader reader) implements Entries {
+    @Override
+    public int repetitionLevel() {
+      return reader.getCurrentRepetitionLevel();
+    }
+
+    @Override
+    public int definitionLevel() {
+      return reader.getCurrentDefinitionLevel();
+    }
+
+    @Override
+    public void skipValue() {
+      reader.skip();
+    }
+
+    @Override
+    public void consume() {
+      reader.consume();
+    }
+  }
+
+  private final Entries entries;
   private final ChronoUnit timeUnit;
   private final PrimitiveTypeName physicalType;
   private final ValueType type;
@@ -81,18 +116,10 @@ final class ColumnChunkReader {
   private final InputRules rules;
 
   ColumnChunkReader(
-      ColumnDescriptor column, int elementLevel, PageReadStore rowGroup, OpenSplit input) {
+      ColumnDescriptor column, int elementLevel, PageReadStore rowGroup, OpenSplit input)
+      throws IOException {
     rules = input.rules;
     this.elementLevel = elementLevel;
-    // A file need not give its writer's version. Without it, the library reads as safely as it can.
-    reader =
-        new ColumnReaderImpl(
-            column,
-            new NonEmptyPages(
-                rowGroup.getPageReader(column),
-                page -> rules.isFirst() ? page : FooterCheck.checkRequired(page, column)),
-            new PrimitiveConverter() {},
-            /* writerVersion= */ null);
     PrimitiveType field = column.getPrimitiveType();
     physicalType = field.getPrimitiveTypeName();
     type = typeOf(field);
@@ -115,6 +142,17 @@ final class ColumnChunkReader {
         field.getLogicalTypeAnnotation() instanceof DecimalLogicalTypeAnnotation decimal
             ? decimal.getScale()
             : -1;
+    PageReader pages =
+        new NonEmptyPages(
+            rowGroup.getPageReader(column),
+            page -> rules.isFirst() ? page : FooterCheck.checkRequired(page, column));
+    // A file need not give its writer's version. Without it, the library reads as safely as it can.
+    entries =
+        type == ValueType.TEXT && physicalType == PrimitiveTypeName.BINARY
+            ? new TextPages(column, pages)
+            : new LibraryEntries(
+                new ColumnReaderImpl(
+                    column, pages, new PrimitiveConverter() {}, /* writerVersion= */ null));
   }
 
   static ValueType typeOf(PrimitiveType column) {
@@ -156,12 +194,12 @@ final class ColumnChunkReader {
 
   /** Whether the next value belongs to the row of the last. */
   boolean continuesRow() {
-    return reader.getCurrentRepetitionLevel() > 0;
+    return entries.repetitionLevel() > 0;
   }
 
   /** Whether the next value only stands for a list that is null or empty. */
   boolean atEmptyList() {
-    return reader.getCurrentDefinitionLevel() < elementLevel;
+    return entries.definitionLevel() < elementLevel;
   }
 
   /** Reads the next row's value or list. */
@@ -172,7 +210,7 @@ final class ColumnChunkReader {
     }
     RecordBatch.Column elements = into.elementsOfType(type);
     // One level below an element's is an empty list, and any lower is a null.
-    into.missing[record] = reader.getCurrentDefinitionLevel() < elementLevel - 1;
+    into.missing[record] = entries.definitionLevel() < elementLevel - 1;
     int count = record == 0 ? 0 : into.ends[record - 1];
     into.starts[record] = count;
     do {
@@ -184,15 +222,42 @@ final class ColumnChunkReader {
     into.ends[record] = count;
   }
 
+  /** Reads the rest of a row's list, as far as the batch has room, and returns the next index. */
+  int readRestOfRow(RecordBatch batch, RecordBatch.Column into, int from) {
+    int index = from;
+    while (index < RecordBatch.CAPACITY && continuesRow()) {
+      read(batch, into, index++);
+    }
+    return index;
+  }
+
+  /**
+   * Reads for some elements of one row, which another column has given. Outside their list, it
+   * stays at the row's value until the row ends.
+   */
+  void readBeside(RecordBatch batch, RecordBatch.Column into, int from, int to, boolean endsRow) {
+    if (isInList()) {
+      for (int index = from; index < to; index++) {
+        read(batch, into, index);
+      }
+    } else {
+      peek(batch, into, from);
+      for (int index = from + 1; index < to; index++) {
+        into.repeat(index);
+      }
+      skip(endsRow ? 1 : 0);
+    }
+  }
+
   /** Reads the next value. */
   void read(RecordBatch batch, RecordBatch.Column into, int index) {
     peek(batch, into, index);
-    reader.consume();
+    entries.consume();
   }
 
   /** Reads the next value, which stays the next. */
   void peek(RecordBatch batch, RecordBatch.Column into, int index) {
-    into.missing[index] = reader.getCurrentDefinitionLevel() < presentLevel;
+    into.missing[index] = entries.definitionLevel() < presentLevel;
     if (!into.missing[index]) {
       switch (into.type) {
         case TEXT -> readText(batch, into, index);
@@ -208,7 +273,7 @@ final class ColumnChunkReader {
           }
         }
         case TIME -> into.times[index] = time();
-        case BOOLEAN -> into.integers[index] = reader.getBoolean() ? 1 : 0;
+        case BOOLEAN -> into.integers[index] = values().getBoolean() ? 1 : 0;
         default -> into.integers[index] = integer();
       }
     }
@@ -218,26 +283,35 @@ final class ColumnChunkReader {
   void skip(long rows) {
     for (long row = 0; row < rows; row++) {
       do {
-        if (reader.getCurrentDefinitionLevel() == presentLevel) {
-          reader.skip();
+        if (entries.definitionLevel() == presentLevel) {
+          entries.skipValue();
         }
-        reader.consume();
+        entries.consume();
       } while (continuesRow());
     }
   }
 
   private void readText(RecordBatch batch, RecordBatch.Column into, int row) {
-    ByteBuffer text =
-        type == ValueType.TEXT && !uuids
-            ? reader.getBinary().toByteBuffer()
-            : ByteBuffer.wrap(spelling().getBytes(StandardCharsets.US_ASCII));
-    batch.setText(into, row, text);
+    if (entries instanceof TextPages strings) {
+      batch.setText(into, row, strings.text, strings.start, strings.end);
+    } else {
+      byte[] text =
+          type == ValueType.TEXT && !uuids
+              ? values().getBinary().getBytesUnsafe()
+              : spelling().getBytes(StandardCharsets.US_ASCII);
+      batch.setText(into, row, text, 0, text.length);
+    }
+  }
+
+  /** Of any column but one of {@link TextPages}. */
+  private ColumnReader values() {
+    return ((LibraryEntries) entries).reader;
   }
 
   /** A whole number is the same id whatever type a file stores it in. */
   private String spelling() {
     if (uuids) {
-      ByteBuffer bytes = reader.getBinary().toByteBuffer();
+      ByteBuffer bytes = values().getBinary().toByteBuffer();
       return new UUID(bytes.getLong(), bytes.getLong()).toString();
     } else if (type != ValueType.REAL) {
       return type == ValueType.UINT64 ? Long.toUnsignedString(integer()) : Long.toString(integer());
@@ -255,7 +329,7 @@ final class ColumnChunkReader {
 
   private Instant time() {
     if (physicalType == PrimitiveTypeName.INT96) {
-      NanoTime stored = NanoTime.fromBinary(reader.getBinary());
+      NanoTime stored = NanoTime.fromBinary(values().getBinary());
       return Instant.EPOCH
           .plus(stored.getJulianDay() - JULIAN_DAY_OF_EPOCH, ChronoUnit.DAYS)
           .plusNanos(stored.getTimeOfDayNanos());
@@ -265,24 +339,24 @@ final class ColumnChunkReader {
 
   private long integer() {
     if (physicalType == PrimitiveTypeName.INT64) {
-      return reader.getLong();
+      return values().getLong();
     }
-    int value = reader.getInteger();
+    int value = values().getInteger();
     return type == ValueType.UINT32 ? Integer.toUnsignedLong(value) : value;
   }
 
   private double real() {
     return switch (physicalType) {
-      case DOUBLE -> reader.getDouble();
-      case FLOAT -> reader.getFloat();
-      default -> Float.float16ToFloat(reader.getBinary().get2BytesLittleEndian());
+      case DOUBLE -> values().getDouble();
+      case FLOAT -> values().getFloat();
+      default -> Float.float16ToFloat(values().getBinary().get2BytesLittleEndian());
     };
   }
 
   private BigDecimal decimal() {
     return switch (physicalType) {
       case INT32, INT64 -> BigDecimal.valueOf(integer(), scale);
-      default -> new BigDecimal(new BigInteger(reader.getBinary().getBytes()), scale);
+      default -> new BigDecimal(new BigInteger(values().getBinary().getBytes()), scale);
     };
   }
 }

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 import java.util.List;
 import org.apache.parquet.bytes.BytesInput;
 import org.apache.parquet.bytes.BytesUtils;
@@ -70,7 +69,7 @@ final class FooterCheck {
     }
     try {
       int count = first.getValueCount();
-      byte[] bytes = first.getBytes().toInputStream().readAllBytes();
+      ByteBuffer bytes = PageCodecs.restOf(first.getBytes().toInputStream());
       ByteArrayOutputStream run = new ByteArrayOutputStream();
       BytesUtils.writeUnsignedVarInt(count << 1, run);
       run.write(1);
@@ -82,9 +81,9 @@ final class FooterCheck {
               .array();
       // Numbers can look like that, but then the page has nothing to spare.
       int width = type == PrimitiveTypeName.INT32 ? Integer.BYTES : Long.BYTES;
-      boolean onlyValues = bytes.length == (long) count * width;
+      boolean onlyValues = bytes.limit() == (long) count * width;
       require(
-          onlyValues || Arrays.mismatch(bytes, levels) != levels.length,
+          onlyValues || bytes.mismatch(ByteBuffer.wrap(levels)) != levels.length,
           "a column that it calls required was written as optional");
       return new DataPageV1(
           BytesInput.from(bytes),

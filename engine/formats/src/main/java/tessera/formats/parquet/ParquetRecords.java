@@ -7,7 +7,6 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.parquet.ParquetReadOptions;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.page.PageReadStore;
@@ -159,7 +158,8 @@ public final class ParquetRecords implements RecordFormat {
         RecordSink.RowRange range,
         BitSet deleted,
         boolean listsAreNull,
-        OpenSplit input) {
+        OpenSplit input)
+        throws IOException {
       this.deleted = deleted;
       this.listsAreNull = listsAreNull;
       long first = group.getRowIndexOffset().orElse(0L);
@@ -206,28 +206,26 @@ public final class ParquetRecords implements RecordFormat {
       return Math.max(0, Math.min(lastRow, nextDeleted) - row);
     }
 
-    /** A column outside the list stays at its row's value until the row ends. */
     private void fillWithElements(RecordBatch batch, RecordBatch.Column[] into) {
-      ColumnChunkReader list =
-          Stream.of(columns).filter(ColumnChunkReader::isInList).findFirst().orElseThrow();
-      for (int record = 0;
-          record < RecordBatch.CAPACITY && (list.continuesRow() || skipDeleted() > 0);
-          record++) {
-        boolean continues = list.continuesRow();
-        batch.markElement(continues, list.atEmptyList());
+      int list =
+          IntStream.range(0, columns.length)
+              .filter(i -> columns[i].isInList())
+              .findFirst()
+              .orElseThrow();
+      while (batch.count() < RecordBatch.CAPACITY
+          && (columns[list].continuesRow() || skipDeleted() > 0)) {
+        int first = batch.count();
+        boolean continues = columns[list].continuesRow();
+        batch.markElement(continues, columns[list].atEmptyList());
+        batch.addRow(continues ? row : ++row);
+        columns[list].read(batch, into[list], first);
+        int end = columns[list].readRestOfRow(batch, into[list], first + 1);
+        batch.continueRow(end);
         for (int i = 0; i < columns.length; i++) {
-          if (columns[i].isInList()) {
-            columns[i].read(batch, into[i], record);
-          } else if (continues && record > 0) {
-            into[i].repeat(record);
-          } else {
-            columns[i].peek(batch, into[i], record);
+          if (i != list) {
+            columns[i].readBeside(batch, into[i], first, end, !columns[list].continuesRow());
           }
         }
-        for (int i = 0; i < columns.length && !list.continuesRow(); i++) {
-          columns[i].skip(columns[i].isInList() ? 0 : 1);
-        }
-        batch.addRow(continues ? row : ++row);
       }
     }
   }

@@ -321,6 +321,14 @@ public final class RecordBatch {
     text.get(bytes, column.starts[index], text.remaining());
   }
 
+  /** The same for a range of an array. */
+  public void setText(Column column, int index, byte[] text, int start, int end) {
+    int at = allocate(end - start);
+    column.starts[index] = at;
+    column.ends[index] = at + end - start;
+    ShortStrings.copy(text, start, bytes, at, end - start);
+  }
+
   /** For formats: describes the record at index {@link #count}. */
   public void markElement(boolean continues, boolean empty) {
     continuesRow[count] = continues;
@@ -331,6 +339,16 @@ public final class RecordBatch {
   public void addRow(long number) {
     parquet = true;
     positions[count++] = number;
+  }
+
+  /** For formats: adds further elements of the last Parquet record's row, up to an index. */
+  public void continueRow(int end) {
+    for (int record = count; record < end; record++) {
+      continuesRow[record] = true;
+      emptyRow[record] = false;
+      positions[record] = positions[count - 1];
+    }
+    count = end;
   }
 
   boolean isOfParquet() {
