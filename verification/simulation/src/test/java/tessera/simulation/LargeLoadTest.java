@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tessera.jobs.pagerank.PageRank;
+import tessera.protocol.EpochMessage;
 import tessera.protocol.Frames;
 import tessera.protocol.Message;
 import tessera.simulation.fault.LoadSteps;
@@ -34,6 +35,7 @@ class LargeLoadTest {
   private int steps;
   private long messages;
   private long bytes;
+  private long reads;
 
   /** How the pages lie in the files, and how they are spelt. */
   enum Input {
@@ -83,13 +85,19 @@ class LargeLoadTest {
             .requireDone();
 
     System.out.printf(
-        "%s: %d steps; %d messages of %d bytes at the leader%n", input, steps, messages, bytes);
+        "%s: %d steps; %d messages of %d bytes at the leader; %d reads%n",
+        input, steps, messages, bytes, reads);
     assertThat(ending.events()).anyMatch(event -> event.kind().equals("fault"));
     assertThat(ending.events())
         .filteredOn(event -> event.kind().equals("loaded"))
         .map(event -> event.get("links").orElseThrow())
         .containsExactly("" + LINES_EACH * FILES);
     assertThat(steps).isLessThan(40);
+    if (input == Input.NAMED) {
+      assertThat(reads)
+          .as("each worker asks each other once in a stage, over two hops")
+          .isLessThan(5L * WORKERS * WORKERS);
+    }
     assertThat(bytes).isLessThan(1000L * FILES + 10_000L * WORKERS);
   }
 
@@ -104,6 +112,10 @@ class LargeLoadTest {
                 if (LoadSteps.begins(cluster, from, to, frame) && ++steps == 3) {
                   Machine victim = cluster.workers().get(WORKERS / 2);
                   cluster.world().eventQueue().after(10 * MILLISECOND, victim::cutPower);
+                }
+                if (Frames.decode(frame.duplicate()).message() instanceof Message.Envelope envelope
+                    && envelope.body().orElse(null) instanceof EpochMessage.RemoteRead) {
+                  reads++;
                 }
                 if (cluster.isWorker(from) != cluster.isWorker(to)
                     && Frames.decode(frame.duplicate()).message() instanceof Message.Envelope) {

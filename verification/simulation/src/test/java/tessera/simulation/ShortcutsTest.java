@@ -97,7 +97,8 @@ class ShortcutsTest {
   void heavyLoadFetchesAlongShortcutsAndDoesNotNeedThem(boolean goSilent) {
     Random random = new Random(1);
     Map<String, byte[]> files = new TreeMap<>();
-    for (int file = 0; file < 2 * WORKERS; file++) {
+    // With so few holders, each partition fetches for itself, and shortcuts have time to open.
+    for (int file = 0; file < 20; file++) {
       String lines =
           random
               .ints(400, 0, 5000)

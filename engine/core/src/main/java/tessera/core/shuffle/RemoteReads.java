@@ -27,7 +27,7 @@ public final class RemoteReads {
   private final AtomicLong bytesReceived = new AtomicLong();
   private long nextId;
 
-  /** What this worker has answered to others in steps of loading. */
+  /** What this worker has answered, and been answered, in steps of loading. */
   private long loadedBytes;
 
   /** For the step's task. */
@@ -112,6 +112,7 @@ public final class RemoteReads {
       context.streams().send(nextHopTo(response.to()), response);
       return;
     }
+    count(response);
     bytesReceived.addAndGet(response.reply().length);
     CompletableFuture<byte[]> answer = open.remove(response.id());
     if (answer != null) {
@@ -120,14 +121,18 @@ public final class RemoteReads {
   }
 
   private void answer(RemoteReadReply reply) {
+    count(reply);
+    received(reply);
+  }
+
+  private void count(RemoteReadReply reply) {
     if (loadingStep > 0 && !grid.isDirect()) {
       loadedBytes += reply.reply().length;
-      // Less than fills the windows of one hop would not repay the handshakes.
-      if (loadedBytes > (long) context.plan().windowBytes() * grid.columns()) {
+      // Less than fills the windows of both hops would not repay the handshakes.
+      if (loadedBytes > 2L * context.plan().windowBytes() * grid.columns()) {
         shortcuts.dial();
       }
     }
-    received(reply);
   }
 
   private int nextHopTo(int worker) {

@@ -231,6 +231,11 @@ final class Backlog {
     }
   }
 
+  /** This worker's own tasks of a stage, in the order of running. */
+  List<Entry> entriesOf(int part) {
+    return share.tasks.stream().map(Unclaimed::entry).filter(each -> each.part == part).toList();
+  }
+
   /** The stage of a task that is running here. */
   synchronized Optional<Integer> runningPart() {
     return running.stream().findFirst().map(run -> run.entry.part);

@@ -123,6 +123,14 @@ final class Results {
     idle.values().forEach(each -> each.retainAll(used));
   }
 
+  /** Of one section of all the results of a stage that are here. */
+  synchronized long bytesOf(long stage, int section) {
+    return byStage.getOrDefault(stage, Map.of()).values().stream()
+        .flatMap(result -> result.blocks(section).stream())
+        .mapToLong(block -> block.bytes().length())
+        .sum();
+  }
+
   long heapBytes() {
     return pool.bytes();
   }

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -42,6 +43,7 @@ final class RunStep implements Step {
   private final LocalFiles files;
   private final Placement.Machine machine;
   private final int worker;
+  private final ReadAhead ahead;
   private final Queue<Holding> made = new ConcurrentLinkedQueue<>();
 
   private final StepCosts costs = new StepCosts();
@@ -69,19 +71,29 @@ final class RunStep implements Step {
     this.files = files;
     this.machine = machine;
     this.worker = worker;
+    ahead = new ReadAhead(createTemporary());
   }
 
   @Override
   public void run(TaskThreads threads) throws IOException {
     width = works.stream().mapToInt(Work::maxThreads).reduce(threads.count(), Math::min);
-    threads.forEach(
-        width,
-        (thread, _) -> {
-          costs.begin(thread.nowNanos());
-          clock = thread;
-          runAll(backlog::claim, thread);
-        });
-    threads.forEach(1, (thread, _) -> runAll(backlog::backUp, thread));
+    try {
+      List<ReadAhead.Span> spans =
+          IntStream.range(0, parts.size()).mapToObj(this::spansOf).flatMap(List::stream).toList();
+      if (!spans.isEmpty()) {
+        ahead.fetch(spans, this::fetch, threads);
+      }
+      threads.forEach(
+          width,
+          (thread, _) -> {
+            costs.begin(thread.nowNanos());
+            clock = thread;
+            runAll(backlog::claim, thread);
+          });
+      threads.forEach(1, (thread, _) -> runAll(backlog::backUp, thread));
+    } finally {
+      ahead.release();
+    }
   }
 
   @Override
@@ -115,6 +127,74 @@ final class RunStep implements Step {
   @Override
   public byte[] combine(byte[] report, byte[] other) {
     return Wire.combine(Command.Report.class, report, other, Command.Report::with);
+  }
+
+  private LocalFile createTemporary() {
+    return files.createTemporary(machine.heapBytes() / TEMPORARY_HEAP_FRACTION);
+  }
+
+  /**
+   * Of as many tasks as should fit in memory: a worker gets about as much as it holds for others.
+   */
+  private List<ReadAhead.Span> spansOf(int part) {
+    List<ReadAhead.Span> wanted =
+        backlog.entriesOf(part).stream()
+            .filter(entry -> !entry.begun() && entry.original() == Stages.NOBODY)
+            .flatMap(
+                entry ->
+                    works
+                        .get(part)
+                        .keysOf(entry.task(), entry.argument())
+                        .map(
+                            keys ->
+                                new ReadAhead.Span(part, keys, sourcesOf(entry, keys.input()), 1))
+                        .stream())
+            .toList();
+    if (wanted.isEmpty()) {
+      return List.of();
+    }
+    Command.Source source = parts.get(part).inputs().get(wanted.getFirst().keys().input());
+    long held = results.bytesOf(source.stage(), wanted.getFirst().keys().section());
+    long room = machine.heapBytes() / TEMPORARY_HEAP_FRACTION / 2;
+    return held == 0 || Arrays.stream(source.holders()).distinct().count() < ReadAhead.MIN_WORKERS
+        ? List.of()
+        : ReadAhead.join(wanted.stream().limit(wanted.size() * room / held));
+  }
+
+  private List<Block> fetch(ReadAhead.Span span, LocalFile into, TaskThread thread) {
+    Work.Keys keys = span.keys();
+    Command.Source source = parts.get(span.part()).inputs().get(keys.input());
+    NavigableMap<Integer, int[]> tasks = byHolder(source, span.sources());
+    tasks.remove(worker);
+    return new Transfer(thread, worker, machine)
+        .fetch(
+            source.stage(),
+            tasks,
+            new Request.Keys(span.part(), keys.section(), keys.first(), keys.last()),
+            into);
+  }
+
+  /** The tasks of an input whose results an entry reads. */
+  private BitSet sourcesOf(Backlog.Entry entry, int input) {
+    BitSet sources = new BitSet();
+    entry
+        .inputs()
+        .get(input)
+        .ifPresentOrElse(
+            listed -> Arrays.stream(listed).forEach(sources::set),
+            () -> sources.set(0, parts.get(entry.part()).inputs().get(input).holders().length));
+    return sources;
+  }
+
+  private static NavigableMap<Integer, int[]> byHolder(Command.Source source, BitSet sources) {
+    int[] holders = source.holders();
+    Map<Integer, IntStream.Builder> byHolder = new HashMap<>();
+    sources.stream()
+        .forEach(
+            task -> byHolder.computeIfAbsent(holders[task], _ -> IntStream.builder()).add(task));
+    NavigableMap<Integer, int[]> tasks = new TreeMap<>();
+    byHolder.forEach((holder, its) -> tasks.put(holder, its.build().toArray()));
+    return tasks;
   }
 
   private byte[] serve(Request.Fetch fetch) {
@@ -212,11 +292,13 @@ final class RunStep implements Step {
 
     private void make() throws IOException {
       LocalFile file = results.takeFile(part.stage(), machine.heapBytes());
+      ahead.acquire();
       try {
         Result result = entry.original() == Stages.NOBODY ? compute(file) : copy(file);
         results.put(part.stage(), entry.task(), result);
         costs.finished(result, nowNanos());
       } finally {
+        ahead.release();
         results.giveBack(part.stage(), file);
         Optional.ofNullable(sideFile).ifPresent(taken -> results.giveBack(side, taken));
         Optional.ofNullable(temporary).ifPresent(LocalFile::close);
@@ -347,19 +429,8 @@ final class RunStep implements Step {
 
       private List<Block> gather(int input, Request.Selection selection) {
         Command.Source source = part.inputs().get(input);
-        int[] holders = source.holders();
-        Map<Integer, IntStream.Builder> byHolder = new HashMap<>();
-        entry
-            .inputs()
-            .get(input)
-            .map(Arrays::stream)
-            .orElseGet(() -> IntStream.range(0, holders.length))
-            .forEach(
-                task ->
-                    byHolder.computeIfAbsent(holders[task], _ -> IntStream.builder()).add(task));
-        NavigableMap<Integer, int[]> tasks = new TreeMap<>();
-        byHolder.forEach((holder, its) -> tasks.put(holder, its.build().toArray()));
-
+        BitSet sources = sourcesOf(entry, input);
+        NavigableMap<Integer, int[]> tasks = byHolder(source, sources);
         List<Block> blocks = new ArrayList<>();
         for (int task : Objects.requireNonNullElse(tasks.remove(worker), new int[0])) {
           blocks.addAll(RunStep.this.select(source.stage(), task, selection));
@@ -367,7 +438,13 @@ final class RunStep implements Step {
         costs.readHere.add(blocks);
         if (!tasks.isEmpty()) {
           int local = blocks.size();
-          blocks.addAll(transfer().fetch(source.stage(), tasks, selection, temporaryFile()));
+          Optional<List<Block>> here =
+              selection instanceof Request.Keys keys
+                  ? ahead.find(input, keys, sources)
+                  : Optional.empty();
+          blocks.addAll(
+              here.orElseGet(
+                  () -> transfer().fetch(source.stage(), tasks, selection, temporaryFile())));
           costs.fetched.add(blocks.subList(local, blocks.size()));
         }
         blocks.sort(Comparator.comparingInt(Block::task));
@@ -377,7 +454,7 @@ final class RunStep implements Step {
       @Override
       public LocalFile temporaryFile() {
         if (temporary == null) {
-          temporary = files.createTemporary(machine.heapBytes() / TEMPORARY_HEAP_FRACTION);
+          temporary = createTemporary();
         }
         return temporary;
       }

@@ -8,6 +8,13 @@ import java.util.Optional;
 @FunctionalInterface
 public interface Work {
   /**
+   * The arguments of a task's {@link Task#read}.
+   *
+   * @param position no task's keys lie between those of two tasks whose positions are consecutive
+   */
+  record Keys(int input, int section, long first, long last, int position) {}
+
+  /**
    * Runs a task. Called on several threads at once.
    *
    * @return its summary, for the driver: a few kilobytes at most, or more if the tasks are few
@@ -17,6 +24,13 @@ public interface Work {
   /** How many tasks may run at once on this worker. */
   default int maxThreads() {
     return Integer.MAX_VALUE;
+  }
+
+  /**
+   * What a task is going to read, if that can be fetched together with what its neighbours read.
+   */
+  default Optional<Keys> keysOf(int task, byte[] argument) {
+    return Optional.empty();
   }
 
   /**
@@ -52,6 +66,11 @@ public interface Work {
       @Override
       public Optional<Block> trim(Block block, long first, long last) {
         return all.trim(block, first, last);
+      }
+
+      @Override
+      public Optional<Keys> keysOf(int task, byte[] argument) {
+        return all.keysOf(task, argument);
       }
 
       @Override

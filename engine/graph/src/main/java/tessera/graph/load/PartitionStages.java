@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import tessera.api.Keys;
 import tessera.core.stage.Block;
 import tessera.core.stage.Stage;
 import tessera.core.stage.StageRunner;
@@ -143,10 +144,22 @@ final class PartitionStages {
       public byte[] run(Task task) throws IOException {
         int range = ranges.rangeOfPartition(task.index());
         if (range >= 0) {
-          Extent sources = new Extent(ranges.starts()[range], ranges.last(range));
+          Extent sources = sourcesOf(range);
           merger.merge(blocksOf(task, command.inputs, sources), sources, task);
         }
         return new byte[0];
+      }
+
+      @Override
+      public Optional<Keys> keysOf(int task, byte[] argument) {
+        int range = ranges.rangeOfPartition(task);
+        return range < 0
+            ? Optional.empty()
+            : Optional.of(StoredBlock.keysOf(sourcesOf(range), range));
+      }
+
+      private Extent sourcesOf(int range) {
+        return new Extent(ranges.starts()[range], ranges.last(range));
       }
 
       @Override

@@ -18,6 +18,8 @@ public record RowStage(Stage stage, List<Extent> extents) {
   /** If the lists would have more entries in all, every partition asks every task instead. */
   private static final int MAX_LISTED = 1 << 21;
 
+  private static final int FEW_LISTED = 1 << 12;
+
   /**
    * A stage whose results are {@link StoredRows}: those in each of some ranges of ids, with changes
    * applied.
@@ -33,7 +35,10 @@ public record RowStage(Stage stage, List<Extent> extents) {
   /** Makes this an input of a stage that has a task for each partition. */
   Stage feed(Stage partitions, Ranges ranges) {
     long listed = extents.stream().mapToLong(extent -> spanned(extent, ranges)).sum();
-    if (extents.isEmpty() || listed > MAX_LISTED) {
+    // Long lists that spare little are not worth sending through the leader.
+    if (extents.isEmpty()
+        || listed > MAX_LISTED
+        || listed > Math.max(FEW_LISTED, (long) extents.size() * partitions.tasks() / 2)) {
       return partitions.reading(stage);
     }
     List<IntStream.Builder> feeders =

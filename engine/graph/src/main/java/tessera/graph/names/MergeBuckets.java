@@ -105,6 +105,12 @@ final class MergeBuckets implements Work {
     }
   }
 
+  /** What {@link #forEachRun} reads of the buckets. */
+  static Work.Keys numbersOf(int task, byte[] argument) {
+    List<Run> runs = Wire.decode(Batch.class, argument).runs;
+    return new Work.Keys(1, NUMBERS, runs.getFirst().key(), runs.getLast().key(), task);
+  }
+
   @Override
   public List<Block> select(Result result, byte[] question) {
     KeyRange range = Wire.decode(KeyRange.class, question);

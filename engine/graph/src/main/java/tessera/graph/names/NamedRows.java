@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import tessera.api.Keys;
 import tessera.core.input.LocalFiles;
 import tessera.core.input.Split;
 import tessera.core.input.SplitRead;
@@ -16,6 +17,7 @@ import tessera.core.stage.Block;
 import tessera.core.stage.Stage;
 import tessera.core.stage.StageRunner;
 import tessera.core.stage.Stages;
+import tessera.core.stage.Task;
 import tessera.core.stage.Work;
 import tessera.core.step.TaskThread;
 import tessera.formats.edges.EdgeReader;
@@ -227,31 +229,39 @@ final class NamedRows {
 
   private static Work translating(long[] firstIds, RowOutput output) {
     Work work =
-        task -> {
-          RowWriter writer = output.writer(task);
-          RowBlocks coding = new RowBlocks();
-          RowBatch rows = new RowBatch(output.weighted());
-          MergeBuckets.forEachRun(
-              task,
-              firstIds,
-              (uses, ids) -> {
-                for (Block block : uses) {
-                  int length = block.bytes().length();
-                  coding.decode(
-                      block.bytes().read(coding.buffer(length)),
-                      length - RowBlocks.PADDING,
-                      true,
-                      rows);
-                  replace(rows.sources, rows.rows, ids);
-                  replace(rows.targets, rows.edges(), ids);
-                  writer.precedence((int) block.tag());
-                  writer.addSorted(rows, (long) Chunk.ROW_BLOCK_SIZE * uses.size());
-                }
-              });
-          // Ranges then go to the workers in order, as the buckets did, so most names are spelt
-          // locally.
-          writer.finishScattered();
-          return new byte[0];
+        new Work() {
+          @Override
+          public Optional<Keys> keysOf(int task, byte[] argument) {
+            return Optional.of(MergeBuckets.numbersOf(task, argument));
+          }
+
+          @Override
+          public byte[] run(Task task) {
+            RowWriter writer = output.writer(task);
+            RowBlocks coding = new RowBlocks();
+            RowBatch rows = new RowBatch(output.weighted());
+            MergeBuckets.forEachRun(
+                task,
+                firstIds,
+                (uses, ids) -> {
+                  for (Block block : uses) {
+                    int length = block.bytes().length();
+                    coding.decode(
+                        block.bytes().read(coding.buffer(length)),
+                        length - RowBlocks.PADDING,
+                        true,
+                        rows);
+                    replace(rows.sources, rows.rows, ids);
+                    replace(rows.targets, rows.edges(), ids);
+                    writer.precedence((int) block.tag());
+                    writer.addSorted(rows, (long) Chunk.ROW_BLOCK_SIZE * uses.size());
+                  }
+                });
+            // Ranges then go to the workers in order, as the buckets did, so most names are spelt
+            // locally.
+            writer.finishScattered();
+            return new byte[0];
+          }
         };
     return work.atMost(output.maxThreads());
   }

@@ -17,6 +17,9 @@ final class RunWriter {
 
   private static final int MIN_BLOCK_SIZE = 512;
 
+  /** Sending a block costs as much as a few kilobytes, and a crawl's rows take a byte an edge. */
+  private static final int MIN_SORTED_BLOCK_SIZE = 3072;
+
   private final RowLimits limits;
   private final int partitions;
   private final RowSorter sorter;
@@ -52,7 +55,7 @@ final class RunWriter {
   /** Passes on one or more sorted rows, past the buffer. */
   void passOn(RowBatch sorted, long runSize, Consumer<RowBatch> blocks) {
     // A block's record takes heap, and a large load has thousands of runs.
-    long twoEach = Math.max(MIN_BLOCK_SIZE, runSize / partitions / 2);
+    long twoEach = Math.max(MIN_SORTED_BLOCK_SIZE, runSize / partitions / 2);
     int maxSize = (int) Math.min(twoEach, 2L * SORTED_INPUT_BLOCKS * limits.blockSize());
     if (sorted.size() > maxSize) {
       sorted.cut(0, sorted.rows, maxSize, block, blocks);

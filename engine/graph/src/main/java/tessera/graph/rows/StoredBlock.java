@@ -8,6 +8,7 @@ import tessera.core.input.LocalFile;
 import tessera.core.stage.Block;
 import tessera.core.stage.Result;
 import tessera.core.stage.Task;
+import tessera.core.stage.Work;
 import tessera.graph.ids.Bits;
 
 /**
@@ -28,6 +29,11 @@ public record StoredBlock(
   /** The rows in the results that a task reads of an input, if any may have a source there. */
   public static List<StoredBlock> readBy(Task task, int input, Extent sources) {
     return of(task.read(input, SECTION, sources.first(), sources.last()));
+  }
+
+  /** What {@link #readBy} reads of the first input, for one of some consecutive ranges. */
+  public static Work.Keys keysOf(Extent sources, int range) {
+    return new Work.Keys(0, SECTION, sources.first(), sources.last(), range);
   }
 
   static List<StoredBlock> of(List<Block> blocks) {
