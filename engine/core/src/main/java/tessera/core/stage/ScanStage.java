@@ -24,10 +24,12 @@ public final class ScanStage {
   /** More would not even out the threads any better, and each consumer reads from every task. */
   private static final int TASKS_PER_THREAD = 32;
 
-  /**
-   * Beyond so many, a thread gets down to half as many, or each consumer's pieces would be tiny.
-   */
-  private static final int MANY_TASKS = 1 << 13;
+  // A wide cluster has so many consumers that each would read a tiny piece of a task's result from
+  // the disk. So tasks grow with each thread beyond a few, as long as every thread still gets some.
+  private static final int FEW_THREADS = 32;
+  private static final long TASK_BYTES_PER_THREAD = 1 << 20;
+  private static final long LARGE_TASK_BYTES = 256 << 20;
+  private static final int MIN_TASKS_PER_THREAD = 10;
 
   /** Makes one task's result. */
   @FunctionalInterface
@@ -233,8 +235,11 @@ public final class ScanStage {
   private static Sizes sizesOf(Scan scan, Placement placement) {
     long threads = placement.machines().stream().mapToInt(Placement.Machine::threads).sum();
     long bytes = scan.splits().stream().mapToLong(Split::bytes).sum();
-    long tasks = Math.clamp(MANY_TASKS, TASKS_PER_THREAD * threads / 2, TASKS_PER_THREAD * threads);
-    return new Sizes(scan.splitBytes(), bytes / tasks);
+    long wanted = Math.min(TASK_BYTES_PER_THREAD * (threads - FEW_THREADS), LARGE_TASK_BYTES);
+    long share = bytes / threads;
+    return new Sizes(
+        scan.splitBytes(),
+        Math.clamp(wanted, share / TASKS_PER_THREAD, share / MIN_TASKS_PER_THREAD));
   }
 
   private static int[] group(List<Split> splits, long taskBytes) {

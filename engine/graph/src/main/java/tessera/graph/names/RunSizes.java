@@ -42,7 +42,7 @@ record RunSizes(int chunkBytes, int threads, boolean oneMachine) {
   private static final int MIN_BUCKETS_PER_THREAD = 4;
 
   /** But each reads a piece of every run from a disk, which should have so many keys. */
-  private static final int KEYS_PER_PIECE = 512;
+  private static final int KEYS_PER_PIECE = 800;
 
   private static final int FEW_BUCKETS = 64;
 
