@@ -135,9 +135,8 @@ public sealed interface EpochMessage {
    * @param nextOwners each partition's, or -1 if that is not a member yet
    * @param leaving the members that will then be gone
    * @param loaded whether the epoch has finished loading
-   * @param spare whether no move is planned, and the next owners only keep copies against a death
    */
-  record Prepare(int[] nextOwners, int[] leaving, boolean loaded, boolean spare)
+  record Prepare(int[] nextOwners, int[] leaving, boolean loaded)
       implements EpochMessage {}
 
   /**

@@ -43,7 +43,10 @@ public final class StageRunner {
   /** Whether an earlier epoch ran tasks here, and this one has yet to. */
   private boolean resumed;
 
-  /** How many epochs have run tasks here, after the first. */
+  /** Whether the last command began such an epoch's first tasks. */
+  private boolean recovering;
+
+  /** How many such epochs outlived that step. Workers that go together end several epochs at once. */
   private int recoveries;
 
   public StageRunner(LocalFiles files) {
@@ -68,7 +71,10 @@ public final class StageRunner {
 
   /** The arguments are those of {@link tessera.core.step.InputTable#step}. */
   public Step step(Placement placement, int worker, byte[] common, byte[] own) {
-    return switch (Wire.decode(Command.class, common)) {
+    Command command = Wire.decode(Command.class, common);
+    recoveries += recovering && !(command instanceof Command.Survey) ? 1 : 0;
+    recovering = false;
+    return switch (command) {
       case Command.Survey _ -> {
         List<Command.Decision> kept = new ArrayList<>();
         decisions.forEach((key, value) -> kept.add(new Command.Decision(key, value, 1)));
@@ -98,7 +104,7 @@ public final class StageRunner {
             parts.stream()
                 .map(part -> paces.computeIfAbsent(part.stage(), _ -> new Backlog.Pace()))
                 .toList();
-        recoveries += resumed ? 1 : 0;
+        recovering = resumed;
         resumed = false;
         hasRun = true;
         Backlog backlog = new Backlog(worker, placement.workers(), known, own);

@@ -16,16 +16,13 @@ import tessera.protocol.Placement;
  * @param nextOwners for each partition, a member of this epoch, or -1 for one that is yet to join
  * @param leaving the members that will be gone afterwards
  * @param loaded whether this epoch has finished loading
- * @param spare whether no move is planned, and the next owners only keep copies in case any worker
- *     dies
  */
 public record Handover(
     Placement placement,
     int worker,
     int[] nextOwners,
     int[] leaving,
-    boolean loaded,
-    boolean spare) {
+    boolean loaded) {
   /**
    * What waiting for a giver's answer throws if that is empty: it no longer has what it offered.
    */
@@ -64,11 +61,11 @@ public record Handover(
   }
 
   /**
-   * * The workers that share what a leaving one holds apart from its partitions, ascending. They
+   * The workers that share what a leaving one holds apart from its partitions, ascending. They
    * are those that get its partitions, so that it needs no more connections.
    */
   private int[] heirsOf(int giver) {
-    if (!spare && !isLeaving(giver)) {
+    if (!isLeaving(giver)) {
       return new int[0];
     }
     int[] heirs =

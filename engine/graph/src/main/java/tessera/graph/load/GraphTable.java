@@ -271,7 +271,7 @@ public final class GraphTable implements KernelInput, KeyRanges {
       }
     }
     // Adopting may move other groups to the disk, so it must not run beside their rounds.
-    if (complete && !handover.spare() && local().groups().isEmpty()) {
+    if (complete && local().groups().isEmpty()) {
       adoptResults(adopted, threads);
     }
     return true;

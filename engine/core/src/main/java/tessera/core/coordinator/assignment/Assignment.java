@@ -145,27 +145,14 @@ public final class Assignment {
     return new Owners(members, owners, Math.max(before.mostWorkers(), members.size()));
   }
 
-  /** For each partition, a member other than its owner. It seldom changes when other members do. */
-  public static int[] understudies(Owners present) {
-    long[] seeds =
-        present.members().stream()
-            .mapToLong(each -> Partitioner.mix(each.name().hashCode()))
-            .toArray();
-    return IntStream.range(0, present.owners().length)
-        .map(
-            partition ->
-                IntStream.range(0, seeds.length)
-                    .filter(each -> each != present.owners()[partition])
-                    .boxed()
-                    .max(Comparator.comparingLong(each -> Partitioner.mix(seeds[each] + partition)))
-                    .orElse(0))
-        .toArray();
-  }
-
   /** Consecutive partitions for each worker, in equal numbers. */
   public static Owners first(List<Member> members, int requestedPartitions) {
     int threads = members.stream().mapToInt(Member::threads).max().orElse(1);
     int each = Math.max(partitionsPerWorker(members.size()), 2 * threads);
+    if (members.size() >= PARTITIONS_PER_WORKER && members.size() <= MAX_MEDIUM_CLUSTER) {
+      // One thread builds and runs an adopted partition, while the other threads wait for it.
+      each = Math.max(each, Math.min(4 * threads, 2 * PARTITIONS_PER_WORKER));
+    }
     int[] owners = new int[requestedPartitions > 0 ? requestedPartitions : each * members.size()];
     Arrays.setAll(owners, partition -> (int) ((long) partition * members.size() / owners.length));
     return new Owners(members, owners, members.size());

@@ -1,5 +1,6 @@
 package tessera.core.coordinator.job;
 
+import tessera.protocol.JobSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,7 @@ final class CheckpointCoordinator implements Dataset.Owner {
   private final Environment environment;
   private final JobMetadata metadata;
   private final JobCompletion completion;
+ private final Experience experience;
   private final Optional<SharedFiles> shared;
   final Dataset dataset;
   private final SavedHistory history;
@@ -74,11 +76,15 @@ final class CheckpointCoordinator implements Dataset.Owner {
 
   private boolean hasRestored;
 
+  /** When the tables were last restored, or a checkpoint of them was begun. */
+  private long savedNanos;
+
   /** The worker whose file of the checkpoint in flight was the last to be durable. */
   private Optional<Field> slowest = Optional.empty();
 
   CheckpointCoordinator(
-      Environment environment, JobMetadata metadata, JobCompletion completion, int pageBytes) {
+      Environment environment, JobMetadata metadata, JobCompletion completion, Experience experience, int pageBytes) {
+ this.experience = experience;
     this.environment = environment;
     this.metadata = metadata;
     this.completion = completion;
@@ -124,6 +130,7 @@ final class CheckpointCoordinator implements Dataset.Owner {
   void restored(List<SegmentSearch.BadCopy> bad) {
     Optional<Manifest> from = metadata.checkpoint.get();
     hasRestored = true;
+ savedNanos = now();
     state.resumed(from, now());
     currentCut =
         from.map(saved -> new ConsistentCut(saved.round(), restoredHistory()))
@@ -143,7 +150,7 @@ final class CheckpointCoordinator implements Dataset.Owner {
   void reached(ConsistentCut cut, boolean numbered) {
     currentCut = cut;
     unsaved = true;
-    maybeBegin(state.isDue(cut.round(), numbered, now()));
+    maybeBegin(state.isDue(cut.round(), numbered, now()) || (numbered && risksTooMuch()));
   }
 
   /**
@@ -162,6 +169,12 @@ final class CheckpointCoordinator implements Dataset.Owner {
     return unsaved
         && currentCut != null
         && outputWaitsUntil.stream().anyMatch(end -> now() - end < 0);
+  }
+
+  /** A job that keeps losing workers saves more often than its interval says. */
+  private boolean risksTooMuch() {
+    return metadata.spec().checkpointEvery() != JobSpec.NEVER
+        && (now() - savedNanos) / 1e9 > experience.secondsWorthSaving(state.lastTookNanos() / 1e9);
   }
 
   /**
@@ -351,6 +364,7 @@ final class CheckpointCoordinator implements Dataset.Owner {
         && (due || wanted || outputWaitsUntil.isPresent() || calls.needsCheckpoint())) {
       long id = state.begin(currentCut.round(), history.begin(currentCut.history()), now());
       calls.cut();
+ savedNanos = now();
 
       save(id, participants.orElseThrow(), state.base());
       unsaved = false;

@@ -53,9 +53,9 @@ final class EpochMembers {
       MemberRanks ranks,
       JobMetadata metadata,
       ExecutorAllocation executors,
-      JobHealth health) {
+      JobHealth health, Experience experience) {
     this.clock = clock;
-    experience = new Experience(clock);
+    this.experience = experience;
     this.ranks = ranks;
     this.metadata = metadata;
     this.executors = executors;

@@ -5,17 +5,15 @@ import tessera.core.task.Ticks;
 
 /** What a job's epochs have shown of the cost of moves and faults. A new leader starts afresh. */
 final class Experience {
-  /** Faults are frequent if recoveries take over this fraction of the time. */
-  private static final int RECOVERING_FRACTION = 3;
+  /** Deaths that follow each other so closely are one loss. */
+  private static final int BURST_TICKS = 2 * Ticks.PER_SECOND;
 
   private final TickClock clock;
   private final long begunTick;
   private boolean ownersHaveBegun;
   private long ownersTicks;
-  private int deaths;
-
-  /** A guess, until there has been one after the load. */
-  private double recoveryTicks = 5.0 * Ticks.PER_SECOND;
+  private int losses;
+  private long lastDeathTick = -BURST_TICKS;
 
   Experience(TickClock clock) {
     this.clock = clock;
@@ -42,15 +40,16 @@ final class Experience {
   }
 
   void workersDied() {
-    deaths++;
+    losses += clock.now() - lastDeathTick < BURST_TICKS ? 0 : 1;
+    lastDeathTick = clock.now();
   }
 
-  void reloaded(double ticks) {
-    recoveryTicks = Math.max(recoveryTicks, ticks);
-  }
-
-  boolean areFaultsFrequent() {
-    return deaths >= 2
-        && RECOVERING_FRACTION * recoveryTicks * deaths > (double) (clock.now() - begunTick);
+  /**
+   * How much unsaved work is worth a checkpoint, once workers have been lost more than once. This
+   * is the interval of Young (1974), for a job that runs rounds for half the time between losses.
+   */
+  double secondsWorthSaving(double checkpointSeconds) {
+    double age = (double) (clock.now() - begunTick) / Ticks.PER_SECOND;
+    return losses < 2 ? Double.POSITIVE_INFINITY : Math.sqrt(checkpointSeconds * age / losses);
   }
 }

@@ -91,7 +91,8 @@ public final class Jobs {
     var completion = new JobCompletion(environment, catalog, storageCleanup, metadata, dataset);
     // Tests make the pages small, so that short histories have some too.
     int pageBytes = Math.clamp(shuffleSettings.inFlightBytes(), 64, SavedHistory.PAGE_BYTES);
-    var checkpoints = new CheckpointCoordinator(environment, metadata, completion, pageBytes);
+    var experience = new Experience(clock);
+ var checkpoints = new CheckpointCoordinator(environment, metadata, completion, experience, pageBytes);
     var health =
         new JobHealth(ledger, metadata.id, metadata.spec().memoryBytes(), metadata.job().serves());
     var executors = new ExecutorAllocation(failureDetector, clock, metadata, health);
@@ -104,7 +105,7 @@ public final class Jobs {
             checkpoints.dataset,
             downtime,
             () -> all().stream().anyMatch(JobRun::servesAndIsRecovering));
-    var members = new EpochMembers(clock, ranks, metadata, executors, health);
+    var members = new EpochMembers(clock, ranks, metadata, executors, health, experience);
     JobRun.EpochFactory epochs =
         (driver, onFailure) ->
             newEpoch(metadata, checkpoints, executors, health, members, driver, onFailure);

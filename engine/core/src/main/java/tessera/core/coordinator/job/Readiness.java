@@ -45,6 +45,9 @@ final class Readiness {
   private long missedSinceTick = -1;
   private boolean holdersWereAbsent;
 
+  /** Whether an epoch has got as far as the restore during the present wait. */
+  private boolean hasReloaded;
+
   Readiness(
       FailureDetector failureDetector,
       TickClock clock,
@@ -126,8 +129,7 @@ final class Readiness {
     if (!metadata.job().serves() && !mayBeDialling() && fallback.doWithout(alive, why)) {
       return Optional.empty();
     }
-    return keepWaitingOrDiscard(why)
-        ? Optional.of(
+    return waitOrDiscard(why) && !reloadsMeanwhile() ? Optional.of(
             "waiting for " + absent + ", which hold part of its checkpoint" + fallback.offer())
         : Optional.empty();
   }
@@ -136,8 +138,26 @@ final class Readiness {
     return inheritedCheckpoint && clock.now() < Membership.REDIALLED_TICKS;
   }
 
-  /** Returns whether to go on waiting for a file. If not, it has discarded the checkpoint. */
+  /** The lost input is needed whether or not the holders return, so the survivors begin with it. */
+  private boolean reloadsMeanwhile() {
+    List<Member> members = metadata.owners.get().map(JobMetadata.Owners::members).orElse(List.of());
+    return !hasReloaded
+        && !metadata.job().serves()
+        && !mayBeDialling()
+        && metadata.inputs.get().filter(inputs -> !inputs.loaded().isEmpty()).isPresent()
+        && 2 * members.stream().filter(failureDetector::isAlive).count() > members.size();
+  }
+
+  /**
+   * An epoch could not read a file. Returns whether to go on waiting for it. If not, it has
+   * discarded the checkpoint.
+   */
   boolean keepWaitingOrDiscard(String why) {
+    hasReloaded = true;
+    return waitOrDiscard(why);
+  }
+
+  private boolean waitOrDiscard(String why) {
     missedSinceTick = missedSinceTick < 0 ? clock.now() : missedSinceTick;
     if (metadata.job().serves()
         || mayBeDialling()
@@ -167,6 +187,7 @@ final class Readiness {
   /** Makes the next wait for missing files a full one. */
   void resetTimeout() {
     holdersWereAbsent = false;
+ hasReloaded = false;
     missedSinceTick = -1;
   }
 }

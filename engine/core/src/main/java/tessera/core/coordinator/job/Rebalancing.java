@@ -115,16 +115,6 @@ final class Rebalancing {
   void restored() {
     restored = true;
     savedTick = now;
-    if (!loadsAll) {
-      next.experience.reloaded(setUpTicks);
-    }
-    // With a second copy of the loaded input, a recovery need not make the lost part again.
-    if (hasInputToFetch() && next.experience.areFaultsFrequent() && !barrier.isPreparing()) {
-      int[] understudies = Assignment.understudies(metadata.owners.get().orElseThrow());
-      barrier.prepare(
-          new EpochMessage.Prepare(
-              understudies, new int[0], /* loaded= */ true, /* spare= */ true));
-    }
   }
 
   void ownersHaveBegun() {
@@ -344,7 +334,7 @@ final class Rebalancing {
     int[] ranks = leaving.stream().mapToInt(members::indexOf).toArray();
     barrier.prepare(
         new EpochMessage.Prepare(
-            Assignment.survivingOwners(owners, members), ranks, restored, /* spare= */ false));
+            Assignment.survivingOwners(owners, members), ranks, restored));
   }
 
   /** A serving job's input is in its checkpoints. */

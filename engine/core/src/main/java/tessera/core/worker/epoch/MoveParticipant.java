@@ -67,8 +67,7 @@ final class MoveParticipant {
             context.self(),
             move.nextOwners(),
             move.leaving(),
-            move.loaded(),
-            move.spare());
+            move.loaded());
     scope.start(
         "prepare",
         () -> {
